@@ -1,0 +1,26 @@
+cmake_minimum_required(VERSION 3.25)
+project(Tessel VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+
+option(TESSEL_TESTS "Build the unit tests" ON)
+option(TESSEL_WERROR "Treat warnings as errors" OFF)
+set(TESSEL_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
+
+include(cmake/libraries.cmake)
+include(cmake/components.cmake)
+
+# In the order of a program's journey. A component may depend only on those before it.
+tessel_components(
+  base kernel types files syntax tree check interpret
+  plan ir lower passes codegen compiler
+  transport collectives job arrays reductions sparse runtime
+  net etcd checkpoint protocol simulator node launch report cli)

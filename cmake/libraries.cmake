@@ -1,0 +1,10 @@
+# Libraries that several components use. A library with one user is found in that component.
+find_package(PkgConfig REQUIRED)
+find_package(Threads REQUIRED)
+find_package(fmt REQUIRED)
+find_package(nlohmann_json REQUIRED)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+if(TESSEL_TESTS)
+  find_package(GTest REQUIRED)
+  enable_testing()
+endif()

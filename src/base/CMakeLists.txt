@@ -1,0 +1,1 @@
+tessel_component(base fmt::fmt Threads::Threads PkgConfig::xxhash)

@@ -1,0 +1,46 @@
+// What a job is, and what it reports: the words that workers and their launchers share.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+namespace tessel::job {
+
+/// A compiled program, complete enough to run on a machine without a compiler.
+struct Executable {
+  std::string plan;                            // From plan::encode.
+  std::map<std::string, std::string> kernels;  // A shared object for each processor level.
+};
+
+struct Job {
+  Executable executable;
+  std::map<std::string, std::string> parameters;  // Values as the user wrote them.
+  std::string input_directory, output_directory;
+  std::map<std::string, std::string> bindings;  // Paths that overrule those of named files.
+  int processes = 1, tiles = 1, threads = 1;
+  bool profile = false;
+};
+
+/// The cost of one step of the plan.
+struct StepProfile {
+  std::string kind, file;
+  std::vector<int> lines;
+  std::int64_t calls = 0;
+  double mean_s = 0, max_s = 0, waiting_s = 0;  // Over processes; `waiting_s` is a mean.
+  std::int64_t messages = 0, sent_bytes = 0;    // Of all processes.
+};
+
+/// The figures of the `finished` event, taken over all processes.
+struct Summary {
+  std::int64_t iterations = 0, rounds = 0;
+  double setup_s = 0, solve_s = 0;
+  std::int64_t sent_bytes = 0, max_received_bytes = 0, peak_memory_bytes = 0;
+  double nonzero_imbalance = 1;
+  std::vector<StepProfile> steps;    // If a profile was asked for.
+  std::vector<double> busy_s;        // By rank, if a profile was asked for.
+  std::vector<std::string> outputs;  // The paths written.
+};
+
+}  // namespace tessel::job

@@ -1,0 +1,94 @@
+// The contract between generated kernels and the runtime that calls them.
+//
+// Kernels compute and never communicate. All of a program's scalars live at fixed offsets in one
+// block of memory, the frame, which holds the same bytes on every process.
+#pragma once
+
+#include <stdint.h>
+
+namespace tessel::kernel {
+
+constexpr int kMaxRank = 6;
+
+/// One dimension of a region: the indices first + position * stride, for 0 <= position < count.
+/// `stride` is positive and `count` is not negative.
+struct Range {
+  int64_t first, count, stride;
+  bool operator==(const Range&) const = default;
+};
+
+/// The first check that failed in some kernel calls. The kernel carries on with a harmless value.
+struct Fault {
+  int64_t check;  // 1 + an index into the plan's checks, or 0 if all is well.
+  int64_t value, low, high;
+  int64_t position[kMaxRank];  // In the sweep's region, if the kernel is part of one.
+};
+
+struct Context {
+  char* frame;
+  Fault* fault;
+  void* const* externs;  // The addresses of the plan's extern functions.
+};
+
+/// Where an operand's elements lie. The element for position p of the sweep's region is at
+/// (Element*)origin + the sum of p[d] * step[d]. `origin` itself need not be a valid address.
+struct View {
+  char* origin;
+  int64_t step[kMaxRank];
+};
+
+/// One call's share of a sweep: the positions low[d] <= p[d] < high[d], which is never empty.
+struct Block {
+  int64_t low[kMaxRank], high[kMaxRank];
+  const View* operands;  // In the order of the sweep's operands.
+  char* const* columns;  // The sweep's columns: a value for each position of the block, in
+                         // row-major order without gaps, aligned to 64 bytes.
+  char* const* lanes;    // For each of the sweep's `in_lanes` reductions, aligned to 64 bytes.
+};
+
+using ScalarKernel = void (*)(const Context*);
+using BlockKernel = void (*)(const Context*, const Block*);
+
+/// The steps of one use of a declared reduction, on arrays of states. `inputs` has a column for
+/// each of its inputs, and every function takes elements in the order given.
+struct Reducer {
+  using Inputs = const char* const*;
+
+  void (*identity)(const Context*, char* states, int64_t count);
+  /// left[i] = left[i] followed by right[i].
+  void (*combine)(const Context*, char* left, const char* right, int64_t count);
+  void (*finalize)(const Context*, const char* states, char* results, int64_t count);
+
+  /// All elements go into one state. The grouping depends on `count` alone.
+  void (*accumulate)(const Context*, char* state, Inputs inputs, int64_t count);
+
+  // Only for reductions that run in lanes; see plan::Reduction.
+  void (*open_lanes)(const Context*, char* lanes);
+  void (*close_lanes)(const Context*, const char* lanes, char* state);  // Overwrites `state`.
+
+  // Only for reductions with `part_bytes`: combines `count` parts from any one place in a state.
+  void (*combine_parts)(const Context*, char* left, const char* right, int64_t count);
+
+  // Only for keyed reductions and scans.
+  /// Element i goes into states[i].
+  void (*accumulate_each)(const Context*, char* states, Inputs inputs, int64_t count);
+  /// Element i goes into states[slots[i]].
+  void (*accumulate_at)(const Context*, char* states, const int64_t* slots, Inputs inputs,
+                        int64_t count);
+  /// left[slots[i]] = left[slots[i]] followed by right[i].
+  void (*combine_at)(const Context*, char* left, const int64_t* slots, const char* right,
+                     int64_t count);
+
+  // Only for scans: accumulates one by one, and finalizes after each element (or before it, if the
+  // scan is exclusive).
+  void (*scan)(const Context*, char* state, Inputs inputs, char* results, int64_t count);
+
+  // Only if declared: takes `length` equal elements at once. `inputs` holds the first of them.
+  void (*accumulate_run)(const Context*, char* state, Inputs inputs, int64_t length);
+};
+
+// A program's shared object exports these, numbered as in its plan:
+//   extern "C" void tessel_kernel_N(const Context*[, const Block*]);
+//   extern "C" const Reducer tessel_reducer_N;
+
+}  // namespace tessel::kernel

@@ -1,0 +1,1 @@
+tessel_component(plan tessel_types)

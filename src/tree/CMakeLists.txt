@@ -1,0 +1,1 @@
+tessel_component(tree tessel_types)

@@ -1,0 +1,1 @@
+tessel_component(types tessel_base tessel_kernel)
