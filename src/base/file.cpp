@@ -1,0 +1,138 @@
+#include "base/file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/random.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <filesystem>
+
+#include "base/errors.h"
+
+namespace tessel {
+namespace {
+
+template <class Call>
+auto despite_signals(Call call) {
+  auto result = call();
+  while (result < 0 && errno == EINTR) result = call();
+  return result;
+}
+
+}  // namespace
+
+FileDescriptor& FileDescriptor::operator=(FileDescriptor&& other) noexcept {
+  if (this == &other) return *this;
+  close();
+  number_ = other.release();
+  name_ = std::move(other.name_);
+  return *this;
+}
+
+FileDescriptor FileDescriptor::open(const std::string& path, int flags, unsigned mode) {
+  const int number = despite_signals([&] { return ::open(path.c_str(), flags | O_CLOEXEC, mode); });
+  if (number < 0) throw_errno("cannot open " + path);
+  return FileDescriptor(number, path);
+}
+
+void FileDescriptor::close() {
+  if (number_ >= 0) ::close(release());
+}
+
+std::int64_t FileDescriptor::size() const {
+  struct stat status;
+  if (fstat(number_, &status) < 0) throw_errno("cannot examine " + name_);
+  return status.st_size;
+}
+
+void FileDescriptor::resize(std::int64_t bytes) const {
+  if (despite_signals([&] { return ftruncate(number_, bytes); }) < 0)
+    throw_errno("cannot resize " + name_);
+}
+
+void FileDescriptor::read_at(std::int64_t offset, std::span<std::byte> into) const {
+  while (!into.empty()) {
+    const auto count =
+        despite_signals([&] { return pread(number_, into.data(), into.size(), offset); });
+    if (count < 0) throw_errno("cannot read " + name_);
+    if (count == 0) throw WorldError(fmt::format("{} ends early, by byte {}", name_, offset));
+    offset += count;
+    into = into.subspan(count);
+  }
+}
+
+void FileDescriptor::write_at(std::int64_t offset, std::span<const std::byte> bytes) const {
+  while (!bytes.empty()) {
+    const auto count =
+        despite_signals([&] { return pwrite(number_, bytes.data(), bytes.size(), offset); });
+    if (count < 0) throw_errno("cannot write " + name_);
+    offset += count;
+    bytes = bytes.subspan(count);
+  }
+}
+
+std::string FileDescriptor::read_to_end() const {
+  std::string contents;
+  char buffer[32 << 10];
+  while (const auto count = despite_signals([&] { return read(number_, buffer, sizeof buffer); })) {
+    if (count < 0) throw_errno("cannot read " + name_);
+    contents.append(buffer, count);
+  }
+  return contents;
+}
+
+void FileDescriptor::write(std::span<const std::byte> bytes) const {
+  while (!bytes.empty()) {
+    const auto count =
+        despite_signals([&] { return ::write(number_, bytes.data(), bytes.size()); });
+    if (count < 0) throw_errno("cannot write " + name_);
+    bytes = bytes.subspan(count);
+  }
+}
+
+void FileDescriptor::sync() const {
+  if (despite_signals([&] { return fdatasync(number_); }) < 0) throw_errno("cannot sync " + name_);
+}
+
+std::string read_file(const std::string& path) {
+  return FileDescriptor::open(path, O_RDONLY).read_to_end();
+}
+
+void sync_directory(const std::string& path) {
+  const auto directory = FileDescriptor::open(path, O_RDONLY | O_DIRECTORY);
+  // Some network file systems refuse, because their directories are always synced.
+  if (despite_signals([&] { return fsync(directory.get()); }) < 0 && errno != EINVAL)
+    throw_errno("cannot sync " + path);
+}
+
+std::string directory_of(const std::string& path) {
+  const auto parent = std::filesystem::path(path).parent_path();
+  return parent.empty() ? "." : parent.string();
+}
+
+void write_file_atomically(const std::string& path, std::string_view contents,
+                           Durability durability, unsigned mode) {
+  const std::string temporary = fmt::format("{}.{}.partial", path, unique_suffix());
+  const auto file = FileDescriptor::open(temporary, O_WRONLY | O_CREAT | O_EXCL, mode);
+  try {
+    file.write(contents);
+    if (durability == Durability::synced) file.sync();
+    if (std::rename(temporary.c_str(), path.c_str()) < 0) throw_errno("cannot replace " + path);
+  } catch (...) {
+    unlink(temporary.c_str());
+    throw;
+  }
+  if (durability == Durability::synced) sync_directory(directory_of(path));
+}
+
+std::string unique_suffix() {
+  std::uint64_t bits = 0;
+  if (despite_signals([&] { return getrandom(&bits, sizeof bits, 0); }) < 0)
+    throw_errno("cannot get random bytes");
+  return fmt::format("{:016x}", bits);
+}
+
+}  // namespace tessel

@@ -1,0 +1,73 @@
+// Files and descriptors. Whatever fails throws a WorldError that names the file.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+namespace tessel {
+
+/// Owns an open file, pipe or socket. Reads and writes carry on after signals and short counts.
+class FileDescriptor {
+ public:
+  FileDescriptor() = default;
+  /// Takes over `number`, which may be negative for none. `name` is for messages.
+  explicit FileDescriptor(int number, std::string name = "a descriptor")
+      : number_(number), name_(std::move(name)) {}
+  FileDescriptor(FileDescriptor&& other) noexcept { *this = std::move(other); }
+  FileDescriptor& operator=(FileDescriptor&& other) noexcept;
+  ~FileDescriptor() { close(); }
+
+  /// As open(2), but always with O_CLOEXEC.
+  static FileDescriptor open(const std::string& path, int flags, unsigned mode = 0666);
+
+  int get() const { return number_; }
+  const std::string& name() const { return name_; }
+  explicit operator bool() const { return number_ >= 0; }
+  int release() { return std::exchange(number_, -1); }
+  void close();
+
+  std::int64_t size() const;
+  void resize(std::int64_t bytes) const;
+
+  /// Fills all of `into`. A file that ends first is an error.
+  void read_at(std::int64_t offset, std::span<std::byte> into) const;
+  void write_at(std::int64_t offset, std::span<const std::byte> bytes) const;
+
+  /// From the current position, so these suit pipes too.
+  std::string read_to_end() const;
+  void write(std::span<const std::byte> bytes) const;
+  void write(std::string_view text) const { write(std::as_bytes(std::span(text))); }
+
+  /// Returns once the contents would survive a power cut. The name needs `sync_directory`.
+  void sync() const;
+
+ private:
+  int number_ = -1;
+  std::string name_;
+};
+
+std::string read_file(const std::string& path);
+
+/// Makes the creations, renames and removals in a directory survive a power cut.
+void sync_directory(const std::string& path);
+
+/// The directory that holds `path`: "." for a bare name.
+std::string directory_of(const std::string& path);
+
+enum class Durability {
+  cached,  // Survives the death of the process.
+  synced,  // Survives a power cut.
+};
+
+/// Replaces the file in one step: a reader finds the old contents or the new, never a part.
+void write_file_atomically(const std::string& path, std::string_view contents,
+                           Durability durability = Durability::synced, unsigned mode = 0666);
+
+/// Sixteen random hexadecimal digits, for a name that no other process on any machine will pick.
+std::string unique_suffix();
+
+}  // namespace tessel

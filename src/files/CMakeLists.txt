@@ -1,0 +1,1 @@
+tessel_component(files tessel_types)

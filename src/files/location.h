@@ -1,0 +1,42 @@
+// Where an array's file is, and which format its name asks for.
+#pragma once
+
+#include <map>
+#include <string>
+
+namespace tessel::files {
+
+enum class Format { npy, npz, matrix_market, hdf5, segy };
+
+struct Location {
+  std::string path;
+  /// Inside an HDF5 file or an archive of dense arrays. If empty, it is the one called `name`, or
+  /// the only one.
+  std::string dataset;
+  std::string name;  // What the program calls the input or output, if anything.
+};
+
+/// Paths by the name of an input or output. Each may end in `:dataset`.
+using Bindings = std::map<std::string, std::string>;
+
+/// Splits `path` or `path:dataset`. A relative path is taken from `directory`.
+Location locate(const std::string& text, const std::string& directory = "");
+
+/// The path bound to `name`, or else the one file `name.*` of a known format in `directory`.
+/// Throws a UserError if there is none, or several.
+Location find_input(const std::string& name, const std::string& directory, const Bindings& bound);
+
+/// The path bound to `name`, or else `name.npy` in `directory`.
+Location place_output(const std::string& name, const std::string& directory, const Bindings& bound);
+
+/// By the path's ending. Throws a UserError, listing the known endings, for any other.
+Format format_of(const Location& location);
+
+/// Whether the format lists nonzero entries, rather than every element.
+inline bool lists_entries(Format format) {
+  return format == Format::npz || format == Format::matrix_market;
+}
+
+std::string to_string(const Location& location);
+
+}  // namespace tessel::files
