@@ -1,0 +1,192 @@
+#include "base/process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+#include <filesystem>
+#include <sstream>
+
+#include "base/errors.h"
+
+namespace tessel {
+namespace {
+
+std::vector<std::string> environment_of(const Command& command) {
+  std::vector<std::string> entries;
+  for (char** entry = environ; *entry; ++entry) {
+    if (!command.environment.contains(std::string(*entry, std::strcspn(*entry, "=")))) {
+      entries.emplace_back(*entry);
+    }
+  }
+  for (const auto& [name, value] : command.environment) entries.push_back(name + "=" + value);
+  return entries;
+}
+
+std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+Descriptor open_log(const std::string& path) {
+  Descriptor log(::open(path.empty() ? "/dev/null" : path.c_str(),
+                        O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (!log) throw_errno("cannot open " + path);
+  return log;
+}
+
+// A file in memory, unlike a pipe, holds any amount without anyone feeding it.
+Descriptor input_of(const Command& command) {
+  Descriptor file(::memfd_create("input", MFD_CLOEXEC));
+  const auto size = static_cast<ssize_t>(command.input.size());
+  if (!file || ::pwrite(file.get(), command.input.data(), size, 0) != size) {
+    throw_errno("cannot pass input to " + command.words[0]);
+  }
+  return file;
+}
+
+struct Launch {
+  char* const* words;
+  char* const* environment;
+  int input, output;
+  Command::Life life;
+  pid_t parent;
+  volatile int error = 0;  // Written by the child, which shares our memory until it execs.
+};
+
+[[noreturn]] void become(Launch& launch) {
+  for (int number = 1; number < NSIG; ++number) ::signal(number, SIG_DFL);
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  if (launch.life == Command::Life::detached) {
+    ::setsid();
+  } else if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != launch.parent) {
+    ::_exit(127);
+  }
+  ::dup2(launch.input, STDIN_FILENO);
+  ::dup2(launch.output, STDOUT_FILENO);
+  ::dup2(launch.output, STDERR_FILENO);
+  ::closefrom(STDERR_FILENO + 1);
+  ::execvpe(launch.words[0], launch.words, launch.environment);
+  launch.error = errno;
+  ::_exit(127);
+}
+
+// posix_spawn cannot tie a child's life to its parent's, and fork would copy our page tables.
+[[gnu::noinline]] pid_t spawn(Launch& launch) {
+  const pid_t pid = ::vfork();
+  if (pid == 0) become(launch);
+  if (pid < 0) launch.error = errno;
+  return pid;
+}
+
+}  // namespace
+
+ProcessEnd ProcessEnd::from_wait_status(int wait_status) {
+  if (!WIFSIGNALED(wait_status)) return {.status = WEXITSTATUS(wait_status)};
+  return {.status = 128 + WTERMSIG(wait_status), .signal = WTERMSIG(wait_status)};
+}
+
+std::string ProcessEnd::describe() const {
+  if (signal == 0) return fmt::format("exited with status {}", status);
+  const char* name = ::sigabbrev_np(signal);
+  return name ? fmt::format("was killed by SIG{}", name)
+              : fmt::format("was killed by signal {}", signal);
+}
+
+Process::Process(const Command& command) : Process(command, open_log(command.log).get()) {}
+
+Process::Process(const Command& command, int output) : life_(command.life) {
+  TESSEL_CHECK(!command.words.empty(), "a command has no words");
+  const std::vector<std::string> environment = environment_of(command);
+  const std::vector<char*> words = pointers_to(command.words), entries = pointers_to(environment);
+  const Descriptor input = input_of(command);
+  Launch launch{words.data(), entries.data(), input.get(), output, life_, ::getpid()};
+
+  sigset_t all, before;  // No handler of ours may run in the child.
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  pid_ = spawn(launch);
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (launch.error == 0) return;
+  if (pid_ > 0) wait();
+  errno = launch.error;
+  throw_errno("cannot run " + command.words[0]);
+}
+
+Process::~Process() {
+  if (life_ == Command::Life::detached) {
+    poll();
+    return;
+  }
+  signal(SIGKILL);
+  wait();
+}
+
+void Process::signal(int number) {
+  if (!end_) ::kill(pid_, number);
+}
+
+ProcessEnd Process::wait() { return *reap(0); }
+
+std::optional<ProcessEnd> Process::poll() { return reap(WNOHANG); }
+
+std::optional<ProcessEnd> Process::reap(int options) {
+  if (end_) return end_;
+  int wait_status = 0;
+  if (TEMP_FAILURE_RETRY(::waitpid(pid_, &wait_status, options)) != 0) {
+    end_ = ProcessEnd::from_wait_status(wait_status);
+  }
+  return end_;
+}
+
+CommandResult run_command(const Command& command) {
+  int ends[2];
+  if (::pipe2(ends, O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
+  const Descriptor reader(ends[0]);
+  Process process(command, Descriptor(ends[1]).get());
+  CommandResult result;
+  char buffer[16384];
+  while (true) {
+    const ssize_t count = TEMP_FAILURE_RETRY(::read(reader.get(), buffer, sizeof buffer));
+    if (count <= 0) break;
+    result.output.append(buffer, count);
+  }
+  result.end = process.wait();
+  return result;
+}
+
+std::optional<std::string> find_program(const std::string& name) {
+  const std::string home = std::filesystem::path(own_program()).parent_path();
+  const char* path = std::getenv("PATH");
+  std::istringstream folders(
+      fmt::format("{0}:{0}/../libexec/tessel:{1}:/usr/bin:/bin", home, path ? path : ""));
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const std::string candidate = folder + "/" + name;
+    std::error_code ignored;
+    if (!folder.empty() && ::access(candidate.c_str(), X_OK) == 0 &&
+        std::filesystem::is_regular_file(candidate, ignored)) {
+      return candidate;
+    }
+  }
+  return std::nullopt;
+}
+
+std::string own_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
+void allow_many_descriptors() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace tessel

@@ -1,0 +1,81 @@
+// Running other programs. All of it is safe to call from several threads at once.
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/descriptor.h"
+
+namespace tessel {
+
+struct Command {
+  enum class Life {
+    tied,      // Killed when the thread that started it ends.
+    detached,  // Leads a session and process group of its own, and outlives its parent.
+  };
+
+  std::vector<std::string> words;                  // The first is looked for in PATH.
+  std::map<std::string, std::string> environment;  // Added to this process's own.
+  std::string log;    // `Process` appends the output to this file. By default it is dropped.
+  std::string input;  // All of its standard input.
+  Life life = Life::tied;
+};
+
+/// How a process ended.
+struct ProcessEnd {
+  int status = 0;  // Its exit status, or 128 plus the signal.
+  int signal = 0;  // The signal that killed it, if one did.
+
+  static ProcessEnd from_wait_status(int wait_status);
+  bool succeeded() const { return status == 0; }
+  /// Such as "exited with status 3" or "was killed by SIGKILL".
+  std::string describe() const;
+};
+
+/// A child process. Destroying it kills and reaps a tied child, and lets a detached one go.
+class Process {
+ public:
+  /// Throws a WorldError if the program cannot be started.
+  explicit Process(const Command& command);
+  /// As above, with standard output and standard error going to `output`.
+  Process(const Command& command, int output);
+  Process(const Process&) = delete;
+  ~Process();
+
+  pid_t pid() const { return pid_; }
+  /// Does nothing once the process has been reaped, so it never hits a stranger.
+  void signal(int number);
+  ProcessEnd wait();
+  /// Nothing while the process lives.
+  std::optional<ProcessEnd> poll();
+
+ private:
+  std::optional<ProcessEnd> reap(int options);
+
+  pid_t pid_ = -1;
+  Command::Life life_;
+  std::optional<ProcessEnd> end_;
+};
+
+struct CommandResult {
+  ProcessEnd end;
+  std::string output;  // Standard output and standard error, as they were written.
+};
+
+/// Runs a command to its end. Throws a WorldError only if it cannot be started.
+CommandResult run_command(const Command& command);
+
+/// The full path of a program: beside this one, in ../libexec/tessel from there, or in PATH.
+std::optional<std::string> find_program(const std::string& name);
+
+/// The full path of the running program.
+std::string own_program();
+
+/// Raises the limit on open files as far as this user may.
+void allow_many_descriptors();
+
+}  // namespace tessel

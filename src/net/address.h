@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace tessel::net {
+
+struct Address {
+  std::string host;  // An IPv4 address in digits.
+  std::uint16_t port = 0;
+
+  /// As "host:port".
+  std::string text() const;
+  /// Reads "host:port", looking the host up if it is a name. Throws a UserError.
+  static Address parse(const std::string& text);
+  auto operator<=>(const Address&) const = default;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(host, port);
+  }
+};
+
+/// The ports that a site's firewall leaves open. By default the kernel picks any.
+struct PortRange {
+  std::uint16_t first = 0, last = 0;
+
+  /// Reads "first-last", or "" for any. Throws a UserError.
+  static PortRange parse(const std::string& text);
+};
+
+inline constexpr char loopback[] = "127.0.0.1";
+
+/// The address that other machines reach this one by. `interface` is a name ("ib0"), an address,
+/// or a subnet ("10.1.0.0/16"); if it is empty, the interface of the default route is taken, then
+/// the first that is up, then loopback. Throws a UserError that lists the choices.
+std::string own_host(const std::string& interface);
+
+/// The name of the interface that has the address `host`.
+std::string interface_of(const std::string& host);
+
+std::string host_name();
+
+/// A port that is free just now, for a program that cannot be handed an open socket. It is not
+/// one that the kernel would give to an outgoing connection meanwhile.
+std::uint16_t free_port(const std::string& host, PortRange ports);
+
+}  // namespace tessel::net

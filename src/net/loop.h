@@ -1,0 +1,43 @@
+// An event loop. Asio does the work, and is compiled only in loop.cpp.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+
+namespace tessel::net {
+
+using Callback = std::function<void()>;
+using Clock = std::chrono::steady_clock;
+
+/// Something that a loop is waiting for. Once the last copy is destroyed or reset, its callback
+/// is never called again. A callback may destroy its own Wait. A Wait must not outlive its loop.
+using Wait = std::shared_ptr<void>;
+
+/// Calls callbacks, one at a time, on the thread that calls `run`. Only `post` and `stop` may be
+/// called from other threads. A callback's exception comes out of `run`.
+class Loop {
+ public:
+  Loop();
+  ~Loop();
+
+  /// Returns after `stop`, and may then be called again.
+  void run();
+  void stop();
+  void post(Callback callback);
+
+  [[nodiscard]] Wait after(Clock::duration delay, Callback callback);
+  /// The first call comes after one period. Missed calls are not made up for.
+  [[nodiscard]] Wait every(Clock::duration period, Callback callback);
+  /// Each time the signal arrives.
+  [[nodiscard]] Wait on_signal(int number, Callback callback);
+  /// For as long as `fd` has something to read, or is at its end. The caller still owns `fd`.
+  [[nodiscard]] Wait while_readable(int fd, Callback callback);
+  [[nodiscard]] Wait while_writable(int fd, Callback callback);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tessel::net
