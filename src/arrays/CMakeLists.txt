@@ -1,0 +1,1 @@
+tessel_component(arrays tessel_types)

@@ -1,0 +1,118 @@
+#include "arrays/memory.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <cstdlib>
+#include <cstring>
+#include <mutex>
+#include <new>
+#include <vector>
+
+namespace tessel::arrays {
+namespace {
+
+constexpr std::size_t kLine = 64, kPage = 4096, kHugePage = 2 << 20;
+constexpr std::size_t kLeastMapped = 64 << 10;  // Below this, malloc does better.
+constexpr std::size_t kSpareMappings = 8;
+
+std::size_t round_up(std::size_t bytes, std::size_t unit) {
+  return (bytes + unit - 1) / unit * unit;
+}
+
+/// Leaves a page for the stagger. A last huge page that would be mostly full is taken whole.
+std::size_t mapped_length(std::size_t bytes) {
+  const std::size_t length = round_up(bytes + kPage, kPage), huge = round_up(length, kHugePage);
+  return huge - length <= std::min(length / 4, kHugePage / 2) ? huge : length;
+}
+
+char* map(std::size_t length) {
+  const std::size_t slack = length >= kHugePage ? kHugePage : 0;
+  void* const mapping = mmap(nullptr, length + slack, PROT_READ | PROT_WRITE,
+                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (mapping == MAP_FAILED) throw std::bad_alloc();
+  char* const start = static_cast<char*>(mapping);
+  if (slack == 0) return start;
+  const std::size_t skipped = -reinterpret_cast<std::uintptr_t>(start) % kHugePage;
+  if (skipped > 0) munmap(start, skipped);
+  munmap(start + skipped + length, slack - skipped);
+  madvise(start + skipped, length, MADV_HUGEPAGE);
+  return start + skipped;
+}
+
+/// Freed mappings, newest last. Before it maps more it unmaps as much of them, so keeping them
+/// never raises the peak.
+class Pool {
+ public:
+  struct Taken {
+    char* data;
+    bool used;
+  };
+
+  Taken take(std::size_t length) {
+    const std::lock_guard lock(mutex_);
+    const auto found = std::find_if(spare_.rbegin(), spare_.rend(),
+                                    [&](const Mapping& spare) { return spare.length == length; });
+    if (found != spare_.rend()) {
+      char* const data = found->data;
+      spare_.erase(std::next(found).base());
+      return {data, true};
+    }
+    for (std::size_t freed = 0; freed < length && !spare_.empty();) freed += unmap_oldest();
+    // Steps of 9 lines visit all 64 offsets in a page, and keep neighbours far apart.
+    return {map(length) + (mapped_++ * 9 * kLine) % kPage, false};
+  }
+
+  void give_back(char* data, std::size_t length) {
+    const std::lock_guard lock(mutex_);
+    spare_.push_back({data, length});
+    if (spare_.size() > kSpareMappings) unmap_oldest();
+  }
+
+ private:
+  struct Mapping {
+    char* data;
+    std::size_t length;
+  };
+
+  std::size_t unmap_oldest() {
+    const auto [data, length] = spare_.front();
+    munmap(data - reinterpret_cast<std::uintptr_t>(data) % kPage, length);
+    spare_.erase(spare_.begin());
+    return length;
+  }
+
+  std::mutex mutex_;
+  std::vector<Mapping> spare_;
+  std::size_t mapped_ = 0;
+};
+
+Pool& pool() {
+  static Pool& the_pool = *new Pool;  // Outlives every buffer.
+  return the_pool;
+}
+
+}  // namespace
+
+Buffer::Buffer(std::size_t bytes, Start start) : size_(bytes) {
+  if (bytes == 0) return;
+  bool used = true;
+  if (bytes < kLeastMapped) {
+    data_ = static_cast<char*>(std::aligned_alloc(kLine, round_up(bytes, kLine)));
+    if (!data_) throw std::bad_alloc();
+  } else {
+    const Pool::Taken taken = pool().take(mapped_length(bytes));
+    data_ = taken.data, used = taken.used;
+  }
+  if (used && start == Start::zeros) std::memset(data_, 0, bytes);
+}
+
+Buffer::~Buffer() {
+  if (size_ < kLeastMapped)
+    std::free(data_);
+  else
+    pool().give_back(data_, mapped_length(size_));
+}
+
+}  // namespace tessel::arrays
