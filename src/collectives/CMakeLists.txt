@@ -1,0 +1,1 @@
+tessel_component(collectives tessel_transport)

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <cstring>
+#include <span>
+#include <vector>
+
+#include "collectives/team.h"
+
+namespace tessel::collectives {
+
+using Bytes = std::vector<std::byte>;
+
+/// Bytes for a rank, or from one.
+struct Parcel {
+  int rank = 0;
+  Bytes bytes;
+
+  template <class Value>
+  static Parcel of(int rank, const std::vector<Value>& values) {
+    const auto bytes = std::as_bytes(std::span(values));
+    return {rank, Bytes(bytes.begin(), bytes.end())};
+  }
+  template <class Value>
+  std::span<const Value> as() const {
+    return {reinterpret_cast<const Value*>(bytes.data()), bytes.size() / sizeof(Value)};
+  }
+};
+
+/// Delivers each parcel to its rank, which need not expect it, and returns those sent here, in the
+/// order of their senders' ranks. Parcels from one sender keep their order, and empty ones arrive.
+///
+/// Short parcels travel together through a few intermediate workers, so a worker sends O(log P)
+/// messages, and one more for each long parcel.
+std::vector<Parcel> all_to_all(Team& team, std::vector<Parcel> parcels);
+
+}  // namespace tessel::collectives

@@ -1,0 +1,69 @@
+// Collectives for set-up and reporting. They take O(log P) steps, and are not counted as rounds.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <type_traits>
+#include <vector>
+
+#include "collectives/all_to_all.h"
+#include "collectives/team.h"
+
+namespace tessel::collectives {
+
+void barrier(Team& team);
+
+/// Returns the `bytes` of `root` everywhere.
+Bytes broadcast(Team& team, int root, std::span<const std::byte> bytes);
+
+/// Every worker's bytes, of any lengths, by rank: on rank 0 only, or on all.
+std::vector<Bytes> gather(Team& team, std::span<const std::byte> bytes);
+std::vector<Bytes> all_gather(Team& team, std::span<const std::byte> bytes);
+
+/// All workers' values, one worker's after another's.
+template <class Value>
+std::vector<Value> concatenate(Team& team, const std::vector<Value>& values) {
+  static_assert(std::is_trivially_copyable_v<Value>);
+  std::vector<Value> all;
+  for (const Bytes& bytes : all_gather(team, std::as_bytes(std::span(values)))) {
+    const auto* first = reinterpret_cast<const Value*>(bytes.data());
+    all.insert(all.end(), first, first + bytes.size() / sizeof(Value));
+  }
+  return all;
+}
+
+/// Element by element, the sums of the `counts` of all lower ranks.
+std::vector<std::int64_t> exclusive_sums(Team& team, std::span<const std::int64_t> counts);
+
+/// Replaces each of `values` by `combine` of all workers' values there, in rank order.
+/// The grouping depends on the number of workers, so `combine` should be exactly associative.
+template <class Value, class Combine>
+void combine_each(Team& team, std::span<Value> values, Combine combine) {
+  static_assert(std::is_trivially_copyable_v<Value>);
+  auto* bytes = reinterpret_cast<std::byte*>(values.data());
+  const Field field{values.size(),
+                    sizeof(Value),
+                    bytes,
+                    0,
+                    bytes,
+                    [&](std::byte* left, const std::byte* right, std::size_t count) {
+                      auto* lefts = reinterpret_cast<Value*>(left);
+                      const auto* rights = reinterpret_cast<const Value*>(right);
+                      for (std::size_t i = 0; i < count; ++i)
+                        lefts[i] = combine(lefts[i], rights[i]);
+                    }};
+  team.all_reduce_by_rank({&field, 1});
+}
+
+template <class Value, class Combine>
+Value combine_all(Team& team, Value value, Combine combine) {
+  combine_each(team, std::span(&value, 1), combine);
+  return value;
+}
+
+std::int64_t sum_of_all(Team& team, std::int64_t value);
+std::int64_t max_of_all(Team& team, std::int64_t value);
+
+}  // namespace tessel::collectives

@@ -1,0 +1,1 @@
+tessel_component(transport tessel_base)
