@@ -1,0 +1,1 @@
+tessel_component(syntax tessel_base)

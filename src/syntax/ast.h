@@ -1,0 +1,195 @@
+// A program as it was written. The parser does not know what names mean, so `[a, b]` is a
+// `bracket` whether it turns out to be a region, a small array or the indices of a statement.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/source.h"
+
+namespace tessel::syntax {
+
+struct Name {
+  std::string text;
+  Span span;
+};
+
+struct Expr {
+  enum class Kind {
+    integer,       // `integer`
+    real,          // `real`
+    imaginary,     // `real`
+    boolean,       // `integer`
+    string,        // Pieces, each a `text` or a `hole`.
+    text,          // `text`, with escapes replaced.
+    hole,          // The value. `text` is its format.
+    name,          // `text`
+    unknown_size,  // ?
+    unary,         // `text` is the operator.
+    binary,        // `text` is the operator, which may be .. by in of at or @.
+    conditional,   // condition, if true, if false
+    call,          // The callee, then the arguments.
+    subscript,     // What is subscripted, and a `bracket`.
+    field,         // The tuple. `text` is the field's name or number.
+    tuple,         // The fields.
+    named,         // `text = operand`, in a tuple or among arguments.
+    bracket,       // The items, then any `clause`s.
+    clause,        // `text` is where or per.
+    fill,          // [value; length]
+    scan,          // The use of a reduction. `text` is "exclusive" or empty.
+  };
+  bool is(Kind wanted, std::string_view spelling) const {
+    return kind == wanted && text == spelling;
+  }
+
+  Kind kind = Kind::name;
+  Span span;
+  std::string text;
+  std::vector<Expr> operands;
+  std::int64_t integer = 0;
+  double real = 0;
+  int height = 1;  // Of this tree. The parser bounds it, so later stages may recurse.
+};
+
+struct TypeExpr {
+  enum class Kind {
+    name,      // `name`
+    tuple,     // `parts`, with `field_names` if it is a record.
+    small,     // `parts[0]`, `extent` times.
+    array,     // [extent] parts[0]
+    function,  // fn
+    region,    // region
+  };
+  Kind kind = Kind::name;
+  Span span;
+  std::string name;
+  std::vector<TypeExpr> parts;
+  std::vector<Name> field_names;
+  std::optional<Expr> extent;
+  std::optional<Name> storage;  // sparse or dense
+  std::optional<Expr> border;
+};
+
+struct Stmt;
+using Block = std::vector<Stmt>;
+
+/// A pattern is a name or a tuple of patterns.
+struct Declare {
+  enum class Kind { let, var, param, input, region, direction };
+  Kind kind = Kind::let;
+  Expr pattern;
+  std::optional<TypeExpr> type;
+  std::optional<Expr> value;  // For an input, its path.
+};
+
+struct Assign {
+  Expr target;
+  std::string operation;  // "+" for +=, and empty for =.
+  Expr value;
+};
+
+struct Evaluate {
+  Expr call;
+};
+
+/// [domain] statement, or [domain] { statements }
+struct Prefixed {
+  Expr domain;
+  Block body;
+};
+
+struct If {
+  Expr condition;
+  Block then, otherwise;
+};
+
+struct Loop {
+  struct Counter {
+    Name name;
+    Expr range;
+    bool reverse = false;
+  };
+  bool iterate = false;
+  std::optional<Counter> counter;
+  std::optional<Expr> condition;
+  Block body;
+};
+struct Break {};
+struct Continue {};
+
+struct Return {
+  std::optional<Expr> value;
+};
+
+struct Print {
+  std::vector<Expr> values;
+};
+
+struct Assert {
+  Expr condition;
+  std::optional<Expr> message;
+};
+
+struct Output {
+  Name name;
+  Expr value;
+};
+
+/// read array from path, or write array to path
+struct Transfer {
+  bool write = false;
+  Expr array, path;
+};
+
+struct Parameter {
+  Name name;
+  TypeExpr type;
+  bool inout = false;
+  std::optional<Expr> default_value;
+};
+
+/// The body `= value` is kept as a block that returns the value.
+struct Function {
+  Name name;
+  std::vector<Name> generics;
+  std::vector<Parameter> parameters;
+  std::optional<TypeExpr> result;
+  Block body;
+  std::optional<Name> library;  // Of an extern function, which has no body.
+};
+
+struct Reduction {
+  struct Step {
+    Name name;
+    std::optional<Name> argument;
+    Block body;
+  };
+  Name name;
+  std::vector<Name> generics;
+  std::vector<Parameter> parameters, inputs;
+  bool commutative = false;
+  std::optional<TypeExpr> state;
+  std::optional<Step> identity, accumulate, accumulate_run, combine, finalize;
+};
+
+struct Record {
+  Name name;
+  TypeExpr fields;
+};
+
+struct Import {
+  Name name;
+  bool is_path = false;
+};
+
+struct Stmt {
+  std::variant<Declare, Assign, Evaluate, Prefixed, If, Loop, Break, Continue, Return, Print,
+               Assert, Output, Transfer, Function, Reduction, Record, Import>
+      node;
+  Span span;
+};
+
+}  // namespace tessel::syntax

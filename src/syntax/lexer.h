@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "base/source.h"
+
+namespace tessel::syntax {
+
+struct Token {
+  enum class Kind {
+    name,
+    keyword,  // Only words that would be ambiguous as names. `of`, `state` and the like are names.
+    symbol,
+    integer,
+    real,
+    imaginary,
+    string,           // With its quotes, escapes and holes as written.
+    unclosed_string,  // The parser reports this and `stray`, when it meets them.
+    stray,
+    end,
+  };
+  Kind kind = Kind::end;
+  std::string_view text;
+  Span span;
+  bool starts_line = false;
+};
+
+/// The tokens in the part `within` of a file's `text`, and then one of kind `end`.
+std::vector<Token> tokenize(std::string_view text, Span within);
+
+/// Where the `{...}` hole that opens at `open` in a string's `text` closes, or npos.
+std::size_t end_of_hole(std::string_view text, std::size_t open);
+
+}  // namespace tessel::syntax
