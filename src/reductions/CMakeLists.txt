@@ -1,0 +1,1 @@
+tessel_component(reductions tessel_arrays tessel_collectives tessel_plan)

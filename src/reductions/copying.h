@@ -1,0 +1,61 @@
+// Moving values whose size is known only at run time, without a call for each.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <type_traits>
+
+namespace tessel::reductions {
+
+/// Calls `work(bytes)`, with a compile-time constant for the common sizes.
+template <class Work>
+decltype(auto) with_size(std::size_t bytes, Work work) {
+  switch (bytes) {
+    case 1:
+      return work(std::integral_constant<std::size_t, 1>());
+    case 4:
+      return work(std::integral_constant<std::size_t, 4>());
+    case 8:
+      return work(std::integral_constant<std::size_t, 8>());
+    case 16:
+      return work(std::integral_constant<std::size_t, 16>());
+    default:
+      return work(bytes);
+  }
+}
+
+/// to[i] = from[places[i]].
+template <class Place>
+void gather(char* to, const char* from, const Place* places, std::int64_t count,
+            std::size_t bytes) {
+  with_size(bytes, [=](auto size) {
+    for (std::int64_t i = 0; i < count; ++i)
+      std::memcpy(to + i * size, from + places[i] * size, size);
+  });
+}
+
+/// to[places[i]] = from[i].
+template <class Place>
+void scatter(char* to, const char* from, const Place* places, std::int64_t count,
+             std::size_t bytes) {
+  with_size(bytes, [=](auto size) {
+    for (std::int64_t i = 0; i < count; ++i)
+      std::memcpy(to + places[i] * size, from + i * size, size);
+  });
+}
+
+/// to[i * to_step] = from[i * from_step].
+inline void copy_strided(char* to, std::int64_t to_step, const char* from, std::int64_t from_step,
+                         std::int64_t count, std::size_t bytes) {
+  if (to_step == 1 && from_step == 1) {
+    if (count > 0) std::memcpy(to, from, count * bytes);
+    return;
+  }
+  with_size(bytes, [=](auto size) {
+    for (std::int64_t i = 0; i < count; ++i)
+      std::memcpy(to + i * to_step * size, from + i * from_step * size, size);
+  });
+}
+
+}  // namespace tessel::reductions

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "arrays/array.h"
+#include "collectives/team.h"
+#include "reductions/operation.h"
+
+namespace tessel::reductions {
+
+class Table;
+
+/// A reduction by key or along dimensions, from the sweep that fills a table for each tile to the
+/// delivery of the results.
+///
+/// Within a tile a key's elements are taken in the order given. The tiles that touched it then
+/// combine along the fixed tree. Calls that name different tiles may run on different threads.
+class Keyed {
+ public:
+  Keyed(collectives::Team& team, Operation operation);
+  Keyed(Keyed&&) noexcept;
+  ~Keyed();
+
+  struct Source {
+    /// The sweep's positions for each of this worker's tiles, in order.
+    std::vector<arrays::Box> boxes;
+    /// Every worker gives all the elements to its first tile, so nothing need be sent.
+    bool replicated = false;
+    /// The sweep's dimensions whose positions are the target's; or none, if keys come in columns.
+    std::vector<int> dimensions;
+  };
+  void begin(arrays::SharedLayout target, const Source& source);
+
+  /// The Group stage. `keys` are row-major positions in the target, or null if dimensions are keys.
+  void add(const kernel::Context& context, int tile, const arrays::Box& block,
+           const Elements& elements, const std::int64_t* keys);
+
+  struct Delivery {
+    Keyed* reduction;
+    arrays::Array* target;  // Has the layout given to `begin`.
+  };
+  /// The Deliver step: writes every element of the targets. All share one set of messages.
+  static void deliver(collectives::Team& team, std::span<const Delivery> deliveries);
+
+ private:
+  friend class Courier;
+
+  collectives::Team* team_;
+  Operation operation_;
+  arrays::SharedLayout target_;
+  bool replicated_ = false, by_dimensions_ = false;
+  std::vector<std::unique_ptr<Table>> tables_;
+};
+
+}  // namespace tessel::reductions

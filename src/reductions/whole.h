@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "arrays/memory.h"
+#include "collectives/team.h"
+#include "reductions/operation.h"
+
+namespace tessel::reductions {
+
+/// A whole reduction, from the sweep that fills its tiles' states to the round that combines them.
+/// It lasts as long as the job, and must not move between `end` and `finish`.
+///
+/// Calls that name different tiles may run on different threads, each with a context of its own.
+class Whole {
+ public:
+  Whole(collectives::Team& team, Operation operation);
+
+  /// Makes the state of each of this worker's tiles the identity. If the sweep is `replicated`,
+  /// every worker gives all the elements to its first tile, and no round is needed.
+  void begin(bool replicated = false);
+
+  char* state(int tile) { return states_.data() + (tile - first_tile_) * stride_; }
+  /// The Accumulate stage.
+  void add(const kernel::Context& context, int tile, const Elements& elements);
+  /// Appends the state of the elements that come next, such as those of a slab's closed lanes.
+  void append(const kernel::Context& context, int tile, const char* state);
+
+  /// The tiles' states are complete, and will ride in the team's next round.
+  void end();
+  /// The Round step: waits for that round, which it starts if nobody has, and finalizes the result
+  /// into the frame. So of several reductions that have all ended, only the first costs a round.
+  void finish();
+
+ private:
+  collectives::Team* team_;
+  Operation operation_;
+  int first_tile_;
+  std::size_t stride_;
+  arrays::Buffer states_;
+  bool replicated_ = false;
+  std::optional<collectives::Team::Ticket> ticket_;
+};
+
+}  // namespace tessel::reductions
