@@ -1,0 +1,17 @@
+#pragma once
+
+#include "job/host.h"
+#include "job/job.h"
+#include "transport/endpoint.h"
+
+namespace tessel::runtime {
+
+/// Runs this worker's share of a job to its end, from the host's saved images if it has any. Every
+/// worker of `endpoint` calls it, on the thread that made the endpoint.
+///
+/// A program's own error is a UserError with the same text on every worker. One that a single
+/// worker can see, such as a damaged part of a file, may be thrown by that worker alone. Trouble in
+/// the world is a WorldError.
+void run(const job::Job& job, transport::Endpoint& endpoint, job::Host& host);
+
+}  // namespace tessel::runtime
