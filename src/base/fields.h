@@ -1,0 +1,8 @@
+#pragma once
+
+/// Lists the members of a struct that base/encoding.h turns into bytes.
+#define TESSEL_FIELDS(...)           \
+  template <class Archive>           \
+  void serialize(Archive& archive) { \
+    archive(__VA_ARGS__);            \
+  }

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+namespace tessel::checkpoint {
+
+/// What the stores under `scratch` really hold, with every checksum recomputed:
+///
+///   {"checkpoints": [{"job", "epoch", "iteration", "recorded", "tiles": [...], "damaged": [...]}],
+///    "records": [{"job", "epoch", "iteration", "machines": [...], "holders": [...]}]}
+///
+/// `tiles` are the intact ones. `recorded` says that this store's record names the checkpoint; one
+/// that it does not name is half written or half overwritten, so damage there means nothing.
+/// A store may be in use meanwhile. Throws a UserError if `scratch` is not a directory.
+nlohmann::json verify(const std::filesystem::path& scratch);
+
+}  // namespace tessel::checkpoint

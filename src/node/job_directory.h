@@ -1,0 +1,53 @@
+// What nodes and clients use of a job's directory:
+//
+//   keys/            from net::make_keys, before any node starts
+//   addresses/NAME   where each node, and the client, listens
+//   witness          the latest iteration that a client heard was saved
+//   ended            changes whenever the job ends, so that nodes which missed the end leave too
+//
+// A node needs only a copy of keys/ and addresses/, taken once the Client has been made.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "net/keys.h"
+
+namespace tessel::node {
+
+class JobDirectory {
+ public:
+  static constexpr char client_name[] = "client";
+
+  /// Throws a UserError if it has no usable keys.
+  explicit JobDirectory(std::filesystem::path path);
+
+  std::filesystem::path keys() const { return path_ / "keys"; }
+  const net::Credentials& credentials() const { return credentials_; }
+  /// Differs from job to job, because their keys do.
+  const std::string& job_name() const { return job_name_; }
+
+  /// These two do nothing if the directory cannot be written.
+  void publish(const std::string& name, const std::string& address) const;
+  void withdraw(const std::string& name, const std::string& address) const;
+  /// The client's address, and up to `limit` others drawn at random.
+  std::vector<std::string> addresses(std::size_t limit) const;
+
+  std::int64_t witnessed() const;
+  /// Not synced: after a power cut it may be too low, which is safe.
+  void witness(std::int64_t iteration);
+
+  std::string end_mark() const;
+  void mark_end() const;
+
+ private:
+  std::filesystem::path path_;
+  net::Credentials credentials_;
+  std::string job_name_;
+  FileDescriptor witness_;
+};
+
+}  // namespace tessel::node

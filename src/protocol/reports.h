@@ -1,0 +1,57 @@
+// What a job on several machines tells its user.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/errors.h"
+#include "base/fields.h"
+
+namespace tessel::protocol {
+
+struct Event {
+  enum class Kind : std::uint8_t {
+    started,  // The workers are starting, for the first time since the job was submitted.
+    saved,    // `iteration` is saved.
+    failed,   // `text` failed. `iteration` is the furthest known to be complete.
+    resumed,  // The workers compute again from `iteration`.
+    paused,   // `text` is the reason, with what to do.
+    notice,   // `text` is worth a line on standard error.
+  };
+  Kind kind = Kind::notice;
+  std::int64_t iteration = 0;
+  std::string text;
+  int processes = 0, machines = 0;  // For `started` and `resumed`.
+  TESSEL_FIELDS(kind, iteration, text, processes, machines)
+};
+
+struct Outcome {
+  ExitStatus status = ExitStatus::done;
+  bool stopped = false;  // On request. The status is then `try_later`.
+  std::string message;   // Unless it is done: a whole explanation.
+  std::string summary;   // If it is done: an encoded job::Summary.
+  TESSEL_FIELDS(status, stopped, message, summary)
+};
+
+struct Status {
+  struct Worker {
+    int rank = 0, pid = 0;
+    TESSEL_FIELDS(rank, pid)
+  };
+  struct Machine {
+    std::string name, scratch, address;
+    int pid = 0;
+    bool coordinator = false;
+    std::vector<Worker> workers;  // None on a spare.
+    std::string etcd;             // The client URL of its etcd member, if it runs one.
+    TESSEL_FIELDS(name, scratch, address, pid, coordinator, workers, etcd)
+  };
+  std::string state;   // "starting", "running", "recovering", "paused" or "ending".
+  std::string reason;  // Why it is paused.
+  std::int64_t iteration = 0, saved = 0;
+  std::vector<Machine> machines;
+  TESSEL_FIELDS(state, reason, iteration, saved, machines)
+};
+
+}  // namespace tessel::protocol
