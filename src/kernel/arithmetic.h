@@ -68,7 +68,7 @@ inline T remainder(T x, T y) {
 
 /// By repeated squaring, so `x^2` is exactly `x * x`. A negative power is the reciprocal of the
 /// positive one; of an integer other than 1 or -1 it is 0.
-template <class T, Integer Exponent>
+template <Number T, Integer Exponent>
 inline T power(T x, Exponent exponent) {
   // Written out, so that the commonest powers are no loop for the vectoriser to see through.
   if (exponent == 2) return multiply(x, x);

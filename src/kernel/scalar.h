@@ -38,6 +38,8 @@ template <class T>
 concept Real = Integer<T> || Float<T>;
 template <class T>
 concept ComplexNumber = __is_same(T, c64) || __is_same(T, c128);
+template <class T>
+concept Number = Real<T> || ComplexNumber<T>;
 
 namespace detail {
 inline uint32_t to_unsigned(int32_t x) { return uint32_t(x); }

@@ -1,0 +1,2 @@
+pkg_check_modules(ffi REQUIRED IMPORTED_TARGET GLOBAL libffi)
+tessel_component(interpret tessel_tree tessel_files PkgConfig::ffi ${CMAKE_DL_LIBS})
