@@ -1,1 +1,1 @@
-tessel_component(arrays tessel_types)
+tessel_component(arrays tessel_types tessel_collectives)
