@@ -1,1 +1,12 @@
-tessel_component(files tessel_types)
+pkg_check_modules(zip REQUIRED IMPORTED_TARGET GLOBAL libzip)
+find_library(SEGYIO_LIBRARY segyio REQUIRED)
+tessel_component(files tessel_types PkgConfig::zip ${SEGYIO_LIBRARY})
+target_compile_options(tessel_files PRIVATE -fopenmp-simd)
+
+# HDF5 is loaded on first use (hdf5_library.h), so only its headers and its name are needed here.
+pkg_search_module(hdf5 REQUIRED hdf5-serial hdf5)
+find_library(HDF5_LIBRARY NAMES hdf5_serial hdf5 HINTS ${hdf5_LIBRARY_DIRS} REQUIRED)
+execute_process(COMMAND ${CMAKE_OBJDUMP} -p ${HDF5_LIBRARY} OUTPUT_VARIABLE hdf5_headers)
+string(REGEX MATCH "SONAME +([^\n]+)" hdf5_soname "${hdf5_headers}")
+target_compile_definitions(tessel_files PRIVATE TESSEL_HDF5_SONAME="${CMAKE_MATCH_1}")
+target_include_directories(tessel_files SYSTEM PRIVATE ${hdf5_INCLUDE_DIRS})

@@ -17,8 +17,6 @@
 
 namespace tessel::files {
 
-class Source;
-
 /// For one thread at a time.
 class Reader {
  public:
@@ -49,8 +47,9 @@ class Reader {
   void read_entries(Share share, const EntryVisitor& visit);
 
  private:
+  struct Opened;
   Declared array_;
-  std::unique_ptr<Source> source_;
+  std::unique_ptr<Opened> opened_;
 };
 
 /// The extent of `array`'s `dimension` according to the file: the `?` of a region. Only the length

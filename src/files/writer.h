@@ -10,15 +10,18 @@
 #include <string>
 
 #include "base/file.h"
+#include "files/elements.h"
 #include "files/location.h"
 #include "files/shapes.h"
 
 namespace tessel::files {
 
+class Temporary;
+
 /// What a Writer needs to know of a Draft: plain bytes, to send to other processes.
 struct DraftAddress {
   char path[4096] = {};
-  std::int64_t data_offset = 0;
+  std::int64_t data_offset = 0, entries = 0;
 };
 
 struct DraftOptions {
@@ -47,10 +50,8 @@ class Draft {
   void publish(Durability durability);
 
  private:
-  class Temporary;
   Location location_;
   Declared array_;
-  DraftOptions options_;
   std::unique_ptr<Temporary> file_;
   DraftAddress address_;
 };
@@ -72,11 +73,13 @@ class Writer {
   void finish(Durability durability);
 
  private:
+  Location location_;
   Format format_;
   Declared array_;
   Share share_;
   FileDescriptor file_;
-  std::int64_t data_offset_;
+  std::int64_t data_offset_, entries_;
+  Element element_;
   Bytes buffer_;
 };
 
