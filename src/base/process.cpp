@@ -35,16 +35,16 @@ std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
   return pointers;
 }
 
-Descriptor open_log(const std::string& path) {
-  Descriptor log(::open(path.empty() ? "/dev/null" : path.c_str(),
-                        O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+FileDescriptor open_log(const std::string& path) {
+  FileDescriptor log(::open(path.empty() ? "/dev/null" : path.c_str(),
+                            O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!log) throw_errno("cannot open " + path);
   return log;
 }
 
 // A file in memory, unlike a pipe, holds any amount without anyone feeding it.
-Descriptor input_of(const Command& command) {
-  Descriptor file(::memfd_create("input", MFD_CLOEXEC));
+FileDescriptor input_of(const Command& command) {
+  FileDescriptor file(::memfd_create("input", MFD_CLOEXEC));
   const auto size = static_cast<ssize_t>(command.input.size());
   if (!file || ::pwrite(file.get(), command.input.data(), size, 0) != size) {
     throw_errno("cannot pass input to " + command.words[0]);
@@ -108,7 +108,7 @@ Process::Process(const Command& command, int output) : life_(command.life) {
   TESSEL_CHECK(!command.words.empty(), "a command has no words");
   const std::vector<std::string> environment = environment_of(command);
   const std::vector<char*> words = pointers_to(command.words), entries = pointers_to(environment);
-  const Descriptor input = input_of(command);
+  const FileDescriptor input = input_of(command);
   Launch launch{words.data(), entries.data(), input.get(), output, life_, ::getpid()};
 
   sigset_t all, before;  // No handler of ours may run in the child.
@@ -151,8 +151,8 @@ std::optional<ProcessEnd> Process::reap(int options) {
 CommandResult run_command(const Command& command) {
   int ends[2];
   if (::pipe2(ends, O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
-  const Descriptor reader(ends[0]);
-  Process process(command, Descriptor(ends[1]).get());
+  const FileDescriptor reader(ends[0]);
+  Process process(command, FileDescriptor(ends[1]).get());
   CommandResult result;
   char buffer[16384];
   while (true) {

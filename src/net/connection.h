@@ -6,7 +6,7 @@
 #include <span>
 #include <string>
 
-#include "base/descriptor.h"
+#include "base/file.h"
 #include "net/address.h"
 #include "net/keys.h"
 #include "net/loop.h"
@@ -66,6 +66,6 @@ std::unique_ptr<Connection> connect(Loop& loop, const Security& security, const 
                                     Clock::duration patience = std::chrono::seconds(10));
 
 /// Frames without TLS, over one end of a socket pair that is shared with a child process.
-std::unique_ptr<Connection> adopt(Loop& loop, Descriptor socket);
+std::unique_ptr<Connection> adopt(Loop& loop, FileDescriptor socket);
 
 }  // namespace tessel::net

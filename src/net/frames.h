@@ -8,18 +8,19 @@
 #include <utility>
 #include <vector>
 
-#include "base/descriptor.h"
+#include "base/file.h"
 
 namespace tessel::net {
 
 /// Two connected local sockets.
-std::pair<Descriptor, Descriptor> socket_pair();
+std::pair<FileDescriptor, FileDescriptor> socket_pair();
 
 /// Copies of `descriptors` go with the frame. Throws a WorldError if the peer is gone.
 void write_frame(int socket, std::string_view frame, std::span<const int> descriptors = {});
 
 /// Nothing if the peer is gone. Descriptors that came with the frame are added to `descriptors`.
-std::optional<std::string> read_frame(int socket, std::vector<Descriptor>* descriptors = nullptr);
+std::optional<std::string> read_frame(int socket,
+                                      std::vector<FileDescriptor>* descriptors = nullptr);
 
 /// Waits up to `milliseconds` for `read_frame` to have something to say.
 bool readable(int socket, int milliseconds = 0);

@@ -26,7 +26,4 @@ Credentials issue_credentials(const std::filesystem::path& keys,
                               const std::vector<std::string>& hosts,
                               const std::filesystem::path& directory);
 
-/// Unguessable hexadecimal digits, for naming a job or an incarnation.
-std::string random_name(int digits = 16);
-
 }  // namespace tessel::net

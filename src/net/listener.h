@@ -25,7 +25,7 @@ class Listener {
   Security security_;
   OnConnection on_connection_;
   Address address_;
-  Descriptor socket_;
+  FileDescriptor socket_;
   std::list<std::unique_ptr<Connection>> unproved_;  // The oldest first.
   Wait wait_;
 };

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/descriptor.h"
+#include "base/file.h"
 
 namespace tessel::node {
 
@@ -16,7 +16,7 @@ struct CoreRequest {
 /// Cores that no other Tessel process on this host will pin a worker to while this lives.
 struct CoreClaim {
   std::vector<std::vector<int>> cores;  // For each worker. Empty if they should not be pinned.
-  std::vector<Descriptor> locks;
+  std::vector<FileDescriptor> locks;
 };
 
 /// Claims a core for every thread, or nothing if there are too few free ones, or if the

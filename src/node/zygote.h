@@ -7,22 +7,22 @@
 #include <string>
 #include <vector>
 
-#include "base/descriptor.h"
+#include "base/file.h"
 #include "net/loop.h"
 
 namespace tessel::node {
 
 /// What a new worker process is given.
 struct WorkerStart {
-  int index = 0;                   // Among those started together.
-  std::string order;               // The same for all of them.
-  std::vector<Descriptor> shared;  // Likewise, such as memory that they share.
-  Descriptor channel;              // To its starter; see net/frames.h.
+  int index = 0;                       // Among those started together.
+  std::string order;                   // The same for all of them.
+  std::vector<FileDescriptor> shared;  // Likewise, such as memory that they share.
+  FileDescriptor channel;              // To its starter; see net/frames.h.
 };
 
 struct Worker {
   pid_t pid = 0;
-  Descriptor channel;  // For net::adopt.
+  FileDescriptor channel;  // For net::adopt.
 };
 
 /// How a worker ended.
@@ -76,7 +76,8 @@ class Zygote {
 
   Main main_;
   pid_t pid_ = -1;
-  Descriptor control_, ends_;
+  int batch_number_ = 0;
+  FileDescriptor control_, ends_;
   std::vector<pid_t> workers_;  // By index; 0 once ended.
   OnEnd on_end_;
   net::Wait wait_;

@@ -1,0 +1,2 @@
+pkg_check_modules(hwloc REQUIRED IMPORTED_TARGET GLOBAL hwloc)
+tessel_component(node tessel_etcd PkgConfig::hwloc)

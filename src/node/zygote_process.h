@@ -1,0 +1,34 @@
+// The inside of the zygote's process, and what passes between it and its parent.
+#pragma once
+
+#include "base/encoding.h"
+#include "node/zygote.h"
+
+namespace tessel::node {
+
+/// Kills all workers and starts `count` new ones. It carries the shared descriptors, and the next
+/// frame is the order. Each worker is answered with "#PID" and its channel, or with what failed.
+struct ZygoteRequest {
+  int batch = 0, count = 0;
+  std::vector<std::vector<int>> cores;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(batch, count, cores);
+  }
+};
+
+struct ZygoteReport {
+  int batch = 0;
+  WorkerEnd end;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(batch, end.index, end.pid, end.kind, end.message);
+  }
+};
+
+/// Serves requests from `control`, and writes a report to `ends` for each worker that ends.
+[[noreturn]] void run_zygote(pid_t parent, int control, int ends, const Zygote::Main& main);
+
+}  // namespace tessel::node

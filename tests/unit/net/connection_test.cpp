@@ -1,0 +1,178 @@
+#include "net/connection.h"
+
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+
+#include <random>
+
+#include "base/errors.h"
+#include "net/background.h"
+#include "net/frames.h"
+#include "net/listener.h"
+#include "net/sockets.h"
+#include "temporary_directory.h"
+
+namespace tessel::net {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Network : testing::Test {
+  Security keys(const char* name) {
+    make_keys(directory.path / name);
+    return Security(credentials_in(directory.path / name));
+  }
+
+  /// The server sends every frame back.
+  void accept(std::unique_ptr<Connection> connection) {
+    connection->handle({.on_frame = [to = connection.get()](auto frame) { to->send(frame); }});
+    accepted.push_back(std::move(connection));
+  }
+
+  /// Returns the replies that came before the connection closed.
+  std::vector<std::string> exchange(const Security& security, std::vector<std::string> frames) {
+    std::vector<std::string> replies;
+    const auto client = connect(loop, security, listener.address());
+    client->handle({.on_frame =
+                        [&](std::string frame) {
+                          replies.push_back(std::move(frame));
+                          if (replies.size() == frames.size()) loop.stop();
+                        },
+                    .on_close = [&](const std::string&) { loop.stop(); }});
+    for (const std::string& frame : frames) client->send(frame);
+    loop.run();
+    return replies;
+  }
+
+  TemporaryDirectory directory;
+  Loop loop;
+  Wait hung = loop.after(60s, [] { throw std::runtime_error("the test hung"); });
+  Security ours = keys("ours");
+  std::vector<std::unique_ptr<Connection>> accepted;
+  Listener listener{loop, ours, loopback, {}, [this](auto made) { accept(std::move(made)); }};
+};
+
+std::string noise(std::size_t size) {
+  std::minstd_rand random(size);
+  std::string bytes(size, 0);
+  for (char& byte : bytes) byte = static_cast<char>(random());
+  return bytes;
+}
+
+TEST_F(Network, FramesOfAnySizeArriveWholeAndInOrder) {
+  std::vector<std::string> frames = {"", "a", noise(16384), noise(30'000'001), "", noise(70000)};
+  for (int i = 0; i < 3000; ++i) frames.push_back(std::to_string(i));
+  EXPECT_TRUE(exchange(ours, frames) == frames);
+}
+
+TEST_F(Network, AnotherJobsKeysAreRefusedByTheServer) {
+  keys("theirs");
+  Credentials impostor = credentials_in(directory.path / "theirs");
+  impostor.authority = credentials_in(directory.path / "ours").authority;
+  EXPECT_THAT(exchange(Security(impostor), {"order"}), testing::IsEmpty());
+  EXPECT_THAT(accepted, testing::IsEmpty());
+}
+
+TEST_F(Network, AServerOfAnotherJobIsToldNothing) {
+  keys("theirs");
+  Credentials wary = credentials_in(directory.path / "ours");
+  wary.authority = credentials_in(directory.path / "theirs").authority;
+  EXPECT_THAT(exchange(Security(wary), {"secret"}), testing::IsEmpty());
+  EXPECT_THAT(accepted, testing::IsEmpty());
+}
+
+TEST_F(Network, GarbageAndSilenceDoNotKeepAFriendOut) {
+  std::vector<FileDescriptor> strangers;
+  const sockaddr_in address = socket_address(listener.address());
+  for (int i = 0; i < 100; ++i) {
+    const int stranger = strangers.emplace_back(::socket(AF_INET, SOCK_STREAM, 0)).get();
+    ASSERT_EQ(::connect(stranger, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    if (i % 2) strangers.back().write(noise(i * 50));
+  }
+  EXPECT_THAT(exchange(ours, {"hello"}), testing::ElementsAre("hello"));
+  EXPECT_EQ(accepted.size(), 1);
+}
+
+TEST_F(Network, APortWithNobodyThereClosesTheConnection) {
+  std::string why;
+  const auto client = connect(loop, ours, {loopback, free_port(loopback, {})});
+  client->handle({.on_close = [&](const std::string& reason) { why = reason, loop.stop(); }});
+  loop.run();
+  EXPECT_THAT(why, testing::HasSubstr("refused"));
+}
+
+TEST_F(Network, TheLastFramesComeBeforeTheClose) {
+  auto [near, far] = socket_pair();
+  write_frame(far.get(), "last words");
+  far.close();
+  std::vector<std::string> heard;
+  auto connection = adopt(loop, std::move(near));
+  connection->handle({.on_frame = [&](std::string frame) { heard.push_back(frame); },
+                      .on_close = [&](const std::string&) { connection.reset(), loop.stop(); }});
+  connection->send("too late");
+  loop.run();
+  EXPECT_THAT(heard, testing::ElementsAre("last words"));
+}
+
+TEST_F(Network, AFrameThatIsTooLongEndsTheConnection) {
+  auto [near, far] = socket_pair();
+  far.write("\xff\xff\xff\x7f");
+  std::string why;
+  const auto connection = adopt(loop, std::move(near));
+  connection->handle({.on_close = [&](const std::string& reason) { why = reason, loop.stop(); }});
+  loop.run();
+  EXPECT_THAT(why, testing::HasSubstr("too long"));
+}
+
+TEST_F(Network, APausedReaderHoldsItsSenderBack) {
+  auto [near, far] = socket_pair();
+  const auto sender = adopt(loop, std::move(near)), reader = adopt(loop, std::move(far));
+  const auto body = std::make_shared<std::string>(noise(20'000'000));
+  std::string received;
+  bool drained = false;
+  sender->handle({.on_drained = [&] { drained = true; }});
+  reader->handle({.on_frame = [&](std::string frame) { received = frame, loop.stop(); }});
+  reader->pause_reading();
+  sender->send("head", std::as_bytes(std::span(*body)), body);
+  const Wait later = loop.after(50ms, [&] {
+    EXPECT_GT(sender->queued_bytes(), 0);
+    reader->resume_reading();
+  });
+  loop.run();
+  EXPECT_TRUE(drained && received == "head" + *body);
+}
+
+TEST_F(Network, ADroppedWaitIsNeverCalled) {
+  int calls = 0;
+  Wait repeating = loop.every(1ms, [&] {
+    if (++calls == 3) repeating.reset(), hung = loop.after(20ms, [&] { loop.stop(); });
+  });
+  Wait dropped = loop.after(0ms, [&] { calls = 100; });
+  dropped.reset();
+  loop.run();
+  EXPECT_EQ(calls, 3);
+}
+
+TEST_F(Network, BackgroundErrorsComeOutOfTheLoop) {
+  Background background(loop);
+  background.run([]() -> Callback { throw WorldError("the disk is full"); });
+  EXPECT_THROW(loop.run(), WorldError);
+}
+
+TEST_F(Network, KeysThatOthersCanReadAreRefused) {
+  namespace fs = std::filesystem;
+  fs::permissions(directory.path / "ours", fs::perms::all);
+  EXPECT_NO_THROW(credentials_in(directory.path / "ours"));
+  fs::permissions(directory.path / "ours/job.key", fs::perms::all);
+  EXPECT_THROW(credentials_in(directory.path / "ours"), UserError);
+}
+
+TEST(Addresses, AnInterfaceIsFoundByNameAddressOrSubnet) {
+  for (const char* name : {"lo", "127.0.0.1", "127.0.0.0/8"}) EXPECT_EQ(own_host(name), loopback);
+  EXPECT_THROW(own_host("nothing0"), UserError);
+  EXPECT_THROW(PortRange::parse("9-1"), UserError);
+  EXPECT_EQ(Address::parse("localhost:80").text(), "127.0.0.1:80");
+}
+
+}  // namespace
+}  // namespace tessel::net
