@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/fields.h"
+
 namespace tessel::net {
 
 struct Address {
@@ -14,11 +16,7 @@ struct Address {
   /// Reads "host:port", looking the host up if it is a name. Throws a UserError.
   static Address parse(const std::string& text);
   auto operator<=>(const Address&) const = default;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(host, port);
-  }
+  TESSEL_FIELDS(host, port)
 };
 
 /// The ports that a site's firewall leaves open. By default the kernel picks any.

@@ -51,7 +51,8 @@ std::vector<Worker> Zygote::start(net::Loop& loop, const Batch& batch, OnEnd on_
   if (pid_ >= 0 && net::readable(control_.get())) reap_zygote();  // Someone has killed it.
   if (pid_ < 0) fork_zygote();
 
-  net::write_frame(control_.get(), encode(ZygoteRequest{++batch_number_, batch.count, batch.cores}),
+  net::write_frame(control_.get(),
+                   encoding::encode(ZygoteRequest{++batch_number_, batch.count, batch.cores}),
                    batch.shared);
   net::write_frame(control_.get(), batch.order);
   std::vector<Worker> workers;
@@ -75,7 +76,7 @@ void Zygote::kill_workers() {
   wait_.reset();
   if (std::exchange(workers_, {}).empty() || pid_ < 0) return;
   try {
-    net::write_frame(control_.get(), encode(ZygoteRequest{}));
+    net::write_frame(control_.get(), encoding::encode(ZygoteRequest{}));
     net::write_frame(control_.get(), "");
   } catch (const WorldError&) {
     // The zygote is dead, and its workers with it.
@@ -86,7 +87,7 @@ void Zygote::read_end() {
   if (!net::readable(ends_.get())) return;
   WorkerEnd end;
   if (const auto frame = net::read_frame(ends_.get())) {
-    const auto report = decode<ZygoteReport>(*frame);
+    const auto report = encoding::decode<ZygoteReport>(*frame).value();
     if (report.batch != batch_number_) return;
     end = report.end;
   } else {

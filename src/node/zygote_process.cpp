@@ -116,7 +116,7 @@ class Parent {
     const auto frame = net::read_frame(control_.get(), &start.shared);
     auto order = net::read_frame(control_.get());
     if (!frame || !order) return false;
-    const auto request = decode<ZygoteRequest>(*frame);
+    const auto request = encoding::decode<ZygoteRequest>(*frame).value();
     kill_workers();
     batch_ = request.batch;
     start.order = std::move(*order);
@@ -166,7 +166,7 @@ class Parent {
       const auto worker = workers_.extract(pid);
       if (!worker) continue;
       const int index = worker.mapped();
-      reports_.push_back(encode(ZygoteReport{
+      reports_.push_back(encoding::encode(ZygoteReport{
           batch_, end_of(index, pid, ProcessEnd::from_wait_status(status), testaments_[index])}));
     }
   }

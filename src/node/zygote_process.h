@@ -11,21 +11,13 @@ namespace tessel::node {
 struct ZygoteRequest {
   int batch = 0, count = 0;
   std::vector<std::vector<int>> cores;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(batch, count, cores);
-  }
+  TESSEL_FIELDS(batch, count, cores)
 };
 
 struct ZygoteReport {
   int batch = 0;
   WorkerEnd end;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(batch, end.index, end.pid, end.kind, end.message);
-  }
+  TESSEL_FIELDS(batch, end.index, end.pid, end.kind, end.message)
 };
 
 /// Serves requests from `control`, and writes a report to `ends` for each worker that ends.

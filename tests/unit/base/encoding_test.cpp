@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace tessel {
+namespace tessel::encoding {
 namespace {
 
 using Sample = std::map<std::string, std::vector<std::variant<bool, std::optional<double>>>>;
@@ -13,14 +13,14 @@ TEST(Encoding, GivesBackWhatWentIn) { EXPECT_EQ(decode<Sample>(encode(sample)), 
 TEST(Encoding, RefusesTooFewBytesAndTooMany) {
   const std::string bytes = encode(sample);
   for (std::size_t size = 0; size < bytes.size(); ++size) {
-    EXPECT_THROW(decode<Sample>(bytes.substr(0, size)), WorldError);
+    EXPECT_FALSE(decode<Sample>(bytes.substr(0, size)));
   }
-  EXPECT_THROW(decode<Sample>(bytes + "x"), WorldError);
+  EXPECT_FALSE(decode<Sample>(bytes + "x"));
 }
 
 TEST(Encoding, DoesNotBelieveAHugeLength) {
-  EXPECT_THROW(decode<std::vector<std::string>>(encode(std::uint64_t{1} << 50)), WorldError);
+  EXPECT_FALSE(decode<std::vector<std::string>>(encode(std::uint64_t{1} << 50)));
 }
 
 }  // namespace
-}  // namespace tessel
+}  // namespace tessel::encoding
