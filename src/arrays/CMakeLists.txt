@@ -1,1 +1,1 @@
-tessel_component(arrays tessel_types tessel_collectives)
+tessel_component(arrays tessel_types tessel_files tessel_collectives tessel_job)

@@ -1,0 +1,60 @@
+// Distributed arrays to and from files. Each worker reads or writes only a slice.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "arrays/array.h"
+#include "collectives/team.h"
+#include "files/location.h"
+#include "files/shapes.h"
+#include "job/host.h"
+
+namespace tessel::arrays {
+
+/// Runs `action`, which must not communicate, on every worker. If it throws a UserError or a
+/// WorldError anywhere, every worker throws that of the lowest such rank.
+void together(collectives::Team& team, const std::function<void()>& action);
+
+/// The shape of a region, as files::Declared wants it.
+files::Shape shape_of(const Region& region);
+
+/// A worker has one for the whole run. Every call is collective, and fails alike on all workers.
+class ArrayFiles {
+ public:
+  ArrayFiles(collectives::Team& team, job::Host& host) : team_(team), host_(host) {}
+
+  /// As files::measure. Only the length of the declared shape is used.
+  std::int64_t measure(const files::Location& location, const files::Declared& declared,
+                       int dimension);
+
+  /// Fills every tile, and marks the array written.
+  void read(const files::Location& location, const files::Declared& declared, Array& array);
+
+  /// If the job saves, hashes the file and tells the host. `read` and `measure` call this; so must
+  /// whatever else reads an input. It costs nothing for a file that was seen before.
+  void note_input(const files::Location& location);
+
+  /// When this returns the file is whole, and if the job saves, synced.
+  void write(const files::Location& location, const files::Declared& declared, const Array& array);
+
+  /// The same for a sparse array. `own_entries` visits this worker's nonzeros, tile by tile, and
+  /// may be called twice. No entry may be on two workers.
+  void write_entries(const files::Location& location, const files::Declared& declared,
+                     const std::function<void(const files::EntryVisitor&)>& own_entries);
+
+  /// The paths written so far, each once.
+  const std::vector<std::string>& outputs() const { return outputs_; }
+
+ private:
+  void note_output(const files::Location& location);
+
+  collectives::Team& team_;
+  job::Host& host_;
+  std::set<std::string> noted_;
+  std::vector<std::string> outputs_;
+};
+
+}  // namespace tessel::arrays
