@@ -89,12 +89,23 @@ void ArrayFiles::read(const files::Location& location, const files::Declared& de
 }
 
 void ArrayFiles::note_input(const files::Location& location) {
-  if (!host_.saves() || !noted_.insert(location.path).second) return;
-  std::uint64_t hash = 0;
-  together(team_, [&] { hash = files::hash_share(location.path, {team_.rank(), team_.size()}); });
-  hash = collectives::combine_all(team_, hash, std::plus{});
+  if (!host_.saves() && files::format_of(location) != files::Format::npz) return;
+  if (!noted_.insert(location.path).second) return;
+  struct Digest {
+    std::uint64_t hash = 0, damage = 0;
+  } digest;
   together(team_, [&] {
-    if (team_.rank() == 0) host_.read_input(location.path, hash);
+    const files::Share share{team_.rank(), team_.size()};
+    if (host_.saves()) digest.hash = files::hash_share(location.path, share);
+    digest.damage = files::checksum_share(location, share);
+  });
+  digest = collectives::combine_all(team_, digest, [](Digest a, Digest b) {
+    return Digest{a.hash + b.hash, a.damage ^ b.damage};
+  });
+  files::expect_intact(location, digest.damage);
+  if (!host_.saves()) return;
+  together(team_, [&] {
+    if (team_.rank() == 0) host_.read_input(location.path, digest.hash);
   });
 }
 

@@ -33,8 +33,9 @@ class ArrayFiles {
   /// Fills every tile, and marks the array written.
   void read(const files::Location& location, const files::Declared& declared, Array& array);
 
-  /// If the job saves, hashes the file and tells the host. `read` and `measure` call this; so must
-  /// whatever else reads an input. It costs nothing for a file that was seen before.
+  /// Tests the file's checksums and, if the job saves, tells the host its hash. `read` and
+  /// `measure` call this; so must whatever else reads an input. It is free for a file that was seen
+  /// before.
   void note_input(const files::Location& location);
 
   /// When this returns the file is whole, and if the job saves, synced.

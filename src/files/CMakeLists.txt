@@ -1,4 +1,4 @@
-pkg_check_modules(zip REQUIRED IMPORTED_TARGET GLOBAL libzip)
+pkg_check_modules(zip REQUIRED IMPORTED_TARGET GLOBAL libzip zlib)
 find_library(SEGYIO_LIBRARY segyio REQUIRED)
 tessel_component(files tessel_types PkgConfig::zip ${SEGYIO_LIBRARY})
 target_compile_options(tessel_files PRIVATE -fopenmp-simd)
@@ -10,3 +10,9 @@ execute_process(COMMAND ${CMAKE_OBJDUMP} -p ${HDF5_LIBRARY} OUTPUT_VARIABLE hdf5
 string(REGEX MATCH "SONAME +([^\n]+)" hdf5_soname "${hdf5_headers}")
 target_compile_definitions(tessel_files PRIVATE TESSEL_HDF5_SONAME="${CMAKE_MATCH_1}")
 target_include_directories(tessel_files SYSTEM PRIVATE ${hdf5_INCLUDE_DIRS})
+
+if(TESSEL_TESTS)
+  add_executable(copy_array ${PROJECT_SOURCE_DIR}/tests/files/copy_array.cpp)
+  target_link_libraries(copy_array tessel_files nlohmann_json::nlohmann_json)
+  set_target_properties(copy_array PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+endif()

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <zip.h>
+#include <zlib.h>
 
 #include <algorithm>
 #include <ctime>
@@ -27,6 +28,7 @@ class MemberContents : public Contents {
   }
 
   std::int64_t size() const override { return status_.size; }
+  std::uint32_t checksum() const { return status_.crc; }
   bool seeks_cheaply() const override { return status_.comp_method == ZIP_CM_STORE; }
 
   void read_at(std::int64_t offset, std::span<std::byte> into) override {
@@ -119,6 +121,26 @@ std::unique_ptr<Contents> Archive::open(const std::string& member) const {
     throw Malformed(fmt::format("expected a member {}, but found none", member));
   if (status.size >> 62) throw Malformed(fmt::format("the size of {} is damaged", member));
   return std::make_unique<MemberContents>(zip_, status);
+}
+
+/// A CRC is linear: that of a whole is the exclusive or of its parts', each followed by zeros.
+std::uint32_t Archive::checksum_share(Share share) const {
+  std::uint32_t difference = 0;
+  Bytes piece;
+  for (const std::string& name : members()) {
+    const auto member = open(name);
+    if (!member->seeks_cheaply()) continue;
+    const std::int64_t size = member->size(), end = share.end(size);
+    uLong part = 0;
+    for (std::int64_t at = share.begin(size); at < end; at += piece.size()) {
+      piece.resize(std::min<std::int64_t>(end - at, 256 << 10));
+      member->read_at(at, piece);
+      part = crc32_z(part, reinterpret_cast<const Bytef*>(piece.data()), piece.size());
+    }
+    difference ^= crc32_combine(part, 0, size - end);
+    if (share.index == 0) difference ^= static_cast<const MemberContents&>(*member).checksum();
+  }
+  return difference;
 }
 
 void write_archive(const std::string& path, const std::vector<Member>& members,

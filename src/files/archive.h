@@ -21,6 +21,9 @@ class Archive {
   /// last byte.
   std::unique_ptr<Contents> open(const std::string& member) const;
 
+  /// As files::checksum_share.
+  std::uint32_t checksum_share(Share share) const;
+
  private:
   std::shared_ptr<zip> zip_;
 };

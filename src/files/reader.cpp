@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
+#include "files/archive.h"
 #include "files/hdf5.h"
 #include "files/matching.h"
 #include "files/matrix_market.h"
@@ -216,6 +217,18 @@ void Reader::read_entries(Share share, const EntryVisitor& visit) {
 std::int64_t measure(const Location& location, const Declared& array, int dimension) {
   return naming(location, array,
                 [&] { return measure_source(*open_source(location, array), array, dimension); });
+}
+
+std::uint32_t checksum_share(const Location& location, Share share) {
+  if (format_of(location) != Format::npz) return 0;
+  return naming(location, {},
+                [&] { return Archive(open_input(location.path)).checksum_share(share); });
+}
+
+void expect_intact(const Location& location, std::uint32_t all_shares) {
+  naming(location, {}, [&] {
+    if (all_shares) throw Malformed("expected bytes that match its checksums, but found damage");
+  });
 }
 
 std::uint64_t hash_share(const std::string& path, Share share) {

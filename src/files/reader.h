@@ -56,6 +56,11 @@ class Reader {
 /// of `array.shape` is used, not its values.
 std::int64_t measure(const Location& location, const Declared& array, int dimension);
 
+/// An uncompressed .npz has checksums that no reader of a part can test. This tests one share of
+/// them: the exclusive or of all shares goes to `expect_intact`, which throws a UserError unless 0.
+std::uint32_t checksum_share(const Location& location, Share share);
+void expect_intact(const Location& location, std::uint32_t all_shares);
+
 /// One share of the hash of a file's bytes. The shares' sum, modulo 2^64, is the hash, whatever
 /// their count.
 std::uint64_t hash_share(const std::string& path, Share share = {});

@@ -1,0 +1,48 @@
+import numpy as np
+import pytest
+import segyio
+from copying import assert_reads_as, copy, random_array, read, refusal
+
+
+@pytest.mark.parametrize("format, dtype", [(1, "f4"), (2, "i4"), (3, "i2"), (5, "f4"), (8, "i1")])
+def test_a_cube_or_its_traces(tmp_path, format, dtype):
+    cube = (random_array((4, 5, 32)) - 50).astype(dtype)
+    segyio.tools.from_array(str(tmp_path / "x.sgy"), cube, format=format)
+    assert_reads_as(tmp_path / "x.sgy", cube, "f32")
+    assert_reads_as(tmp_path / "x.sgy", cube.reshape(20, 32), "f64")
+    assert read(tmp_path / "x.sgy", [None] * 3).shape == cube.shape
+
+
+@pytest.mark.parametrize("endian", ["big", "little"])
+def test_crossline_sorting_and_either_byte_order(tmp_path, endian):
+    spec = segyio.spec()
+    spec.ilines, spec.xlines, spec.samples = [1, 2, 3], [7, 8], range(10)
+    spec.sorting, spec.format, spec.endian = segyio.TraceSortingFormat.CROSSLINE_SORTING, 1, endian
+    with segyio.create(tmp_path / "x.sgy", spec) as file:
+        for trace in range(6):
+            file.header[trace] = {segyio.su.iline: 1 + trace % 3, segyio.su.xline: 7 + trace // 3}
+            file.trace[trace] = np.random.default_rng(trace).normal(size=10).astype("f4")
+    with segyio.open(tmp_path / "x.sgy", endian=endian) as file:
+        assert_reads_as(tmp_path / "x.sgy", segyio.tools.cube(file), "f32")
+
+
+@pytest.mark.parametrize("by", ["boxes", "entries"])
+@pytest.mark.parametrize("shape", [(9,), (6, 9), (3, 4, 9), (3, 4, 2, 9)])
+def test_segyio_reads_what_is_written(tmp_path, shape, by):
+    array = np.random.default_rng(3).normal(size=shape)
+    np.save(tmp_path / "x.npy", array)
+    copy(tmp_path / "x.npy", tmp_path / "y.segy", shape, by=by)
+    cube = segyio.tools.cube(str(tmp_path / "y.segy"))
+    np.testing.assert_array_equal(cube.squeeze(), array.astype("f4"))
+    assert_reads_as(tmp_path / "y.segy", array.astype("f4"), "f32")
+
+
+def test_what_is_wrong_is_said(tmp_path):
+    path = tmp_path / "x.sgy"
+    segyio.tools.from_array(str(path), random_array((2, 3, 8), "f4"))
+    assert "expected the shape (3, 2, 8), but found (2, 3, 8)" in refusal(path, [3, 2, 8])
+    assert "SEG-Y holds real numbers" in refusal(path, [6, 8], "c64", target=tmp_path / "y.sgy")
+    for length in (-4, 100):
+        path.write_bytes(path.read_bytes()[:length])
+        assert "truncated" in refusal(path, [6, 8])
+    assert [path.name for path in tmp_path.iterdir()] == ["x.sgy"]
