@@ -12,13 +12,13 @@ std::int64_t cut_off(__int128 value) {
 }
 
 /// Whether any position of `box` is one that `first_stray` looks for.
-bool has_stray(const Affine& indices, const Box& box, const Region& region, bool may_leave) {
+bool has_stray(const Affine& indices, const Box& box, const Region& region) {
   const Box image = indices.image(box);
   const Point first = indices(box.low);
   for (int a = 0; a < region.rank; ++a) {
     const kernel::Range& range = region.ranges[a];
     const __int128 last = range.first + __int128{range.count - 1} * range.stride;
-    if (!may_leave && (image.low[a] < range.first || image.high[a] - 1 > last)) return true;
+    if (image.low[a] < range.first || image.high[a] - 1 > last) return true;
     if (range.stride == 1) continue;
     if ((__int128{first[a]} - range.first) % range.stride != 0) return true;
     for (int d = 0; d < box.rank; ++d)
@@ -79,15 +79,14 @@ std::optional<Affine> to_positions(const Affine& indices, const Region& region) 
   return positions;
 }
 
-std::optional<Point> first_stray(const Affine& indices, const Box& box, const Region& region,
-                                 bool may_leave) {
-  if (box.empty() || !has_stray(indices, box, region, may_leave)) return std::nullopt;
+std::optional<Point> first_stray(const Affine& indices, const Box& box, const Region& region) {
+  if (box.empty() || !has_stray(indices, box, region)) return std::nullopt;
   Box rest = box;
   for (int d = 0; d < box.rank; ++d) {
     while (rest.extent(d) > 1) {
       Box half = rest;
       half.high[d] = rest.low[d] + rest.extent(d) / 2;
-      if (has_stray(indices, half, region, may_leave))
+      if (has_stray(indices, half, region))
         rest = half;
       else
         rest.low[d] = half.high[d];

@@ -26,9 +26,7 @@ struct Affine {
 /// Returns nothing if some index would fall between two of the region's.
 std::optional<Affine> to_positions(const Affine& indices, const Region& region);
 
-/// The first position of `box`, in row-major order, whose index falls between two of the region's,
-/// or unless `may_leave`, beyond its ends.
-std::optional<Point> first_stray(const Affine& indices, const Box& box, const Region& region,
-                                 bool may_leave);
+/// The first position of `box`, in row-major order, whose index is not one of the region's.
+std::optional<Point> first_stray(const Affine& indices, const Box& box, const Region& region);
 
 }  // namespace tessel::arrays

@@ -80,15 +80,17 @@ void Array::mark_partly_written() {
   fresh_ = false;
 }
 
+bool Array::can_swap_with(const Array& other) const {
+  return layout_ == other.layout_ && element_bytes() == other.element_bytes() &&
+         format_.below == other.format_.below && format_.above == other.format_.above;
+}
+
 void Array::swap_values(Array& other) {
-  const Format &mine = format_, &theirs = other.format_;
-  TESSEL_CHECK(layout_ == other.layout_ && mine.element_bytes == theirs.element_bytes &&
-                   mine.below == theirs.below && mine.above == theirs.above,
-               "swapped arrays must have one shape");
+  TESSEL_CHECK(can_swap_with(other), "swapped arrays must have one shape");
   std::swap(tiles_, other.tiles_);
   std::swap(version_, other.version_);
   std::swap(fresh_, other.fresh_);
-  if (mine == theirs) return;
+  if (format_ == other.format_) return;
   fresh_ = other.fresh_ = false;
   fill_border();
   other.fill_border();

@@ -70,7 +70,9 @@ class Array {
   bool ghosts_are_fresh() const { return fresh_; }
   void mark_ghosts_fresh() { fresh_ = true; }
 
-  /// Trades values, by trading memory, with an array of the same layout, element and ghost widths.
+  /// Whether both have one layout, element size and ghost widths.
+  bool can_swap_with(const Array& other) const;
+  /// Trades values, by trading memory.
   void swap_values(Array& other);
 
  private:

@@ -15,6 +15,7 @@ class Halo {
   void start(const Array& array);
   /// Ends the refresh that is under way, if any. This must come before the array is written.
   void finish(Array& array);
+  bool is_under_way() const { return under_way_; }
   void refresh(Array& array) {
     start(array);
     finish(array);

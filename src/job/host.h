@@ -12,8 +12,8 @@
 
 namespace tessel::job {
 
-/// One worker's state at the end of an iteration. Each tile's image stands alone: it holds the
-/// scalars too, and any process can resume from the images of the tiles that it owns.
+/// One worker's state at the end of an iteration. No image depends on which process made it, and
+/// any process can resume from the images of the tiles that it owns. Tile 0's holds the scalars.
 ///
 /// An image is a list of pieces. A piece with the same key and version as at an earlier snapshot
 /// by this worker has the same bytes, so it need not be stored again.

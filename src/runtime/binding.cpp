@@ -1,0 +1,156 @@
+#include "runtime/binding.h"
+
+#include <fmt/core.h>
+
+#include "base/errors.h"
+
+namespace tessel::runtime {
+namespace {
+
+bool leads(const plan::Sweep& sweep, std::uint32_t operand) {
+  return sweep.lead && std::ranges::count(sweep.lead->operands, operand) > 0;
+}
+
+}  // namespace
+
+Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* const> arrays)
+    : worker_(worker),
+      sweep_(sweep),
+      region_(worker.frame.region(sweep.region, sweep.rank)),
+      operands_(sweep.operands.size()) {
+  if (!arrays::checked_size(region_))
+    worker.faults.raise(
+        {.code = "run",
+         .message = fmt::format("the region {} has more than 2^63 indices", to_string(region_))});
+  for (const Instance* array : arrays)
+    shapes_.push_back({array->layout, array->declared_as, array->format.border});
+
+  arrays::Registry& registry = worker.instances.registry();
+  layout_ = sweep.anchor ? arrays.back()->layout : registry.layout_of(region_);
+  layouts_forgotten_ = registry.forgotten();
+  if (sweep.ordered && !layout_->is_ordered())
+    layout_ = std::make_shared<arrays::Layout>(arrays::Layout::in_order(region_, registry.tiles()));
+
+  for (std::uint32_t i = 0; i < operands_.size(); ++i)
+    if (sweep.operands[i].writes) written_.push_back(i);
+}
+
+bool Binding::suits(std::span<Instance* const> arrays) const {
+  if (std::memcmp(worker_.frame.at(sweep_.region), region_.ranges.data(),
+                  region_.rank * sizeof(kernel::Range)) != 0)
+    return false;
+  for (std::size_t i = 0; i < arrays.size(); ++i) {
+    const Shape& shape = shapes_[i];
+    if (arrays[i]->layout != shape.layout || arrays[i]->declared_as != shape.declared_as ||
+        arrays[i]->format.border != shape.border)
+      return false;
+  }
+  return sweep_.anchor || layouts_forgotten_ == worker_.instances.registry().forgotten();
+}
+
+void Binding::update(std::span<Instance* const> arrays, std::span<const std::int64_t> values) {
+  if (updates_ > 0 && std::ranges::equal(values, values_)) return;
+  updates_ = std::min(updates_ + 1, 2);
+  values_.assign(values.begin(), values.end());
+
+  indices_.clear();
+  for (const plan::Operand& operand : sweep_.operands)
+    indices_.push_back(indices_of(operand.access, region_, worker_.frame));
+  refuse_strays(arrays);
+
+  const arrays::Partition partition(region_.box(), *layout_,
+                                    sweep_.anchor
+                                        ? indices_of(*sweep_.anchor, region_, worker_.frame)
+                                        : arrays::Affine::indices_of(region_));
+  share_out(partition);
+  bind_operands(partition, arrays);
+}
+
+void Binding::refuse_strays(std::span<Instance* const> arrays) const {
+  std::optional<Stray> first;
+  std::size_t culprit = 0;
+  for (std::size_t i = 0; i < operands_.size(); ++i) {
+    if (sweep_.operands[i].guarded) continue;
+    const auto stray = find_stray(sweep_.operands[i], indices_[i], region_, *arrays[i]);
+    if (stray && (!first || stray->position < first->position)) first = stray, culprit = i;
+  }
+  if (!first) return;
+  const plan::Operand& operand = sweep_.operands[culprit];
+  const arrays::Region& region = arrays[culprit]->region;
+  worker_.faults.raise(
+      {.code = "run",
+       .message = fmt::format("the index {} is outside `{}`, whose region is {}",
+                              arrays::to_string(first->index, region.rank),
+                              worker_.plan.arrays[operand.access.array].name, to_string(region)),
+       .labels = {{operand.span, ""}},
+       .notes = {"at index " + arrays::to_string(region_.index_at(first->position), region_.rank)},
+       .help = operand.writes ? "" : "shrink the statement's region, or give the array a border"});
+}
+
+void Binding::share_out(const arrays::Partition& partition) {
+  const arrays::TileRun owned = arrays::own_tiles(worker_.team);
+  boxes_.clear(), shares_.clear();
+  slabs_ = elements_ = largest_block_ = 0;
+  for (int i = 0; i < owned.count; ++i) {
+    const int tile = owned.first + i;
+    const arrays::Box& box =
+        boxes_.emplace_back(partition.share(layout_->is_replicated() && i == 0 ? 0 : tile));
+    if (box.empty()) continue;
+    const Share& share =
+        shares_.emplace_back(Share{tile, arrays::Blocks(box, sweep_.ordered), slabs_});
+    slabs_ += share.blocks.slabs();
+    elements_ += box.size();
+    largest_block_ = std::max(largest_block_, share.blocks.most_elements());
+  }
+  views_.resize(shares_.size() * operands_.size());
+  for (std::size_t i = 0; i < shares_.size(); ++i)
+    shares_[i].views = views_.data() + i * operands_.size();
+}
+
+bool Binding::is_computed_ahead(const Instance* array, std::span<Instance* const> arrays) const {
+  return std::ranges::any_of(
+      written_, [&](std::uint32_t i) { return arrays[i] == array && leads(sweep_, i); });
+}
+
+void Binding::bind_operands(const arrays::Partition& partition, std::span<Instance* const> arrays) {
+  const BoundOperand::Setting setting{worker_.team, partition, boxes_, updates_ > 1};
+  const int first_tile = worker_.team.own_tiles().begin;
+  with_ghosts_.clear(), fetched_.clear();
+  for (std::uint32_t i = 0; i < operands_.size(); ++i) {
+    const plan::Operand& operand = sweep_.operands[i];
+    BoundOperand& bound = operands_[i];
+    TESSEL_CHECK(!(operand.writes || leads(sweep_, i)) || arrays[i]->layout == layout_,
+                 "an operand that is written, or used ahead, must lie with the anchor");
+    bound.bind(setting, operand, indices_[i], *arrays[i]->dense,
+               is_computed_ahead(arrays[i], arrays));
+    if (operand.reads && (bound.needs_ghosts() || leads(sweep_, i))) with_ghosts_.push_back(i);
+    if (bound.fetches()) fetched_.push_back(i);
+    for (const Share& share : shares_) bound.set_steps(share.tile - first_tile, share.views[i]);
+  }
+}
+
+void Binding::open(std::span<Instance* const> arrays) {
+  for (std::uint32_t i : with_ghosts_) worker_.instances.start_halo(*arrays[i]);
+  for (std::uint32_t i : fetched_) operands_[i].start_fetch(*arrays[i]->dense);
+  for (std::uint32_t i : with_ghosts_) Instances::finish_halo(*arrays[i]);
+  for (std::uint32_t i : written_) Instances::finish_halo(*arrays[i]);
+  for (std::uint32_t i : fetched_) operands_[i].finish_fetch();
+
+  const int first_tile = worker_.team.own_tiles().begin;
+  for (const Share& share : shares_)
+    for (std::size_t i = 0; i < operands_.size(); ++i)
+      share.views[i].origin = operands_[i].origin(share.tile - first_tile, *arrays[i]->dense);
+}
+
+void Binding::close(std::span<Instance* const> arrays) {
+  for (std::uint32_t i : written_) {
+    arrays::Array& array = *arrays[i]->dense;
+    if (operands_[i].fetches()) operands_[i].put_back(array);
+    array.mark_partly_written();
+    for (const Share& share : shares_) array.mark_tile_written(share.tile);
+    if (leads(sweep_, i)) array.mark_ghosts_fresh();
+  }
+  for (std::uint32_t i : fetched_) operands_[i].drop_copies();
+}
+
+}  // namespace tessel::runtime

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <vector>
+
+#include "arrays/blocks.h"
+#include "runtime/operand.h"
+#include "runtime/worker.h"
+
+namespace tessel::runtime {
+
+/// A sweep worked out for one region, one set of layouts and the values in its subscripts: who runs
+/// what, and where the operands lie. All calls are collective.
+class Binding {
+ public:
+  /// The work of one of this worker's tiles. Only tiles that have some are listed.
+  struct Share {
+    int tile = 0;
+    arrays::Blocks blocks;
+    std::int64_t first_slab = 0;  // Counting through the shares.
+    kernel::View* views = nullptr;
+  };
+
+  /// `arrays` has the instance of each operand, and then that of the anchor if there is one.
+  Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* const> arrays);
+
+  /// Whether it was made for the region now in the frame, and for arrays of these shapes.
+  bool suits(std::span<Instance* const> arrays) const;
+  /// Works out the rest for these values of the subscripts' slots, unless that is done already.
+  void update(std::span<Instance* const> arrays, std::span<const std::int64_t> values);
+
+  /// Refreshes ghosts, fetches copies and points the views at the elements.
+  void open(std::span<Instance* const> arrays);
+  /// Records what the sweep wrote.
+  void close(std::span<Instance* const> arrays);
+
+  const arrays::Region& region() const { return region_; }
+  const arrays::Layout& layout() const { return *layout_; }
+  std::span<const Share> shares() const { return shares_; }
+  /// For each of this worker's tiles, also those with no work.
+  const std::vector<arrays::Box>& boxes() const { return boxes_; }
+  std::int64_t slabs() const { return slabs_; }
+  std::int64_t elements() const { return elements_; }
+  std::int64_t largest_block() const { return largest_block_; }
+  bool fetches() const { return !fetched_.empty(); }
+
+ private:
+  struct Shape {
+    arrays::SharedLayout layout;
+    plan::ArrayId declared_as;
+    Border border;
+  };
+
+  void refuse_strays(std::span<Instance* const> arrays) const;
+  void share_out(const arrays::Partition& partition);
+  void bind_operands(const arrays::Partition& partition, std::span<Instance* const> arrays);
+  bool is_computed_ahead(const Instance* array, std::span<Instance* const> arrays) const;
+
+  Worker& worker_;
+  const plan::Sweep& sweep_;
+  arrays::Region region_;
+  std::vector<Shape> shapes_;
+  arrays::SharedLayout layout_;
+  std::uint64_t layouts_forgotten_ = 0;
+
+  int updates_ = 0;  // Counts up to 2.
+  std::vector<std::int64_t> values_;
+  std::vector<arrays::Affine> indices_;
+  std::vector<arrays::Box> boxes_;
+  std::vector<Share> shares_;
+  std::vector<kernel::View> views_;
+  std::int64_t slabs_ = 0, elements_ = 0, largest_block_ = 0;
+  std::vector<BoundOperand> operands_;
+  std::vector<std::uint32_t> with_ghosts_, fetched_, written_;  // Numbers of operands.
+};
+
+}  // namespace tessel::runtime

@@ -1,0 +1,206 @@
+#include "runtime/executor.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "base/errors.h"
+#include "reductions/scan.h"
+#include "runtime/file_steps.h"
+#include "runtime/snapshot.h"
+
+namespace tessel::runtime {
+namespace {
+
+constexpr std::size_t kDeepestCalls = 10000;
+
+}  // namespace
+
+Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instances) {
+  kept_.items.resize(worker.plan.steps.size());
+}
+
+void Executor::run(Meter& meter) {
+  Progress& progress = worker_.progress;
+  while (progress.next.value < worker_.plan.steps.size()) {
+    current_ = progress.next;
+    ++progress.next.value, ++progress.moment;
+    const bool timed = meter.times(current_);
+    if (timed) meter.start_step();
+    std::visit([this](const auto& action) { execute(action); },
+               worker_.plan.steps[current_].action);
+    if (timed) meter.end_step(current_);
+  }
+  worker_.faults.check_now();
+}
+
+void Executor::fail_here(Diagnostic diagnostic) {
+  if (const std::vector<Span>& spans = worker_.plan.steps[current_].spans; !spans.empty())
+    diagnostic.labels = {{spans.front(), ""}};
+  worker_.faults.raise(diagnostic);
+}
+
+void Executor::execute(const plan::Scalars& scalars) {
+  kernel::ScalarKernel& kernel = kept_[current_].scalars;
+  if (!kernel) kernel = worker_.library.scalar_kernel(scalars.kernel);
+  kernel(&worker_.context());
+  if (worker_.note_fault()) worker_.faults.report();
+}
+
+void Executor::execute(const plan::Jump& jump) { worker_.progress.next = jump.target; }
+
+void Executor::execute(const plan::JumpUnless& jump) {
+  if (!worker_.frame.get<bool>(jump.condition)) worker_.progress.next = jump.target;
+}
+
+void Executor::execute(const plan::Call& call) {
+  if (worker_.stack.size() == kDeepestCalls)
+    fail_here({.code = "run",
+               .message = fmt::format("calls are nested more than {} deep", kDeepestCalls),
+               .help = "make sure that the recursion ends, or write it as a loop"});
+  std::vector<SharedInstance> arguments;
+  for (plan::ArrayId id : call.arguments) arguments.push_back(instances_.name(id));
+
+  Caller& caller = worker_.stack.emplace_back(Caller{
+      current_, Bytes(worker_.frame.at(call.slots_begin), worker_.frame.at(call.slots_end))});
+  for (plan::ArrayId id : call.own_arrays) caller.arrays.push_back(std::move(instances_.name(id)));
+  for (std::size_t i = 0; i < arguments.size(); ++i)
+    instances_.name(call.parameters[i]) = std::move(arguments[i]);
+  worker_.progress.next = call.entry;
+}
+
+void Executor::execute(const plan::Return& result) {
+  if (worker_.stack.empty()) {
+    worker_.progress.next = plan::StepId(worker_.plan.steps.size());
+    return;
+  }
+  Caller caller = std::move(worker_.stack.back());
+  worker_.stack.pop_back();
+  const auto& call = std::get<plan::Call>(worker_.plan.steps[caller.call].action);
+  SharedInstance returned = result.array ? instances_.name(*result.array) : nullptr;
+
+  std::ranges::copy(caller.slots, worker_.frame.at(call.slots_begin));
+  for (std::size_t i = 0; i < caller.arrays.size(); ++i)
+    instances_.name(call.own_arrays[i]) = std::move(caller.arrays[i]);
+  if (call.result) instances_.name(*call.result) = std::move(returned);
+  worker_.progress.next = plan::StepId(caller.call.value + 1);
+}
+
+void Executor::execute(const plan::Iteration& iteration) {
+  worker_.host.end_iteration(
+      ++worker_.progress.iterations,
+      [this, &iteration] { return take_snapshot(worker_, iteration); },
+      [this] { worker_.team.endpoint().progress(); });
+}
+
+void Executor::execute(const plan::Declare& declare) {
+  const plan::Array& array = worker_.plan.arrays[declare.array];
+  Bytes border_value;
+  if (declare.border == Border::constant) {
+    const std::byte* const value = worker_.frame.at(declare.border_value);
+    border_value.assign(value, value + size_of(array.element));
+  }
+  SharedInstance& name = instances_.name(declare.array);
+  name = instances_.declare(declare.array, worker_.frame.region(declare.region, array.rank),
+                            declare.border, std::move(border_value));
+  name->needs_zeros = !declare.overwritten;
+}
+
+void Executor::execute(const plan::Release& release) { instances_.name(release.array).reset(); }
+
+void Executor::execute(const plan::Alias& alias) {
+  instances_.name(alias.to) = instances_.name(alias.from);
+}
+
+void Executor::execute(const plan::Swap& swap) {
+  arrays::Array& first = instances_.for_writing(swap.first);
+  arrays::Array& second = instances_.for_writing(swap.second);
+  if (first.can_swap_with(second)) return first.swap_values(second);
+  // One name is a parameter, bound to an array that was declared with other ghosts.
+  arrays::Array spare(first.shared_layout(), {first.element_bytes()}, first.owned());
+  arrays::redistribute(worker_.team, first, spare);
+  arrays::redistribute(worker_.team, second, first);
+  arrays::redistribute(worker_.team, spare, second);
+}
+
+void Executor::execute(const plan::Sweep& sweep) {
+  std::unique_ptr<Sweeper>& sweeper = kept_[current_].sweeper;
+  if (!sweeper) sweeper = std::make_unique<Sweeper>(worker_, sweep);
+  sweeper->run();
+}
+
+void Executor::execute(const plan::StartHalo& start) {
+  if (const SharedInstance& instance = instances_.name(start.array); instance && instance->dense)
+    instances_.start_halo(*instance);
+}
+
+/// A reduction's steps run on whichever worker holds the states, so only that one sees them fail.
+void Executor::after_combining(std::span<const plan::ReductionId> reductions) {
+  worker_.note_fault();
+  if (std::ranges::any_of(reductions,
+                          [&](auto id) { return worker_.plan.reductions[id].can_fail; }))
+    worker_.faults.check_now();
+  worker_.faults.poll();
+}
+
+void Executor::execute(const plan::Round& round) {
+  for (plan::ReductionId id : round.reductions) worker_.whole(id).finish();
+  after_combining(round.reductions);
+}
+
+void Executor::execute(const plan::Deliver& deliver) {
+  std::vector<reductions::Keyed::Delivery> deliveries;
+  for (plan::ReductionId id : deliver.reductions)
+    deliveries.push_back(
+        {&worker_.keyed(id), &instances_.for_writing(*worker_.groupings[id].target)});
+  reductions::Keyed::deliver(worker_.team, deliveries);
+  for (std::size_t i = 0; i < deliveries.size(); ++i) {
+    deliveries[i].target->mark_written();
+    if (!std::exchange(worker_.groupings[deliver.reductions[i]], {}).replicated)
+      arrays::replicate(worker_.team, *deliveries[i].target);
+  }
+  after_combining(deliver.reductions);
+}
+
+void Executor::execute(const plan::Scan& scan) {
+  reductions::Scan request{.operation = worker_.operation(scan.reduction),
+                           .mask = scan.mask ? &instances_.for_reading(*scan.mask) : nullptr,
+                           .dimensions = scan.dimensions,
+                           .target = &instances_.for_writing(scan.target)};
+  for (plan::ArrayId id : scan.inputs) request.inputs.push_back(&instances_.for_reading(id));
+  reductions::scan(worker_.team, request);
+  request.target->mark_written();
+  after_combining({&scan.reduction, 1});
+}
+
+void Executor::execute(const plan::Gather& gather) {
+  std::unique_ptr<arrays::Gather>& kept = kept_[current_].gather;
+  if (!kept) kept = std::make_unique<arrays::Gather>();
+  const arrays::Array& source = instances_.for_reading(gather.source);
+  const arrays::Array& positions = instances_.for_reading(gather.positions);
+  kept->run(worker_.team, source, positions, instances_.for_writing(gather.target));
+}
+
+void Executor::execute(const plan::Scatter& scatter) {
+  const arrays::Array& values = instances_.for_reading(scatter.values);
+  const arrays::Array& positions = instances_.for_reading(scatter.positions);
+  arrays::scatter(worker_.team, values, positions, instances_.for_writing(scatter.target));
+}
+
+void Executor::execute(const plan::Multiply&) { TESSEL_UNREACHABLE("products are not wired in"); }
+
+void Executor::execute(const plan::Print& print) {
+  worker_.faults.settle();
+  const std::int64_t number = worker_.progress.lines++;
+  if (worker_.team.rank() == 0) worker_.host.print(number, worker_.frame.format(print.text));
+}
+
+void Executor::execute(const plan::Fail& fail) {
+  fail_here({.code = "run", .message = worker_.frame.format(fail.text)});
+}
+
+void Executor::execute(const plan::Measure& measure) { run_step(worker_, measure); }
+void Executor::execute(const plan::Read& read) { run_step(worker_, read); }
+void Executor::execute(const plan::Write& write) { run_step(worker_, write); }
+
+}  // namespace tessel::runtime

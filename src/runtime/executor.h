@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "arrays/indirect.h"
+#include "runtime/meter.h"
+#include "runtime/sweeper.h"
+#include "runtime/worker.h"
+
+namespace tessel::runtime {
+
+/// Walks the plan, from the worker's next step to the program's end.
+class Executor {
+ public:
+  explicit Executor(Worker& worker);
+
+  void run(Meter& meter);
+
+ private:
+  /// What a step keeps from one time to the next. Each is made when first needed.
+  struct Kept {
+    kernel::ScalarKernel scalars = nullptr;
+    std::unique_ptr<Sweeper> sweeper;
+    std::unique_ptr<arrays::Gather> gather;
+  };
+
+  void execute(const plan::Scalars& scalars);
+  void execute(const plan::Jump& jump);
+  void execute(const plan::JumpUnless& jump);
+  void execute(const plan::Call& call);
+  void execute(const plan::Return& result);
+  void execute(const plan::Iteration& iteration);
+  void execute(const plan::Declare& declare);
+  void execute(const plan::Release& release);
+  void execute(const plan::Alias& alias);
+  void execute(const plan::Swap& swap);
+  void execute(const plan::Sweep& sweep);
+  void execute(const plan::StartHalo& start);
+  void execute(const plan::Round& round);
+  void execute(const plan::Deliver& deliver);
+  void execute(const plan::Scan& scan);
+  void execute(const plan::Gather& gather);
+  void execute(const plan::Scatter& scatter);
+  void execute(const plan::Multiply& multiply);
+  void execute(const plan::Print& print);
+  void execute(const plan::Fail& fail);
+  void execute(const plan::Measure& measure);
+  void execute(const plan::Read& read);
+  void execute(const plan::Write& write);
+
+  void after_combining(std::span<const plan::ReductionId> reductions);
+  [[noreturn]] void fail_here(Diagnostic diagnostic);
+
+  Worker& worker_;
+  Instances& instances_;
+  plan::StepId current_;
+  IdVector<plan::StepId, Kept> kept_;
+};
+
+}  // namespace tessel::runtime

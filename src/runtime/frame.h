@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstring>
+#include <map>
+#include <span>
+#include <string>
+
+#include "arrays/box.h"
+#include "arrays/memory.h"
+#include "plan/plan.h"
+
+namespace tessel::runtime {
+
+/// All of a program's scalars. It holds the same bytes on every worker.
+class Frame {
+ public:
+  /// Throws a UserError for a parameter that is unknown, missing or malformed.
+  Frame(const plan::Plan& plan, const std::map<std::string, std::string>& parameters);
+
+  char* data() const { return memory_.data(); }
+  std::byte* at(plan::Slot slot) const { return reinterpret_cast<std::byte*>(data()) + slot.value; }
+  std::span<std::byte> bytes() const { return {at({}), memory_.size()}; }
+
+  template <class Value>
+  Value get(plan::Slot slot) const {
+    Value value;
+    std::memcpy(&value, at(slot), sizeof value);
+    return value;
+  }
+  template <class Value>
+  void set(plan::Slot slot, const Value& value) {
+    std::memcpy(at(slot), &value, sizeof value);
+  }
+
+  arrays::Region region(plan::Slot slot, int rank) const {
+    return arrays::Region::at(at(slot), rank);
+  }
+  std::int64_t value_of(const plan::Integer& integer) const;
+  std::string format(const plan::Text& text) const;
+
+ private:
+  arrays::Buffer memory_;
+};
+
+}  // namespace tessel::runtime

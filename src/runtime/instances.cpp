@@ -1,0 +1,163 @@
+#include "runtime/instances.h"
+
+#include <fmt/core.h>
+
+#include "base/errors.h"
+#include "collectives/setup.h"
+#include "runtime/memory_limit.h"
+
+namespace tessel::runtime {
+namespace {
+
+constexpr std::size_t kSpareHalos = 64;
+constexpr double kSurelyFits = 16e6;  // Bytes for each worker.
+
+/// Over all workers.
+double bytes_of(const Instance& instance) {
+  double bytes = double(instance.format.element_bytes);
+  for (int d = 0; d < instance.region.rank; ++d) bytes *= double(instance.region.ranges[d].count);
+  return bytes;
+}
+
+std::string show_bytes(double bytes) {
+  for (const char* unit : {"bytes", "kB", "MB", "GB", "TB"}) {
+    if (bytes < 999.5) return fmt::format("{:.3g} {}", bytes, unit);
+    bytes /= 1000;
+  }
+  return fmt::format("{:.3g} PB", bytes);
+}
+
+Diagnostic too_large(const plan::Plan& plan, std::vector<const Instance*> instances, double needed,
+                     double available) {
+  Diagnostic diagnostic{
+      .code = "memory",
+      .message = fmt::format("the job's arrays need {} of memory, but its processes have {}",
+                             show_bytes(needed), show_bytes(available)),
+      .help =
+          "use more machines, smaller regions or narrower types such as `f32`; or declare an "
+          "array that is mostly zeros `sparse`"};
+  std::ranges::stable_sort(instances, std::greater(), [](auto* one) { return bytes_of(*one); });
+  instances.resize(std::min<std::size_t>(instances.size(), 3));
+  for (const Instance* instance : instances) {
+    const plan::Array& array = plan.arrays[instance->declared_as];
+    diagnostic.labels.push_back(
+        {array.span, fmt::format("`{}` over {} takes {}", array.name, to_string(instance->region),
+                                 show_bytes(bytes_of(*instance)))});
+  }
+  return diagnostic;
+}
+
+}  // namespace
+
+Instances::Instances(collectives::Team& team, const plan::Plan& plan, Faults& faults)
+    : team_(team), plan_(plan), faults_(faults), registry_(team.tiles()) {
+  names_.items.resize(plan.arrays.size());
+  for (const plan::Array& array : plan.arrays)
+    may_be_sparse_.push_back(array.storage == Storage::sparse || array.is_operator);
+  for (const plan::Step& step : plan.steps)
+    if (const auto* read = std::get_if<plan::Read>(&step.action))
+      may_be_sparse_[read->array.value] = true;
+}
+
+Instances::~Instances() = default;
+
+Instance& Instances::operator[](plan::ArrayId id) {
+  TESSEL_CHECK(names_[id], "the array `" + plan_.arrays[id].name + "` is used but not declared");
+  return *names_[id];
+}
+
+SharedInstance Instances::declare(plan::ArrayId id, const arrays::Region& region, Border border,
+                                  Bytes border_value, std::optional<std::uint64_t> serial) {
+  const plan::Array& array = plan_.arrays[id];
+  if (!arrays::checked_size(region))
+    faults_.raise({.code = "memory",
+                   .message = fmt::format("`{}` would have more than 2^63 elements", array.name),
+                   .labels = {{array.span, "its region is " + to_string(region)}}});
+  SharedInstance instance(new Instance{.serial = serial.value_or(next_serial_),
+                                       .declared_as = id,
+                                       .region = region,
+                                       .format = {.element_bytes = size_of(array.element),
+                                                  .corners = array.corners,
+                                                  .border = border,
+                                                  .border_value = std::move(border_value)}},
+                          [this](Instance* unnamed) { retire(unnamed); });
+  std::ranges::copy(array.below, instance->format.below.begin());
+  std::ranges::copy(array.above, instance->format.above.begin());
+  next_serial_ = std::max(next_serial_, instance->serial + 1);
+  all_[instance->serial] = instance.get();
+  return instance;
+}
+
+void Instances::retire(Instance* instance) {
+  const std::unique_ptr<Instance> owned(instance);
+  all_.erase(instance->serial);
+  if (instance->layout) registry_.release(*instance->layout);
+  if (!instance->halo || instance->halo->is_under_way()) return;
+  if (spare_halos_.size() == kSpareHalos) spare_halos_.erase(spare_halos_.begin());
+  spare_halos_.push_back({instance->declared_as, instance->layout, instance->format.border,
+                          std::move(instance->halo)});
+}
+
+const arrays::SharedLayout& Instances::layout_of(Instance& instance) {
+  if (!instance.layout) {
+    instance.layout = registry_.layout_of(instance.region);
+    registry_.hold(*instance.layout);
+  }
+  return instance.layout;
+}
+
+arrays::Array& Instances::allocate(Instance& instance) {
+  check_memory(instance);
+  using Start = arrays::Buffer::Start;
+  return instance.dense.emplace(layout_of(instance), instance.format, arrays::own_tiles(team_),
+                                instance.needs_zeros ? Start::zeros : Start::anything);
+}
+
+/// Also counts the arrays that are declared but not yet used, so as to refuse a job early.
+void Instances::check_memory(const Instance& added) {
+  const auto counts = [&](const Instance* instance) {
+    return instance == &added || instance->dense || !may_be_sparse_[instance->declared_as.value];
+  };
+  double needed = 0;
+  for (const auto& [serial, instance] : all_) needed += counts(instance) ? bytes_of(*instance) : 0;
+  if (needed < kSurelyFits * team_.size()) return;
+
+  if (!memory_per_worker_) {
+    const transport::Placement& placement = team_.endpoint().placement();
+    const double here =
+        double(memory_limit()) / placement.ranks_on(placement.machine_of(team_.rank())).size();
+    memory_per_worker_ =
+        collectives::combine_all(team_, here, [](double a, double b) { return std::min(a, b); });
+  }
+  const double available = *memory_per_worker_ * team_.size();
+  if (needed <= available) return;
+  std::vector<const Instance*> counted;
+  for (const auto& [serial, instance] : all_)
+    if (counts(instance)) counted.push_back(instance);
+  faults_.raise(too_large(plan_, std::move(counted), needed, available));
+}
+
+arrays::Array& Instances::for_writing(Instance& instance) {
+  finish_halo(instance);
+  return dense(instance);
+}
+
+void Instances::start_halo(Instance& instance) {
+  const arrays::Array& array = dense(instance);
+  if (array.ghosts_are_fresh() || !instance.format.has_ghosts()) return;
+  if (!instance.halo) instance.halo = halo_for(instance);
+  instance.halo->start(array);
+}
+
+std::unique_ptr<arrays::Halo> Instances::halo_for(const Instance& instance) {
+  const auto spare = std::ranges::find_if(spare_halos_, [&](const SpareHalo& candidate) {
+    return candidate.declared_as == instance.declared_as && candidate.layout == instance.layout &&
+           candidate.border == instance.format.border;
+  });
+  if (spare == spare_halos_.end()) return std::make_unique<arrays::Halo>(team_, *instance.dense);
+  std::unique_ptr<arrays::Halo> halo = std::move(spare->halo);
+  spare_halos_.erase(spare);
+  return halo;
+}
+
+}  // namespace tessel::runtime

@@ -1,0 +1,32 @@
+#include "runtime/memory_limit.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <string>
+
+namespace tessel::runtime {
+
+std::int64_t memory_limit() {
+  std::int64_t limit = std::int64_t{sysconf(_SC_PHYS_PAGES)} * sysconf(_SC_PAGESIZE);
+  const auto obey = [&](const char* root, std::filesystem::path group, const char* file) {
+    for (;; group = group.parent_path()) {
+      std::int64_t bytes = 0;
+      if (std::ifstream(root / group.relative_path() / file) >> bytes)
+        limit = std::min(limit, bytes);
+      if (!group.has_relative_path()) return;
+    }
+  };
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    const std::string group = line.substr(line.rfind(':') + 1);
+    if (line.starts_with("0::")) obey("/sys/fs/cgroup", group, "memory.max");
+    if (line.find(":memory:") != std::string::npos)
+      obey("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes");
+  }
+  return limit;
+}
+
+}  // namespace tessel::runtime

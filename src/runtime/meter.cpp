@@ -1,0 +1,133 @@
+#include "runtime/meter.h"
+
+#include <sys/resource.h>
+
+#include <set>
+
+#include "collectives/setup.h"
+
+namespace tessel::runtime {
+namespace {
+
+/// In the order of plan::Step::action.
+constexpr const char* kKinds[] = {"scalars", "jump",    "branch",  "call",   "return",  "iteration",
+                                  "declare", "release", "alias",   "swap",   "sweep",   "halo",
+                                  "round",   "deliver", "scan",    "gather", "scatter", "multiply",
+                                  "print",   "fail",    "measure", "read",   "write"};
+static_assert(std::size(kKinds) == std::variant_size_v<decltype(plan::Step::action)>);
+
+bool reads_a_file(const plan::Step& step) {
+  return std::holds_alternative<plan::Read>(step.action) ||
+         std::holds_alternative<plan::Measure>(step.action);
+}
+bool writes_a_file(const plan::Step& step) {
+  return std::holds_alternative<plan::Write>(step.action);
+}
+
+double seconds(Meter::Clock::duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+std::int64_t peak_memory_bytes() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return std::int64_t{usage.ru_maxrss} * 1024;
+}
+
+/// The step's lines in the first of its files, or in the first that the user wrote.
+void locate(const plan::Plan& plan, const plan::Step& step, job::StepProfile& profile) {
+  if (step.spans.empty()) return;
+  const auto own = std::ranges::find_if(
+      step.spans, [&](const Span& span) { return !plan.sources[span.file].library; });
+  const FileId file = (own == step.spans.end() ? step.spans.front() : *own).file;
+  std::set<int> lines;
+  for (const Span& span : step.spans)
+    if (span.file == file) lines.insert(line_of(plan.sources, span));
+  profile.file = plan.sources[file].name;
+  profile.lines.assign(lines.begin(), lines.end());
+}
+
+}  // namespace
+
+Meter::Meter(Worker& worker, Clock::time_point start)
+    : worker_(worker), start_(start), first_step_(Clock::now()) {
+  for (const plan::Step& step : worker.plan.steps)
+    costs_.add({.is_timed = worker.job.profile || reads_a_file(step) || writes_a_file(step)});
+}
+
+void Meter::start_step() {
+  at_step_start_ = worker_.team.endpoint().counters();
+  step_start_ = Clock::now();
+}
+
+void Meter::end_step(plan::StepId step) {
+  Cost& cost = costs_[step];
+  cost.most_seconds = cost.seconds += seconds(Clock::now() - step_start_);
+  const transport::Counters& now = worker_.team.endpoint().counters();
+  ++cost.calls;
+  cost.messages += now.sent_messages - at_step_start_.sent_messages;
+  cost.sent_bytes += now.sent_bytes - at_step_start_.sent_bytes;
+  cost.waiting_s += now.waited_s - at_step_start_.waited_s;
+}
+
+job::Summary Meter::summary() {
+  struct Figures {
+    double setup_s, solve_s;
+    std::int64_t sent_bytes, received_bytes, memory_bytes;
+  };
+  const transport::Counters& counters = worker_.team.endpoint().counters();
+  Figures own{seconds(first_step_ - start_), seconds(Clock::now() - first_step_),
+              counters.sent_bytes, counters.received_bytes, peak_memory_bytes()};
+  for (plan::StepId id : worker_.plan.steps.ids()) {
+    const plan::Step& step = worker_.plan.steps[id];
+    if (reads_a_file(step)) own.setup_s += costs_[id].seconds;
+    if (reads_a_file(step) || writes_a_file(step)) own.solve_s -= costs_[id].seconds;
+  }
+  const Figures all = collectives::combine_all(worker_.team, own, [](Figures a, Figures b) {
+    return Figures{std::max(a.setup_s, b.setup_s), std::max(a.solve_s, b.solve_s),
+                   a.sent_bytes + b.sent_bytes, std::max(a.received_bytes, b.received_bytes),
+                   std::max(a.memory_bytes, b.memory_bytes)};
+  });
+
+  job::Summary summary{.iterations = worker_.progress.iterations,
+                       .rounds = worker_.progress.earlier_rounds + worker_.team.rounds(),
+                       .setup_s = all.setup_s,
+                       .solve_s = all.solve_s,
+                       .sent_bytes = all.sent_bytes,
+                       .max_received_bytes = all.received_bytes,
+                       .peak_memory_bytes = all.memory_bytes,
+                       .outputs = worker_.outputs};
+  if (worker_.job.profile) add_profile(summary);
+  return summary;
+}
+
+void Meter::add_profile(job::Summary& summary) {
+  collectives::Team& team = worker_.team;
+  double busy_s = 0;
+  for (const Cost& cost : costs_) busy_s += cost.seconds - cost.waiting_s;
+  for (const Bytes& bytes : collectives::gather(team, std::as_bytes(std::span(&busy_s, 1))))
+    std::memcpy(&summary.busy_s.emplace_back(), bytes.data(), sizeof busy_s);
+
+  collectives::combine_each(team, std::span(costs_.items), [](Cost a, const Cost& b) {
+    a.messages += b.messages, a.sent_bytes += b.sent_bytes;
+    a.seconds += b.seconds, a.waiting_s += b.waiting_s;
+    a.most_seconds = std::max(a.most_seconds, b.most_seconds);
+    return a;
+  });
+  if (team.rank() != 0) return;
+  for (plan::StepId id : worker_.plan.steps.ids()) {
+    const Cost& cost = costs_[id];
+    if (cost.calls == 0) continue;
+    const plan::Step& step = worker_.plan.steps[id];
+    locate(worker_.plan, step,
+           summary.steps.emplace_back(job::StepProfile{.kind = kKinds[step.action.index()],
+                                                       .calls = cost.calls,
+                                                       .mean_s = cost.seconds / team.size(),
+                                                       .max_s = cost.most_seconds,
+                                                       .waiting_s = cost.waiting_s / team.size(),
+                                                       .messages = cost.messages,
+                                                       .sent_bytes = cost.sent_bytes}));
+  }
+}
+
+}  // namespace tessel::runtime

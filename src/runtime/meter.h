@@ -1,0 +1,41 @@
+#pragma once
+
+#include <chrono>
+#include <vector>
+
+#include "runtime/worker.h"
+
+namespace tessel::runtime {
+
+/// Measures a worker's run, for the job's summary and profile.
+class Meter {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  /// `start` is when the worker began to set itself up.
+  Meter(Worker& worker, Clock::time_point start);
+
+  /// Reading a clock costs as much as a short step, so without a profile only file steps are timed.
+  bool times(plan::StepId step) const { return costs_[step].is_timed; }
+  void start_step();
+  void end_step(plan::StepId step);
+
+  /// Collective. The profile is complete only on rank 0.
+  job::Summary summary();
+
+ private:
+  struct Cost {
+    bool is_timed = false;
+    std::int64_t calls = 0, messages = 0, sent_bytes = 0;
+    double seconds = 0, most_seconds = 0, waiting_s = 0;
+  };
+
+  void add_profile(job::Summary& summary);
+
+  Worker& worker_;
+  Clock::time_point start_, first_step_, step_start_;
+  transport::Counters at_step_start_;
+  IdVector<plan::StepId, Cost> costs_;
+};
+
+}  // namespace tessel::runtime

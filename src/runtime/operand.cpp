@@ -1,0 +1,260 @@
+#include "runtime/operand.h"
+
+#include "base/errors.h"
+#include "kernel/ranges.h"
+
+namespace tessel::runtime {
+
+using arrays::Affine;
+using arrays::Array;
+using arrays::Box;
+using kernel::add;
+using kernel::multiply;
+
+namespace {
+
+/// What the worker that owns `tile` has of the array without asking.
+Box held_by(int tile, const Array& array) {
+  return array.layout().box(array.layout().is_replicated() ? 0 : tile);
+}
+
+std::int64_t round_down(std::int64_t index, const kernel::Range& range) {
+  return kernel::range_index(range, kernel::range_position(range, index));
+}
+
+/// Gives each of the `cells` between the indices of `region` the value of the index before it.
+void fill_between_indices(const arrays::Patch& patch, const Box& cells,
+                          const arrays::Region& region) {
+  const int last = cells.rank - 1;
+  for_each_row(cells, [&](arrays::Point to) {
+    arrays::Point from{};
+    for (int a = 0; a < last; ++a) from[a] = round_down(to[a], region.ranges[a]);
+    for (; to[last] < cells.high[last]; ++to[last]) {
+      from[last] = round_down(to[last], region.ranges[last]);
+      std::memmove(patch.at(to), patch.at(from), patch.element_bytes);
+    }
+  });
+}
+
+bool ghosts_cover(const Box& held, const Box& needed, const arrays::Format& format) {
+  int faces = 0;
+  for (int d = 0; d < held.rank; ++d)
+    faces += needed.low[d] < held.low[d] || needed.high[d] > held.high[d];
+  return (faces < 2 || format.corners) && grown(held, format.below, format.above).contains(needed);
+}
+
+}  // namespace
+
+Affine indices_of(const plan::Access& access, const arrays::Region& region, const Frame& frame) {
+  Affine map{region.rank, int(access.subscripts.size())};
+  for (int a = 0; a < map.array_rank; ++a) {
+    const plan::Subscript& subscript = access.subscripts[a];
+    map.base[a] = frame.value_of(subscript.offset);
+    for (std::size_t d = 0; d < subscript.factors.size(); ++d) {
+      const std::int64_t factor = frame.value_of(subscript.factors[d]);
+      const kernel::Range& range = region.ranges[d];
+      map.base[a] = add(map.base[a], multiply(factor, range.first));
+      if (range.count > 1) map.slope[a][d] = multiply(factor, range.stride);
+    }
+  }
+  return map;
+}
+
+std::optional<Stray> find_stray(const plan::Operand& operand, const Affine& indices,
+                                const arrays::Region& region, const Instance& array) {
+  const Border border = operand.writes ? Border::none : array.format.border;
+  if (border == Border::constant || (arrays::echoes(border) && !array.region.box().empty()))
+    return std::nullopt;
+  const int last = indices.array_rank - 1;
+  std::optional<Stray> first;
+  const auto try_shift = [&](std::int64_t shift) {
+    Affine moved = indices;
+    moved.base[last] = add(moved.base[last], shift * array.region.ranges[last].stride);
+    const auto position = arrays::first_stray(moved, region.box(), array.region);
+    if (position && (!first || *position < first->position)) first = {*position, moved(*position)};
+  };
+  try_shift(0);
+  if (array.format.border != Border::none) return first;
+  if (operand.before > 0) try_shift(-operand.before);
+  if (operand.after > 0) try_shift(operand.after);
+  return first;
+}
+
+void BoundOperand::bind(const Setting& setting, const plan::Operand& operand, const Affine& indices,
+                        const Array& array, bool computed_ahead) {
+  region_ = array.region();
+  border_ = array.format().border;
+  before_ = operand.before, after_ = operand.after;
+  const std::optional<Affine> positions = to_positions(indices, region_);
+  cells_ = positions.value_or(indices);
+  spread_ = !positions;
+
+  if (computed_ahead || setting.partition.whole().empty())
+    reach_ = Reach::own;
+  else if (spread_ ||
+           (setting.partition.layout().is_replicated() && !array.layout().is_replicated()))
+    reach_ = Reach::anywhere;
+  else if (const std::optional<Reach> reach = reach_by_shift(setting, indices, array))
+    reach_ = *reach;
+  else
+    reach_ = array.format().has_ghosts() ? reach_by_tiles(setting, array) : Reach::anywhere;
+
+  shares_.resize(setting.shares.size());
+  for (std::size_t i = 0; i < shares_.size(); ++i)
+    place(shares_[i], setting.shares[i], array.owned().first + int(i), array);
+  transfer_.reset();
+  if (reach_ == Reach::anywhere) plan_fetch(setting, array);
+}
+
+Box BoundOperand::cells_for(const Box& share) const {
+  Box cells = cells_.image(share);
+  if (cells.empty()) return cells;
+  cells.low[cells.rank - 1] -= before_;
+  cells.high[cells.rank - 1] += after_;
+  for (int a = 0; spread_ && arrays::echoes(border_) && a < cells.rank; ++a)
+    cells.low[a] = round_down(cells.low[a], region_.ranges[a]);
+  return cells;
+}
+
+Box BoundOperand::needed_for(const Box& share) const {
+  Box box = cells_for(share);
+  for (int a = 0; spread_ && a < box.rank; ++a) {
+    const kernel::Range& range = region_.ranges[a];
+    box.low[a] = arrays::divide_up(box.low[a] - range.first, range.stride);
+    box.high[a] = arrays::divide_up(box.high[a] - range.first, range.stride);
+  }
+  return box;
+}
+
+/// Answers in constant time for an operand that is the anchor, or near it, in the anchor's layout.
+std::optional<BoundOperand::Reach> BoundOperand::reach_by_shift(const Setting& setting,
+                                                                const Affine& indices,
+                                                                const Array& array) const {
+  const arrays::Partition& partition = setting.partition;
+  if (&array.layout() != &partition.layout() || indices.slope != partition.anchor().slope)
+    return std::nullopt;
+  const std::optional<Affine> anchor = to_positions(partition.anchor(), region_);
+  if (!anchor || !region_.box().contains(anchor->image(partition.whole()))) return std::nullopt;
+
+  const Box first{partition.whole().rank, {}, {1, 1, 1, 1, 1, 1}};
+  const Box held = anchor->image(first), needed = cells_for(first);
+  if (held == needed) return Reach::own;
+  // A closer look may find that a thin sweep, such as one along an edge, needs no exchange at all.
+  if (!setting.passing) return std::nullopt;
+  return ghosts_cover(held, needed, array.format()) ? Reach::ghosts : Reach::anywhere;
+}
+
+BoundOperand::Reach BoundOperand::reach_by_tiles(const Setting& setting, const Array& array) const {
+  if (setting.passing) return Reach::anywhere;
+  Reach reach = Reach::own;
+  setting.partition.search([&](const Box&) { return reach != Reach::anywhere; },
+                           [&](int tile, const Box& share) {
+                             const Box held = held_by(tile, array), needed = needed_for(share);
+                             if (held.contains(needed)) return;
+                             reach = ghosts_cover(held, needed, array.format()) ? Reach::ghosts
+                                                                                : Reach::anywhere;
+                           });
+  return reach;
+}
+
+bool BoundOperand::must_copy(int tile, const Box& needed, const Array& array) const {
+  return spread_ || !held_by(tile, array).contains(needed);
+}
+
+void BoundOperand::place(Share& share, const Box& box, int tile, const Array& array) const {
+  share.home = array.layout().is_replicated() ? 0 : tile - array.owned().first;
+  share.copied = false;
+  if (box.empty()) return;
+  arrays::Patch patch = array.tiles()[share.home].patch;
+  patch.origin = 0;
+
+  share.needed = needed_for(box);
+  share.copied = reach_ == Reach::anywhere && must_copy(tile, share.needed, array);
+  if (share.copied) {
+    const Box& cells = share.cells = cells_for(box);
+    share.copy_bytes = array.element_bytes();
+    for (int a = 0; a < cells.rank; ++a)
+      if (__builtin_mul_overflow(share.copy_bytes, cells.extent(a), &share.copy_bytes))
+        throw std::bad_alloc();
+    share.in_copy = patch = arrays::Patch::packed(nullptr, cells, array.element_bytes());
+    if (spread_) {
+      share.in_copy.origin = std::uintptr_t(patch.at(region_.index_at({})));
+      for (int a = 0; a < cells.rank; ++a) share.in_copy.step[a] *= region_.ranges[a].stride;
+    }
+  }
+
+  share.offset = std::uintptr_t(patch.at(cells_.base));
+  share.step = {};
+  for (int a = 0; a < cells_.array_rank; ++a)
+    for (int d = 0; d < cells_.sweep_rank; ++d)
+      share.step[d] = add(share.step[d], multiply(cells_.slope[a][d], patch.step[a]));
+}
+
+void BoundOperand::plan_fetch(const Setting& setting, const Array& array) {
+  const arrays::TileRun owned = array.owned();
+  std::vector<arrays::Transfer::Request> requests;
+  for (int i = 0; i < owned.count; ++i)
+    if (shares_[i].copied) requests.push_back({owned.first + i, shares_[i].needed, i});
+
+  Box held{region_.rank};
+  if (!array.layout().is_replicated())
+    for (const arrays::Tile& tile : array.tiles()) held = hull(held, tile.box);
+  const auto concerns_this_worker = [&](const Box& share) {
+    return overlap(held, source_hull(needed_for(share), region_.box(), border_));
+  };
+  const auto serve = [&](int tile, const Box& share) {
+    const Box needed = needed_for(share);
+    if (!owned.contains(tile) && must_copy(tile, needed, array)) requests.push_back({tile, needed});
+  };
+  if (!setting.partition.layout().is_replicated()) {
+    setting.partition.search(concerns_this_worker, serve);
+  } else if (concerns_this_worker(setting.partition.whole())) {
+    for (int rank = 0; rank < setting.team.size(); ++rank)
+      serve(setting.team.ownership().tiles_of(rank).begin, setting.partition.whole());
+  }
+  transfer_.emplace(setting.team, array.layout(), array.format(), requests);
+  targets_.resize(shares_.size());
+}
+
+void BoundOperand::start_fetch(const Array& array) {
+  for (std::size_t i = 0; i < shares_.size(); ++i) {
+    Share& share = shares_[i];
+    if (!share.copied) continue;
+    share.copy.reserve(share.copy_bytes);
+    targets_[i] = share.in_copy;
+    targets_[i].origin += std::uintptr_t(share.copy.data());
+    if (spread_ && border_ == Border::constant)
+      fill(arrays::Patch::packed(share.copy.data(), share.cells, array.element_bytes()),
+           share.cells, array.format().border_value.data());
+  }
+  transfer_->start(array, targets_);
+}
+
+void BoundOperand::finish_fetch() {
+  transfer_->finish(targets_);
+  if (!spread_ || !arrays::echoes(border_)) return;
+  for (const Share& share : shares_)
+    if (share.copied)
+      fill_between_indices(
+          arrays::Patch::packed(share.copy.data(), share.cells, share.in_copy.element_bytes),
+          share.cells, region_);
+}
+
+void BoundOperand::put_back(const Array& array) const {
+  for (std::size_t i = 0; i < shares_.size(); ++i) {
+    const arrays::Tile& home = array.tiles()[shares_[i].home];
+    if (shares_[i].copied) copy(targets_[i], home.patch, intersection(shares_[i].needed, home.box));
+  }
+}
+
+void BoundOperand::drop_copies() {
+  constexpr std::size_t kKeptBytes = 16 << 10;
+  for (Share& share : shares_)
+    if (share.copy.size() > kKeptBytes) share.copy = {};
+}
+
+void BoundOperand::set_steps(std::size_t i, kernel::View& view) const {
+  std::ranges::copy(shares_[i].step, view.step);
+}
+
+}  // namespace tessel::runtime

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "arrays/partition.h"
+#include "arrays/transfer.h"
+#include "runtime/frame.h"
+#include "runtime/instances.h"
+
+namespace tessel::runtime {
+
+/// From the positions of `region` to the indices that `access` names, given the frame's values.
+arrays::Affine indices_of(const plan::Access& access, const arrays::Region& region,
+                          const Frame& frame);
+
+/// How the tiles of a sweep get at one operand: in their own storage, with its ghosts, or in a copy
+/// of the box that they need. It suits any array with the same layout and format. All calls are
+/// collective.
+class BoundOperand {
+ public:
+  struct Setting {
+    collectives::Team& team;
+    const arrays::Partition& partition;
+    std::span<const arrays::Box> shares;  // Of this worker's tiles.
+    /// The binding will not last, so it may not take time in proportion to the number of tiles.
+    bool passing = false;
+  };
+
+  /// `computed_ahead` says that the sweep's Lead writes this array, ghosts included.
+  void bind(const Setting& setting, const plan::Operand& operand, const arrays::Affine& indices,
+            const arrays::Array& array, bool computed_ahead);
+
+  bool needs_ghosts() const { return reach_ == Reach::ghosts; }
+  bool fetches() const { return transfer_.has_value(); }
+
+  /// Only if it fetches. `put_back` stores what was written to copies; `drop_copies` frees them.
+  void start_fetch(const arrays::Array& array);
+  void finish_fetch();
+  void put_back(const arrays::Array& array) const;
+  void drop_copies();
+
+  /// For this worker's i-th tile. Steps are fixed by `bind`, and the origin by a fetch or a Swap.
+  void set_steps(std::size_t i, kernel::View& view) const;
+  char* origin(std::size_t i, const arrays::Array& array) const {
+    const Share& share = shares_[i];
+    const std::uintptr_t start =
+        share.copied ? std::uintptr_t(share.copy.data()) : array.tiles()[share.home].patch.origin;
+    return reinterpret_cast<char*>(start + share.offset);
+  }
+
+ private:
+  /// The furthest that any tile must go.
+  enum class Reach { own, ghosts, anywhere };
+
+  struct Share {
+    std::size_t home = 0;  // Which of this worker's tiles of the array it uses.
+    std::uintptr_t offset = 0;
+    arrays::Point step{};
+
+    bool copied = false;
+    arrays::Box needed, cells;
+    arrays::Patch in_copy;  // By the array's positions, for a copy at address 0.
+    std::size_t copy_bytes = 0;
+    arrays::Buffer copy;
+  };
+
+  arrays::Box cells_for(const arrays::Box& share) const;
+  arrays::Box needed_for(const arrays::Box& share) const;
+  std::optional<Reach> reach_by_shift(const Setting& setting, const arrays::Affine& indices,
+                                      const arrays::Array& array) const;
+  Reach reach_by_tiles(const Setting& setting, const arrays::Array& array) const;
+  void plan_fetch(const Setting& setting, const arrays::Array& array);
+  bool must_copy(int tile, const arrays::Box& needed, const arrays::Array& array) const;
+  void place(Share& share, const arrays::Box& box, int tile, const arrays::Array& array) const;
+
+  // A view's cells are the array's positions. But an operand may fall between the indices
+  // of a strided array; its copy is then spread out, and its cells are indices.
+  arrays::Affine cells_;
+  bool spread_ = false;
+  arrays::Region region_;
+  Border border_ = Border::none;
+  std::int64_t before_ = 0, after_ = 0;
+
+  Reach reach_ = Reach::own;
+  std::vector<Share> shares_;
+  std::vector<arrays::Patch> targets_;
+  std::optional<arrays::Transfer> transfer_;
+};
+
+/// The first position of `region` at which an unguarded operand names an index that has no value.
+struct Stray {
+  arrays::Point position, index;
+};
+std::optional<Stray> find_stray(const plan::Operand& operand, const arrays::Affine& indices,
+                                const arrays::Region& region, const Instance& array);
+
+}  // namespace tessel::runtime

@@ -1,0 +1,23 @@
+#include "runtime/run.h"
+
+#include "runtime/executor.h"
+#include "runtime/large_stack.h"
+#include "runtime/snapshot.h"
+
+namespace tessel::runtime {
+
+void run(const job::Job& job, transport::Endpoint& endpoint, job::Host& host) {
+  on_large_stack([&] {
+    const auto start = Meter::Clock::now();
+    Worker worker(job, endpoint, host);
+    if (const auto images = host.restore()) restore(worker, *images);
+    host.running(worker.progress.iterations);
+
+    Meter meter(worker, start);
+    Executor(worker).run(meter);
+    const job::Summary summary = meter.summary();
+    if (endpoint.rank() == 0) host.finished(summary);
+  });
+}
+
+}  // namespace tessel::runtime

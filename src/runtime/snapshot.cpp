@@ -1,0 +1,249 @@
+#include "runtime/snapshot.h"
+
+#include <set>
+
+#include "base/encoding.h"
+#include "base/errors.h"
+#include "collectives/setup.h"
+#include "runtime/file_steps.h"
+
+namespace tessel::runtime {
+namespace {
+
+enum Key : std::uint64_t { kHeaderKey, kControlKey, kFrameKey, kLayoutsKey, kFirstArrayKey };
+
+/// A value that is plain bytes, for cereal.
+template <class Value>
+struct Plain {
+  static_assert(std::is_trivially_copyable_v<Value>);
+  Value value{};
+  TESSEL_FIELDS(cereal::binary_data(&value, sizeof value))
+};
+
+struct Header {
+  std::int64_t iterations = 0;
+  Plain<Fault> fault;
+  TESSEL_FIELDS(iterations, fault)
+};
+
+struct SavedLayout {
+  Plain<arrays::Region> region;
+  std::vector<Plain<arrays::Layout::Cut>> cuts;
+  bool replicated = false, derived = false, kept = false;
+  TESSEL_FIELDS(region, cuts, replicated, derived, kept)
+};
+
+struct SavedInstance {
+  enum class Values { none, in_tiles, in_file };
+
+  std::uint64_t serial = 0;
+  std::uint32_t declared_as = 0;
+  Plain<arrays::Region> region;
+  Border border = Border::none;
+  Bytes border_value;
+  bool has_layout = false;
+  Values values = Values::none;
+  files::Location file;
+  TESSEL_FIELDS(serial, declared_as, region, border, border_value, has_layout, values, file.path,
+                file.dataset, file.name)
+};
+
+/// The serial of each name's instance.
+using Names = std::vector<std::optional<std::uint64_t>>;
+
+struct SavedCaller {
+  std::uint32_t call = 0;
+  Bytes slots;
+  Names arrays;
+  TESSEL_FIELDS(call, slots, arrays)
+};
+
+struct Control {
+  Plain<Progress> progress;
+  std::vector<SavedInstance> instances;
+  Names names;
+  std::vector<SavedCaller> stack;
+  std::vector<std::string> outputs;
+  TESSEL_FIELDS(progress, instances, names, stack, outputs)
+};
+
+job::Snapshot::Piece piece_of(Key key, std::uint64_t version, std::string bytes) {
+  const std::size_t size = bytes.size();
+  return {key, version, size, [bytes = std::move(bytes)](std::span<std::byte> into) {
+            std::memcpy(into.data(), bytes.data(), bytes.size());
+          }};
+}
+
+Names serials_of(std::span<const SharedInstance> instances) {
+  Names names;
+  for (const SharedInstance& instance : instances)
+    names.push_back(instance ? std::optional(instance->serial) : std::nullopt);
+  return names;
+}
+
+std::vector<SavedInstance> describe_instances(Worker& worker, const plan::Iteration& iteration) {
+  std::set<const Instance*> live;
+  for (plan::ArrayId id : iteration.live) live.insert(worker.instances.name(id).get());
+  for (const Caller& caller : worker.stack)
+    for (const SharedInstance& instance : caller.arrays) live.insert(instance.get());
+
+  std::vector<SavedInstance> saved;
+  for (const auto& [serial, instance] : worker.instances.all()) {
+    SavedInstance& entry = saved.emplace_back(SavedInstance{serial,
+                                                            instance->declared_as.value,
+                                                            {instance->region},
+                                                            instance->format.border,
+                                                            instance->format.border_value,
+                                                            instance->layout != nullptr});
+    if (!live.contains(instance) || instance->version() == 0) continue;
+    entry.values =
+        instance->is_as_read() ? SavedInstance::Values::in_file : SavedInstance::Values::in_tiles;
+    if (instance->is_as_read()) entry.file = instance->origin->location;
+  }
+  return saved;
+}
+
+std::string encode_control(Worker& worker, std::vector<SavedInstance> instances) {
+  Control control{{worker.progress}, std::move(instances), serials_of(worker.instances.names())};
+  control.progress.value.earlier_rounds += worker.team.rounds();
+  for (const Caller& caller : worker.stack)
+    control.stack.push_back({caller.call.value, caller.slots, serials_of(caller.arrays)});
+  control.outputs = worker.outputs;
+  return encoding::encode(control);
+}
+
+std::string encode_layouts(const arrays::Registry& registry) {
+  std::vector<SavedLayout> layouts;
+  for (const auto& [layout, derived, kept, users] : registry.entries()) {
+    layouts.push_back({{layout->region()}, {}, layout->is_replicated(), derived, kept});
+    for (const arrays::Layout::Cut& cut : layout->cuts()) layouts.back().cuts.push_back({cut});
+  }
+  return encoding::encode(layouts);
+}
+
+void add_tiles(job::Snapshot& snapshot, const Instance& instance) {
+  const arrays::Array& array = *instance.dense;
+  for (job::Snapshot::Image& image : snapshot.images) {
+    const arrays::Tile& tile = array.tile(image.tile);
+    const std::uint64_t bytes = array.layout().box(image.tile).size() * array.element_bytes();
+    if (tile.version == 0 || bytes == 0) continue;
+    image.pieces.push_back(
+        {kFirstArrayKey + instance.serial, tile.version, bytes,
+         [&tile](std::span<std::byte> into) { pack(tile.patch, tile.box, into.data()); }});
+  }
+}
+
+std::span<const std::byte> find_piece(const job::SavedImage& image, std::uint64_t key) {
+  const auto found = std::ranges::find(image.pieces, key, &job::SavedImage::Piece::key);
+  return found == image.pieces.end() ? std::span<const std::byte>() : found->bytes;
+}
+
+template <class Value>
+Value decode(std::span<const std::byte> bytes) {
+  std::optional<Value> value =
+      encoding::decode<Value>({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+  TESSEL_CHECK(value, "a verified checkpoint cannot be decoded");
+  return std::move(*value);
+}
+
+void restore_layouts(arrays::Registry& registry, const std::vector<SavedLayout>& layouts) {
+  for (const SavedLayout& saved : layouts) {
+    std::vector<arrays::Layout::Cut> cuts;
+    for (const auto& cut : saved.cuts) cuts.push_back(cut.value);
+    auto layout = arrays::Layout::from_cuts(saved.region.value, cuts, saved.replicated);
+    TESSEL_CHECK(layout.tiles() == registry.tiles(), "a checkpoint has another number of tiles");
+    registry.restore(
+        {std::make_shared<arrays::Layout>(std::move(layout)), saved.derived, saved.kept});
+  }
+}
+
+void restore_tiles(Worker& worker, Instance& instance, std::span<const job::SavedImage> images) {
+  arrays::Array& array = worker.instances.for_writing(instance);
+  array.mark_partly_written();
+  for (const job::SavedImage& image : images) {
+    const std::span<const std::byte> bytes = find_piece(image, kFirstArrayKey + instance.serial);
+    if (bytes.empty()) continue;
+    const arrays::Tile& tile = array.tile(image.tile);
+    TESSEL_CHECK(bytes.size() == tile.box.size() * array.element_bytes(),
+                 "a saved tile has the wrong size");
+    unpack(bytes.data(), tile.patch, tile.box);
+    array.mark_tile_written(image.tile);
+  }
+  arrays::replicate(worker.team, array);
+}
+
+void restore_names(Worker& worker, const Control& control) {
+  std::map<std::uint64_t, SharedInstance> by_serial;
+  for (const SavedInstance& saved : control.instances) {
+    const SharedInstance& instance = by_serial[saved.serial] =
+        worker.instances.declare(plan::ArrayId(saved.declared_as), saved.region.value, saved.border,
+                                 saved.border_value, saved.serial);
+    if (saved.has_layout) worker.instances.layout_of(*instance);
+  }
+  const auto instances_of = [&](const Names& names) {
+    std::vector<SharedInstance> instances;
+    for (const auto& serial : names) instances.push_back(serial ? by_serial.at(*serial) : nullptr);
+    return instances;
+  };
+  std::ranges::move(instances_of(control.names), worker.instances.names().begin());
+  for (const SavedCaller& caller : control.stack)
+    worker.stack.push_back({plan::StepId(caller.call), caller.slots, instances_of(caller.arrays)});
+}
+
+}  // namespace
+
+job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
+  const std::int64_t now = worker.progress.iterations;
+  const std::string header = encoding::encode(Header{now, {worker.faults.first_noted()}});
+  job::Snapshot snapshot;
+  for (int tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile)
+    snapshot.images.push_back({tile, {piece_of(kHeaderKey, now, header)}});
+
+  const std::vector<SavedInstance> instances = describe_instances(worker, iteration);
+  if (worker.team.rank() == 0) {
+    const arrays::Registry& registry = worker.instances.registry();
+    std::vector<job::Snapshot::Piece>& pieces = snapshot.images.front().pieces;
+    pieces.push_back(piece_of(kControlKey, now, encode_control(worker, instances)));
+    pieces.push_back(piece_of(kFrameKey, now, {worker.frame.data(), worker.frame.bytes().size()}));
+    pieces.push_back(piece_of(kLayoutsKey, registry.version(), encode_layouts(registry)));
+  }
+  for (const SavedInstance& saved : instances)
+    if (saved.values == SavedInstance::Values::in_tiles)
+      add_tiles(snapshot, *worker.instances.all().at(saved.serial));
+  return snapshot;
+}
+
+void restore(Worker& worker, std::span<const job::SavedImage> images) {
+  TESSEL_CHECK(std::ssize(images) == worker.team.own_tiles().size(), "a tile's image is missing");
+  const auto from_tile_0 = [&](Key key) {
+    const auto image = std::ranges::find(images, 0, &job::SavedImage::tile);
+    return collectives::broadcast(
+        worker.team, 0,
+        image == images.end() ? std::span<const std::byte>() : find_piece(*image, key));
+  };
+  const auto control = decode<Control>(from_tile_0(kControlKey));
+  worker.progress = control.progress.value;
+  worker.outputs = control.outputs;
+  const Bytes frame = from_tile_0(kFrameKey);
+  TESSEL_CHECK(frame.size() == worker.frame.bytes().size(), "a checkpoint is of another program");
+  std::ranges::copy(frame, worker.frame.bytes().begin());
+
+  for (const job::SavedImage& image : images) {
+    const auto header = decode<Header>(find_piece(image, kHeaderKey));
+    TESSEL_CHECK(header.iterations == worker.progress.iterations,
+                 "tiles were saved at different iterations");
+    worker.faults.note(header.fault.value);
+  }
+  worker.faults.check_now();
+
+  restore_layouts(worker.instances.registry(),
+                  decode<std::vector<SavedLayout>>(from_tile_0(kLayoutsKey)));
+  restore_names(worker, control);
+  for (const SavedInstance& saved : control.instances) {
+    Instance& instance = *worker.instances.all().at(saved.serial);
+    if (saved.values == SavedInstance::Values::in_tiles) restore_tiles(worker, instance, images);
+    if (saved.values == SavedInstance::Values::in_file) read_into(worker, instance, saved.file);
+  }
+}
+
+}  // namespace tessel::runtime

@@ -1,0 +1,24 @@
+// A worker's state as tile images, and back.
+//
+// Every image has a header, and a piece for each live array that has been written in that tile: its
+// elements in row-major order, without ghosts. What all workers have alike (the place in the plan,
+// the frame, the call stack, the arrays' names and regions, the layouts) is in tile 0's image
+// alone, and is broadcast on restoring. Nothing depends on which worker owns a tile.
+//
+// An array that still has the values that it was read with is not saved, but read again.
+#pragma once
+
+#include <span>
+
+#include "runtime/worker.h"
+
+namespace tessel::runtime {
+
+/// Sends nothing. A fault that this worker has noted and the others have not yet heard of is saved
+/// too, so a resumed job ends with the same error.
+job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration);
+
+/// Collective, on workers that have run no step.
+void restore(Worker& worker, std::span<const job::SavedImage> images);
+
+}  // namespace tessel::runtime

@@ -1,0 +1,227 @@
+#include "runtime/stages.h"
+
+#include <utility>
+
+#include "base/errors.h"
+#include "base/overloaded.h"
+
+namespace tessel::runtime {
+namespace {
+
+using arrays::Box;
+
+/// Less work than this is done before other threads have woken.
+constexpr std::int64_t kLeastForThreads = 8192;
+
+std::size_t whole_lines(std::size_t bytes) { return (bytes + 63) / 64 * 64; }
+
+void set_box(kernel::Block& block, const Box& box) {
+  std::ranges::copy(box.low, block.low);
+  std::ranges::copy(box.high, block.high);
+}
+
+reductions::Elements elements_of(const plan::Elements& elements, Bench& bench, const Box& box) {
+  bench.inputs.clear();
+  for (plan::ColumnId column : elements.inputs) bench.inputs.push_back(bench.columns[column.value]);
+  const char* const mask = elements.mask ? bench.columns[elements.mask->value] : nullptr;
+  return {bench.inputs.data(), reinterpret_cast<const bool*>(mask), box.size()};
+}
+
+}  // namespace
+
+Stages::Stages(Worker& worker, const plan::Sweep& sweep) : worker_(worker), sweep_(sweep) {
+  in_any_order_ = !sweep.lead;
+  if (sweep.lead) lead_ = worker.library.block_kernel(sweep.lead->kernel);
+  for (const plan::Stage& stage : sweep.stages) {
+    Ready& ready = stages_.emplace_back(Ready{&stage});
+    if (const auto* compute = std::get_if<plan::Compute>(&stage))
+      ready.kernel = worker.library.block_kernel(compute->kernel);
+    if (const auto* accumulate = std::get_if<plan::Accumulate>(&stage))
+      ready.whole = &worker.whole(accumulate->reduction);
+    if (const auto* group = std::get_if<plan::Group>(&stage))
+      ready.keyed = &worker.keyed(group->reduction);
+    if (!ready.kernel && !std::holds_alternative<plan::Emit>(stage)) in_any_order_ = false;
+  }
+  for (plan::ReductionId id : sweep.in_lanes) {
+    const plan::Reduction& reduction = worker.plan.reductions[id];
+    in_lanes_.push_back(
+        {&worker.whole(id), &worker.library.reducer(id), reduction.lanes_bytes, slab_state_bytes_});
+    slab_state_bytes_ += whole_lines(reduction.state_bytes);
+  }
+}
+
+void Stages::run(const Binding& binding) {
+  begin(binding);
+  const std::int64_t tasks = in_any_order_ ? binding.slabs() : std::ssize(binding.shares());
+  const bool together = tasks > 1 && binding.elements() >= kLeastForThreads;
+  benches_used_ = together ? worker_.benches.size() : 1;
+  for (std::size_t i = 0; i < benches_used_; ++i) lay_out(worker_.benches[i], binding);
+  if (benches_used_ > 1)
+    run_together(binding);
+  else
+    run_alone(binding);
+  end(binding);
+}
+
+void Stages::begin(const Binding& binding) {
+  const bool replicated = binding.layout().is_replicated();
+  for (const InLanes& reduction : in_lanes_) reduction.whole->begin(replicated);
+  slab_states_.reserve(binding.slabs() * slab_state_bytes_);
+  for (const Ready& ready : stages_) {
+    if (ready.whole) ready.whole->begin(replicated);
+    if (const auto* group = std::get_if<plan::Group>(ready.stage)) {
+      const SharedInstance& target = worker_.instances.name(group->target);
+      const auto* dimensions = std::get_if<std::vector<int>>(&group->key);
+      worker_.groupings[group->reduction] = {target, replicated};
+      ready.keyed->begin(
+          worker_.instances.dense(*target).shared_layout(),
+          {binding.boxes(), replicated, dimensions ? *dimensions : std::vector<int>{}});
+    }
+  }
+  worker_.note_fault();
+}
+
+void Stages::lay_out(Bench& bench, const Binding& binding) const {
+  // The gap keeps equal places in different columns out of one cache set.
+  const auto room_for = [&](std::size_t value_bytes) {
+    return whole_lines(value_bytes * binding.largest_block()) + 5 * 64;
+  };
+  std::size_t bytes = 0;
+  for (const InLanes& reduction : in_lanes_) bytes += whole_lines(reduction.lanes_bytes);
+  for (std::uint32_t value_bytes : sweep_.columns) bytes += room_for(value_bytes);
+  bench.memory.reserve(bytes);
+
+  char* next = bench.memory.data();
+  bench.lanes.clear(), bench.columns.clear();
+  for (const InLanes& reduction : in_lanes_)
+    bench.lanes.push_back(std::exchange(next, next + whole_lines(reduction.lanes_bytes)));
+  for (std::uint32_t value_bytes : sweep_.columns)
+    bench.columns.push_back(std::exchange(next, next + room_for(value_bytes)));
+}
+
+void Stages::run_alone(const Binding& binding) {
+  Bench& bench = worker_.benches.front();
+  bool backwards = false;
+  if (binding.slabs() > 1) {
+    auto& ends = worker_.ended_at_start;
+    bool& ended_at_start = ends[reinterpret_cast<std::uintptr_t>(&binding.layout()) % ends.size()];
+    backwards = ended_at_start = in_any_order_ && !ended_at_start;
+  }
+  const auto shares = binding.shares();
+  for (std::size_t i = 0; i < shares.size(); ++i) {
+    const Binding::Share& share = shares[backwards ? shares.size() - 1 - i : i];
+    const std::int64_t slabs = share.blocks.slabs();
+    for (std::int64_t slab = 0; slab < slabs; ++slab)
+      run_slab(bench, binding, share, backwards ? slabs - 1 - slab : slab);
+  }
+}
+
+void Stages::run_together(const Binding& binding) {
+  const auto shares = binding.shares();
+  if (in_any_order_) {
+    worker_.threads.run(binding.slabs(), [&](int thread, std::int64_t slab) {
+      const auto& share =
+          std::ranges::upper_bound(shares, slab, {}, &Binding::Share::first_slab)[-1];
+      run_slab(worker_.benches[thread], binding, share, slab - share.first_slab);
+    });
+  } else {
+    worker_.threads.run(std::ssize(shares), [&](int thread, std::int64_t i) {
+      for (std::int64_t slab = 0; slab < shares[i].blocks.slabs(); ++slab)
+        run_slab(worker_.benches[thread], binding, shares[i], slab);
+    });
+  }
+}
+
+void Stages::run_slab(Bench& bench, const Binding& binding, const Binding::Share& share,
+                      std::int64_t slab) const {
+  for (std::size_t i = 0; i < in_lanes_.size(); ++i)
+    in_lanes_[i].reducer->open_lanes(&bench.context, bench.lanes[i]);
+
+  kernel::Block block{
+      .operands = share.views, .columns = bench.columns.data(), .lanes = bench.lanes.data()};
+  const std::int64_t end = share.blocks.first_of_slab(slab + 1);
+  for (std::int64_t number = share.blocks.first_of_slab(slab); number < end; ++number) {
+    const Box box = share.blocks[number];
+    if (lead_) run_lead(bench, binding, share, box);
+    set_box(block, box);
+    for (const Ready& ready : stages_) {
+      if (ready.kernel)
+        ready.kernel(&bench.context, &block);
+      else
+        run_stage(bench, ready, share.tile, number, box);
+      if (bench.fault.check != 0) catch_fault(bench, binding, ready, box);
+    }
+  }
+
+  char* const states = slab_states_.data() + (share.first_slab + slab) * slab_state_bytes_;
+  for (std::size_t i = 0; i < in_lanes_.size(); ++i)
+    in_lanes_[i].reducer->close_lanes(&bench.context, bench.lanes[i],
+                                      states + in_lanes_[i].state_offset);
+}
+
+/// The blocks' boxes, moved ahead and stretched at the tile's edges, cover the tile and its ghosts.
+void Stages::run_lead(Bench& bench, const Binding& binding, const Binding::Share& share,
+                      const Box& box) const {
+  const plan::Lead& lead = *sweep_.lead;
+  const Box& tile = share.blocks.box();
+  kernel::Block block{.operands = share.views};
+  for (int d = 0; d < box.rank; ++d) {
+    const std::int64_t low = std::max<std::int64_t>(0, tile.low[d] - lead.below[d]);
+    const std::int64_t high =
+        std::min(binding.region().ranges[d].count, tile.high[d] + lead.above[d]);
+    block.low[d] = box.low[d] == tile.low[d] ? low : box.low[d] + lead.ahead[d];
+    block.high[d] =
+        box.high[d] == tile.high[d] ? high : std::min(high, box.high[d] + lead.ahead[d]);
+    if (block.high[d] <= block.low[d]) return;
+  }
+  lead_(&bench.context, &block);
+}
+
+void Stages::run_stage(Bench& bench, const Ready& ready, int tile, std::int64_t number,
+                       const Box& box) const {
+  (void)number;
+  match(
+      *ready.stage, [](const plan::Compute&) {},
+      [&](const plan::Accumulate& accumulate) {
+        ready.whole->add(bench.context, tile, elements_of(accumulate.elements, bench, box));
+      },
+      [&](const plan::Group& group) {
+        const auto* keys = std::get_if<plan::ColumnId>(&group.key);
+        ready.keyed->add(
+            bench.context, tile, box, elements_of(group.elements, bench, box),
+            keys ? reinterpret_cast<const std::int64_t*>(bench.columns[keys->value]) : nullptr);
+      },
+      [&](const plan::Feed&) { TESSEL_UNREACHABLE("products are not wired in"); },
+      [&](const plan::Emit&) { TESSEL_UNREACHABLE("products are not wired in"); });
+}
+
+void Stages::catch_fault(Bench& bench, const Binding& binding, const Ready& ready,
+                         const Box& box) const {
+  Fault fault{worker_.progress.moment, &ready - stages_.data(), std::exchange(bench.fault, {}),
+              binding.region()};
+  if (!ready.kernel) {  // A reduction's steps do not know where they are.
+    fault.region = {};
+    std::ranges::copy(box.low, fault.details.position);
+  }
+  bench.first_fault.keep_first(fault);
+}
+
+void Stages::end(const Binding& binding) {
+  const char* states = slab_states_.data();
+  for (const Binding::Share& share : binding.shares()) {
+    for (std::int64_t slab = 0; slab < share.blocks.slabs(); ++slab, states += slab_state_bytes_)
+      for (const InLanes& reduction : in_lanes_)
+        reduction.whole->append(worker_.context(), share.tile, states + reduction.state_offset);
+  }
+  for (const InLanes& reduction : in_lanes_) reduction.whole->end();
+  for (const Ready& ready : stages_)
+    if (ready.whole) ready.whole->end();
+
+  for (std::size_t i = 0; i < benches_used_; ++i) {
+    Bench& bench = worker_.benches[i];
+    if (bench.first_fault) worker_.faults.note(std::exchange(bench.first_fault, {}));
+    worker_.note_fault(bench);
+  }
+}
+
+}  // namespace tessel::runtime

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <vector>
+
+#include "runtime/binding.h"
+
+namespace tessel::runtime {
+
+/// Runs a sweep's stages on the blocks of a binding.
+///
+/// The order of blocks matters only within a slab, and to stages that take them one after another
+/// into a tile's state. So without such stages, threads may take slabs in any order, and a single
+/// thread starts at whichever end of the arrays is still in cache.
+class Stages {
+ public:
+  Stages(Worker& worker, const plan::Sweep& sweep);
+
+  void run(const Binding& binding);
+
+ private:
+  /// A stage, with what it calls looked up.
+  struct Ready {
+    const plan::Stage* stage;
+    kernel::BlockKernel kernel = nullptr;
+    reductions::Whole* whole = nullptr;
+    reductions::Keyed* keyed = nullptr;
+  };
+  /// A reduction that Compute stages accumulate.
+  struct InLanes {
+    reductions::Whole* whole;
+    const kernel::Reducer* reducer;
+    std::size_t lanes_bytes, state_offset;  // The offset is among the states of one slab.
+  };
+
+  void begin(const Binding& binding);
+  void lay_out(Bench& bench, const Binding& binding) const;
+  void run_alone(const Binding& binding);
+  void run_together(const Binding& binding);
+  void run_slab(Bench& bench, const Binding& binding, const Binding::Share& share,
+                std::int64_t slab) const;
+  void run_lead(Bench& bench, const Binding& binding, const Binding::Share& share,
+                const arrays::Box& box) const;
+  void run_stage(Bench& bench, const Ready& ready, int tile, std::int64_t number,
+                 const arrays::Box& box) const;
+  void catch_fault(Bench& bench, const Binding& binding, const Ready& ready,
+                   const arrays::Box& box) const;
+  void end(const Binding& binding);
+
+  Worker& worker_;
+  const plan::Sweep& sweep_;
+  std::vector<Ready> stages_;
+  std::vector<InLanes> in_lanes_;
+  kernel::BlockKernel lead_ = nullptr;
+  bool in_any_order_ = false;
+  std::size_t slab_state_bytes_ = 0;
+  arrays::Buffer slab_states_;
+  std::size_t benches_used_ = 1;
+};
+
+}  // namespace tessel::runtime

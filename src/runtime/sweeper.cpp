@@ -1,0 +1,61 @@
+#include "runtime/sweeper.h"
+
+namespace tessel::runtime {
+namespace {
+
+constexpr std::size_t kMostBindings = 32;
+
+}  // namespace
+
+Sweeper::Sweeper(Worker& worker, const plan::Sweep& sweep)
+    : worker_(worker), sweep_(sweep), stages_(worker, sweep) {
+  const auto add_slot = [&](const plan::Integer& integer) {
+    if (integer.slot && std::ranges::count(slots_, *integer.slot) == 0)
+      slots_.push_back(*integer.slot);
+  };
+  const auto add_access = [&](const plan::Access& access) {
+    names_.push_back(access.array);
+    for (const plan::Subscript& subscript : access.subscripts) {
+      add_slot(subscript.offset);
+      std::ranges::for_each(subscript.factors, add_slot);
+    }
+  };
+  for (const plan::Operand& operand : sweep.operands) add_access(operand.access);
+  if (sweep.anchor) add_access(*sweep.anchor);
+  arrays_.resize(names_.size());
+  values_.resize(slots_.size());
+}
+
+void Sweeper::run() {
+  // The anchor comes first, so that a smaller region's layout follows the array's.
+  for (std::size_t i = names_.size(); i-- > 0;) {
+    arrays_[i] = &worker_.instances[names_[i]];
+    worker_.instances.dense(*arrays_[i]);
+  }
+  for (std::size_t i = 0; i < slots_.size(); ++i)
+    values_[i] = worker_.frame.get<std::int64_t>(slots_[i]);
+
+  Binding& binding = current_binding();
+  binding.update(arrays_, values_);
+  binding.open(arrays_);
+  stages_.run(binding);
+  binding.close(arrays_);
+  if (sweep_.can_fail) worker_.faults.suspect();
+
+  // A fetch's messages can be as large as its array, and many sweeps run only once.
+  if (!has_run_ && binding.fetches()) bindings_.clear();
+  has_run_ = true;
+}
+
+Binding& Sweeper::current_binding() {
+  auto found = std::ranges::find_if(bindings_, [&](auto& known) { return known->suits(arrays_); });
+  if (found == bindings_.end()) {
+    if (bindings_.size() == kMostBindings) bindings_.pop_back();
+    bindings_.push_back(std::make_unique<Binding>(worker_, sweep_, arrays_));
+    found = bindings_.end() - 1;
+  }
+  std::rotate(bindings_.begin(), found, found + 1);
+  return *bindings_.front();
+}
+
+}  // namespace tessel::runtime

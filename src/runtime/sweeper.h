@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "runtime/binding.h"
+#include "runtime/stages.h"
+
+namespace tessel::runtime {
+
+/// Runs one Sweep step, time after time. It keeps a few bindings, such as one for each level of a
+/// multigrid cycle, so a run usually allocates nothing and plans nothing.
+class Sweeper {
+ public:
+  Sweeper(Worker& worker, const plan::Sweep& sweep);
+
+  void run();
+
+ private:
+  Binding& current_binding();
+
+  Worker& worker_;
+  const plan::Sweep& sweep_;
+  Stages stages_;
+  std::vector<plan::ArrayId> names_;  // Of the operands, then of the anchor.
+  std::vector<Instance*> arrays_;
+  std::vector<plan::Slot> slots_;  // All that subscripts use.
+  std::vector<std::int64_t> values_;
+  std::vector<std::unique_ptr<Binding>> bindings_;  // The latest first.
+  bool has_run_ = false;
+};
+
+}  // namespace tessel::runtime

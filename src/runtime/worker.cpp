@@ -1,0 +1,46 @@
+#include "runtime/worker.h"
+
+#include <utility>
+
+namespace tessel::runtime {
+
+Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& host)
+    : job(job),
+      host(host),
+      plan(plan::decode(job.executable.plan)),
+      team(endpoint, job.tiles),
+      library(job.executable, plan),
+      files(team, host),
+      faults(team, plan),
+      threads(job.threads),
+      benches(job.threads),
+      frame(plan, job.parameters),
+      instances(team, plan, faults) {
+  for (Bench& bench : benches) bench.context = {frame.data(), &bench.fault, library.externs()};
+  groupings.items.resize(plan.reductions.size());
+  wholes_.items.resize(plan.reductions.size());
+  keyeds_.items.resize(plan.reductions.size());
+}
+
+bool Worker::note_fault(Bench& bench) {
+  kernel::Fault& fault = bench.fault;
+  if (fault.check == 0) return false;
+  faults.note({.moment = progress.moment, .details = std::exchange(fault, {})});
+  return true;
+}
+
+reductions::Operation Worker::operation(plan::ReductionId id) const {
+  return {&plan.reductions[id], &library.reducer(id), &context()};
+}
+
+reductions::Whole& Worker::whole(plan::ReductionId id) {
+  if (!wholes_[id]) wholes_[id] = std::make_unique<reductions::Whole>(team, operation(id));
+  return *wholes_[id];
+}
+
+reductions::Keyed& Worker::keyed(plan::ReductionId id) {
+  if (!keyeds_[id]) keyeds_[id] = std::make_unique<reductions::Keyed>(team, operation(id));
+  return *keyeds_[id];
+}
+
+}  // namespace tessel::runtime

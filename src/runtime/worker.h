@@ -1,0 +1,92 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "arrays/array_files.h"
+#include "collectives/team.h"
+#include "job/host.h"
+#include "reductions/keyed.h"
+#include "reductions/whole.h"
+#include "runtime/faults.h"
+#include "runtime/frame.h"
+#include "runtime/instances.h"
+#include "runtime/library.h"
+#include "runtime/threads.h"
+
+namespace tessel::runtime {
+
+/// What a thread needs to run kernels. All sweeps use the same, so it stays in cache.
+struct alignas(64) Bench {
+  kernel::Context context{};
+  kernel::Fault fault{};  // Where kernels write.
+  Fault first_fault;      // The first that this thread has found in the current sweep.
+  arrays::Buffer memory;  // Columns and lanes.
+  std::vector<char*> columns, lanes;
+  std::vector<const char*> inputs;
+};
+
+/// A call that has not yet returned, and what the function's slots and names held before it.
+struct Caller {
+  plan::StepId call;
+  Bytes slots;
+  std::vector<SharedInstance> arrays;
+};
+
+/// How far the program has come. Plain bytes, and the same on every worker.
+struct Progress {
+  plan::StepId next;
+  std::int64_t moment = 0;  // Steps run.
+  std::int64_t iterations = 0, lines = 0;
+  std::int64_t earlier_rounds = 0;  // Those run before this worker started.
+};
+
+/// All that one worker's steps work on.
+struct Worker {
+  Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& host);
+  Worker(const Worker&) = delete;
+
+  /// The context of thread 0.
+  const kernel::Context& context() const { return benches.front().context; }
+  /// Notes what a kernel that knows no index has recorded. Returns whether one has.
+  bool note_fault(Bench& bench);
+  bool note_fault() { return note_fault(benches.front()); }
+
+  reductions::Operation operation(plan::ReductionId id) const;
+  reductions::Whole& whole(plan::ReductionId id);
+  reductions::Keyed& keyed(plan::ReductionId id);
+
+  const job::Job& job;
+  job::Host& host;
+  const plan::Plan plan;
+  collectives::Team team;
+  const Library library;
+  arrays::ArrayFiles files;
+  Faults faults;
+  Threads threads;
+  std::vector<Bench> benches;  // By thread.
+
+  // A snapshot holds these.
+  Progress progress;
+  Frame frame;
+  Instances instances;
+  std::vector<Caller> stack;
+  std::vector<std::string> outputs;  // The paths written so far.
+
+  /// For each keyed reduction, the sweep's Group stage that began it.
+  struct Grouping {
+    SharedInstance target;
+    bool replicated = false;
+  };
+  IdVector<plan::ReductionId, Grouping> groupings;
+  /// Whether the last long sweep over a layout ended at its start. By a hash of the layout.
+  std::array<bool, 61> ended_at_start{};
+
+ private:
+  IdVector<plan::ReductionId, std::unique_ptr<reductions::Whole>> wholes_;
+  IdVector<plan::ReductionId, std::unique_ptr<reductions::Keyed>> keyeds_;
+};
+
+}  // namespace tessel::runtime
