@@ -6,12 +6,15 @@
 #include <string>
 #include <vector>
 
+#include "base/fields.h"
+
 namespace tessel::job {
 
 /// A compiled program, complete enough to run on a machine without a compiler.
 struct Executable {
   std::string plan;                            // From plan::encode.
   std::map<std::string, std::string> kernels;  // A shared object for each processor level.
+  TESSEL_FIELDS(plan, kernels)
 };
 
 struct Job {
@@ -21,6 +24,8 @@ struct Job {
   std::map<std::string, std::string> bindings;  // Paths that overrule those of named files.
   int processes = 1, tiles = 1, threads = 1;
   bool profile = false;
+  TESSEL_FIELDS(executable, parameters, input_directory, output_directory, bindings, processes,
+                tiles, threads, profile)
 };
 
 /// The cost of one step of the plan.
@@ -30,6 +35,7 @@ struct StepProfile {
   std::int64_t calls = 0;
   double mean_s = 0, max_s = 0, waiting_s = 0;  // Over processes; `waiting_s` is a mean.
   std::int64_t messages = 0, sent_bytes = 0;    // Of all processes.
+  TESSEL_FIELDS(kind, file, lines, calls, mean_s, max_s, waiting_s, messages, sent_bytes)
 };
 
 /// The figures of the `finished` event, taken over all processes.
@@ -41,6 +47,8 @@ struct Summary {
   std::vector<StepProfile> steps;    // If a profile was asked for.
   std::vector<double> busy_s;        // By rank, if a profile was asked for.
   std::vector<std::string> outputs;  // The paths written.
+  TESSEL_FIELDS(iterations, rounds, setup_s, solve_s, sent_bytes, max_received_bytes,
+                peak_memory_bytes, nonzero_imbalance, steps, busy_s, outputs)
 };
 
 }  // namespace tessel::job
