@@ -34,6 +34,11 @@ std::vector<Value> concatenate(Team& team, const std::vector<Value>& values) {
   return all;
 }
 
+/// Writes at `field.result + i * field.stride` the state of all the tiles before this worker's
+/// i-th, grouped by the fixed tree alone. Nothing is written for tile 0. Results must not
+/// overlap the states.
+void exclusive_scan(Team& team, const Field& field);
+
 /// Element by element, the sums of the `counts` of all lower ranks.
 std::vector<std::int64_t> exclusive_sums(Team& team, std::span<const std::int64_t> counts);
 

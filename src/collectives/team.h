@@ -32,8 +32,8 @@ class Team {
   /// Says when a field's result is there.
   using Ticket = std::int64_t;
 
-  /// Adds a field to the next round, whoever starts it. Its states are read when that round starts
-  /// and its result is written when it ends, so both must stay in place until `has_result`.
+  /// Adds a field to the next round, whoever starts it. Its states are read and its result is
+  /// written during that round, so both must stay in place, and be left alone, until `has_result`.
   Ticket enqueue(Field field);
   bool has_result(Ticket ticket) const { return ticket <= finished_; }
   /// Returns once the result is there. That costs a round only if none has carried the field yet.
@@ -41,7 +41,9 @@ class Team {
   /// Starts a round for all that is enqueued, if anything is, so that other work can overlap it.
   void start_round();
   /// How many rounds have been started.
-  std::int64_t rounds() const { return started_; }
+  std::int64_t rounds() const { return started_ + other_rounds_; }
+  /// Counts a round that was made by other means, such as a scan.
+  void count_round() { ++other_rounds_; }
 
   /// Combines these fields now, leaving the queue alone. For set-up: it is not counted as a round.
   void all_reduce(std::span<const Field> fields);
@@ -59,6 +61,7 @@ class Team {
   std::unique_ptr<AllReduce> by_tile_, by_rank_;
   std::vector<Field> queued_, under_way_;
   Ticket started_ = 0, finished_ = 0;
+  std::int64_t other_rounds_ = 0;
 };
 
 }  // namespace tessel::collectives

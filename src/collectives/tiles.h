@@ -22,6 +22,7 @@ class Ownership {
   int tiles() const { return tiles_; }
   int workers() const { return workers_; }
   Run tiles_of(int rank) const { return {first_tile(rank), first_tile(rank + 1)}; }
+  Run tiles_of(Run ranks) const { return {first_tile(ranks.begin), first_tile(ranks.end)}; }
   int owner_of(int tile) const {
     return static_cast<int>(((tile + std::int64_t{1}) * workers_ - 1) / tiles_);
   }

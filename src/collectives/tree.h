@@ -28,6 +28,8 @@ class Fold {
  public:
   Fold() = default;
   Fold(const Forest& inputs, int tiles);
+  /// Its inputs are the single tiles of `run`.
+  static Fold of_tiles(Run run, int tiles);
 
   const Forest& outputs() const { return outputs_; }
   /// How many states `run` needs room for. The first of them end up as those of `outputs()`.
@@ -60,6 +62,21 @@ class Fold {
   std::vector<Step> steps_;
   Forest outputs_;
   int registers_ = 0;
+};
+
+/// The nodes that make up some runs of tiles, which may come in any order.
+Forest cover(std::vector<Run> runs, int tiles);
+
+/// A fold of several forests, whose nodes may interleave.
+struct Merge {
+  Merge() = default;
+  Merge(const std::vector<Forest>& forests, int tiles);
+
+  struct Origin {
+    int forest, node;
+  };
+  std::vector<Origin> origins;  // Of each input of `fold`.
+  Fold fold;
 };
 
 }  // namespace tessel::collectives

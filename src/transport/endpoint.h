@@ -11,6 +11,7 @@
 // should keep calling `progress` until its host ends it, or at least call `flush`.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -73,6 +74,13 @@ class Endpoint {
   /// The next message from `from` with this tag, or a null buffer if `progress` has seen none.
   Buffer try_receive(int from, Tag tag);
   Buffer receive(int from, Tag tag);
+  /// Drops that message, now or when it comes.
+  void discard(int from, Tag tag);
+
+  /// Like `send` and `try_receive` inside a machine, but both sides then hold the memory, which is
+  /// not counted as traffic.
+  void lend(int to, Tag tag, const Buffer& memory);
+  Buffer try_borrow(int from, Tag tag);
 
   /// Moves messages along, without waiting.
   void progress();
@@ -83,8 +91,8 @@ class Endpoint {
   /// true through shared memory must then call `wake`. `rank` is who is waited for, if known.
   template <class Done>
   void wait_until(Done done, int rank = -1) {
-    if (!done())
-      wait([](void* test) -> bool { return (*static_cast<Done*>(test))(); }, &done, rank);
+    if (done()) return;
+    wait({[](void* test) -> bool { return (*static_cast<Done*>(test))(); }, &done}, rank);
   }
   /// Wakes a worker of this machine, or all of them. Cheap unless they are asleep.
   void wake(int rank);
@@ -99,8 +107,15 @@ class Endpoint {
 
  private:
   struct Parts;
+  struct Condition {
+    bool (*test)(void*);
+    void* argument;
+    bool operator()() const { return test(argument); }
+  };
 
-  void wait(bool (*done)(void*), void* argument, int rank);
+  void wait(Condition done, int rank);
+  bool wait_awake(Condition done, std::chrono::steady_clock::time_point start);
+  void wait_asleep(Condition done, int rank, std::chrono::steady_clock::time_point start);
 
   Placement placement_;
   int rank_;

@@ -1,0 +1,95 @@
+#include "collectives/all_reduce.h"
+
+#include <algorithm>
+
+namespace tessel::collectives {
+namespace {
+
+/// From here on, swapping whole forests between many machines costs more than twice the steps do.
+constexpr std::size_t kScatterFromBytes = 4096;
+/// From here on, a field is too much for one leader to carry for its whole machine.
+constexpr std::size_t kLongBytes = 512 << 10;
+
+Forest forest_of_machines(const transport::Placement& placement, const Ownership& ownership,
+                          Run machines) {
+  std::vector<Run> runs;
+  for (int machine = machines.begin; machine < machines.end; ++machine)
+    for (const int rank : placement.ranks_on(machine)) runs.push_back(ownership.tiles_of(rank));
+  return cover(std::move(runs), ownership.tiles());
+}
+
+/// Where each field of each node of a packed forest is.
+std::vector<const std::byte*> states_in(const Packing& packing, const std::byte* forest,
+                                        std::size_t nodes) {
+  std::vector<const std::byte*> states;
+  for (std::size_t node = 0; node < nodes; ++node)
+    for (std::size_t f = 0; f < packing.count(); ++f)
+      states.push_back(forest + node * packing.bytes() + packing.offset(f));
+  return states;
+}
+
+int own_machine(const transport::Endpoint& endpoint) {
+  return endpoint.placement().machine_of(endpoint.rank());
+}
+
+}  // namespace
+
+AllReduce::AllReduce(transport::Endpoint& endpoint, const Ownership& ownership)
+    : endpoint_(endpoint),
+      has_one_tile_(ownership.tiles_of(endpoint.rank()).size() == 1),
+      own_fold_(Fold::of_tiles(ownership.tiles_of(endpoint.rank()), ownership.tiles())),
+      meeting_(endpoint, ownership, own_fold_),
+      machines_(endpoint, Routes::between_machines(endpoint.placement(), own_machine(endpoint)),
+                ownership.tiles(),
+                [&](Run machines) {
+                  return forest_of_machines(endpoint.placement(), ownership, machines);
+                }),
+      workers_(endpoint, Routes::between_workers(endpoint.placement(), endpoint.rank()),
+               ownership.tiles(),
+               [&](Run ranks) { return cover(ownership.tiles_of(ranks), ownership.tiles()); }) {}
+
+void AllReduce::start(std::span<const Field> fields) {
+  short_.clear();
+  long_.clear();
+  for (const Field& field : fields) {
+    const bool is_long = field.parts > 1 && field.bytes() >= kLongBytes && endpoint_.size() > 1;
+    if (field.bytes() > 0) (is_long ? long_ : short_).add(field);
+  }
+  if (short_.count() > 0) meeting_.arrive(short_);
+}
+
+void AllReduce::finish() {
+  if (short_.count() > 0) finish_short_fields();
+  if (long_.count() > 0) combine_long_fields();
+}
+
+void AllReduce::finish_short_fields() {
+  meeting_.help(short_);
+  if (endpoint_.placement().machines() == 1) return short_.unpack_results(meeting_.forest(short_));
+  if (!meeting_.is_leader()) return short_.unpack_results(meeting_.result(short_));
+
+  const std::byte* forest = meeting_.forest(short_);
+  if (short_.bytes() < kScatterFromBytes || endpoint_.placement().machines() == 2) {
+    short_.unpack_results(machines_.swap_forests(short_, forest));
+  } else {
+    machines_.scatter_and_gather(short_, states_in(short_, forest, meeting_.nodes()));
+  }
+  meeting_.announce_results(short_);
+  endpoint_.flush();
+}
+
+void AllReduce::combine_long_fields() {
+  std::vector<const std::byte*> states;
+  std::vector<std::byte> forest;
+  if (has_one_tile_) {
+    for (std::size_t f = 0; f < long_.count(); ++f) states.push_back(long_.field(f).states);
+  } else {
+    forest.resize(own_fold_.registers() * long_.bytes());
+    long_.fold_tiles(own_fold_, forest.data());
+    states = states_in(long_, forest.data(), own_fold_.outputs().size());
+  }
+  workers_.scatter_and_gather(long_, std::move(states));
+  endpoint_.flush();
+}
+
+}  // namespace tessel::collectives

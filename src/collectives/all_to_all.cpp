@@ -1,0 +1,103 @@
+#include "collectives/all_to_all.h"
+
+#include <algorithm>
+
+#include "collectives/routes.h"
+
+namespace tessel::collectives {
+namespace {
+
+using transport::Buffer;
+
+/// A parcel this long goes straight to its rank, and only its label takes the routes.
+constexpr std::size_t kDirectBytes = 16 << 10;
+
+struct Label {
+  std::int32_t from, to;
+  std::uint64_t bytes;
+
+  bool is_direct() const { return bytes >= kDirectBytes; }
+  std::size_t carried_bytes() const { return is_direct() ? 0 : bytes; }
+};
+
+struct Item {
+  Label label;
+  const std::byte* bytes;
+};
+
+void append_items(const Buffer& message, std::vector<Item>& items) {
+  for (const std::byte* at = message.data(); at < message.data() + message.size();) {
+    Item& item = items.emplace_back();
+    std::memcpy(&item.label, at, sizeof(Label));
+    item.bytes = at + sizeof(Label);
+    at = item.bytes + item.label.carried_bytes();
+  }
+}
+
+void send_items(transport::Endpoint& endpoint, int to, transport::Tag tag,
+                std::span<const Item> items) {
+  std::size_t bytes = 0;
+  for (const Item& item : items) bytes += sizeof(Label) + item.label.carried_bytes();
+  Buffer message = endpoint.allocate(to, bytes);
+  std::byte* at = message.data();
+  for (const Item& item : items) {
+    std::memcpy(at, &item.label, sizeof(Label));
+    at = std::copy_n(item.bytes, item.label.carried_bytes(), at + sizeof(Label));
+  }
+  endpoint.send(to, tag, std::move(message));
+}
+
+/// Passes items on to whoever in the stage's group looks after their ranks, and replaces them with
+/// those that this worker looks after. Their bytes then lie in the messages returned.
+std::vector<Buffer> forward(Team& team, const Stage& stage, transport::Tag tag,
+                            std::vector<Item>& items) {
+  const auto destination = [](const Item& item) -> std::size_t { return item.label.to; };
+  std::ranges::stable_sort(items, {}, destination);
+  const Run customers = stage.customers();
+  auto next = items.begin();
+  for (int customer = customers.begin; customer < customers.end; ++customer) {
+    const Share ranks = share_of(stage.group, customer, team.size());
+    const auto end = std::ranges::lower_bound(next, items.end(), ranks.end, {}, destination);
+    send_items(team.endpoint(), customer, tag, {std::exchange(next, end), end});
+  }
+  items.clear();
+  std::vector<Buffer> messages;
+  for (int subgroup = 0; subgroup < std::ssize(stage.subgroups); ++subgroup) {
+    const Run suppliers = stage.suppliers_in(subgroup);
+    for (int supplier = suppliers.begin; supplier < suppliers.end; ++supplier)
+      append_items(messages.emplace_back(team.endpoint().receive(supplier, tag)), items);
+  }
+  return messages;
+}
+
+}  // namespace
+
+std::vector<Parcel> all_to_all(Team& team, std::vector<Parcel> parcels) {
+  transport::Endpoint& endpoint = team.endpoint();
+  const transport::Tag routed = endpoint.new_tag(), direct = endpoint.new_tag();
+  std::vector<Item> items;
+  std::vector<Parcel> received;
+  for (Parcel& parcel : parcels) {
+    if (parcel.rank == team.rank()) {
+      received.push_back(std::move(parcel));
+      continue;
+    }
+    items.push_back({{team.rank(), parcel.rank, parcel.bytes.size()}, parcel.bytes.data()});
+    if (items.back().label.is_direct())
+      endpoint.send(parcel.rank, direct, std::exchange(parcel.bytes, {}));
+  }
+
+  std::vector<Buffer> messages;
+  for (const Stage& stage : team.routes().stages()) messages = forward(team, stage, routed, items);
+
+  for (const auto& [label, bytes] : items) {
+    const Buffer message = label.is_direct() ? endpoint.receive(label.from, direct) : Buffer();
+    const std::byte* first = message ? message.data() : bytes;
+    received.push_back({label.from, Bytes(first, first + label.bytes)});
+  }
+  endpoint.flush();
+  std::ranges::stable_sort(received, {}, &Parcel::rank);
+  return received;
+}
+
+}  // namespace tessel::collectives

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <vector>
+
+#include "transport/buffer.h"
+#include "transport/commons.h"
+
+namespace tessel::transport {
+
+/// One worker's source of buffers. Shared ones are cut from the machine's heap, and come back to
+/// the worker that cut them, so there are no locks for a dying worker to leave held.
+class Heap {
+ public:
+  Heap(Commons& commons, std::size_t shared_bytes, int seat)
+      : commons_(commons), shared_bytes_(shared_bytes), seat_(seat) {}
+
+  Buffer allocate_shared(std::size_t bytes);
+  Buffer allocate_private(std::size_t bytes);
+  /// Takes a buffer that has no holders left.
+  void free(BufferHeader* buffer);
+
+  /// Gives the system the pages of large buffers that have lain unused since the last call.
+  void trim();
+
+ private:
+  struct SizeClass {
+    std::vector<BufferHeader*> free;  // Used from the back.
+    std::size_t trimmed = 0;          // So many at the front have no pages.
+    std::size_t idle = 0;             // So many at the front were there at the last trim.
+  };
+
+  void collect_returned();
+  BufferHeader* cut(std::size_t capacity);
+
+  Commons& commons_;
+  std::size_t shared_bytes_;
+  int seat_;
+  std::array<SizeClass, 96> classes_;
+};
+
+}  // namespace tessel::transport
