@@ -13,6 +13,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 option(TESSEL_TESTS "Build the unit tests" ON)
 option(TESSEL_WERROR "Treat warnings as errors" OFF)
+option(TESSEL_FUZZ "Build the libFuzzer targets, with Clang" OFF)
 set(TESSEL_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
 
 include(cmake/libraries.cmake)
@@ -24,3 +25,7 @@ tessel_components(
   plan ir lower passes codegen compiler
   transport collectives job arrays reductions sparse runtime
   net etcd checkpoint protocol simulator node launch report cli)
+
+if(TESSEL_FUZZ)
+  add_subdirectory(tests/fuzz)
+endif()

@@ -1,0 +1,1 @@
+autocmd BufNewFile,BufRead *.tsl set filetype=tessel

@@ -1,0 +1,153 @@
+"""Saves the inputs, runs the `tessel` command and loads the outputs."""
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from .errors import Error, error_for
+
+
+class Result(dict):
+    """The outputs by name. `printed` is the program's text, `figures` its `finished` event (times,
+    rounds and bytes), and `messages` what Tessel itself said, such as a profile."""
+
+    def __init__(self, outputs, printed, messages, figures):
+        super().__init__(outputs)
+        self.printed, self.messages, self.figures = printed, messages, figures
+
+
+def executable():
+    """The `tessel` command: $TESSEL, the one that came with this package, or the one on PATH."""
+    if "TESSEL" in os.environ:
+        return os.environ["TESSEL"]
+    here = Path(__file__).resolve().parent
+    for built_or_installed in (here / "../../build/bin/tessel", here / "../../../../bin/tessel"):
+        if built_or_installed.is_file():
+            return str(built_or_installed.resolve())
+    found = shutil.which("tessel")
+    if not found:
+        raise Error("cannot find the `tessel` command: put it on PATH, or set TESSEL to its path")
+    return found
+
+
+def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=False, workspace=None, **options):
+    """Runs a program to its end and returns its Result, or raises an Error.
+
+    program    the path of a .tsl file, or a program's text
+    inputs     by name: arrays, SciPy sparse matrices, or paths of files (perhaps "file.h5:dataset")
+    params     by name: numbers, booleans, strings or tuples
+    sparse     names of outputs to return as SciPy CSR matrices
+    echo       whether to show what the program prints as it runs
+    workspace  where to keep inputs and outputs, in place of a temporary directory. Every machine
+               of the job must see it. With `job=`, it defaults to that directory.
+    options    any other options of `tessel run`, such as tiles=64, interpret=True or job="run1"
+    """
+    with tempfile.TemporaryDirectory(prefix="tessel-") as temporary:
+        scratch = Path(temporary)
+        folder = Path(workspace or options.get("job") or scratch).resolve()
+        (folder / "inputs").mkdir(parents=True, exist_ok=True)
+        (scratch / "params.json").write_text(json.dumps(params or {}, default=_plain))
+        output = Path(options.pop("output", folder / "outputs")).resolve()
+        bindings = {name: _save(value, folder / "inputs" / name) for name, value in (inputs or {}).items()}
+        bindings.update({name: output / f"{name}.npz" for name in ([sparse] if isinstance(sparse, str) else sparse)})
+        events = Path(options.pop("events", scratch / "events.jsonl"))
+
+        arguments = ["run", _program_path(program, folder), "--output", output,
+                     "--params", scratch / "params.json", "--events", events]
+        arguments += ["-n", processes] if processes else []
+        for name, path in bindings.items():
+            arguments += ["--bind", f"{name}={path}"]
+        printed, messages = _call(arguments + _flags(options), echo)
+        return Result(_load_all(output), printed, messages, _finished(events))
+
+
+def check(program, laws=False):
+    """Raises a Mistake unless the program is sound. `laws` also tries its reductions' laws."""
+    with tempfile.TemporaryDirectory(prefix="tessel-") as folder:
+        _call(["check", _program_path(program, Path(folder))] + _flags({"laws": laws}))
+
+
+def explain(program):
+    """What Tessel fuses, stores and communicates, by source line."""
+    with tempfile.TemporaryDirectory(prefix="tessel-") as folder:
+        return _call(["explain", _program_path(program, Path(folder))])[0]
+
+
+def _program_path(program, folder):
+    if isinstance(program, os.PathLike) or (program.endswith(".tsl") and "\n" not in program):
+        return program
+    (folder / "program.tsl").write_text(program, encoding="utf-8")
+    return folder / "program.tsl"
+
+
+def _plain(value):
+    if isinstance(value, (np.generic, np.ndarray)):
+        return value.tolist()
+    if isinstance(value, complex):
+        return f"{value.real}{value.imag:+}i"
+    if isinstance(value, os.PathLike):
+        return os.fspath(value)
+    raise TypeError(f"a parameter cannot be a {type(value).__name__}")
+
+
+def _flags(options):
+    flags = []
+    for name, value in options.items():
+        if value is not None and value is not False:
+            flags += ["--" + name.replace("_", "-")] + ([] if value is True else [value])
+    return flags
+
+
+def _save(value, stem):
+    if isinstance(value, (str, os.PathLike)):
+        return os.path.abspath(value)
+    if hasattr(value, "tocsr"):
+        import scipy.sparse
+
+        scipy.sparse.save_npz(f"{stem}.npz", value.tocsr(), compressed=False)
+        return f"{stem}.npz"
+    np.save(f"{stem}.npy", value, allow_pickle=False)
+    return f"{stem}.npy"
+
+
+def _load_all(folder):
+    outputs = {path.stem: np.load(path) for path in sorted(folder.glob("*.npy"))}
+    for path in sorted(folder.glob("*.npz")):
+        import scipy.sparse
+
+        outputs[path.stem] = scipy.sparse.load_npz(path).tocsr()
+    return outputs
+
+
+def _finished(path):
+    events = [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
+    return next((event for event in reversed(events) if event["event"] == "finished"), {})
+
+
+def _call(arguments, echo=False):
+    """Returns the command's standard output and standard error."""
+    lines = []
+    with tempfile.TemporaryFile("w+", encoding="utf-8", errors="replace") as messages:
+        with subprocess.Popen([executable(), *map(str, arguments)], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                              stderr=messages, encoding="utf-8", errors="replace") as process:
+            try:
+                for line in process.stdout:
+                    lines.append(line)
+                    if echo:
+                        sys.stdout.write(line)
+                process.wait()
+            except BaseException:  # A notebook's interrupt may reach only Python, so pass it on.
+                process.send_signal(signal.SIGINT)
+                process.communicate()
+                raise
+        messages.seek(0)
+        said = messages.read()
+    if process.returncode != 0:
+        raise error_for(process.returncode, said, "".join(lines))
+    return "".join(lines), said

@@ -1,0 +1,56 @@
+// Any bytes, as a file of any format that Tessel parses, give either an array or a UserError.
+// The first byte picks the format, the second the declaration. files_seeds.py makes a corpus.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "base/errors.h"
+#include "base/file.h"
+#include "files/reader.h"
+
+namespace tessel::files {
+namespace {
+
+void read_all_ways(const Location& location, Declared array) {
+  for (std::size_t d = 0; d < array.shape.size(); ++d) array.shape[d] = measure(location, array, d);
+  Reader reader(location, array);
+  const std::int64_t count = volume(array.shape);
+  if (!reader.listed_entries() && count > 1 << 20) return;
+  for (int part : {1, 0, 2}) {
+    checksum_share(location, {part, 3});
+    reader.read_entries({part, 3}, [&](const Entries& entries) {
+      for (std::size_t i = 0; i < entries.size(); ++i)
+        if (std::uint64_t(entries.rows[i]) >= std::uint64_t(array.rows()) ||
+            std::uint64_t(entries.columns[i]) >= std::uint64_t(array.columns()))
+          __builtin_trap();
+    });
+  }
+  if (count > 1 << 16) return;
+  Bytes elements((count - count / 3) * size_of(array.element));
+  Reader(location, array).read_run(count / 3, count - count / 3, elements.data());
+}
+
+void fuzz(std::span<const std::uint8_t> bytes) {
+  static const char* const kEndings[] = {".npy", ".npz", ".mtx", ".sgy"};
+  static const Type kTypes[] = {{Type::Kind::c128},
+                                {Type::Kind::i32},
+                                Type::small(Type::real(), 2),
+                                Type::tuple({Type::integer(), {Type::Kind::f32}})};
+  const std::string path = std::filesystem::temp_directory_path() /
+                           ("files-fuzz-" + std::to_string(getpid()) + kEndings[bytes[0] % 4]);
+  FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC).write(std::as_bytes(bytes.subspan(2)));
+  try {
+    read_all_ways({path}, {"x", kTypes[bytes[1] / 4 % 4], Shape(bytes[1] % 4)});
+  } catch (const UserError&) {
+  }
+  unlink(path.c_str());
+}
+
+}  // namespace
+}  // namespace tessel::files
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  if (size >= 2) tessel::files::fuzz({data, size});
+  return 0;
+}

@@ -1,0 +1,37 @@
+#!/usr/bin/python3
+"""Writes a starting corpus for files_fuzz into the directory that is its argument."""
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import scipy.io
+import scipy.sparse as sp
+import segyio
+
+ENDINGS = [".npy", ".npz", ".mtx", ".sgy"]
+
+
+def write_samples(folder):
+    cube = np.arange(24).reshape(2, 3, 4)
+    np.save(folder / "c.npy", cube.astype(">f4"))
+    np.save(folder / "f.npy", np.asfortranarray(cube[:, :, :2].astype("i2")))
+    np.save(folder / "records.npy", np.ones(3, [("a", "u1"), ("t", "S2"), ("b", [("c", "f2", (1,))])]))
+    np.savez(folder / "dense.npz", x=cube[0])
+    matrix = sp.coo_matrix(cube[0, :, :3] % 3)
+    for format in ("csr", "csc", "coo"):
+        sp.save_npz(folder / f"{format}.npz", matrix.asformat(format), compressed=False)
+    sp.save_npz(folder / "compressed.npz", matrix.tocsr())
+    scipy.io.mmwrite(folder / "sparse.mtx", matrix * 1j)
+    scipy.io.mmwrite(folder / "dense.mtx", (matrix - matrix.T).toarray())
+    segyio.tools.from_array(str(folder / "cube.sgy"), cube.astype("f4"))
+
+
+corpus = Path(sys.argv[1])
+corpus.mkdir(exist_ok=True)
+with tempfile.TemporaryDirectory() as folder:
+    write_samples(Path(folder))
+    for sample in Path(folder).iterdir():
+        for declaration in range(16):
+            choices = bytes([ENDINGS.index(sample.suffix), declaration])
+            (corpus / f"{sample.name}-{declaration}").write_bytes(choices + sample.read_bytes())

@@ -1,0 +1,43 @@
+#include <gmock/gmock.h>
+
+#include "base/errors.h"
+#include "files/reader.h"
+#include "temporary_directory.h"
+
+namespace tessel::files {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TEST(Inputs, AreFoundByNameOrBinding) {
+  const TemporaryDirectory directory;
+  const auto find = [&] { return find_input("A", directory.path, {}); };
+  write_file_atomically(directory.path / "A.txt", "");
+  EXPECT_THAT(find, ThrowsMessage<UserError>(HasSubstr("`A` is missing")));
+  write_file_atomically(directory.path / "A.SGY", "");
+  EXPECT_EQ(find().path, directory.path / "A.SGY");
+  write_file_atomically(directory.path / "A.npz", "");
+  EXPECT_THAT(find, ThrowsMessage<UserError>(HasSubstr("A.npz or ")));
+
+  const Location bound = find_input("A", directory.path, {{"A", "/at 12:30/x.h5:/run:1/A"}});
+  EXPECT_EQ(bound.path, "/at 12:30/x.h5");
+  EXPECT_EQ(bound.dataset, "/run:1/A");
+}
+
+TEST(Inputs, TheHashDependsOnEveryByteButNotOnTheShares) {
+  const TemporaryDirectory directory;
+  const auto hash = [path = directory.path / "x"](const std::string& contents, int shares) {
+    write_file_atomically(path, contents, Durability::cached);
+    std::uint64_t sum = 0;
+    for (int i = 0; i < shares; ++i) sum += hash_share(path, {i, shares});
+    return sum;
+  };
+  const std::string zeros(1 << 20, '\0');
+  for (const int shares : {2, 3, 100}) EXPECT_EQ(hash(zeros, shares), hash(zeros, 1));
+  EXPECT_NE(hash(zeros + '\0', 3), hash(zeros, 3));
+  EXPECT_NE(hash(zeros + "x" + zeros.substr(1), 3), hash("x" + zeros.substr(1) + zeros, 3));
+}
+
+}  // namespace
+}  // namespace tessel::files
