@@ -22,7 +22,7 @@ Layout::Cut halve(const Box& box, int dimension, int tiles) {
   const std::int64_t left =
       std::clamp<std::int64_t>(fraction(extent, tiles / 2, tiles), 1, extent - 1);
   const auto in_proportion = static_cast<int>((__int128{left} * tiles + extent / 2) / extent);
-  const int left_tiles = extent < tiles ? std::clamp(in_proportion, 1, tiles - 1) : tiles / 2;
+  const int left_tiles = std::clamp(in_proportion, 1, tiles - 1);
   return {box.low[dimension] + left, dimension, left_tiles};
 }
 
