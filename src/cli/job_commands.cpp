@@ -1,0 +1,76 @@
+// The commands for a job that has been started, and for its machines.
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "checkpoint/verify.h"
+#include "cli/program.h"
+#include "launch/status.h"
+#include "node/node.h"
+
+namespace tessel::cli {
+namespace {
+
+/// A directory of this user's own on a disk that is local on most machines. Slurm's $TMPDIR would
+/// vanish with the allocation, and /tmp at a reboot.
+std::string default_scratch() {
+  const std::string path = fmt::format("/var/tmp/tessel-{}", ::getuid());
+  ::mkdir(path.c_str(), 0700);
+  struct stat status;
+  if (::lstat(path.c_str(), &status) != 0 || !S_ISDIR(status.st_mode) ||
+      status.st_uid != ::getuid()) {
+    throw UserError(path + " cannot be made, or is someone else's; name a disk with --scratch");
+  }
+  return path;
+}
+
+std::string node_name(const NodeOptions& options) {
+  if (!options.name.empty()) return options.name;
+  const char* slurm_name = std::getenv("SLURMD_NODENAME");
+  return slurm_name ? slurm_name : net::host_name();
+}
+
+}  // namespace
+
+ExitStatus run_node(const NodeOptions& options) {
+  const std::string name = node_name(options);
+  std::string scratch = options.scratch.empty() ? default_scratch() : options.scratch;
+  if (const auto mark = scratch.rfind("%n"); mark != std::string::npos) scratch.replace(mark, 2, name);
+  return node::run({.job_directory = absolute(options.job_directory),
+                    .scratch = absolute(scratch),
+                    .name = name,
+                    .interface = options.interface,
+                    .ports = net::PortRange::parse(options.ports),
+                    .slots = options.slots,
+                    .simulated = options.simulated,
+                    .allow_memory_scratch = options.allow_memory_scratch,
+                    .patience = std::chrono::seconds(options.patience_s)});
+}
+
+ExitStatus show_status(const DirectoryOptions& options) {
+  const launch::Json status = launch::status_of(options.directory);
+  fmt::print("{}", options.json ? launch::to_line(status) : launch::status_text(status));
+  return ExitStatus::done;
+}
+
+ExitStatus stop_job(const DirectoryOptions& options) {
+  complain(ExitStatus::done, launch::stop(options.directory));
+  return ExitStatus::done;
+}
+
+ExitStatus verify_scratch(const DirectoryOptions& options) {
+  const nlohmann::json found = checkpoint::verify(options.directory);
+  if (options.json) {
+    fmt::print("{}", launch::to_line(found));
+    return ExitStatus::done;
+  }
+  for (const nlohmann::json& each : found["checkpoints"]) {
+    fmt::print("job {}, iteration {}: {} tiles intact, {} damaged{}\n", each.value("job", ""),
+               each["iteration"].dump(), each["tiles"].size(), each["damaged"].size(),
+               each["recorded"] ? "" : " (not recorded as saved)");
+  }
+  if (found["checkpoints"].empty()) fmt::print("no checkpoints\n");
+  return ExitStatus::done;
+}
+
+}  // namespace tessel::cli

@@ -1,0 +1,1 @@
+tessel_component(launch tessel_node tessel_runtime nlohmann_json::nlohmann_json)

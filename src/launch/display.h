@@ -1,0 +1,34 @@
+#pragma once
+
+#include "launch/events.h"
+
+namespace tessel::launch {
+
+/// Shows a run to a person: printed lines on standard output, and all else on standard error.
+/// On a terminal, progress is one line that is redrawn; elsewhere it is a line now and then.
+class Display {
+ public:
+  explicit Display(const Request& request);
+  Display(const Display&) = delete;
+  ~Display() { erase_progress(); }
+
+  void print(std::string_view text);
+  void say(const std::string& sentence);
+  void event(const Json& event);
+  void progress(std::int64_t iteration, std::int64_t saved);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  std::string sentence_for(const Json& event) const;
+  std::string progress_line(std::int64_t iteration, std::int64_t saved) const;
+  void erase_progress();
+
+  const Request& request_;
+  bool terminal_, progress_shown_ = false;
+  Clock::time_point next_progress_, measured_at_;
+  std::optional<std::int64_t> measured_iteration_;
+  double rate_ = 0;  // Iterations a second, smoothed.
+};
+
+}  // namespace tessel::launch

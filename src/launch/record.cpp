@@ -1,0 +1,117 @@
+#include "launch/record.h"
+
+#include <fcntl.h>
+
+#include <unistd.h>
+
+namespace tessel::job {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepProfile, kind, file, lines, calls, mean_s, max_s, waiting_s, messages, sent_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, iterations, rounds, setup_s, solve_s, sent_bytes, max_received_bytes, peak_memory_bytes, nonzero_imbalance, steps, busy_s, outputs)
+
+}  // namespace tessel::job
+
+namespace tessel::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr off_t keeper_byte = 0, follower_byte = 1;
+
+std::optional<std::string> read_if_there(const fs::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path);
+  return file ? std::optional(file.read_to_end()) : std::nullopt;
+}
+
+template <class Value>
+std::optional<Value> read_json(const fs::path& path) {
+  try {
+    return nlohmann::json::parse(read_if_there(path).value_or("")).get<Value>();
+  } catch (const Json::exception&) {
+    return std::nullopt;  // It is not synced, so a power cut may leave it empty.
+  }
+}
+
+FileDescriptor lock(const fs::path& path, short type, off_t byte) {
+  FileDescriptor file = FileDescriptor::open(path, O_RDWR | O_CREAT, 0600);
+  const struct flock range = {.l_type = type, .l_start = byte, .l_len = 1};
+  if (::fcntl(file.get(), F_OFD_SETLK, &range) == 0) return file;
+  if (errno != EAGAIN && errno != EACCES) throw_errno("cannot lock " + path.string());
+  return {};
+}
+
+bool is_locked(const fs::path& path, off_t byte) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock range = {.l_type = F_WRLCK, .l_start = byte, .l_len = 1};
+  return file && ::fcntl(file.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
+}
+
+}  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, state, ended, reason, iteration, saved, first_event,
+                                   events, host, pid, workers)
+
+std::optional<Json> Record::description() const {
+  const fs::path path = directory_ / "job.json";
+  const auto text = read_if_there(path);
+  if (!text || text->empty()) return std::nullopt;
+  Json description = Json::parse(*text, nullptr, /*allow_exceptions=*/false);
+  if (!description.contains("program_hash")) {
+    throw UserError(path.string() + " is damaged or not Tessel's; choose another --job directory");
+  }
+  return description;
+}
+
+void Record::describe(const Json& description, Durability durability) const {
+  write_file_atomically(directory_ / "job.json",
+                        description.dump(2, ' ', false, Json::error_handler_t::replace) + "\n",
+                        durability);
+}
+
+std::optional<RunState> Record::state() const { return read_json<RunState>(directory_ / "state.json"); }
+
+void Record::set_state(const RunState& state) const {
+  write_file_atomically(directory_ / "state.json", to_line(nlohmann::json(state)),
+                        Durability::cached);
+}
+
+std::optional<job::Summary> Record::summary() const {
+  return read_json<job::Summary>(directory_ / "summary.json");
+}
+
+void Record::set_summary(const job::Summary& summary) const {
+  write_file_atomically(directory_ / "summary.json", to_line(nlohmann::json(summary)), Durability::cached);
+}
+
+void Record::clear() const {
+  for (const fs::path& path :
+       {log(), log_length(), events(), directory_ / "state.json", directory_ / "summary.json"}) {
+    fs::remove(path);
+  }
+}
+
+FileDescriptor Record::lock_as_keeper() const {
+  return lock(directory_ / "lock", F_WRLCK, keeper_byte);
+}
+
+FileDescriptor Record::lock_as_follower() const {
+  return lock(directory_ / "lock", F_RDLCK, follower_byte);
+}
+
+bool Record::has_keeper() const { return is_locked(directory_ / "lock", keeper_byte); }
+bool Record::has_followers() const { return is_locked(directory_ / "lock", follower_byte); }
+
+// The order is in the name, so that it can be given when the disk is full.
+void Record::give(Order order) const {
+  FileDescriptor::open(directory_ / (order == Order::stop ? "order.stop" : "order.leave"),
+                       O_WRONLY | O_CREAT);
+}
+
+std::optional<Order> Record::take_order() const {
+  const bool leave = ::unlink((directory_ / "order.leave").c_str()) == 0;
+  const bool stop = ::unlink((directory_ / "order.stop").c_str()) == 0;
+  if (leave || stop) return leave ? Order::leave : Order::stop;
+  return std::nullopt;
+}
+
+}  // namespace tessel::launch

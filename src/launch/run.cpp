@@ -1,0 +1,118 @@
+#include "launch/run.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "launch/follower.h"
+#include "launch/identity.h"
+#include "launch/keeper.h"
+#include "launch/local_run.h"
+#include "net/keys.h"
+#include "node/client.h"
+
+namespace tessel::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+void make_directory(const fs::path& directory) {
+  std::error_code error;
+  fs::create_directories(directory, error);
+  if (error) {
+    throw UserError(
+        fmt::format("cannot make the job's directory {}: {}", directory.string(), error.message()));
+  }
+}
+
+bool nodes_live(const Record& record) {
+  return fs::exists(record.directory() / "addresses") && node::ask_status(record.directory());
+}
+
+/// New keys make a new job, which takes nothing on any machine's disk for its own.
+void forget(const Record& record) {
+  record.clear();
+  for (const char* name : {"keys", "addresses", "witness", "ended"}) {
+    fs::remove_all(record.directory() / name);
+  }
+}
+
+/// A job without checkpoints has nothing to resume, so its directory may be used for any other.
+void prepare(Request& request, const Record& record) {
+  std::optional<Json> earlier = record.description();
+  if (earlier && !earlier->value("checkpoints", false) && !nodes_live(record)) earlier.reset();
+  settle(request, earlier);
+  if (!earlier && record.description()) forget(record);
+  // Whatever is left of a finished job will do, since running it again cannot lose anything.
+  if (const auto state = record.state()) request.accept_older |= state->state == "finished";
+  record.take_order();
+  if (request.machines.launcher != Launcher::none) net::make_keys(record.directory() / "keys");
+  record.describe(describe(request), request.saves() ? Durability::synced : Durability::cached);
+  write_file_atomically(record.directory() / "program.tsl", request.program_text, Durability::cached);
+}
+
+/// Returns the keeper's lock, or nothing if there is a keeper at work.
+FileDescriptor lock_unless_running(const Record& record) {
+  for (bool asked_to_leave = false;; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+    if (FileDescriptor lock = record.lock_as_keeper()) return lock;
+    const auto state = record.state();
+    if (!state || state->ended || asked_to_leave) continue;
+    if (state->state == "starting" || !state->workers.empty() || nodes_live(record)) return {};
+    record.give(Order::leave);
+    asked_to_leave = true;
+  }
+}
+
+void check_attachment(Request& request, const Json& running) {
+  settle(request, running);
+  if (running.at("processes") == request.job.processes) return;
+  throw Refusal(fmt::format("the job is running on {} processes; to resize it, first: tessel stop {}",
+                            running.at("processes").dump(), request.job_directory.string()));
+}
+
+Ending run_in_directory(Request& request) {
+  constexpr int most_keepers = 10;
+  make_directory(request.job_directory);
+  const Record record(request.job_directory);
+  std::optional<Follower> follower;
+  for (int keepers = 0; keepers < most_keepers; ++keepers) {
+    FileDescriptor lock = lock_unless_running(record), keeper;
+    if (lock && follower && request.machines.launcher == Launcher::none) {
+      return {ExitStatus::try_later, "the command that ran the job was killed, and the job with it"};
+    }
+    lock ? prepare(request, record) : check_attachment(request, record.description().value());
+    if (lock && request.machines.launcher == Launcher::none) return run_locally(request);
+    if (!follower) follower.emplace(request);
+    if (lock) keeper = start_keeper(request, std::move(lock));
+    if (const auto ending = follower->follow(keeper.get())) return *ending;
+  }
+  throw WorldError(fmt::format("the process that keeps the job's records keeps dying; see {}",
+                               (record.node_logs() / "keeper.log").string()));
+}
+
+/// The directory is where other machines are likely to see it, and is kept only if it is of use.
+Ending run_in_new_directory(Request& request) {
+  const fs::path place = request.machines.launcher == Launcher::simulated
+                             ? fs::path(request.job.output_directory)
+                             : fs::current_path();
+  request.job_directory = place / ("tessel-job-" + unique_suffix().substr(0, 8));
+  Ending ending = run_in_directory(request);
+  if (ending.status == ExitStatus::try_later || ending.status == ExitStatus::bug) {
+    ending.message += fmt::format("\nTo resume, add: --job {}", request.job_directory.string());
+  } else {
+    std::error_code ignored;
+    fs::remove_all(request.job_directory, ignored);
+  }
+  return ending;
+}
+
+}  // namespace
+
+Ending run(Request request) {
+  if (!request.job_directory.empty()) return run_in_directory(request);
+  settle(request, std::nullopt);
+  return request.machines.launcher == Launcher::none ? run_locally(request)
+                                                     : run_in_new_directory(request);
+}
+
+}  // namespace tessel::launch
