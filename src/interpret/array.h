@@ -28,8 +28,12 @@ struct Array {
   Region region;
   std::size_t element_bytes = 0;
   Bytes elements;  // Packed, in row-major order.
+  Storage storage = Storage::automatic;
   Border border = Border::none;
   Bytes border_value;
+  /// Annotated so, or else read from a file in which at most a third of it is nonzero, and not
+  /// written since. All that this changes is that its zeros times a NaN or an infinity are zero.
+  bool sparse = false;
 
   /// The element at `index`, or what the border gives there, if anything.
   std::optional<Bytes> read(Index index) const;

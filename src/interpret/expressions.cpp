@@ -137,9 +137,8 @@ Bytes Machine::arithmetic(const Expr& expr) {
 }
 
 /// Whether `expr` is an element of a sparse array, or a product with one.
-bool Machine::is_sparse(const Expr& expr) const {
-  if (expr.op == Op::element)
-    return program_.arrays[tree::ArrayId(expr.id)].storage == Storage::sparse;
+bool Machine::is_sparse(const Expr& expr) {
+  if (expr.op == Op::element) return array(tree::ArrayId(expr.id))->sparse;
   return (expr.op == Op::multiply || expr.op == Op::negate || expr.op == Op::convert) &&
          std::ranges::any_of(expr.operands, [&](const Expr& x) { return is_sparse(x); });
 }

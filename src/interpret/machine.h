@@ -83,7 +83,7 @@ class Machine {
   Bytes checked(const tree::Expr& expr);
   Bytes element(const tree::Expr& expr);
   Bytes call(const tree::Expr& expr);
-  bool is_sparse(const tree::Expr& expr) const;
+  bool is_sparse(const tree::Expr& expr);
 
   // reductions.cpp
   void for_each_index(const tree::Domain& domain, const std::function<void(const Index&)>& visit);
