@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "arrays/registry.h"
+#include "sparse/operator.h"
+#include "sparse/sorted.h"
+
+namespace tessel::sparse {
+
+/// A distributed array that stores only its nonzero elements, which never change.
+///
+/// It has two forms, and makes either from the other when asked: sorted, for queries, and an
+/// operator, for products. Each depends only on the values and on T (and the operator on its sides'
+/// layouts), so no result depends on which came first. Functions that take a team are collective.
+class Array {
+ public:
+  explicit Array(Sorted sorted);
+
+  const Shape& shape() const { return shape_; }
+  const Type& element() const { return element_; }
+  std::int64_t nonzeros() const { return nonzeros_; }
+
+  /// Valid until `as_operator` is first called.
+  const Sorted& sorted(collectives::Team& team);
+
+  /// For f32 and f64 over two regions. It takes the place of the sorted form, which is kept beside
+  /// it only if it is asked for again.
+  const std::shared_ptr<const Operator>& as_operator(collectives::Team& team,
+                                                     arrays::Registry& registry);
+  /// Null before `as_operator`.
+  const Operator* prepared() const { return operator_.get(); }
+
+ private:
+  Shape shape_;
+  Type element_;
+  std::int64_t nonzeros_;
+  std::optional<Sorted> sorted_;
+  std::shared_ptr<const Operator> operator_;
+};
+
+}  // namespace tessel::sparse

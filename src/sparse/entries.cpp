@@ -1,0 +1,76 @@
+#include "sparse/entries.h"
+
+#include <algorithm>
+#include <cstring>
+#include <functional>
+
+namespace tessel::sparse {
+namespace {
+
+template <class Part>
+bool all_parts_zero(const std::byte* value, std::size_t bytes) {
+  for (std::size_t at = 0; at < bytes; at += sizeof(Part)) {
+    Part part;
+    std::memcpy(&part, value + at, sizeof part);
+    if (part != 0) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+arrays::Point Coordinates::position_of(Key key) const {
+  arrays::Point position = rows_.position_at(key.row);
+  if (columns_.rank > 0)
+    std::copy_n(columns_.position_at(key.column).begin(), columns_.rank, &position[rows_.rank]);
+  return position;
+}
+
+Key Coordinates::key_of(const arrays::Point& position) const {
+  arrays::Point rest{};
+  std::copy_n(position.begin() + rows_.rank, columns_.rank, rest.begin());
+  return {rows_.offset_of(position), columns_.offset_of(rest)};
+}
+
+void EntryList::reserve(std::size_t entries, std::size_t runs) {
+  runs_.reserve(runs);
+  columns_.reserve(entries);
+  values_.reserve(entries * element_bytes_);
+}
+
+void EntryList::append(std::int64_t row, std::span<const std::int64_t> columns,
+                       const void* values) {
+  if (columns.empty()) return;
+  if (runs_.empty() || runs_.back().row != row) runs_.push_back({row, size(), size()});
+  runs_.back().end += columns.size();
+  columns_.insert(columns_.end(), columns.begin(), columns.end());
+  const auto* bytes = static_cast<const std::byte*>(values);
+  values_.insert(values_.end(), bytes, bytes + columns.size() * element_bytes_);
+}
+
+void EntryList::append(const EntryList& from) {
+  for (const Run& run : from.runs()) append(from, run);
+}
+
+bool EntryList::is_sorted() const {
+  const auto rises = [&](const Run& run) {
+    const auto in_run = columns(run);
+    return std::ranges::adjacent_find(in_run, std::greater_equal{}) == in_run.end();
+  };
+  return std::ranges::is_sorted(runs_, {}, &Run::row) && std::ranges::all_of(runs_, rises);
+}
+
+ZeroTest zero_test(const Type& element) {
+  switch (element.kind) {
+    case Type::Kind::f32:
+    case Type::Kind::c64:
+      return all_parts_zero<float>;
+    case Type::Kind::f64:
+    case Type::Kind::c128:
+      return all_parts_zero<double>;
+    default:
+      return all_parts_zero<unsigned char>;
+  }
+}
+
+}  // namespace tessel::sparse

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "arrays/box.h"
+#include "types/type.h"
+
+namespace tessel::sparse {
+
+/// An array of any rank, seen as a matrix. A row is a row-major position in the first `row_rank`
+/// dimensions and a column is one in the others, so the array may have more than 2^63 elements.
+struct Shape {
+  arrays::Region region;
+  int row_rank = 1;
+
+  arrays::Region row_region() const { return region.factor(0, row_rank); }
+  /// Of rank 0 and size 1, if the rows take every dimension.
+  arrays::Region column_region() const { return region.factor(row_rank, region.rank - row_rank); }
+  /// Rounded, since it may be too large for an integer.
+  double size() const { return double(row_region().size()) * double(column_region().size()); }
+  bool operator==(const Shape&) const = default;
+};
+
+/// Where an entry lies. The order is row-major.
+struct Key {
+  std::int64_t row = 0, column = 0;
+  auto operator<=>(const Key&) const = default;
+};
+
+/// Converts between keys and positions in a shape's region.
+class Coordinates {
+ public:
+  explicit Coordinates(const Shape& shape)
+      : rows_(shape.row_region().box()), columns_(shape.column_region().box()) {}
+
+  arrays::Point position_of(Key key) const;
+  Key key_of(const arrays::Point& position) const;
+
+ private:
+  arrays::Box rows_, columns_;
+};
+
+/// Entries in any order. Neighbours in one row make a run, which stores the row only once.
+class EntryList {
+ public:
+  struct Run {
+    std::int64_t row = 0;
+    std::size_t begin = 0, end = 0;  // Its entries' places in the list.
+    std::size_t size() const { return end - begin; }
+  };
+
+  explicit EntryList(std::size_t element_bytes = 0) : element_bytes_(element_bytes) {}
+
+  std::size_t element_bytes() const { return element_bytes_; }
+  std::size_t size() const { return columns_.size(); }
+  bool empty() const { return columns_.empty(); }
+  std::span<const Run> runs() const { return runs_; }
+  std::span<const std::int64_t> columns() const { return columns_; }
+  std::span<const std::int64_t> columns(const Run& run) const {
+    return columns().subspan(run.begin, run.size());
+  }
+  const std::byte* value(std::size_t i) const { return values_.data() + i * element_bytes_; }
+  std::byte* value(std::size_t i) { return values_.data() + i * element_bytes_; }
+  Key front() const { return {runs_.front().row, columns_.front()}; }
+  Key back() const { return {runs_.back().row, columns_.back()}; }
+
+  void reserve(std::size_t entries, std::size_t runs = 0);
+  void append(std::int64_t row, std::span<const std::int64_t> columns, const void* values);
+  void append(Key key, const void* value) { append(key.row, {&key.column, 1}, value); }
+  /// `part` is a run of `from`, or a piece of one.
+  void append(const EntryList& from, const Run& part) {
+    append(part.row, from.columns(part), from.value(part.begin));
+  }
+  void append(const EntryList& from);
+
+  /// Calls `visit(key, address of the value)` for each entry in turn.
+  template <class Visit>
+  void for_each(Visit&& visit) const {
+    for (const Run& run : runs_)
+      for (std::size_t i = run.begin; i < run.end; ++i) visit(Key{run.row, columns_[i]}, value(i));
+  }
+
+  /// Whether the keys rise strictly.
+  bool is_sorted() const;
+
+ private:
+  std::size_t element_bytes_;
+  std::vector<Run> runs_;
+  std::vector<std::int64_t> columns_;
+  Bytes values_;
+};
+
+/// Whether an element need not be stored. Both of a float's zeros count.
+using ZeroTest = bool (*)(const std::byte* value, std::size_t bytes);
+ZeroTest zero_test(const Type& element);
+
+}  // namespace tessel::sparse

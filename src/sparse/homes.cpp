@@ -1,0 +1,103 @@
+#include "sparse/homes.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "collectives/setup.h"
+
+namespace tessel::sparse {
+namespace {
+
+/// Guests cost every product one more dependent exchange, which is worth about this many nonzeros.
+constexpr double kExchangeCost = 3000;
+/// Tiles are left alone until one has this much more than its share of the work...
+constexpr double kTolerance = 1.2;
+/// ...and are then filled to no more than this.
+constexpr double kFullness = 1.1;
+
+std::vector<std::uint32_t> owners_of_entries(const Sorted& matrix, Side side,
+                                             const arrays::Layout& layout) {
+  const arrays::Box whole = layout.region().box();
+  std::size_t held = 0;
+  for (const EntryList& list : matrix.tiles) held += list.size();
+  std::vector<std::uint32_t> owners;
+  if (layout.tiles() == 1) return std::vector<std::uint32_t>(held);
+  owners.reserve(held);
+  for (const EntryList& list : matrix.tiles) {
+    if (side == Side::columns) {
+      for (std::int64_t column : list.columns())
+        owners.push_back(layout.owner(whole.position_at(column)));
+    } else {
+      for (const EntryList::Run& run : list.runs())
+        owners.insert(owners.end(), run.size(), layout.owner(whole.position_at(run.row)));
+    }
+  }
+  return owners;
+}
+
+/// How many nonzeros each tile may hold, given how many are at its positions.
+std::vector<std::int64_t> quotas_for(const std::vector<std::int64_t>& counts, std::int64_t total,
+                                     const arrays::Layout& layout) {
+  const int tiles = layout.tiles();
+  const double cost = element_cost(layout.region().size(), tiles);
+  const double all_sweeps = cost * double(layout.region().size());
+  const double mean = (all_sweeps + double(total)) / tiles;
+  std::vector<double> sweeps(tiles);
+  bool overloaded = false;
+  for (int tile = 0; tile < tiles; ++tile) {
+    sweeps[tile] = cost * double(layout.box(tile).size());
+    overloaded |= counts[tile] > kTolerance * total / tiles + kExchangeCost &&
+                  sweeps[tile] + counts[tile] > kTolerance * mean + kExchangeCost;
+  }
+  if (!overloaded) return counts;
+
+  // Raises the level of work until there is room for all. Where nonzeros are a fair part of the
+  // work, they are also kept even by themselves, for the sake of programs that only multiply.
+  const double cap = 4.0 * total >= all_sweeps ? 1.2 * total / tiles : total;
+  std::vector<std::int64_t> quotas(tiles);
+  for (double level = kFullness * mean;; level *= 1.02) {
+    for (int tile = 0; tile < tiles; ++tile)
+      quotas[tile] = std::int64_t(std::ceil(std::clamp(level - sweeps[tile], 0.0, cap)));
+    if (std::reduce(quotas.begin(), quotas.end()) >= total) return quotas;
+  }
+}
+
+}  // namespace
+
+std::vector<std::uint32_t> send_home(collectives::Team& team, const Sorted& matrix, Side side,
+                                     const arrays::Layout& layout) {
+  const int tiles = team.tiles();
+  std::vector<std::uint32_t> bins = owners_of_entries(matrix, side, layout);
+  std::vector<std::int64_t> held(tiles);
+  for (std::uint32_t owner : bins) ++held[owner];
+  std::vector<std::int64_t> counts = held;
+  collectives::combine_each(team, std::span(counts), std::plus{});
+  const std::vector<std::int64_t> quotas = quotas_for(counts, matrix.count, layout);
+  if (quotas == counts) {
+    for (std::uint32_t& bin : bins) bin = bin_of(bin, kHome);
+    return bins;
+  }
+
+  // All the excesses stand in one line, and all the room in another beside it.
+  std::vector<std::int64_t> excess_before(tiles + 1), room_before(tiles + 1);
+  for (int tile = 0; tile < tiles; ++tile) {
+    const std::int64_t excess = counts[tile] - quotas[tile];
+    excess_before[tile + 1] = excess_before[tile] + std::max<std::int64_t>(excess, 0);
+    room_before[tile + 1] = room_before[tile] + std::max<std::int64_t>(-excess, 0);
+  }
+  std::vector<std::int64_t> next = collectives::exclusive_sums(team, held);
+  for (std::uint32_t& bin : bins) {
+    const std::uint32_t owner = bin;
+    const std::int64_t beyond = next[owner]++ - quotas[owner];
+    if (beyond < 0) {
+      bin = bin_of(owner, kHome);
+    } else {
+      const auto after = std::ranges::upper_bound(room_before, excess_before[owner] + beyond);
+      bin = bin_of(std::uint32_t(after - room_before.begin() - 1), kGuests);
+    }
+  }
+  return bins;
+}
+
+}  // namespace tessel::sparse

@@ -1,0 +1,231 @@
+#include "sparse/panels.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/errors.h"
+
+namespace tessel::sparse {
+namespace {
+
+/// Lines this long fill enough lanes by themselves.
+constexpr std::size_t kLongLine = 24;
+static_assert(kLongLine <= 128, "the loops rely on the top bit of a group's lengths");
+
+using Line = std::span<const Nonzero>;
+
+bool is_dense(Line line) {
+  for (std::size_t i = 1; i < line.size(); ++i)
+    if (line[i].minor != line[0].minor + i) return false;
+  return true;
+}
+
+bool is_band(std::span<const Line> lines) {
+  if (lines.size() < kLanes) return false;
+  for (std::uint32_t k = 1; k < kLanes; ++k) {
+    const auto shifted = [k](const Nonzero& first, const Nonzero& other) {
+      return other.major == first.major + k && other.minor == first.minor + k;
+    };
+    if (!std::ranges::equal(lines[0], lines[k], shifted)) return false;
+  }
+  return true;
+}
+
+/// One panel's lines, sorted into formats.
+struct Sorting {
+  Sorting(std::span<const Nonzero> nonzeros, Panels::Order order) {
+    if (nonzeros.empty()) return;
+    std::vector<Line> lines;
+    for (auto begin = nonzeros.begin(), end = begin; begin != nonzeros.end(); begin = end) {
+      while (end != nonzeros.end() && end->major == begin->major) ++end;
+      lines.emplace_back(begin, end);
+    }
+    for (std::size_t i = 0; i < lines.size();) {
+      if (is_band(std::span(lines).subspan(i))) {
+        for (int k = 0; k < kLanes; ++k) banded.push_back(lines[i++]);
+      } else {
+        (lines[i].size() < kLongLine ? grouped : singles).push_back(lines[i]);
+        ++i;
+      }
+    }
+    std::ranges::stable_sort(grouped, std::greater{}, &Line::size);
+    if (order == Panels::Order::by_length)
+      std::ranges::stable_sort(singles, {}, [](Line line) { return (line.size() - 1) / kLanes; });
+
+    const auto [low, high] = std::ranges::minmax(nonzeros, {}, &Nonzero::minor);
+    panel = {.bands = std::uint32_t(banded.size() / kLanes),
+             .groups = std::uint32_t((grouped.size() + kLanes - 1) / kLanes),
+             .singles = std::uint32_t(singles.size()),
+             .first_major = std::ranges::min(lines, {}, [](Line line) { return line[0].major; })[0].major,
+             .first_minor = low.minor,
+             .wide = high.minor - low.minor > UINT16_MAX};
+  }
+
+  std::vector<Line> banded, grouped, singles;
+  Panel panel;
+};
+
+/// Appends panels to two streams.
+class Writer {
+ public:
+  Writer(std::size_t element_bytes, char* values, FormatCounts& counts)
+      : element_bytes_(element_bytes), values_(values), counts_(counts) {}
+
+  const char* next_value() const { return values_; }
+  const std::vector<char>& structure() const { return structure_; }
+
+  void write(const Sorting& lines) {
+    panel_ = lines.panel;
+    write_heads(lines);
+    for (std::size_t i = 0; i < lines.banded.size(); i += kLanes) write_band(&lines.banded[i]);
+    for (std::size_t i = 0; i < lines.grouped.size(); i += kLanes)
+      write_group(group_at(lines.grouped, i));
+    for (Line line : lines.singles) write_single(line);
+    structure_.resize((structure_.size() + 7) / 8 * 8);
+    counts_.lines += lines.banded.size() + lines.grouped.size() + lines.singles.size();
+  }
+
+ private:
+  static std::span<const Line> group_at(std::span<const Line> lines, std::size_t first) {
+    return lines.subspan(first, std::min<std::size_t>(kLanes, lines.size() - first));
+  }
+
+  template <class Value>
+  void put(const Value& value) {
+    const auto* bytes = reinterpret_cast<const char*>(&value);
+    structure_.insert(structure_.end(), bytes, bytes + sizeof value);
+  }
+  void put_minor(const Nonzero& nonzero) {
+    const std::uint32_t minor = nonzero.minor - panel_.first_minor;
+    panel_.wide ? put(minor) : put(std::uint16_t(minor));
+  }
+  void put_value(const Nonzero& nonzero) {
+    if (element_bytes_ == sizeof(float))
+      *reinterpret_cast<float*>(values_) = float(nonzero.value);
+    else
+      *reinterpret_cast<double*>(values_) = nonzero.value;
+    values_ += element_bytes_;
+  }
+  std::uint16_t major_of(Line line) const {
+    TESSEL_CHECK(line[0].major - panel_.first_major <= UINT16_MAX, "a panel's majors are far apart");
+    return std::uint16_t(line[0].major - panel_.first_major);
+  }
+
+  void write_heads(const Sorting& lines) {
+    for (std::size_t i = 0; i < lines.banded.size(); i += kLanes)
+      put(Band{std::uint32_t(lines.banded[i].size()), major_of(lines.banded[i])});
+    for (std::size_t i = 0; i < lines.grouped.size(); i += kLanes) {
+      Group group{};
+      for (int k = 0; Line line : group_at(lines.grouped, i)) {
+        group.majors[k] = major_of(line);
+        group.lengths[k++] = std::uint8_t(line.size());
+      }
+      put(group);
+    }
+    for (Line line : lines.singles)
+      put(Single{std::uint32_t(line.size()), major_of(line), is_dense(line)});
+  }
+
+  void write_band(const Line* lines) {
+    for (std::size_t step = 0; step < lines[0].size(); ++step) {
+      put_minor(lines[0][step]);
+      for (int k = 0; k < kLanes; ++k) put_value(lines[k][step]);
+    }
+    counts_.banded += kLanes * lines[0].size();
+  }
+
+  void write_group(std::span<const Line> lines) {
+    for (std::size_t step = 0; step < lines[0].size(); ++step)
+      for (Line line : lines) {
+        if (step >= line.size()) break;
+        put_minor(line[step]);
+        put_value(line[step]);
+        ++counts_.grouped;
+      }
+  }
+
+  void write_single(Line line) {
+    const bool dense = is_dense(line);
+    for (const Nonzero& nonzero : dense ? line.first(1) : line) put_minor(nonzero);
+    for (const Nonzero& nonzero : line) put_value(nonzero);
+    (dense ? counts_.dense : counts_.single) += line.size();
+  }
+
+  std::size_t element_bytes_;
+  char* values_;
+  std::vector<char> structure_;
+  FormatCounts& counts_;
+  Panel panel_;
+};
+
+/// Takes the next number from a stream.
+template <class Value>
+Value take(const char*& stream) {
+  Value value;
+  std::memcpy(&value, std::exchange(stream, stream + sizeof value), sizeof value);
+  return value;
+}
+
+}  // namespace
+
+FormatCounts FormatCounts::operator+(const FormatCounts& other) const {
+  return {banded + other.banded, grouped + other.grouped, single + other.single,
+          dense + other.dense,   lines + other.lines,     bytes + other.bytes};
+}
+
+Panels::Panels(std::span<const Nonzero> nonzeros, std::span<const std::size_t> starts,
+               std::size_t element_bytes, Order order)
+    : element_bytes_(element_bytes) {
+  if (nonzeros.empty()) return;
+  values_ = arrays::Buffer(nonzeros.size() * element_bytes, arrays::Buffer::Start::anything);
+  Writer writer(element_bytes, values_.data(), counts_);
+  std::vector<std::size_t> offsets;
+  panels_.reserve(starts.size() - 1);
+  for (std::size_t p = 0; p + 1 < starts.size(); ++p) {
+    const Sorting lines(nonzeros.subspan(starts[p], starts[p + 1] - starts[p]), order);
+    panels_.emplace_back(lines.panel).values = writer.next_value();
+    offsets.push_back(writer.structure().size());
+    writer.write(lines);
+  }
+  structure_ = arrays::Buffer(writer.structure().size(), arrays::Buffer::Start::anything);
+  std::ranges::copy(writer.structure(), structure_.data());
+  for (std::size_t p = 0; p < panels_.size(); ++p)
+    panels_[p].structure = structure_.data() + offsets[p];
+  counts_.bytes = nonzeros.size() * element_bytes + writer.structure().size() +
+                  panels_.size() * sizeof(Panel);
+}
+
+void Panels::for_each(const Panel& panel, const std::function<void(const Nonzero&)>& visit) const {
+  const char *heads = panel.structure, *values = panel.values;
+  const char* minors = heads + panel.bands * sizeof(Band) + panel.groups * sizeof(Group) +
+                       panel.singles * sizeof(Single);
+  const auto next_minor = [&]() -> std::uint32_t {
+    return panel.wide ? take<std::uint32_t>(minors) : take<std::uint16_t>(minors);
+  };
+  const auto visit_next = [&](std::uint32_t major, std::uint32_t minor) {
+    visit({panel.first_major + major, panel.first_minor + minor,
+           element_bytes_ == sizeof(float) ? take<float>(values) : take<double>(values)});
+  };
+
+  for (std::uint32_t i = 0; i < panel.bands; ++i) {
+    const auto band = take<Band>(heads);
+    for (std::uint32_t step = 0; step < band.length; ++step)
+      for (std::uint32_t k = 0, minor = next_minor(); k < kLanes; ++k)
+        visit_next(band.major + k, minor + k);
+  }
+  for (std::uint32_t i = 0; i < panel.groups; ++i) {
+    const auto group = take<Group>(heads);
+    for (int step = 0; step < group.lengths[0]; ++step)
+      for (int k = 0; k < kLanes && step < group.lengths[k]; ++k)
+        visit_next(group.majors[k], next_minor());
+  }
+  for (std::uint32_t i = 0; i < panel.singles; ++i) {
+    const auto single = take<Single>(heads);
+    for (std::uint32_t step = 0, minor = 0; step < single.length; ++step) {
+      minor = single.dense && step > 0 ? minor + 1 : next_minor();
+      visit_next(single.major, minor);
+    }
+  }
+}
+
+}  // namespace tessel::sparse

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "arrays/memory.h"
+#include "sparse/kernels/kernels.h"
+
+namespace tessel::sparse {
+
+/// A nonzero by its local indices. A double holds any f32 exactly.
+struct Nonzero {
+  std::uint32_t major, minor;
+  double value;
+};
+
+/// How many nonzeros each format holds, and what they all take.
+struct FormatCounts {
+  std::int64_t banded = 0, grouped = 0, single = 0, dense = 0, lines = 0, bytes = 0;
+
+  std::int64_t nonzeros() const { return banded + grouped + single + dense; }
+  FormatCounts operator+(const FormatCounts& other) const;
+};
+
+/// Some of a tile's nonzeros, in the formats of kernels.h.
+class Panels {
+ public:
+  /// What to do with a panel's long lines.
+  enum class Order { as_given, by_length };
+
+  Panels() = default;
+  /// Panel p is nonzeros[starts[p]] up to nonzeros[starts[p + 1]], and its majors span at most
+  /// 65,536. Each line's nonzeros are together.
+  Panels(std::span<const Nonzero> nonzeros, std::span<const std::size_t> starts,
+         std::size_t element_bytes, Order order);
+
+  bool empty() const { return counts_.lines == 0; }
+  std::size_t size() const { return panels_.size(); }
+  const Panel& operator[](std::size_t i) const { return panels_[i]; }
+  auto begin() const { return panels_.begin(); }
+  auto end() const { return panels_.end(); }
+  const FormatCounts& counts() const { return counts_; }
+
+  /// Visits a panel's nonzeros, in the order of storage.
+  void for_each(const Panel& panel, const std::function<void(const Nonzero&)>& visit) const;
+
+ private:
+  std::size_t element_bytes_ = 0;
+  std::vector<Panel> panels_;
+  arrays::Buffer structure_, values_;
+  FormatCounts counts_;
+};
+
+}  // namespace tessel::sparse

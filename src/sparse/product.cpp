@@ -1,0 +1,145 @@
+#include "sparse/product.h"
+
+#include <cstring>
+
+#include "base/errors.h"
+
+namespace tessel::sparse {
+
+Product::Product(collectives::Team& team, std::shared_ptr<const Operator> matrix, bool transposed)
+    : team_(team),
+      matrix_(std::move(matrix)),
+      kernels_(kernels_for(matrix_->element_bytes())),
+      from_(transposed ? Side::rows : Side::columns),
+      to_(transposed ? Side::columns : Side::rows),
+      tiles_(team.own_tiles().size()),
+      feeds_home_(matrix_->home() == from_),
+      emits_home_(matrix_->home() == to_),
+      turns_(tiles_) {
+  const bool has_guests = matrix_->counts().guests > 0;
+  if (!feeds_home_ || has_guests)
+    spread_.emplace(team, matrix_->link(from_), matrix_->element_bytes());
+  if (!emits_home_ || has_guests)
+    collect_.emplace(team, matrix_->link(to_), matrix_->element_bytes());
+}
+
+void Product::begin_feed() {
+  if (spreads()) spread_->begin();
+  if (!feeds_home_) return;
+  collect_->begin();
+  for (int tile = 0; tile < tiles_; ++tile) {
+    collect_->clear(tile);
+    turns_[tile] = {};
+  }
+}
+
+void Product::feed(int tile, std::int64_t block, const char* column) {
+  if (spreads()) spread_->pack(tile, block, column);
+  if (feeds_home_ && !matrix_->shards()[tile].home.empty()) feed_home(tile, block, column);
+}
+
+void Product::feed_home(int tile, std::int64_t block, const char* column) {
+  const Panels& panels = matrix_->shards()[tile].home;
+  Turn& turn = turns_[tile];
+  if (block != turn.next) {
+    const std::int64_t count = matrix_->link(from_).owners[tile].blocks[block].size();
+    turn.early[block].assign(column, column + count * matrix_->element_bytes());
+    return;
+  }
+  kernels_.update(panels[turn.next++], column, collect_->slots(tile));
+  for (auto first = turn.early.begin(); first != turn.early.end() && first->first == turn.next;
+       first = turn.early.erase(first))
+    kernels_.update(panels[turn.next++], first->second.data(), collect_->slots(tile));
+}
+
+void Product::multiply(const ForEachTile& for_each_tile, RoundTrip round_trip) {
+  for (int tile = 0; feeds_home_ && tile < tiles_; ++tile)
+    TESSEL_CHECK(turns_[tile].next == std::ssize(matrix_->shards()[tile].home),
+                 "a product was not fed every block of its vector");
+  const bool spreading = spreads();
+  if (spreading) spread_->send();
+  unpacked_ = !spreading;
+
+  if (matrix_->counts().guests > 0 || (collect_ && !feeds_home_)) {
+    if (matrix_->home() || from_ == Side::rows) round_trip = {};
+    if (round_trip.back) round_trip.back->collect_->begin();
+    if (round_trip.weights) fetch_weights(*round_trip.weights);
+    collect_->begin();
+    if (spreading) spread_->wait();
+    for_each_tile(tiles_, [&](int tile) {
+      if (spreading) spread_->unpack(tile);
+      if (!feeds_home_ && !whole_rows_done_) collect_->clear(tile);
+      apply_guests(tile, round_trip);
+    });
+    unpacked_ = true;
+    if (round_trip.back) round_trip.back->whole_rows_done_ = true;
+  }
+  whole_rows_done_ = false;
+  if (collect_) collect_->send();
+  collected_ = !collect_;
+}
+
+void Product::apply_guests(int tile, RoundTrip round_trip) {
+  const Shard& shard = matrix_->shards()[tile];
+  const char* vector = spread_->slots(tile);
+  char* result = collect_->slots(tile);
+  const auto apply = [&](const Panels& panels) {
+    for (const Panel& panel : panels) {
+      if (from_ == Side::rows)
+        kernels_.update(panel, vector, result);
+      else
+        kernels_.dot(panel, vector, result, feeds_home_);
+    }
+  };
+  if (round_trip.back) {
+    Collect& back = *round_trip.back->collect_;
+    back.clear(tile);
+    const char* weights = round_trip.weights ? weights_->slots(tile) : nullptr;
+    for (const Panel& panel : shard.whole_rows)
+      kernels_.round_trip(panel, vector, weights, result, back.slots(tile));
+  } else if (!whole_rows_done_) {
+    apply(shard.whole_rows);
+  }
+  apply(shard.cut_rows);
+}
+
+void Product::fetch_weights(const arrays::Array& weights) {
+  if (weights_ && weights_version_ == weights.version()) return;
+  const Link& link = matrix_->link(Side::rows);
+  TESSEL_CHECK(weights.layout() == *link.layout, "weights are not laid out like the rows");
+  if (!weights_) weights_.emplace(team_, link, matrix_->element_bytes());
+  weights_version_ = weights.version();
+
+  std::vector<double> column(arrays::Blocks::kMostElements);
+  weights_->begin();
+  for (int tile = 0; tile < tiles_; ++tile)
+    for (std::int64_t block = 0; block < link.owners[tile].blocks.count(); ++block) {
+      arrays::pack(weights.tiles()[tile].patch, link.owners[tile].blocks[block], column.data());
+      weights_->pack(tile, block, reinterpret_cast<const char*>(column.data()));
+    }
+  weights_->send();
+  weights_->wait();
+  for (int tile = 0; tile < tiles_; ++tile) weights_->unpack(tile);
+}
+
+void Product::begin_emit(const ForEachTile& for_each_tile) {
+  if (!std::exchange(unpacked_, true)) {
+    spread_->wait();
+    for_each_tile(tiles_, [&](int tile) { spread_->unpack(tile); });
+  }
+  if (!std::exchange(collected_, true)) collect_->wait();
+}
+
+void Product::emit(int tile, std::int64_t block, char* column) const {
+  const std::int64_t count = matrix_->link(to_).owners[tile].blocks[block].size();
+  std::memset(column, 0, count * matrix_->element_bytes());
+  if (const Panels& panels = matrix_->shards()[tile].home; emits_home_ && !panels.empty())
+    kernels_.dot(panels[block], spread_->slots(tile), column, false);
+  if (collect_) collect_->add_to(tile, block, column);
+}
+
+void Product::settle() {
+  if (collect_) collect_->begin();
+}
+
+}  // namespace tessel::sparse

@@ -1,0 +1,53 @@
+// Placement is decided by one worker, from a sample of the nonzeros that depends only on the matrix.
+#pragma once
+
+#include <algorithm>
+#include <cstring>
+#include <vector>
+
+#include "collectives/setup.h"
+#include "sparse/sorted.h"
+
+namespace tessel::sparse {
+
+/// Scatters nearby numbers far apart.
+inline std::uint64_t scramble(std::uint64_t number) {
+  number = (number ^ number >> 31) * 0x9e3779b97f4a7c15;
+  return number ^ number >> 29;
+}
+
+/// Picks about `wanted` of all the entries, one from each of as many equal runs. Returns
+/// `describe(list, run, place in list)` of each on rank 0, and nothing elsewhere.
+template <class Value>
+std::vector<Value> sample_entries(collectives::Team& team, const Sorted& matrix,
+                                  std::int64_t wanted, auto describe) {
+  const std::int64_t stride = std::max<std::int64_t>(1, matrix.count / wanted);
+  const auto pick = [&](std::int64_t i) { return i * stride + std::int64_t(scramble(i) % stride); };
+  std::vector<Value> values;
+  std::int64_t first = matrix.before, next = first / stride;
+  if (pick(next) < first) ++next;
+  for (const EntryList& list : matrix.tiles) {
+    for (const EntryList::Run& run : list.runs())
+      for (; pick(next) < first + std::int64_t(run.end); ++next)
+        values.push_back(describe(list, run, std::size_t(pick(next) - first)));
+    first += list.size();
+  }
+
+  const std::vector<Bytes> gathered = collectives::gather(team, std::as_bytes(std::span(values)));
+  values.clear();
+  for (const Bytes& bytes : gathered) {
+    const auto* begin = reinterpret_cast<const Value*>(bytes.data());
+    values.insert(values.end(), begin, begin + bytes.size() / sizeof(Value));
+  }
+  return values;
+}
+
+/// Returns rank 0's values everywhere.
+template <class Value>
+std::vector<Value> announce(collectives::Team& team, const std::vector<Value>& values) {
+  const Bytes bytes = collectives::broadcast(team, 0, std::as_bytes(std::span(values)));
+  const auto* begin = reinterpret_cast<const Value*>(bytes.data());
+  return {begin, begin + bytes.size() / sizeof(Value)};
+}
+
+}  // namespace tessel::sparse

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "sparse/panels.h"
+#include "sparse/placement.h"
+
+namespace tessel::sparse {
+
+/// One tile's nonzeros.
+struct Shard {
+  /// A panel for each of the tile's blocks on the home side, or none. Majors are offsets in the
+  /// block, and minors are slots of the other side.
+  Panels home;
+  /// Guests, whose majors are row slots and whose minors are column slots: the rows that this tile
+  /// has all of, and pieces of other rows.
+  Panels whole_rows, cut_rows;
+
+  FormatCounts counts() const { return home.counts() + whole_rows.counts() + cut_rows.counts(); }
+};
+
+/// The position of each of a tile's slots.
+struct SlotPositions {
+  std::vector<std::int64_t> rows, columns;
+};
+
+/// Files the entries of a tile's two bins. `cut` lists, in order, the rows that may have entries on
+/// other tiles too; it matters only to a placement without a home.
+Shard build_shard(const Placement& placement, int tile, EntryList home, EntryList guests,
+                  const std::vector<std::int64_t>& cut, SlotPositions& slots);
+
+}  // namespace tessel::sparse

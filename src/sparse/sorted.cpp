@@ -1,0 +1,216 @@
+#include "sparse/sorted.h"
+
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+
+#include "collectives/setup.h"
+#include "sparse/ship.h"
+
+namespace tessel::sparse {
+namespace {
+
+using collectives::Team;
+using Run = EntryList::Run;
+
+template <class Part>
+Merge adding_parts(std::size_t bytes) {
+  return [bytes](std::byte* earlier, const std::byte* later) {
+    for (std::size_t at = 0; at < bytes; at += sizeof(Part)) {
+      Part sum, term;
+      std::memcpy(&sum, earlier + at, sizeof sum);
+      std::memcpy(&term, later + at, sizeof term);
+      sum += term;
+      std::memcpy(earlier + at, &sum, sizeof sum);
+    }
+  };
+}
+
+/// What others need to know of one worker's list.
+struct Summary {
+  std::int64_t count = 0, last_run = 0;
+  Key front, back;
+  std::int64_t sorted = true;
+};
+
+std::vector<Summary> summarise(Team& team, const EntryList& list) {
+  Summary own;
+  if (!list.empty())
+    own = {std::int64_t(list.size()), std::int64_t(list.runs().back().size()), list.front(),
+           list.back(), list.is_sorted()};
+  return collectives::concatenate(team, std::vector{own});
+}
+
+bool all_sorted(const std::vector<Summary>& summaries) {
+  Key last{-1, -1};
+  for (const Summary& summary : summaries) {
+    if (summary.count == 0) continue;
+    if (!summary.sorted || summary.front <= last) return false;
+    last = summary.back;
+  }
+  return true;
+}
+
+std::int64_t total(std::span<const Summary> summaries) {
+  std::int64_t count = 0;
+  for (const Summary& summary : summaries) count += summary.count;
+  return count;
+}
+
+/// The first keys of the second and later workers' shares, estimated from a sample.
+std::vector<Key> choose_splitters(Team& team, const EntryList& list, std::int64_t count) {
+  constexpr std::int64_t kSamplesPerWorker = 64;
+  const std::size_t stride = count / (kSamplesPerWorker * team.size()) + 1;
+  std::vector<Key> sample;
+  std::size_t next = team.rank() * std::size_t{2654435761} % stride;
+  for (const Run& run : list.runs())
+    for (; next < run.end; next += stride) sample.push_back({run.row, list.columns()[next]});
+
+  std::vector<Key> all, splitters(team.size() - 1);
+  for (const Bytes& bytes : collectives::gather(team, std::as_bytes(std::span(sample)))) {
+    const auto* first = reinterpret_cast<const Key*>(bytes.data());
+    all.insert(all.end(), first, first + bytes.size() / sizeof(Key));
+  }
+  std::ranges::sort(all);
+  for (std::size_t i = 0; i < splitters.size() && !all.empty(); ++i)
+    splitters[i] = all[(i + 1) * all.size() / team.size()];
+  const Bytes chosen = collectives::broadcast(team, 0, std::as_bytes(std::span(splitters)));
+  std::ranges::copy(chosen, reinterpret_cast<std::byte*>(splitters.data()));
+  return splitters;
+}
+
+std::vector<EntryList> only(EntryList list) {
+  std::vector<EntryList> lists;
+  lists.push_back(std::move(list));
+  return lists;
+}
+
+/// Gives each worker a range of keys.
+EntryList split_by_key(Team& team, EntryList list, std::int64_t count) {
+  if (team.size() == 1) return list;
+  const std::vector<Key> splitters = choose_splitters(team, list, count);
+  std::vector<std::uint32_t> bins;
+  bins.reserve(list.size());
+  list.for_each([&](Key key, const std::byte*) {
+    const auto rank = std::ranges::upper_bound(splitters, key) - splitters.begin();
+    bins.push_back(team.ownership().tiles_of(int(rank)).begin);
+  });
+  const std::size_t element_bytes = list.element_bytes();
+  return std::move(ship(team, element_bytes, only(std::move(list)), std::move(bins)).front());
+}
+
+/// Sorts the runs by row, and then each row by itself. Both keep the order of equal keys.
+EntryList sort_and_merge(const EntryList& list, const Merge& merge) {
+  std::vector<Run> runs(list.runs().begin(), list.runs().end());
+  std::ranges::stable_sort(runs, {}, &Run::row);
+  EntryList sorted(list.element_bytes());
+  sorted.reserve(list.size());
+  std::vector<std::pair<std::int64_t, std::size_t>> in_row;
+  for (auto run = runs.begin(); run != runs.end();) {
+    const std::int64_t row = run->row;
+    for (in_row.clear(); run != runs.end() && run->row == row; ++run)
+      for (std::size_t i = run->begin; i < run->end; ++i) in_row.emplace_back(list.columns()[i], i);
+    if (!std::ranges::is_sorted(in_row)) std::ranges::sort(in_row);
+    for (const auto& [column, i] : in_row) {
+      if (!sorted.empty() && sorted.back() == Key{row, column})
+        merge(sorted.value(sorted.size() - 1), list.value(i));
+      else
+        sorted.append({row, column}, list.value(i));
+    }
+  }
+  return sorted;
+}
+
+void drop_zeros(EntryList& list, const Type& element) {
+  const ZeroTest is_zero = zero_test(element);
+  const std::size_t bytes = list.element_bytes();
+  std::size_t first_zero = 0;
+  while (first_zero < list.size() && !is_zero(list.value(first_zero), bytes)) ++first_zero;
+  if (first_zero == list.size()) return;
+  EntryList kept(bytes);
+  list.for_each([&](Key key, const std::byte* value) {
+    if (!is_zero(value, bytes)) kept.append(key, value);
+  });
+  list = std::move(kept);
+}
+
+/// How many entries of `row` the earlier workers hold.
+std::int64_t held_before(std::span<const Summary> earlier, std::int64_t row) {
+  std::int64_t count = 0;
+  for (auto summary = earlier.rbegin(); summary != earlier.rend(); ++summary) {
+    if (summary->count == 0) continue;
+    if (summary->back.row != row) break;
+    count += summary->last_run;
+  }
+  return count;
+}
+
+/// Rows are cut into pieces of the longest whole length. A piece goes where its first entry would
+/// if all were dealt out evenly.
+void deal(Team& team, EntryList list, Sorted& sorted) {
+  const std::vector<Summary> summaries = summarise(team, list);
+  const auto earlier = std::span(summaries).first(team.rank());
+  sorted.count = total(summaries);
+  sorted.before = total(earlier);
+  if (team.tiles() == 1) {
+    sorted.tiles = only(std::move(list));
+    return;
+  }
+
+  const std::int64_t piece = sorted.longest_whole_row(team.tiles());
+  std::vector<std::uint32_t> bins(list.size());
+  for (const Run& run : list.runs()) {
+    const std::int64_t begin = run.begin, end = run.end;
+    const std::int64_t skipped = begin == 0 ? held_before(earlier, run.row) % piece : 0;
+    for (std::int64_t first = begin - skipped; first < end; first += piece)
+      std::fill(bins.begin() + std::max(first, begin), bins.begin() + std::min(first + piece, end),
+                std::uint32_t((sorted.before + first) * team.tiles() / sorted.count));
+  }
+  sorted.tiles = ship(team, size_of(sorted.element), only(std::move(list)), std::move(bins));
+
+  std::int64_t held = 0;
+  for (const EntryList& tile : sorted.tiles) held += tile.size();
+  sorted.before = collectives::exclusive_sums(team, {&held, 1}).front();
+}
+
+}  // namespace
+
+std::int64_t Sorted::longest_whole_row(int tiles) const {
+  return tiles == 1 ? count + 1 : std::max<std::int64_t>(8, count / (8 * std::int64_t{tiles}));
+}
+
+Merge adding(const Type& element) {
+  const std::size_t bytes = size_of(element);
+  switch (element.kind) {
+    case Type::Kind::boolean:
+      return [](std::byte* earlier, const std::byte* later) { *earlier |= *later; };
+    case Type::Kind::i32:
+      return adding_parts<std::uint32_t>(bytes);
+    case Type::Kind::i64:
+      return adding_parts<std::uint64_t>(bytes);
+    case Type::Kind::f32:
+    case Type::Kind::c64:
+      return adding_parts<float>(bytes);
+    case Type::Kind::f64:
+    case Type::Kind::c128:
+      return adding_parts<double>(bytes);
+    default:
+      return [bytes](std::byte* earlier, const std::byte* later) {
+        std::memcpy(earlier, later, bytes);
+      };
+  }
+}
+
+Sorted sort_entries(Team& team, const Shape& shape, const Type& element, EntryList entries,
+                    const Merge& merge, Zeros zeros) {
+  if (const std::vector<Summary> summaries = summarise(team, entries); !all_sorted(summaries)) {
+    entries = split_by_key(team, std::move(entries), total(summaries));
+    entries = sort_and_merge(entries, merge);
+  }
+  if (zeros == Zeros::drop) drop_zeros(entries, element);
+  Sorted sorted{shape, element};
+  deal(team, std::move(entries), sorted);
+  return sorted;
+}
+
+}  // namespace tessel::sparse

@@ -1,0 +1,74 @@
+// The two ways along a Link. Tiles are counted from this worker's first. Functions that take a tile
+// may run at once for different tiles; the others are collective.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "arrays/memory.h"
+#include "collectives/exchange.h"
+#include "sparse/kernels/kernels.h"
+#include "sparse/link.h"
+
+namespace tessel::sparse {
+
+/// Carries a vector's elements to their slots: `begin`, `pack` each block, `send`, `wait`, and
+/// `unpack` each tile.
+class Spread {
+ public:
+  Spread(collectives::Team& team, const Link& link, std::size_t element_bytes);
+
+  void begin();
+  void pack(int tile, std::int64_t block, const char* column);
+  void send();
+  void wait();
+  void unpack(int tile);
+
+  const char* slots(int tile) const { return slots_.data() + offsets_[tile]; }
+
+ private:
+  const Link& link_;
+  std::size_t element_bytes_;
+  const Kernels& kernels_;
+  std::vector<std::size_t> offsets_;
+  arrays::Buffer slots_;
+  std::optional<collectives::Exchange> exchange_;  // None if the vector is replicated.
+  std::vector<char*> outgoing_;
+  std::vector<const char*> incoming_;
+};
+
+/// Adds up the slots of each position, in the order of their tiles: `clear` and fill each tile's
+/// slots, `send`, `wait`, and `add_to` each block. Until the next `send`, that can be repeated.
+///
+/// The slots of a replicated vector are added along the fixed tree instead, in the next round.
+class Collect {
+ public:
+  Collect(collectives::Team& team, const Link& link, std::size_t element_bytes);
+  Collect(const Collect&) = delete;
+
+  /// Comes before the slots are changed, and before destruction unless the job is over.
+  void begin();
+  void clear(int tile);
+  char* slots(int tile) { return slots_.data() + offsets_[tile]; }
+
+  void send();
+  void wait();
+  void add_to(int tile, std::int64_t block, char* column) const;
+
+ private:
+  collectives::Team& team_;
+  const Link& link_;
+  std::size_t element_bytes_;
+  const Kernels& kernels_;
+  std::vector<std::size_t> offsets_;
+  arrays::Buffer slots_;
+
+  std::optional<collectives::Exchange> exchange_;
+  std::vector<std::vector<std::pair<int, const Link::Stretch*>>> by_peer_;  // With their tiles.
+  std::vector<const char*> incoming_;
+
+  arrays::Buffer sums_;  // Of a replicated vector.
+  collectives::Team::Ticket ticket_ = 0;
+};
+
+}  // namespace tessel::sparse
