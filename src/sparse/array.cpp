@@ -15,13 +15,18 @@ const Sorted& Array::sorted(collectives::Team& team) {
   return *sorted_;
 }
 
+void Array::keep_sorted(collectives::Team& team) {
+  sorted(team);
+  keeps_sorted_ = true;
+}
+
 const std::shared_ptr<const Operator>& Array::as_operator(collectives::Team& team,
                                                           arrays::Registry& registry) {
-  if (!operator_) {
-    operator_ = std::make_shared<Operator>(team, std::move(*sorted_), registry);
-    sorted_.reset();
-  }
-  return operator_;
+  if (operator_ && operator_->suits(registry)) return operator_;
+  sorted(team);
+  Sorted entries = keeps_sorted_ ? Sorted(*sorted_) : std::move(*sorted_);
+  if (!keeps_sorted_) sorted_.reset();
+  return operator_ = std::make_shared<Operator>(team, std::move(entries), registry);
 }
 
 }  // namespace tessel::sparse

@@ -22,8 +22,11 @@ class Array {
   const Type& element() const { return element_; }
   std::int64_t nonzeros() const { return nonzeros_; }
 
-  /// Valid until `as_operator` is first called.
+  /// Valid until the next `as_operator`.
   const Sorted& sorted(collectives::Team& team);
+  /// From now on the sorted form is never dropped, so `kept` needs no team. For checkpoints.
+  void keep_sorted(collectives::Team& team);
+  const Sorted& kept() const { return sorted_.value(); }
 
   /// For f32 and f64 over two regions. It takes the place of the sorted form, which is kept beside
   /// it only if it is asked for again.
@@ -37,6 +40,7 @@ class Array {
   Type element_;
   std::int64_t nonzeros_;
   std::optional<Sorted> sorted_;
+  bool keeps_sorted_ = false;
   std::shared_ptr<const Operator> operator_;
 };
 

@@ -60,6 +60,35 @@ bool EntryList::is_sorted() const {
   return std::ranges::is_sorted(runs_, {}, &Run::row) && std::ranges::all_of(runs_, rises);
 }
 
+std::size_t EntryList::image_bytes() const {
+  return sizeof(std::size_t) + runs_.size() * sizeof(Run) + size() * sizeof(std::int64_t) +
+         values_.size();
+}
+
+void EntryList::write_image(std::span<std::byte> image) const {
+  const std::size_t run_count = runs_.size();
+  auto next = image.begin();
+  for (const std::span<const std::byte> part :
+       {std::span<const std::byte>(std::as_bytes(std::span(&run_count, 1))), std::as_bytes(runs()),
+        std::as_bytes(columns()), std::span(values_)})
+    next = std::ranges::copy(part, next).out;
+}
+
+EntryList EntryList::from_image(std::span<const std::byte> image, std::size_t element_bytes) {
+  const auto take = [&]<class Value>(std::vector<Value>& values, std::size_t count) {
+    values.resize(count);
+    std::ranges::copy(image.first(count * sizeof(Value)), reinterpret_cast<std::byte*>(values.data()));
+    image = image.subspan(count * sizeof(Value));
+  };
+  EntryList list(element_bytes);
+  std::vector<std::size_t> run_count;
+  take(run_count, 1);
+  take(list.runs_, run_count[0]);
+  take(list.columns_, list.runs_.empty() ? 0 : list.runs_.back().end);
+  take(list.values_, list.size() * element_bytes);
+  return list;
+}
+
 ZeroTest zero_test(const Type& element) {
   switch (element.kind) {
     case Type::Kind::f32:

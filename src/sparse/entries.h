@@ -86,6 +86,11 @@ class EntryList {
   /// Whether the keys rise strictly.
   bool is_sorted() const;
 
+  /// The list as plain bytes, and back.
+  std::size_t image_bytes() const;
+  void write_image(std::span<std::byte> image) const;
+  static EntryList from_image(std::span<const std::byte> image, std::size_t element_bytes);
+
  private:
   std::size_t element_bytes_;
   std::vector<Run> runs_;

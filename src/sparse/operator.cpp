@@ -67,7 +67,7 @@ std::string describe_layout(const arrays::Layout& layout) {
 
 Operator::Operator(Team& team, Sorted matrix, arrays::Registry& registry,
                    std::optional<Policy> forced)
-    : registry_(registry), element_bytes_(size_of(matrix.element)) {
+    : element_bytes_(size_of(matrix.element)) {
   Placement placement = place(team, matrix, registry, forced);
   policy_ = placement.policy;
   estimates_ = placement.estimates;
@@ -87,13 +87,11 @@ Operator::Operator(Team& team, Sorted matrix, arrays::Registry& registry,
   rows_ = Link(team, placement.rows, rows);
   columns_ = Link(team, placement.columns, columns);
   count(team);
-  registry_.hold(*rows_.layout);
-  registry_.hold(*columns_.layout);
 }
 
-Operator::~Operator() {
-  registry_.release(*rows_.layout);
-  registry_.release(*columns_.layout);
+bool Operator::suits(const arrays::Registry& registry) const {
+  return registry.find(rows_.layout->region()) == rows_.layout &&
+         registry.find(columns_.layout->region()) == columns_.layout;
 }
 
 void Operator::count(Team& team) {

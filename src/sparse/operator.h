@@ -18,11 +18,13 @@ class Operator {
     std::int64_t fullest_tile = 0, guests = 0, in_cut_rows = 0, slots = 0, remote_slots = 0;
   };
 
-  /// Collective. The registry must outlive it.
+  /// Collective.
   Operator(collectives::Team& team, Sorted matrix, arrays::Registry& registry,
            std::optional<Policy> forced = {});
   Operator(const Operator&) = delete;
-  ~Operator();
+
+  /// Whether the registry still has the layouts that it was prepared for.
+  bool suits(const arrays::Registry& registry) const;
 
   std::size_t element_bytes() const { return element_bytes_; }
   std::optional<Side> home() const { return home_of(policy_); }
@@ -42,7 +44,6 @@ class Operator {
  private:
   void count(collectives::Team& team);
 
-  arrays::Registry& registry_;
   std::size_t element_bytes_;
   Policy policy_;
   std::vector<Estimate> estimates_;
