@@ -1,1 +1,1 @@
-tessel_component(runtime tessel_plan tessel_job tessel_arrays tessel_reductions ${CMAKE_DL_LIBS})
+tessel_component(runtime tessel_plan tessel_job tessel_arrays tessel_reductions tessel_sparse ${CMAKE_DL_LIBS})

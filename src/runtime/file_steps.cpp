@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/errors.h"
+#include "sparse/array_files.h"
 
 namespace tessel::runtime {
 namespace {
@@ -48,6 +49,12 @@ bool may_be_written(const Worker& worker, const files::Location& input) {
   });
 }
 
+/// Other inputs are used as dense arrays anyway, so their zeros are not counted.
+bool may_be_sparse(const plan::Array& array, const files::Location& location) {
+  if (array.storage != Storage::automatic) return array.storage == Storage::sparse;
+  return array.is_operator || files::lists_entries(files::format_of(location));
+}
+
 }  // namespace
 
 void run_step(Worker& worker, const plan::Measure& measure) {
@@ -60,11 +67,21 @@ void run_step(Worker& worker, const plan::Measure& measure) {
 
 void read_into(Worker& worker, Instance& instance, const files::Location& location) {
   const plan::Array& array = worker.plan.arrays[instance.declared_as];
-  worker.files.read(location, describe(array, arrays::shape_of(instance.region)),
-                    worker.instances.for_writing(instance));
+  const files::Declared declared = describe(array, arrays::shape_of(instance.region));
+  const bool can_be_read_again = worker.host.saves() && !may_be_written(worker, location);
+  std::optional<sparse::Sorted> entries;
+  if (may_be_sparse(array, location))
+    entries = sparse::read_entries(worker.team, location, declared, instance.region, array.storage);
+  if (entries) {
+    worker.files.note_input(location);
+    worker.instances.make_sparse(instance, std::move(*entries), can_be_read_again);
+    if (array.is_operator) worker.products.prepare(instance);
+  } else {
+    instance.sparse.reset();
+    worker.files.read(location, declared, worker.instances.for_writing(instance));
+  }
   instance.origin.reset();
-  if (worker.host.saves() && !may_be_written(worker, location))
-    instance.origin = {location, instance.version()};
+  if (can_be_read_again) instance.origin = {location, instance.version()};
 }
 
 void run_step(Worker& worker, const plan::Read& read) {
@@ -75,9 +92,13 @@ void run_step(Worker& worker, const plan::Read& read) {
 void run_step(Worker& worker, const plan::Write& write) {
   worker.faults.settle();
   const files::Location location = output_location(worker, write.file);
-  const arrays::Array& array = worker.instances.for_reading(write.array);
-  worker.files.write(
-      location, describe(worker.plan.arrays[write.array], arrays::shape_of(array.region())), array);
+  Instance& instance = worker.instances[write.array];
+  const files::Declared declared =
+      describe(worker.plan.arrays[write.array], arrays::shape_of(instance.region));
+  if (instance.is_sparse())
+    sparse::write_entries(worker.files, location, declared, instance.sparse->sorted(worker.team));
+  else
+    worker.files.write(location, declared, worker.instances.dense(instance));
   if (std::ranges::count(worker.outputs, location.path) == 0)
     worker.outputs.push_back(location.path);
 }

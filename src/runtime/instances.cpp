@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "collectives/setup.h"
 #include "runtime/memory_limit.h"
+#include "sparse/convert.h"
 
 namespace tessel::runtime {
 namespace {
@@ -49,8 +50,8 @@ Diagnostic too_large(const plan::Plan& plan, std::vector<const Instance*> instan
 
 }  // namespace
 
-Instances::Instances(collectives::Team& team, const plan::Plan& plan, Faults& faults)
-    : team_(team), plan_(plan), faults_(faults), registry_(team.tiles()) {
+Instances::Instances(collectives::Team& team, const plan::Plan& plan, Faults& faults, bool saves)
+    : team_(team), plan_(plan), faults_(faults), registry_(team.tiles()), saves_(saves) {
   names_.items.resize(plan.arrays.size());
   for (const plan::Array& array : plan.arrays)
     may_be_sparse_.push_back(array.storage == Storage::sparse || array.is_operator);
@@ -109,16 +110,47 @@ const arrays::SharedLayout& Instances::layout_of(Instance& instance) {
 arrays::Array& Instances::allocate(Instance& instance) {
   check_memory(instance);
   using Start = arrays::Buffer::Start;
-  return instance.dense.emplace(layout_of(instance), instance.format, arrays::own_tiles(team_),
-                                instance.needs_zeros ? Start::zeros : Start::anything);
+  arrays::Array& dense = instance.dense.emplace(
+      layout_of(instance), instance.format, arrays::own_tiles(team_),
+      instance.needs_zeros || instance.sparse ? Start::zeros : Start::anything);
+  if (instance.sparse) {
+    sparse::store_entries(team_, instance.sparse->sorted(team_), dense);
+    instance.version_of_copy = dense.version();
+  }
+  return dense;
+}
+
+void Instances::make_sparse(Instance& instance, sparse::Sorted entries, bool can_be_read_again) {
+  finish_halo(instance);
+  instance.dense.reset();
+  instance.windows.clear();
+  instance.sparse = std::make_shared<sparse::Array>(std::move(entries));
+  instance.sparse_version = next_sparse_version_++;
+  if (saves_ && !can_be_read_again) instance.sparse->keep_sorted(team_);
+}
+
+SharedInstance Instances::window(Instance& instance, const arrays::Region& part) {
+  constexpr std::size_t kMostWindows = 4;
+  std::vector<SharedInstance>& windows = instance.windows;
+  for (const SharedInstance& window : windows)
+    if (window->region == part) return window;
+  if (windows.size() == kMostWindows) windows.erase(windows.begin());
+  const SharedInstance& window = windows.emplace_back(new Instance{
+      .declared_as = instance.declared_as,
+      .region = part,
+      .format = instance.format,
+      .layout = std::make_shared<arrays::Layout>(arrays::Layout::balanced(part, team_.tiles())),
+      .sparse = instance.sparse});
+  allocate(*window);
+  return window;
 }
 
 /// Also counts the arrays that are declared but not yet used, so as to refuse a job early.
 void Instances::check_memory(const Instance& added) {
   const auto counts = [&](const Instance* instance) {
-    return instance == &added || instance->dense || !may_be_sparse_[instance->declared_as.value];
+    return instance != &added && (instance->dense || !may_be_sparse_[instance->declared_as.value]);
   };
-  double needed = 0;
+  double needed = bytes_of(added);
   for (const auto& [serial, instance] : all_) needed += counts(instance) ? bytes_of(*instance) : 0;
   if (needed < kSurelyFits * team_.size()) return;
 
@@ -131,7 +163,7 @@ void Instances::check_memory(const Instance& added) {
   }
   const double available = *memory_per_worker_ * team_.size();
   if (needed <= available) return;
-  std::vector<const Instance*> counted;
+  std::vector<const Instance*> counted{&added};
   for (const auto& [serial, instance] : all_)
     if (counts(instance)) counted.push_back(instance);
   faults_.raise(too_large(plan_, std::move(counted), needed, available));

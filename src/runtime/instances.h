@@ -11,6 +11,7 @@
 #include "files/location.h"
 #include "plan/plan.h"
 #include "runtime/faults.h"
+#include "sparse/array.h"
 
 namespace tessel::runtime {
 
@@ -28,6 +29,11 @@ struct Instance {
   std::optional<arrays::Array> dense;
   std::unique_ptr<arrays::Halo> halo;
 
+  /// While it `is_sparse`, these are its values, and `dense` is at most a copy of them.
+  std::shared_ptr<sparse::Array> sparse;
+  std::uint64_t sparse_version = 0, version_of_copy = 0;
+  std::vector<std::shared_ptr<Instance>> windows;  // Dense copies of parts, the newest last.
+
   /// The input that it was read from, if that can be read again, and its version just after.
   struct Origin {
     files::Location location;
@@ -36,15 +42,23 @@ struct Instance {
   std::optional<Origin> origin;
 
   /// Changes with its values, on all workers at once.
-  std::uint64_t version() const { return dense ? dense->version() : 0; }
+  std::uint64_t version() const {
+    return is_sparse() ? sparse_version : dense ? dense->version() : 0;
+  }
+  bool is_sparse() const { return sparse && (!dense || dense->version() == version_of_copy); }
   bool is_as_read() const { return origin && origin->version == version(); }
 };
 using SharedInstance = std::shared_ptr<Instance>;
 
+/// How many of an array's dimensions are its rows, when it is seen as a matrix.
+inline int row_rank_of(const plan::Array& array) {
+  return array.factors.size() > 1 ? array.factors.front() : 1;
+}
+
 /// All calls are collective. An instance lasts while it has a name, or is on the call stack.
 class Instances {
  public:
-  Instances(collectives::Team& team, const plan::Plan& plan, Faults& faults);
+  Instances(collectives::Team& team, const plan::Plan& plan, Faults& faults, bool saves);
   ~Instances();
 
   arrays::Registry& registry() { return registry_; }
@@ -68,6 +82,11 @@ class Instances {
   arrays::Array& for_reading(plan::ArrayId id) { return dense((*this)[id]); }
   arrays::Array& for_writing(Instance& instance);
   arrays::Array& for_writing(plan::ArrayId id) { return for_writing((*this)[id]); }
+
+  /// Gives it these values. A snapshot will store them unless they `can_be_read_again`.
+  void make_sparse(Instance& instance, sparse::Sorted entries, bool can_be_read_again = false);
+  /// A dense copy of a box of a sparse instance, for reading. It has no name and no snapshot.
+  SharedInstance window(Instance& instance, const arrays::Region& part);
 
   /// Starts to refresh its ghosts, if it has any and they are stale.
   void start_halo(Instance& instance);
@@ -95,7 +114,9 @@ class Instances {
   Faults& faults_;
   arrays::Registry registry_;
   std::map<std::uint64_t, Instance*> all_;
+  bool saves_;
   std::uint64_t next_serial_ = 0;
+  std::uint64_t next_sparse_version_ = std::uint64_t{1} << 63;  // No dense array gets so far.
   std::vector<SpareHalo> spare_halos_;
   std::vector<bool> may_be_sparse_;  // By ArrayId.
   std::optional<double> memory_per_worker_;

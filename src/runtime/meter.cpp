@@ -96,6 +96,7 @@ job::Summary Meter::summary() {
                        .sent_bytes = all.sent_bytes,
                        .max_received_bytes = all.received_bytes,
                        .peak_memory_bytes = all.memory_bytes,
+                       .nonzero_imbalance = worker_.products.nonzero_imbalance(),
                        .outputs = worker_.outputs};
   if (worker_.job.profile) add_profile(summary);
   return summary;

@@ -34,7 +34,7 @@ struct SavedLayout {
 };
 
 struct SavedInstance {
-  enum class Values { none, in_tiles, in_file };
+  enum class Values { none, in_tiles, in_entries, in_file };
 
   std::uint64_t serial = 0;
   std::uint32_t declared_as = 0;
@@ -96,8 +96,8 @@ std::vector<SavedInstance> describe_instances(Worker& worker, const plan::Iterat
                                                             instance->format.border_value,
                                                             instance->layout != nullptr});
     if (!live.contains(instance) || instance->version() == 0) continue;
-    entry.values =
-        instance->is_as_read() ? SavedInstance::Values::in_file : SavedInstance::Values::in_tiles;
+    using enum SavedInstance::Values;
+    entry.values = instance->is_as_read() ? in_file : instance->is_sparse() ? in_entries : in_tiles;
     if (instance->is_as_read()) entry.file = instance->origin->location;
   }
   return saved;
@@ -131,6 +131,13 @@ void add_tiles(job::Snapshot& snapshot, const Instance& instance) {
         {kFirstArrayKey + instance.serial, tile.version, bytes,
          [&tile](std::span<std::byte> into) { pack(tile.patch, tile.box, into.data()); }});
   }
+}
+
+void add_entries(job::Snapshot& snapshot, const Instance& instance) {
+  for (std::size_t i = 0; const sparse::EntryList& list : instance.sparse->kept().tiles)
+    snapshot.images[i++].pieces.push_back(
+        {kFirstArrayKey + instance.serial, instance.version(), list.image_bytes(),
+         [&list](std::span<std::byte> into) { list.write_image(into); }});
 }
 
 std::span<const std::byte> find_piece(const job::SavedImage& image, std::uint64_t key) {
@@ -172,6 +179,19 @@ void restore_tiles(Worker& worker, Instance& instance, std::span<const job::Save
   arrays::replicate(worker.team, array);
 }
 
+void restore_entries(Worker& worker, Instance& instance, std::span<const job::SavedImage> images) {
+  const plan::Array& array = worker.plan.arrays[instance.declared_as];
+  sparse::EntryList entries(size_of(array.element));
+  for (int tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile) {
+    const job::SavedImage& image = *std::ranges::find(images, tile, &job::SavedImage::tile);
+    entries.append(sparse::EntryList::from_image(
+        find_piece(image, kFirstArrayKey + instance.serial), entries.element_bytes()));
+  }
+  worker.instances.make_sparse(
+      instance, sort_entries(worker.team, {instance.region, row_rank_of(array)}, array.element,
+                             std::move(entries), sparse::adding(array.element)));
+}
+
 void restore_names(Worker& worker, const Control& control) {
   std::map<std::uint64_t, SharedInstance> by_serial;
   for (const SavedInstance& saved : control.instances) {
@@ -207,9 +227,11 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
     pieces.push_back(piece_of(kFrameKey, now, {worker.frame.data(), worker.frame.bytes().size()}));
     pieces.push_back(piece_of(kLayoutsKey, registry.version(), encode_layouts(registry)));
   }
-  for (const SavedInstance& saved : instances)
-    if (saved.values == SavedInstance::Values::in_tiles)
-      add_tiles(snapshot, *worker.instances.all().at(saved.serial));
+  for (const SavedInstance& saved : instances) {
+    const Instance& instance = *worker.instances.all().at(saved.serial);
+    if (saved.values == SavedInstance::Values::in_tiles) add_tiles(snapshot, instance);
+    if (saved.values == SavedInstance::Values::in_entries) add_entries(snapshot, instance);
+  }
   return snapshot;
 }
 
@@ -242,6 +264,8 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
   for (const SavedInstance& saved : control.instances) {
     Instance& instance = *worker.instances.all().at(saved.serial);
     if (saved.values == SavedInstance::Values::in_tiles) restore_tiles(worker, instance, images);
+    if (saved.values == SavedInstance::Values::in_entries)
+      restore_entries(worker, instance, images);
     if (saved.values == SavedInstance::Values::in_file) read_into(worker, instance, saved.file);
   }
 }

@@ -78,7 +78,18 @@ void Stages::begin(const Binding& binding) {
           {binding.boxes(), replicated, dimensions ? *dimensions : std::vector<int>{}});
     }
   }
+  begin_products(binding);
   worker_.note_fault();
+}
+
+/// Results come first, since a sweep may emit a product and also feed it anew.
+void Stages::begin_products(const Binding& binding) {
+  for (Ready& ready : stages_)
+    if (const auto* emit = std::get_if<plan::Emit>(ready.stage))
+      ready.product = &worker_.products.begin_emit(emit->product, binding.layout());
+  for (Ready& ready : stages_)
+    if (const auto* feed = std::get_if<plan::Feed>(ready.stage))
+      ready.product = &worker_.products.begin_feed(feed->product, binding.layout());
 }
 
 void Stages::lay_out(Bench& bench, const Binding& binding) const {
@@ -179,7 +190,7 @@ void Stages::run_lead(Bench& bench, const Binding& binding, const Binding::Share
 
 void Stages::run_stage(Bench& bench, const Ready& ready, int tile, std::int64_t number,
                        const Box& box) const {
-  (void)number;
+  const int own_tile = tile - worker_.team.own_tiles().begin;
   match(
       *ready.stage, [](const plan::Compute&) {},
       [&](const plan::Accumulate& accumulate) {
@@ -191,8 +202,12 @@ void Stages::run_stage(Bench& bench, const Ready& ready, int tile, std::int64_t 
             bench.context, tile, box, elements_of(group.elements, bench, box),
             keys ? reinterpret_cast<const std::int64_t*>(bench.columns[keys->value]) : nullptr);
       },
-      [&](const plan::Feed&) { TESSEL_UNREACHABLE("products are not wired in"); },
-      [&](const plan::Emit&) { TESSEL_UNREACHABLE("products are not wired in"); });
+      [&](const plan::Feed& feed) {
+        ready.product->feed(own_tile, number, bench.columns[feed.column.value]);
+      },
+      [&](const plan::Emit& emit) {
+        ready.product->emit(own_tile, number, bench.columns[emit.column.value]);
+      });
 }
 
 void Stages::catch_fault(Bench& bench, const Binding& binding, const Ready& ready,

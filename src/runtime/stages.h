@@ -24,6 +24,7 @@ class Stages {
     kernel::BlockKernel kernel = nullptr;
     reductions::Whole* whole = nullptr;
     reductions::Keyed* keyed = nullptr;
+    sparse::Product* product = nullptr;  // For the current run.
   };
   /// A reduction that Compute stages accumulate.
   struct InLanes {
@@ -33,6 +34,7 @@ class Stages {
   };
 
   void begin(const Binding& binding);
+  void begin_products(const Binding& binding);
   void lay_out(Bench& bench, const Binding& binding) const;
   void run_alone(const Binding& binding);
   void run_together(const Binding& binding);

@@ -1,5 +1,7 @@
 #include "runtime/sweeper.h"
 
+#include "runtime/windows.h"
+
 namespace tessel::runtime {
 namespace {
 
@@ -30,6 +32,7 @@ void Sweeper::run() {
   // The anchor comes first, so that a smaller region's layout follows the array's.
   for (std::size_t i = names_.size(); i-- > 0;) {
     arrays_[i] = &worker_.instances[names_[i]];
+    if (arrays_[i]->is_sparse()) arrays_[i] = &dense_part(*arrays_[i], i);
     worker_.instances.dense(*arrays_[i]);
   }
   for (std::size_t i = 0; i < slots_.size(); ++i)
@@ -45,6 +48,19 @@ void Sweeper::run() {
   // A fetch's messages can be as large as its array, and many sweeps run only once.
   if (!has_run_ && binding.fetches()) bindings_.clear();
   has_run_ = true;
+  windows_.clear();
+}
+
+Instance& Sweeper::dense_part(Instance& sparse, std::size_t access) {
+  for (const plan::Operand& operand : sweep_.operands)
+    if (operand.writes && &worker_.instances[operand.access.array] == &sparse) return sparse;
+  const plan::Operand operand =
+      access < sweep_.operands.size() ? sweep_.operands[access] : plan::Operand{*sweep_.anchor};
+  const arrays::Region region = worker_.frame.region(sweep_.region, sweep_.rank);
+  const auto part = window_for(sparse.region, indices_of(operand.access, region, worker_.frame),
+                               region.box(), operand.before, operand.after, worker_.team.tiles());
+  if (!part || sweep_.lead) return sparse;
+  return *windows_.emplace_back(worker_.instances.window(sparse, *part));
 }
 
 Binding& Sweeper::current_binding() {

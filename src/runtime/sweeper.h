@@ -17,6 +17,8 @@ class Sweeper {
   void run();
 
  private:
+  /// What to make dense for one of the `names_`: all of the array, or a window on it.
+  Instance& dense_part(Instance& sparse, std::size_t access);
   Binding& current_binding();
 
   Worker& worker_;
@@ -27,6 +29,7 @@ class Sweeper {
   std::vector<plan::Slot> slots_;  // All that subscripts use.
   std::vector<std::int64_t> values_;
   std::vector<std::unique_ptr<Binding>> bindings_;  // The latest first.
+  std::vector<SharedInstance> windows_;             // In use by the current run.
   bool has_run_ = false;
 };
 

@@ -15,7 +15,8 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
       threads(job.threads),
       benches(job.threads),
       frame(plan, job.parameters),
-      instances(team, plan, faults) {
+      instances(team, plan, faults, host.saves()),
+      products(team, plan, instances, threads) {
   for (Bench& bench : benches) bench.context = {frame.data(), &bench.fault, library.externs()};
   groupings.items.resize(plan.reductions.size());
   wholes_.items.resize(plan.reductions.size());

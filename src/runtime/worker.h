@@ -14,6 +14,7 @@
 #include "runtime/frame.h"
 #include "runtime/instances.h"
 #include "runtime/library.h"
+#include "runtime/products.h"
 #include "runtime/threads.h"
 
 namespace tessel::runtime {
@@ -74,6 +75,8 @@ struct Worker {
   Instances instances;
   std::vector<Caller> stack;
   std::vector<std::string> outputs;  // The paths written so far.
+
+  Products products;
 
   /// For each keyed reduction, the sweep's Group stage that began it.
   struct Grouping {

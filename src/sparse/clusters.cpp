@@ -101,7 +101,7 @@ std::vector<std::uint32_t> cluster_rows(collectives::Team& team, const Sorted& m
       team, matrix, 16 * tree.size(), [&](const EntryList& list, const Run& run, std::size_t i) {
         return Item{features_of(piece_from(list, run, i - (i - run.begin) % piece), region)};
       });
-  for (std::uint32_t number = 0; Item& item : sample) item.number = number++;
+  for (std::uint32_t number = 0; Item & item : sample) item.number = number++;
   if (team.rank() == 0) grow_tree(sample, 1, tree);
   tree = announce(team, tree);
 
@@ -122,7 +122,8 @@ std::vector<std::uint32_t> cluster_rows(collectives::Team& team, const Sorted& m
   std::vector<std::uint32_t> destinations;
   destinations.reserve(held);
   for (const auto& [leaf, size] : pieces) {
-    destinations.insert(destinations.end(), size, (counts[leaf] + next[leaf]) * tiles / matrix.count);
+    destinations.insert(destinations.end(), size,
+                        (counts[leaf] + next[leaf]) * tiles / matrix.count);
     next[leaf] += size;
   }
   return destinations;

@@ -83,7 +83,8 @@ void store_entries(collectives::Team& team, const Sorted& matrix, arrays::Array&
   lists = ship(team, dense.element_bytes(), std::move(lists), std::move(owners));
   for (std::size_t i = 0; const arrays::Tile& tile : dense.tiles())
     lists[i++].for_each([&](Key key, const std::byte* value) {
-      std::memcpy(tile.patch.at(within(coordinates.position_of(key))), value, dense.element_bytes());
+      std::memcpy(tile.patch.at(within(coordinates.position_of(key))), value,
+                  dense.element_bytes());
     });
   dense.mark_written();
   arrays::replicate(team, dense);

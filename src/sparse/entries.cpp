@@ -77,7 +77,8 @@ void EntryList::write_image(std::span<std::byte> image) const {
 EntryList EntryList::from_image(std::span<const std::byte> image, std::size_t element_bytes) {
   const auto take = [&]<class Value>(std::vector<Value>& values, std::size_t count) {
     values.resize(count);
-    std::ranges::copy(image.first(count * sizeof(Value)), reinterpret_cast<std::byte*>(values.data()));
+    std::ranges::copy(image.first(count * sizeof(Value)),
+                      reinterpret_cast<std::byte*>(values.data()));
     image = image.subspan(count * sizeof(Value));
   };
   EntryList list(element_bytes);

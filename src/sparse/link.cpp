@@ -89,8 +89,9 @@ void split_by_block(const Letter& letter, Link::Stretch place, std::vector<Reque
   for (std::size_t begin = 0, end = 0; begin < addresses.size(); begin = end) {
     const std::uint32_t block = addresses[begin] / kBlock;
     while (end < addresses.size() && addresses[end] / kBlock == block) ++end;
-    requests.push_back(
-        {block, {.peer = place.peer, .at = place.at + begin}, addresses.subspan(begin, end - begin)});
+    requests.push_back({block,
+                        {.peer = place.peer, .at = place.at + begin},
+                        addresses.subspan(begin, end - begin)});
   }
 }
 
@@ -140,7 +141,8 @@ Link::Link(collectives::Team& team, arrays::SharedLayout shared_layout,
   if (layout->is_replicated()) {
     const arrays::Blocks& blocks = owners[0].blocks = addressable_blocks(layout->region().box());
     const std::int64_t last = blocks.count() - 1;
-    holders.resize(own.size(), {.slots = last < 0 ? 0 : std::size_t(last * kBlock + blocks[last].size())});
+    holders.resize(own.size(),
+                   {.slots = last < 0 ? 0 : std::size_t(last * kBlock + blocks[last].size())});
     return;
   }
 

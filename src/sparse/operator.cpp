@@ -18,7 +18,8 @@ std::vector<std::int64_t> long_rows(Team& team, const Sorted& matrix) {
   std::vector<std::int64_t> rows;
   for (const EntryList& list : matrix.tiles)
     for (const EntryList::Run& run : list.runs())
-      if (std::int64_t(run.size()) >= matrix.longest_whole_row(team.tiles())) rows.push_back(run.row);
+      if (std::int64_t(run.size()) >= matrix.longest_whole_row(team.tiles()))
+        rows.push_back(run.row);
   return collectives::concatenate(team, rows);
 }
 
@@ -41,8 +42,9 @@ class SlotFinder {
       const Link::Owner& owner = link.owners[tile];
       for (std::int64_t block = 0; block < owner.blocks.count(); ++block)
         if (link.layout->is_replicated() || !owner.in_block(block).empty())
-          spread_.pack(tile, block,
-                       reinterpret_cast<const char*>(positions_in(owner.blocks[block], whole).data()));
+          spread_.pack(
+              tile, block,
+              reinterpret_cast<const char*>(positions_in(owner.blocks[block], whole).data()));
     }
     spread_.send();
     spread_.wait();
@@ -71,7 +73,8 @@ Operator::Operator(Team& team, Sorted matrix, arrays::Registry& registry,
   Placement placement = place(team, matrix, registry, forced);
   policy_ = placement.policy;
   estimates_ = placement.estimates;
-  const std::vector<std::int64_t> cut = home() ? std::vector<std::int64_t>() : long_rows(team, matrix);
+  const std::vector<std::int64_t> cut =
+      home() ? std::vector<std::int64_t>() : long_rows(team, matrix);
   std::vector<EntryList> bins =
       ship(team, element_bytes_, std::move(matrix.tiles), std::move(placement.bins), kBinsPerTile);
 
@@ -113,7 +116,8 @@ void Operator::count(Team& team) {
 
 double Operator::imbalance() const {
   const std::int64_t nonzeros = counts_.formats.nonzeros();
-  return nonzeros == 0 ? 1 : double(counts_.fullest_tile) * rows_.layout->tiles() / double(nonzeros);
+  return nonzeros == 0 ? 1
+                       : double(counts_.fullest_tile) * rows_.layout->tiles() / double(nonzeros);
 }
 
 std::string Operator::describe() const {
@@ -122,22 +126,26 @@ std::string Operator::describe() const {
   std::string text = fmt::format("nonzeros live {}", to_string(policy_));
   if (estimates_.empty()) text += ", the only choice for a matrix of this shape";
   for (const char* joint = ", the cheapest estimate: "; const Estimate& estimate : estimates_)
-    text += fmt::format("{}{:.2f} a nonzero {}", std::exchange(joint, "; "), estimate.cost / nonzeros,
-                        to_string(estimate.policy));
+    text += fmt::format("{}{:.2f} a nonzero {}", std::exchange(joint, "; "),
+                        estimate.cost / nonzeros, to_string(estimate.policy));
   text += fmt::format("\nthe fullest of {} tiles has {:.2f} x the mean", rows_.layout->tiles(),
                       imbalance());
   if (counts_.in_cut_rows > 0)
-    text += fmt::format("; {} nonzeros of heavy rows or columns are shared out", counts_.in_cut_rows);
+    text +=
+        fmt::format("; {} nonzeros of heavy rows or columns are shared out", counts_.in_cut_rows);
   text += fmt::format("\nvectors over the rows are {}; over the columns, {}",
                       describe_layout(*rows_.layout), describe_layout(*columns_.layout));
   text += fmt::format("\na product sends {} values between tiles", counts_.remote_slots);
   text += fmt::format("\n{:.1f} bytes a nonzero, empty lines left out", formats.bytes / nonzeros);
   const std::pair<std::int64_t, const char*> shares[] = {
-      {formats.dense, "dense lines"}, {formats.banded, "bands"},
-      {formats.single, "long lines"}, {formats.grouped, "short lines, 8 abreast"}};
+      {formats.dense, "dense lines"},
+      {formats.banded, "bands"},
+      {formats.single, "long lines"},
+      {formats.grouped, "short lines, 8 abreast"}};
   for (const char* joint = ": "; const auto& [count, name] : shares)
     if (count > 0)
-      text += fmt::format("{}{:.0f}% in {}", std::exchange(joint, "; "), 100 * count / nonzeros, name);
+      text +=
+          fmt::format("{}{:.0f}% in {}", std::exchange(joint, "; "), 100 * count / nonzeros, name);
   return text + "\n";
 }
 
@@ -152,7 +160,8 @@ EntryList Operator::entries(Team& team) const {
     const Shard& shard = shards_[tile];
     for (std::size_t block = 0; block < shard.home.size(); ++block) {
       const Link& side = link(*home());
-      const auto majors = positions_in(side.owners[tile].blocks[block], side.layout->region().box());
+      const auto majors =
+          positions_in(side.owners[tile].blocks[block], side.layout->region().box());
       shard.home.for_each(shard.home[block], [&](const Nonzero& nonzero) {
         add(home() == Side::rows ? Key{majors[nonzero.major], columns.position(tile, nonzero.minor)}
                                  : Key{rows.position(tile, nonzero.minor), majors[nonzero.major]},

@@ -56,7 +56,8 @@ struct Sorting {
     panel = {.bands = std::uint32_t(banded.size() / kLanes),
              .groups = std::uint32_t((grouped.size() + kLanes - 1) / kLanes),
              .singles = std::uint32_t(singles.size()),
-             .first_major = std::ranges::min(lines, {}, [](Line line) { return line[0].major; })[0].major,
+             .first_major =
+                 std::ranges::min(lines, {}, [](Line line) { return line[0].major; })[0].major,
              .first_minor = low.minor,
              .wide = high.minor - low.minor > UINT16_MAX};
   }
@@ -107,7 +108,8 @@ class Writer {
     values_ += element_bytes_;
   }
   std::uint16_t major_of(Line line) const {
-    TESSEL_CHECK(line[0].major - panel_.first_major <= UINT16_MAX, "a panel's majors are far apart");
+    TESSEL_CHECK(line[0].major - panel_.first_major <= UINT16_MAX,
+                 "a panel's majors are far apart");
     return std::uint16_t(line[0].major - panel_.first_major);
   }
 
@@ -191,8 +193,8 @@ Panels::Panels(std::span<const Nonzero> nonzeros, std::span<const std::size_t> s
   std::ranges::copy(writer.structure(), structure_.data());
   for (std::size_t p = 0; p < panels_.size(); ++p)
     panels_[p].structure = structure_.data() + offsets[p];
-  counts_.bytes = nonzeros.size() * element_bytes + writer.structure().size() +
-                  panels_.size() * sizeof(Panel);
+  counts_.bytes =
+      nonzeros.size() * element_bytes + writer.structure().size() + panels_.size() * sizeof(Panel);
 }
 
 void Panels::for_each(const Panel& panel, const std::function<void(const Nonzero&)>& visit) const {

@@ -122,8 +122,9 @@ Layouts completed(Team& team, const Sorted& matrix, Policy policy, Layouts layou
     const arrays::Region region = region_of(matrix.shape, side);
     const bool replicate = home && team.tiles() > 1 && region.size() > 0 &&
                            region.size() <= kMostReplicated && is_far_shorter(matrix.shape, side);
-    layouts[index(side)] = std::make_shared<Layout>(
-        replicate ? Layout::replicated(region, team.tiles()) : Layout::balanced(region, team.tiles()));
+    layouts[index(side)] =
+        std::make_shared<Layout>(replicate ? Layout::replicated(region, team.tiles())
+                                           : Layout::balanced(region, team.tiles()));
   }
   return layouts;
 }
@@ -160,9 +161,11 @@ std::string to_string(Policy policy) {
 
 Placement place(Team& team, const Sorted& matrix, arrays::Registry& registry,
                 std::optional<Policy> forced) {
-  if (const char* policy = std::getenv("TUNE_POLICY")) forced = Policy(std::atoi(policy));  // TUNING
+  if (const char* policy = std::getenv("TUNE_POLICY"))
+    forced = Policy(std::atoi(policy));  // TUNING
   const auto choose = [&](const Layouts& layouts) {
-    return cheapest(team, matrix, forced ? std::vector{*forced} : candidates(matrix, layouts), layouts);
+    return cheapest(team, matrix, forced ? std::vector{*forced} : candidates(matrix, layouts),
+                    layouts);
   };
   const Layouts known{registry.find(matrix.shape.row_region()),
                       registry.find(matrix.shape.column_region())};

@@ -61,7 +61,7 @@ void Product::multiply(const ForEachTile& for_each_tile, RoundTrip round_trip) {
   unpacked_ = !spreading;
 
   if (matrix_->counts().guests > 0 || (collect_ && !feeds_home_)) {
-    if (matrix_->home() || from_ == Side::rows) round_trip = {};
+    if (!can_round_trip()) round_trip = {};
     if (round_trip.back) round_trip.back->collect_->begin();
     if (round_trip.weights) fetch_weights(*round_trip.weights);
     collect_->begin();

@@ -38,6 +38,7 @@ class Product {
     Product* back = nullptr;
     const arrays::Array* weights = nullptr;
   };
+  bool can_round_trip() const { return !matrix_->home() && from_ == Side::columns; }
   /// Starts the messages that make up the result.
   void multiply(const ForEachTile& for_each_tile, RoundTrip round_trip);
 
@@ -57,7 +58,9 @@ class Product {
   void apply_guests(int tile, RoundTrip round_trip);
   void fetch_weights(const arrays::Array& weights);
   /// Whether the slots of the vector are needed this time.
-  bool spreads() const { return spread_ && !(whole_rows_done_ && matrix_->counts().in_cut_rows == 0); }
+  bool spreads() const {
+    return spread_ && !(whole_rows_done_ && matrix_->counts().in_cut_rows == 0);
+  }
 
   collectives::Team& team_;
   std::shared_ptr<const Operator> matrix_;

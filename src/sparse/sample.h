@@ -1,4 +1,5 @@
-// Placement is decided by one worker, from a sample of the nonzeros that depends only on the matrix.
+// Placement is decided by one worker, from a sample of the nonzeros that depends only on the
+// matrix.
 #pragma once
 
 #include <algorithm>

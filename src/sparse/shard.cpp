@@ -45,7 +45,8 @@ Draft draft_home(EntryList list, Side side, const arrays::Layout& layout, int ti
   std::vector<Address> addresses;
   addresses.reserve(list.size());
   if (side == Side::rows)
-    for (const Run& run : list.runs()) addresses.insert(addresses.end(), run.size(), address(run.row));
+    for (const Run& run : list.runs())
+      addresses.insert(addresses.end(), run.size(), address(run.row));
   else
     for (std::int64_t column : list.columns()) addresses.push_back(address(column));
 

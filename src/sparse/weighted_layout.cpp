@@ -47,14 +47,16 @@ class Profile {
         low_ + 1 +
         (std::ranges::partition_point(inside, [&](auto at) { return share_below(at) < share; }) -
          inside.begin());
-    const bool lower = above > low_ + 1 && share - share_below(above - 1) < share_below(above) - share;
+    const bool lower =
+        above > low_ + 1 && share - share_below(above - 1) < share_below(above) - share;
     return above - lower;
   }
 
  private:
   double below(std::int64_t position) const {
     return per_plane_ * double(position - low_) +
-           per_point_ * double(std::ranges::lower_bound(coordinates_, position) - coordinates_.begin());
+           per_point_ *
+               double(std::ranges::lower_bound(coordinates_, position) - coordinates_.begin());
   }
 
   std::int64_t low_, high_;

@@ -7,7 +7,9 @@
 
 namespace tessel::sparse {
 
-const Kernels& avx2_kernels(size_t element_bytes) { return table_for<PortableLanes>(element_bytes); }
+const Kernels& avx2_kernels(size_t element_bytes) {
+  return table_for<PortableLanes>(element_bytes);
+}
 
 }  // namespace tessel::sparse
 

@@ -90,7 +90,8 @@ class Walk {
     template <bool kWanted = true>
     void prefetch() const {
       constexpr int kAhead = 256;
-      if constexpr (kWanted) __builtin_prefetch(values + kAhead), __builtin_prefetch(minors + kAhead);
+      if constexpr (kWanted)
+        __builtin_prefetch(values + kAhead), __builtin_prefetch(minors + kAhead);
     }
   };
 
@@ -263,7 +264,8 @@ struct Loops {
 
 template <template <class> class Lanes>
 const Kernels& table_for(size_t element_bytes) {
-  return element_bytes == sizeof(float) ? Loops<Lanes<float>>::kTable : Loops<Lanes<double>>::kTable;
+  return element_bytes == sizeof(float) ? Loops<Lanes<float>>::kTable
+                                        : Loops<Lanes<double>>::kTable;
 }
 
 }  // namespace

@@ -1,0 +1,104 @@
+#include "runtime/products.h"
+
+#include "base/errors.h"
+#include "sparse/convert.h"
+
+namespace tessel::runtime {
+namespace {
+
+void check_layout(const sparse::Product& product, bool of_rows, const arrays::Layout& layout) {
+  const arrays::Layout& own =
+      *product.matrix()->link(of_rows ? sparse::Side::rows : sparse::Side::columns).layout;
+  TESSEL_CHECK(&own == &layout || own == layout,
+               "a sweep must meet a product on the layout of the product's own region");
+}
+
+}  // namespace
+
+Products::Products(collectives::Team& team, const plan::Plan& plan, Instances& instances,
+                   Threads& threads)
+    : team_(team), plan_(plan), instances_(instances) {
+  for_each_tile_ = [&threads](int count, const std::function<void(int)>& work) {
+    if (count == 1) return work(0);
+    threads.run(count, [&](int, std::int64_t tile) { work(int(tile)); });
+  };
+  current_.items.resize(plan.products.size());
+}
+
+Products::Prepared& Products::prepared_for(Instance& matrix) {
+  const arrays::Registry& registry = instances_.registry();
+  if (const auto found = prepared_.find(matrix.serial); found != prepared_.end()) {
+    Prepared& prepared = found->second;
+    const bool settled =
+        std::exchange(prepared.layouts_forgotten, registry.forgotten()) == registry.forgotten();
+    if (prepared.version == matrix.version() && (settled || prepared.matrix->suits(registry)))
+      return prepared;
+  }
+  forget_stale(matrix.serial);
+  std::shared_ptr<const sparse::Operator> made = make_operator(matrix);
+  if (const std::int64_t nonzeros = made->counts().formats.nonzeros(); nonzeros > most_nonzeros_)
+    most_nonzeros_ = nonzeros, imbalance_ = made->imbalance();
+  return prepared_[matrix.serial] = {matrix.version(), registry.forgotten(), std::move(made)};
+}
+
+std::shared_ptr<const sparse::Operator> Products::make_operator(Instance& matrix) {
+  if (matrix.is_sparse()) return matrix.sparse->as_operator(team_, instances_.registry());
+  const plan::Array& array = plan_.arrays[matrix.declared_as];
+  const auto zeros = array.storage == Storage::sparse ? sparse::Zeros::drop : sparse::Zeros::keep;
+  return std::make_shared<sparse::Operator>(
+      team_,
+      sparse::entries_of(team_, instances_.dense(matrix), row_rank_of(array), array.element, zeros),
+      instances_.registry());
+}
+
+void Products::forget_stale(std::uint64_t changed_serial) {
+  std::erase_if(prepared_, [&](const auto& entry) {
+    const auto& [serial, prepared] = entry;
+    if (serial != changed_serial && instances_.all().contains(serial)) return false;
+    for (const auto& [id, product] : prepared.products) product->settle();
+    return true;
+  });
+}
+
+const Products::SharedProduct& Products::product_for(plan::ProductId id) {
+  const plan::Product& planned = plan_.products[id];
+  Prepared& prepared = prepared_for(instances_[planned.matrix]);
+  SharedProduct& product = prepared.products[id];
+  if (!product)
+    product = std::make_shared<sparse::Product>(team_, prepared.matrix, planned.transposed);
+  return product;
+}
+
+sparse::Product& Products::begin_feed(plan::ProductId id, const arrays::Layout& layout) {
+  sparse::Product& product = *(current_[id].fed = product_for(id));
+  check_layout(product, plan_.products[id].transposed, layout);
+  product.begin_feed();
+  return product;
+}
+
+void Products::multiply(plan::ProductId id) {
+  Current& current = current_[id];
+  TESSEL_CHECK(current.fed, "a product is multiplied before it is fed");
+  if (current.multiplied && current.multiplied != current.fed) current.multiplied->settle();
+  current.multiplied = std::move(current.fed);
+  sparse::Product& product = *current.multiplied;
+
+  sparse::Product::RoundTrip round_trip;
+  if (const auto& planned = plan_.products[id].round_trip; planned && product.can_round_trip()) {
+    const SharedProduct& back = product_for(planned->back);
+    if (back->matrix() == product.matrix())
+      round_trip = {back.get(),
+                    planned->weights ? &instances_.for_reading(*planned->weights) : nullptr};
+  }
+  product.multiply(for_each_tile_, round_trip);
+}
+
+sparse::Product& Products::begin_emit(plan::ProductId id, const arrays::Layout& layout) {
+  TESSEL_CHECK(current_[id].multiplied, "a product is emitted before it is multiplied");
+  sparse::Product& product = *current_[id].multiplied;
+  check_layout(product, !plan_.products[id].transposed, layout);
+  product.begin_emit(for_each_tile_);
+  return product;
+}
+
+}  // namespace tessel::runtime

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "runtime/instances.h"
+#include "runtime/threads.h"
+#include "sparse/product.h"
+
+namespace tessel::runtime {
+
+/// The plan's products, and the operators that they multiply by. All calls are collective.
+///
+/// An operator is prepared once for each version of its array. A sparse array's zeros are left out
+/// of it. So are those of an array annotated `sparse`; any other's are kept, to meet NaN as IEEE
+/// says.
+class Products {
+ public:
+  Products(collectives::Team& team, const plan::Plan& plan, Instances& instances, Threads& threads);
+
+  /// Prepares the operator now, so that it can choose the layouts of its regions.
+  void prepare(Instance& matrix) { prepared_for(matrix); }
+
+  /// Before a sweep that has such a stage. Its tiles must be those of `layout`.
+  sparse::Product& begin_feed(plan::ProductId id, const arrays::Layout& layout);
+  sparse::Product& begin_emit(plan::ProductId id, const arrays::Layout& layout);
+  void multiply(plan::ProductId id);
+
+  /// Of the operator with the most nonzeros so far.
+  double nonzero_imbalance() const { return imbalance_; }
+
+ private:
+  using SharedProduct = std::shared_ptr<sparse::Product>;
+  struct Prepared {
+    std::uint64_t version = 0, layouts_forgotten = 0;
+    std::shared_ptr<const sparse::Operator> matrix;
+    std::map<plan::ProductId, SharedProduct> products;
+  };
+  /// They differ if the matrix changes while an earlier result is still wanted.
+  struct Current {
+    SharedProduct fed, multiplied;
+  };
+
+  Prepared& prepared_for(Instance& matrix);
+  std::shared_ptr<const sparse::Operator> make_operator(Instance& matrix);
+  const SharedProduct& product_for(plan::ProductId id);
+  void forget_stale(std::uint64_t changed_serial);
+
+  collectives::Team& team_;
+  const plan::Plan& plan_;
+  Instances& instances_;
+  sparse::ForEachTile for_each_tile_;
+  std::map<std::uint64_t, Prepared> prepared_;  // By the array's serial.
+  IdVector<plan::ProductId, Current> current_;
+  std::int64_t most_nonzeros_ = 0;
+  double imbalance_ = 1;
+};
+
+}  // namespace tessel::runtime

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <optional>
+
+#include "arrays/affine.h"
+
+namespace tessel::runtime {
+
+/// A sweep that reads a small part of a vast sparse array is given a dense copy of just that part.
+///
+/// Returns the part of `array` that holds the `indices` of the positions `swept`, or nothing if a
+/// dense copy of the whole would do as well. A dimension that is overrun stays whole, for the sake
+/// of the border.
+std::optional<arrays::Region> window_for(const arrays::Region& array, const arrays::Affine& indices,
+                                         const arrays::Box& swept, std::int64_t before,
+                                         std::int64_t after, int tiles);
+
+}  // namespace tessel::runtime
