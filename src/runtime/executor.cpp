@@ -115,7 +115,6 @@ void Executor::execute(const plan::Alias& alias) {
 void Executor::execute(const plan::Swap& swap) {
   arrays::Array& first = instances_.for_writing(swap.first);
   arrays::Array& second = instances_.for_writing(swap.second);
-  instances_[swap.first].sparse = instances_[swap.second].sparse = nullptr;
   if (first.can_swap_with(second)) return first.swap_values(second);
   // One name is a parameter, bound to an array that was declared with other ghosts.
   arrays::Array spare(first.shared_layout(), {first.element_bytes()}, first.owned());

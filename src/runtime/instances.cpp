@@ -171,7 +171,10 @@ void Instances::check_memory(const Instance& added) {
 
 arrays::Array& Instances::for_writing(Instance& instance) {
   finish_halo(instance);
-  return dense(instance);
+  arrays::Array& array = dense(instance);
+  instance.sparse.reset();
+  instance.windows.clear();
+  return array;
 }
 
 void Instances::start_halo(Instance& instance) {

@@ -1,0 +1,91 @@
+#include "sparse/array.h"
+
+#include <gtest/gtest.h>
+
+#include "arrays/transfer.h"
+#include "collectives/setup.h"
+#include "matrices.h"
+#include "sparse/convert.h"
+#include "support/workers.h"
+
+namespace tessel::sparse {
+namespace {
+
+using collectives::Team;
+
+struct Held {
+  Key key;
+  double value;
+  std::int64_t tile;
+  bool operator==(const Held&) const = default;
+};
+
+std::vector<Held> all_of(Team& team, const Sorted& sorted) {
+  std::vector<Held> own;
+  for (int tile = team.own_tiles().begin; const EntryList& list : sorted.tiles) {
+    list.for_each([&](Key key, const std::byte* value) {
+      own.push_back({key, *reinterpret_cast<const double*>(value), tile});
+    });
+    ++tile;
+  }
+  return collectives::concatenate(team, own);
+}
+
+TEST(Sorted, SumsRepeatsInOrderDropsZerosAndEvensOutTheTiles) {
+  testing::run_workers({.workers = 3, .tiles = 7}, [](Team& team) {
+    for (const Matrix& matrix : assorted_matrices()) {
+      SCOPED_TRACE(matrix.name);
+      const Sorted sorted = matrix.distribute(team);
+      std::vector<std::pair<const Key, double>> found;
+      for (const Held& held : all_of(team, sorted)) found.emplace_back(held.key, held.value);
+      EXPECT_TRUE(std::ranges::equal(found, matrix.summed()));
+      for (const EntryList& list : sorted.tiles)
+        EXPECT_LE(std::int64_t(list.size()), sorted.count / 7 + sorted.longest_whole_row(7));
+    }
+  });
+}
+
+TEST(SparseArray, IsTheSameAfterBeingAnOperatorADenseArrayOrAnImage) {
+  testing::run_workers({.workers = 3, .tiles = 5}, [](Team& team) {
+    for (const Matrix& matrix : assorted_matrices()) {
+      SCOPED_TRACE(matrix.name);
+      arrays::Registry registry(team.tiles());
+      Array array(matrix.distribute(team));
+      const std::vector<Held> expected = all_of(team, array.sorted(team));
+      array.as_operator(team, registry);
+      Sorted sorted = array.sorted(team);
+      for (EntryList& list : sorted.tiles) {
+        Bytes image(list.image_bytes());
+        list.write_image(image);
+        list = EntryList::from_image(image, sizeof(double));
+      }
+      EXPECT_TRUE(all_of(team, sorted) == expected);
+
+      if (matrix.shape.size() > 2e7) continue;
+      arrays::Array dense(registry.layout_of(matrix.shape.region), {sizeof(double)},
+                          arrays::own_tiles(team));
+      store_entries(team, sorted, dense);
+      EXPECT_TRUE(all_of(team, entries_of(team, dense, matrix.shape.row_rank, Type::real(),
+                                          Zeros::drop)) == expected);
+    }
+  });
+}
+
+TEST(SparseArray, GivesADenseWindowOnAVastRegion) {
+  testing::run_workers({.workers = 2}, [](Team& team) {
+    constexpr std::int64_t kFar = 3'000'000'000;
+    const Matrix matrix{"",
+                        {arrays::Region::of({kFar, kFar})},
+                        {{{kFar - 2, kFar - 1}, 7}, {{kFar - 2, 0}, 1}, {{4, kFar - 1}, 2}}};
+    const arrays::Region corner{2, {{{kFar - 3, 3, 1}, {kFar - 2, 2, 1}}}};
+    arrays::Registry registry(team.tiles());
+    arrays::Array window(registry.layout_of(corner), {sizeof(double)}, arrays::own_tiles(team));
+    store_entries(team, matrix.distribute(team), window);
+    const std::vector<Held> found =
+        all_of(team, entries_of(team, window, 1, Type::real(), Zeros::drop));
+    EXPECT_TRUE(found == (std::vector<Held>{{{1, 1}, 7, 0}}));
+  });
+}
+
+}  // namespace
+}  // namespace tessel::sparse

@@ -1,0 +1,67 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "sparse/panels.h"
+
+namespace tessel::sparse {
+namespace {
+
+constexpr std::uint32_t kLines = 300;
+
+/// Lines of every format: short and long, dense, and banded.
+std::vector<Nonzero> assorted_lines(std::uint32_t minors, std::mt19937& random) {
+  std::vector<Nonzero> nonzeros;
+  for (std::uint32_t major = 0; major < kLines; ++major) {
+    const bool banded = major < 40, dense = major % 7 == 0;
+    const std::uint32_t length = banded ? 5 : random() % 60;
+    std::uint32_t minor = banded ? major : random() % 100;
+    for (std::uint32_t i = 0; i < length; ++i) {
+      nonzeros.push_back({major, minor, float(random() % 1000) / 333 - 1});
+      minor += banded ? 3 : dense ? 1 : 1 + random() % (minors / 70);
+    }
+  }
+  return nonzeros;
+}
+
+template <class Real>
+std::vector<Real> run_all(const Panel& panel, std::uint32_t minors, Instructions instructions) {
+  std::mt19937 random(1);
+  std::vector<Real> all(2 * minors + 4 * kLines);
+  for (Real& value : all) value = Real(random() % 1000) / 777;
+  const auto at = [&](std::size_t i) { return reinterpret_cast<char*>(&all[i]); };
+  char *x = at(4 * kLines), *y = at(4 * kLines + minors);
+  const Kernels& kernels = kernels_for(sizeof(Real), instructions);
+  kernels.dot(panel, x, at(0), false);
+  kernels.dot(panel, y, at(kLines), true);
+  kernels.update(panel, at(0), y);
+  kernels.round_trip(panel, x, at(2 * kLines), at(3 * kLines), y);
+  return all;
+}
+
+template <class Real>
+void expect_agreement(std::uint32_t minors) {
+  std::mt19937 random(minors);
+  const std::vector<Nonzero> nonzeros = assorted_lines(minors, random);
+  const std::size_t starts[] = {0, nonzeros.size()};
+  const Panels panels(nonzeros, starts, sizeof(Real), Panels::Order::by_length);
+  const FormatCounts& counts = panels.counts();
+  ASSERT_TRUE(counts.banded > 0 && counts.grouped > 0 && counts.single > 0 && counts.dense > 0);
+  ASSERT_EQ(panels[0].wide, minors > 65536);
+
+  const std::vector<Real> expected = run_all<Real>(panels[0], minors, Instructions::baseline);
+  for (const Instructions instructions : {Instructions::avx2, Instructions::avx512})
+    if (instructions <= available_instructions()) {
+      EXPECT_TRUE(run_all<Real>(panels[0], minors, instructions) == expected);
+    }
+}
+
+TEST(Kernels, GiveTheSameBitsOnEveryKindOfProcessor) {
+  for (const std::uint32_t minors : {1000, 300000}) {
+    expect_agreement<double>(minors);
+    expect_agreement<float>(minors);
+  }
+}
+
+}  // namespace
+}  // namespace tessel::sparse

@@ -1,0 +1,182 @@
+#include "sparse/product.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "arrays/transfer.h"
+#include "base/hash.h"
+#include "collectives/setup.h"
+#include "matrices.h"
+#include "support/workers.h"
+
+namespace tessel::sparse {
+namespace {
+
+using collectives::Team;
+using testing::Crew;
+
+void in_turn(int count, const std::function<void(int)>& work) {
+  for (int i = 0; i < count; ++i) work(i);
+}
+
+/// Calls `visit(tile, block, positions)` for this worker's blocks of one side.
+void for_each_block(const Link& link, bool backwards, auto visit) {
+  const arrays::Box whole = link.layout->region().box();
+  for (int tile = 0; tile < std::ssize(link.owners); ++tile) {
+    const arrays::Blocks& blocks = link.owners[tile].blocks;
+    for (std::int64_t i = 0; i < blocks.count(); ++i) {
+      const std::int64_t block = backwards ? blocks.count() - 1 - i : i;
+      std::vector<std::int64_t> positions;
+      for (std::int64_t k = 0; k < blocks[block].size(); ++k)
+        positions.push_back(whole.offset_of(blocks[block].position_at(k)));
+      visit(tile, block, positions);
+    }
+  }
+}
+
+/// Takes and returns whole vectors.
+template <class Real>
+std::vector<Real> multiply(Team& team, Product& product, bool transposed,
+                           const std::vector<Real>& x, bool backwards = false,
+                           Product::RoundTrip round_trip = {}) {
+  const Link& from = product.matrix()->link(transposed ? Side::rows : Side::columns);
+  const Link& to = product.matrix()->link(transposed ? Side::columns : Side::rows);
+  std::vector<Real> column(arrays::Blocks::kMostElements), y(to.layout->region().size());
+  product.begin_feed();
+  for_each_block(from, backwards, [&](int tile, std::int64_t block, const auto& positions) {
+    std::ranges::transform(positions, column.begin(), [&](std::int64_t at) { return x[at]; });
+    product.feed(tile, block, reinterpret_cast<char*>(column.data()));
+  });
+  product.multiply(in_turn, round_trip);
+  product.begin_emit(in_turn);
+  for_each_block(to, backwards, [&](int tile, std::int64_t block, const auto& positions) {
+    product.emit(tile, block, reinterpret_cast<char*>(column.data()));
+    for (std::size_t k = 0; k < positions.size(); ++k) y[positions[k]] = column[k];
+  });
+  if (!to.layout->is_replicated()) collectives::combine_each(team, std::span(y), std::plus{});
+  return y;
+}
+
+template <class Real>
+std::vector<Real> wave(std::int64_t length) {
+  std::vector<Real> values(length);
+  for (std::int64_t i = 0; i < length; ++i) values[i] = Real(std::sin(i + 0.5));
+  return values;
+}
+
+template <class Real>
+void expect_product(const Matrix& matrix, bool transposed, const std::vector<Real>& x,
+                    const std::vector<Real>& y) {
+  std::vector<double> expected(y.size()), scale(y.size());
+  for (const auto& [key, value] : matrix.entries) {
+    const double term = value * x[transposed ? key.row : key.column];
+    expected[transposed ? key.column : key.row] += term;
+    scale[transposed ? key.column : key.row] += std::abs(term);
+  }
+  for (std::size_t i = 0; i < y.size(); ++i)
+    ASSERT_NEAR(y[i], expected[i], scale[i] * 100 * std::numeric_limits<Real>::epsilon()) << i;
+}
+
+/// Checks A x and A^T W A x, with and without a round trip. Returns a hash of both.
+template <class Real>
+std::uint64_t check_products(Team& team, const Matrix& matrix, std::optional<Policy> policy,
+                             arrays::Registry& registry) {
+  const auto prepared =
+      std::make_shared<Operator>(team, matrix.distribute<Real>(team), registry, policy);
+  Product forward(team, prepared, false), back(team, prepared, true);
+  const std::vector<Real> x = wave<Real>(matrix.columns()), w = wave<Real>(matrix.rows());
+  const std::vector<Real> u = multiply(team, forward, false, x);
+  std::vector<Real> weighted(u.size());
+  std::ranges::transform(w, u, weighted.begin(), std::multiplies{});
+  const std::vector<Real> q = multiply(team, back, true, weighted);
+  expect_product(matrix, false, x, u);
+  expect_product(matrix, true, weighted, q);
+
+  arrays::Array weights(prepared->link(Side::rows).layout, {sizeof(Real)}, arrays::own_tiles(team));
+  const arrays::Box rows = weights.region().box();
+  for (const arrays::Tile& tile : weights.tiles())
+    arrays::copy(arrays::Patch::packed(w.data(), rows, sizeof(Real)), tile.patch, tile.box);
+  weights.mark_written();
+  EXPECT_TRUE(multiply(team, forward, false, x, true, {&back, &weights}) == u);
+  EXPECT_TRUE(multiply(team, back, true, weighted, true) == q);
+  const std::vector<Real> unweighted = multiply(team, back, true, u);
+  multiply(team, forward, false, x, false, {&back, nullptr});
+  EXPECT_TRUE(multiply(team, back, true, u) == unweighted);
+
+  std::int64_t found = 0;
+  const std::map<Key, double> summed = matrix.summed();
+  prepared->entries(team).for_each([&](Key key, const std::byte* value) {
+    found += std::abs(*reinterpret_cast<const Real*>(value) -
+                      (summed.contains(key) ? summed.at(key) : 0)) < 1e-6;
+  });
+  EXPECT_EQ(collectives::sum_of_all(team, found), prepared->counts().formats.nonzeros());
+  return hash_bytes(std::as_bytes(std::span(u)), hash_bytes(std::as_bytes(std::span(q))));
+}
+
+template <class Real>
+std::uint64_t hash_of_products(const Crew& crew, const Matrix& matrix,
+                               std::optional<Policy> policy) {
+  const testing::Shared<std::uint64_t> hash;
+  testing::run_workers(crew, [&](Team& team) {
+    arrays::Registry registry(team.tiles());
+    hash[0] = check_products<Real>(team, matrix, policy, registry);
+    // As after a resume, when the layouts are there already.
+    EXPECT_EQ(check_products<Real>(team, matrix, policy, registry), hash[0]);
+  });
+  return hash[0];
+}
+
+TEST(Product, IsRightUnderEveryPolicyAndItsBitsDependOnlyOnTheTiles) {
+  const std::optional<Policy> policies[] = {std::nullopt, Policy::with_rows, Policy::with_columns,
+                                            Policy::clustered};
+  for (const Matrix& matrix : assorted_matrices())
+    for (const std::optional<Policy>& policy : policies) {
+      SCOPED_TRACE(matrix.name + ", " + (policy ? to_string(*policy) : "automatic"));
+      hash_of_products<double>({.workers = 1}, matrix, policy);
+      EXPECT_EQ(
+          hash_of_products<double>({.workers = 1, .tiles = 13}, matrix, policy),
+          hash_of_products<double>({.workers = 5, .tiles = 13, .machines = 2}, matrix, policy));
+    }
+}
+
+TEST(Product, WorksInSinglePrecisionAndWithMoreTilesThanRows) {
+  for (const Matrix& matrix : assorted_matrices()) {
+    SCOPED_TRACE(matrix.name);
+    hash_of_products<float>({.workers = 3, .tiles = 64}, matrix, {});
+  }
+}
+
+TEST(Product, LeavesOutZerosEvenAgainstNaN) {
+  testing::run_workers({.workers = 2}, [](Team& team) {
+    const Matrix matrix{"", {arrays::Region::of({2, 3})}, {{{0, 0}, 2}, {{0, 1}, 0}, {{1, 2}, 3}}};
+    arrays::Registry registry(team.tiles());
+    Product product(team, std::make_shared<Operator>(team, matrix.distribute(team), registry),
+                    false);
+    EXPECT_EQ(multiply<double>(team, product, false, {1, NAN, 1}), (std::vector{2.0, 3.0}));
+  });
+}
+
+TEST(Placement, CutsARowOrColumnThatHasHalfOfAllNonzeros) {
+  for (const bool heavy_row : {true, false})
+    for (const int tiles : {16, 1000})
+      testing::run_workers({.workers = 4, .tiles = tiles}, [&](Team& team) {
+        arrays::Registry registry(tiles);
+        const Operator prepared(team, lopsided(heavy_row, 500000, 200000, 1000000).distribute(team),
+                                registry);
+        EXPECT_LE(prepared.imbalance(), 1.25) << prepared.describe();
+      });
+}
+
+TEST(Placement, StoresNothingForEmptyRows) {
+  testing::run_workers({.workers = 2, .tiles = 4}, [](Team& team) {
+    const Matrix matrix = scattered("", {arrays::Region::of({3'000'000, 5'000'000})}, 200'000);
+    arrays::Registry registry(team.tiles());
+    const Operator::Counts counts = Operator(team, matrix.distribute(team), registry).counts();
+    EXPECT_LE(counts.formats.bytes, 13 * counts.formats.nonzeros() + 8 * counts.formats.lines);
+    EXPECT_LE(counts.remote_slots, counts.formats.nonzeros());
+  });
+}
+
+}  // namespace
+}  // namespace tessel::sparse
