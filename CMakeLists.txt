@@ -29,3 +29,5 @@ tessel_components(
 if(TESSEL_FUZZ)
   add_subdirectory(tests/fuzz)
 endif()
+
+include(cmake/install.cmake)

@@ -30,6 +30,7 @@ std::size_t width(std::string_view text) {
 }  // namespace
 
 int line_of(const Sources& sources, Span span) { return locate(sources, span).line; }
+std::string_view line_text(const Sources& sources, Span span) { return locate(sources, span).text; }
 
 std::string render(const Sources& sources, const Diagnostic& diagnostic) {
   std::string out = fmt::format("error[{}]: {}\n", diagnostic.code, diagnostic.message);

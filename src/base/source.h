@@ -26,6 +26,7 @@ struct Span {
 
 /// The line on which `span` starts, counted from 1.
 int line_of(const Sources& sources, Span span);
+std::string_view line_text(const Sources& sources, Span span);
 
 struct Diagnostic {
   struct Label {

@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-tessel_component(cli tessel_interpret tessel_launch CLI11::CLI11
+tessel_component(cli tessel_interpret tessel_launch tessel_report CLI11::CLI11
   $<TARGET_NAME_IF_EXISTS:tessel_check> $<TARGET_NAME_IF_EXISTS:tessel_compiler>)
 
 add_executable(tessel main.cpp)

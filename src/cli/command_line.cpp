@@ -153,6 +153,11 @@ void add_options(CLI::App& command, DirectoryOptions& options) {
   command.add_flag("--json", options.json, "For programs to read");
 }
 
+void add_options(CLI::App& command, ReportOptions& options) {
+  option(command, "DIRECTORY", " ", options.directory, "The job's")->required();
+  option(command, "-o,--output", "FILE", options.page, "By default DIRECTORY/report.html");
+}
+
 template <class Options>
 void add_command(CLI::App& app, ExitStatus& status, const char* name, const char* help,
                  ExitStatus (*action)(Options)) {
@@ -173,6 +178,7 @@ ExitStatus parse_and_run(int count, char** words) {
   add_command(app, status, "explain", "Show what is fused, stored and sent", explain_program);
   add_command(app, status, "status", "Show how a job is doing, given its directory", show_status);
   add_command(app, status, "stop", "Save and stop a job, given its directory", stop_job);
+  add_command(app, status, "report", "Make a web page of a job's results", write_report);
   add_command(app, status, "node", "Lend this machine to a job", run_node);
   add_command(app, status, "verify", "Check the checkpoints in a scratch directory", verify_scratch);
   try {

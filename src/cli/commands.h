@@ -54,6 +54,11 @@ ExitStatus show_status(const DirectoryOptions& options);
 ExitStatus stop_job(const DirectoryOptions& options);
 ExitStatus verify_scratch(const DirectoryOptions& options);
 
+struct ReportOptions {
+  std::string directory, page;
+};
+ExitStatus write_report(const ReportOptions& options);
+
 /// Writes to standard error. A diagnostic with a source position speaks for itself; any other
 /// message is marked as Tessel's.
 void complain(ExitStatus status, std::string message);

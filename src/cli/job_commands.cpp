@@ -3,10 +3,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/file.h"
 #include "checkpoint/verify.h"
 #include "cli/program.h"
 #include "launch/status.h"
 #include "node/node.h"
+#include "report/page.h"
 
 namespace tessel::cli {
 namespace {
@@ -55,6 +57,14 @@ ExitStatus show_status(const DirectoryOptions& options) {
 
 ExitStatus stop_job(const DirectoryOptions& options) {
   complain(ExitStatus::done, launch::stop(options.directory));
+  return ExitStatus::done;
+}
+
+ExitStatus write_report(const ReportOptions& options) {
+  const std::string path =
+      absolute(options.page.empty() ? options.directory + "/report.html" : options.page);
+  write_file_atomically(path, report::page_of(options.directory), Durability::cached);
+  fmt::print("{}\n", path);
   return ExitStatus::done;
 }
 

@@ -13,6 +13,7 @@
 #include "launch/run.h"
 #include "launch/scribe.h"
 #include "net/address.h"
+#include "report/profile.h"
 
 namespace tessel::cli {
 namespace {
@@ -120,6 +121,8 @@ ExitStatus run_program(RunOptions options) {
   const launch::Ending ending = options.interpret ? interpret_program(options.request, program.tree)
                                                   : compile_and_run(options, program.tree);
   if (ending.status != ExitStatus::done) complain(ending.status, ending.message);
+  if (options.request.job.profile && !ending.summary.steps.empty())
+    fmt::print(stderr, "{}", report::profile_table(ending.summary));
   return ending.status;
 }
 

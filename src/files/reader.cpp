@@ -219,6 +219,13 @@ std::int64_t measure(const Location& location, const Declared& array, int dimens
                 [&] { return measure_source(*open_source(location, array), array, dimension); });
 }
 
+Description describe(const Location& location) {
+  return naming(location, {}, [&] {
+    const auto source = open_source(location, {.shape = Shape(3)});  // SEG-Y as a cube, if it is.
+    return Description{source->shape, source->element};
+  });
+}
+
 std::uint32_t checksum_share(const Location& location, Share share) {
   if (format_of(location) != Format::npz) return 0;
   return naming(location, {},

@@ -12,6 +12,7 @@
 #include <optional>
 #include <string>
 
+#include "files/elements.h"
 #include "files/location.h"
 #include "files/shapes.h"
 
@@ -55,6 +56,13 @@ class Reader {
 /// The extent of `array`'s `dimension` according to the file: the `?` of a region. Only the length
 /// of `array.shape` is used, not its values.
 std::int64_t measure(const Location& location, const Declared& array, int dimension);
+
+/// What a file holds, for a reader with no declaration.
+struct Description {
+  Shape shape;
+  Element element;
+};
+Description describe(const Location& location);
 
 /// An uncompressed .npz has checksums that no reader of a part can test. This tests one share of
 /// them: the exclusive or of all shares goes to `expect_intact`, which throws a UserError unless 0.

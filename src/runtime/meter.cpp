@@ -2,7 +2,7 @@
 
 #include <sys/resource.h>
 
-#include <set>
+#include <map>
 
 #include "collectives/setup.h"
 
@@ -40,11 +40,14 @@ void locate(const plan::Plan& plan, const plan::Step& step, job::StepProfile& pr
   const auto own = std::ranges::find_if(
       step.spans, [&](const Span& span) { return !plan.sources[span.file].library; });
   const FileId file = (own == step.spans.end() ? step.spans.front() : *own).file;
-  std::set<int> lines;
+  std::map<int, std::string_view> lines;
   for (const Span& span : step.spans)
-    if (span.file == file) lines.insert(line_of(plan.sources, span));
+    if (span.file == file) lines[line_of(plan.sources, span)] = line_text(plan.sources, span);
   profile.file = plan.sources[file].name;
-  profile.lines.assign(lines.begin(), lines.end());
+  for (const auto& [number, text] : lines) {
+    profile.lines.push_back(number);
+    profile.source.emplace_back(text);
+  }
 }
 
 }  // namespace

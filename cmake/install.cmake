@@ -1,0 +1,24 @@
+# `cmake --install build --prefix DIR` installs Tessel for use with this system's libraries.
+# The component `bundle` adds those libraries and etcd; scripts/package makes a tarball of both.
+# Nothing refers to the prefix, so the installed tree can be moved.
+
+# An RPATH, unlike a RUNPATH, also holds for the libraries' own dependencies.
+set_target_properties(tessel PROPERTIES INSTALL_RPATH "$ORIGIN/../lib/tessel")
+target_link_options(tessel PRIVATE LINKER:--disable-new-dtags)
+install(TARGETS tessel DESTINATION bin)
+install(DIRECTORY docs editors examples python stdlib DESTINATION share/tessel OPTIONAL
+  PATTERN __pycache__ EXCLUDE)
+install(FILES README.md DESTINATION share/tessel OPTIONAL)
+
+find_library(CURL_LIBRARY libcurl.so.4)
+find_library(SLEEF_LIBRARY sleef)
+find_program(ETCD_PROGRAM etcd)
+pkg_get_variable(UCX_DIRECTORY ucx libdir)
+install(CODE "
+  set(program \"$<TARGET_FILE:tessel>\")
+  set(etcd \"${ETCD_PROGRAM}\")
+  set(loaded_later \"${HDF5_LIBRARY};${CURL_LIBRARY};${SLEEF_LIBRARY}\")
+  set(ucx_directory \"${UCX_DIRECTORY}\")
+  set(CMAKE_OBJDUMP \"${CMAKE_OBJDUMP}\")
+  include(\"${CMAKE_CURRENT_LIST_DIR}/bundle.cmake\")"
+  COMPONENT bundle EXCLUDE_FROM_ALL)

@@ -1,0 +1,124 @@
+#include "report/profile.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+#include <numeric>
+#include <set>
+#include <span>
+#include <utility>
+
+namespace tessel::report {
+namespace {
+
+/// Three digits and a metric prefix, or a dash for nothing.
+std::string brief(double count) {
+  if (count == 0) return "-";
+  const char* prefix = " kMGTPE";
+  for (; count >= 999.5; count /= 1000) ++prefix;
+  return fmt::format("{:.3g}{}", count, std::string_view(prefix, *prefix != ' '));
+}
+
+std::string shortened(std::string text, std::size_t width) {
+  text.erase(0, text.find_first_not_of(" \t"));
+  text.erase(std::min(text.size(), text.find("  //")));
+  text.erase(text.find_last_not_of(" \t\r") + 1);
+  if (text.size() <= width) return text;
+  std::size_t end = width - 3;
+  while ((text[end] & 0xc0) == 0x80) --end;  // Not within a character.
+  return text.substr(0, end) + "...";
+}
+
+void add_row(std::string& table, const job::StepProfile& row, double total_s) {
+  constexpr std::size_t kMostLines = 8;
+  table += fmt::format("{:9.4f} {:5.1f} {:8.2f} {:6.0f}% {:>6} {:>8} {:>6}", row.mean_s,
+                       100 * row.mean_s / total_s, row.mean_s > 0 ? row.max_s / row.mean_s : 1,
+                       row.mean_s > 0 ? 100 * row.waiting_s / row.mean_s : 0, brief(row.calls),
+                       brief(row.messages), brief(row.sent_bytes));
+  if (row.lines.empty()) table += fmt::format("       ({})\n", row.kind);
+  for (std::size_t i = 0; i < row.lines.size(); ++i) {
+    if (i > 0) table += std::string(55, ' ');
+    if (i == kMostLines) {
+      table +=
+          fmt::format("       and {}\n", line_ranges({row.lines.begin() + i, row.lines.end()}));
+      break;
+    }
+    table += fmt::format("{:5} {}{}\n", row.lines[i], i > 0 ? '+' : ' ',
+                         shortened(i < row.source.size() ? row.source[i] : "", 58));
+  }
+}
+
+std::string balance(const std::vector<double>& busy_s) {
+  if (busy_s.size() < 2) return "";
+  const auto [least, most] = std::ranges::minmax_element(busy_s);
+  return fmt::format(
+      "Busy time: {:.3g} s on average, from {:.3g} s (process {}) to {:.3g} s (process {}).\n",
+      std::accumulate(busy_s.begin(), busy_s.end(), 0.0) / busy_s.size(), *least,
+      least - busy_s.begin(), *most, most - busy_s.begin());
+}
+
+}  // namespace
+
+std::vector<job::StepProfile> by_source_line(const job::Summary& summary) {
+  std::map<std::pair<std::string, std::vector<int>>, std::vector<const job::StepProfile*>> groups;
+  for (const auto& step : summary.steps)
+    if (step.calls > 0) groups[{step.file, step.lines}].push_back(&step);
+  std::vector<job::StepProfile> rows;
+  for (const auto& [place, steps] : groups) {
+    job::StepProfile& row = rows.emplace_back(*steps[0]);
+    std::set<std::string> kinds{row.kind};
+    for (const job::StepProfile* step : std::span(steps).subspan(1)) {
+      kinds.insert(step->kind);
+      row.calls = std::max(row.calls, step->calls);
+      row.mean_s += step->mean_s;
+      row.max_s += step->max_s;
+      row.waiting_s += step->waiting_s;
+      row.messages += step->messages;
+      row.sent_bytes += step->sent_bytes;
+    }
+    row.kind = fmt::format("{}", fmt::join(kinds, ", "));
+  }
+  return rows;
+}
+
+std::string line_ranges(const std::vector<int>& lines) {
+  std::vector<std::string> ranges;
+  for (std::size_t first = 0, last = 0; first < lines.size(); first = ++last) {
+    while (last + 1 < lines.size() && lines[last + 1] == lines[last] + 1) ++last;
+    ranges.push_back(first == last ? fmt::format("{}", lines[first])
+                                   : fmt::format("{}-{}", lines[first], lines[last]));
+  }
+  return fmt::format("{}", fmt::join(ranges, ","));
+}
+
+std::string profile_table(const job::Summary& summary) {
+  constexpr double kLeastShare = 0.002;
+  const std::vector<job::StepProfile> rows = by_source_line(summary);
+  double total_s = 1e-12, rest_s = 0;
+  for (const auto& row : rows) total_s += row.mean_s;
+
+  std::string table = fmt::format(
+      "Profile: {} iterations, {} rounds, {:.3g} s of set-up and {:.3g} s of solving\n"
+      "  seconds     % max/mean waiting  calls messages  bytes line  source (+ fused with the "
+      "above)\n",
+      summary.iterations, summary.rounds, summary.setup_s, summary.solve_s);
+  std::string file;
+  for (const auto& row : rows) {
+    if (row.mean_s < kLeastShare * total_s && row.messages == 0) {
+      rest_s += row.mean_s;
+      continue;
+    }
+    if (row.file != std::exchange(file, row.file))
+      table += fmt::format("{:62}{}:\n", "", std::filesystem::path(file).filename().string());
+    add_row(table, row, total_s);
+  }
+  if (rest_s > 0)
+    table +=
+        fmt::format("{:9.4f} {:5.1f}{:47}(all other lines)\n", rest_s, 100 * rest_s / total_s, "");
+  return table + "Seconds are a mean over processes; messages and bytes are totals.\n" +
+         balance(summary.busy_s);
+}
+
+}  // namespace tessel::report

@@ -1,0 +1,21 @@
+// A job's costs by source line.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "job/job.h"
+
+namespace tessel::report {
+
+/// Adds up the steps that do the work of the same lines. Statements that were fused share a row,
+/// because their times cannot be told apart. Rows are in source order.
+std::vector<job::StepProfile> by_source_line(const job::Summary& summary);
+
+/// Such as "4,7-9".
+std::string line_ranges(const std::vector<int>& lines);
+
+/// What `--profile` prints.
+std::string profile_table(const job::Summary& summary);
+
+}  // namespace tessel::report
