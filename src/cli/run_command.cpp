@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/hash.h"
+#include "cli/forecast.h"
 #include "cli/program.h"
 #include "compiler/compiler.h"
 #include "interpret/interpret.h"
@@ -73,6 +74,7 @@ void complete_request(RunOptions& options, const LoadedProgram& program) {
     if (!source.library) request.program_hash = hash_text(source.text, request.program_hash);
     if (source.name == request.program) request.program_text = source.text;
   }
+  request.expected_iterations = forecast_iterations(program);
   request.job.parameters = program.parameters;
   request.job.bindings = program.bindings;
   request.job.input_directory = program.input_directory;

@@ -35,8 +35,9 @@ class LocalRun {
         zygote_([this](node::WorkerStart start) {
           run_local_worker(job_, memory_, start.index, start.channel.get());
         }) {
-    waits_.push_back(loop_.on_signal(SIGINT, [this] { stop(); }));
-    waits_.push_back(loop_.on_signal(SIGTERM, [this] { stop(); }));
+    for (const int number : {SIGINT, SIGTERM, SIGUSR1}) {
+      waits_.push_back(loop_.on_signal(number, [this] { stop(); }));
+    }
     if (!is_ignored(SIGHUP)) waits_.push_back(loop_.on_signal(SIGHUP, [this] { stop(); }));
     if (request.job_directory.empty()) return;
     waits_.push_back(loop_.every(200ms, [this, record = Record(request.job_directory)] {
@@ -50,7 +51,8 @@ class LocalRun {
     loop_.run();
     if (summary_) return {.summary = *summary_};
     TESSEL_CHECK(ending_, "the workers ended without finishing the job");
-    if (!failure_.empty()) tell({protocol::Event::Kind::failed, scribe_.state().iteration, failure_});
+    if (!failure_.empty())
+      tell({protocol::Event::Kind::failed, scribe_.state().iteration, failure_});
     return *ending_;
   }
 

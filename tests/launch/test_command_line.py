@@ -1,0 +1,70 @@
+import os
+import pty
+import subprocess
+
+import pytest
+
+from support import TESSEL
+
+PROGRAM = 'param size: int\nparam name = "x", scale = 1.5\nprint "{size} {name} {scale}"\n'
+
+
+def test_set_overrules_the_parameter_file_whose_other_keys_are_ignored(tessel):
+    tessel.write('{"size": 3, "name": "ray", "scale": 0.1, "comment": [1]}', "params.json")
+    result = tessel("run", tessel.write(PROGRAM), "--params", "params.json", "--set", "size=4")
+    assert result.stdout == "4 ray 0.1\n"
+
+
+@pytest.mark.parametrize(
+    "options, complaint",
+    [
+        ("", "the parameter `size` has no value"),
+        ("--set size=1 --set sise=2", "no parameter `sise`"),
+        ("--set size=big", "`size`"),
+        ("--set size", "NAME=VALUE"),
+        ("--params absent.json", "absent.json"),
+        ("--params program.tsl", "is not JSON"),
+        ("--set size=1 -n 0", "--processes"),
+        ("--set size=1 -n 4 --tiles 3", "4 processes cannot share 3 tiles"),
+        ("--set size=1 -n 2 --simulate-machines 3", "3 machines need"),
+        ("--set size=1 --spares 1", "--spares needs"),
+        ("--set size=1 --simulate-machines 2 --interface nothing0", "no interface `nothing0`"),
+        ("--set size=1 --checkpoint maybe", "--checkpoint"),
+        ("--frobnicate", "--frobnicate"),
+    ],
+)
+def test_a_mistake_in_the_options_is_explained(tessel, options, complaint):
+    assert complaint in tessel("run", tessel.write(PROGRAM), *options.split(), status=1).stderr
+    assert not tessel.processes()
+
+
+def test_one_machine_says_that_nothing_is_saved(tessel, persistent):
+    result = tessel(*persistent.command("-n", 2, "--checkpoint", "on", pause=0))
+    assert "nothing is saved" in result.stderr
+    assert '"saved"' not in persistent.events.read_text()
+    persistent.check(result)
+
+
+def test_lines_before_a_programs_error_are_printed(tessel):
+    program = tessel.write('var a: [0..9] int\nprint "before"\n[i in 0..9] a = 1 / (8 - i)\noutput a = a\n')
+    result = tessel("run", program, "-n", 3, status=1)
+    assert result.stdout == "before\n"
+    assert result.stderr.count("program.tsl:3") == 1
+
+
+def test_a_terminal_gets_a_progress_bar(tessel, persistent):
+    screen, terminal = pty.openpty()
+    words = [TESSEL, *map(str, persistent.command(pause=5000))]
+    subprocess.run(words, cwd=tessel.directory, stderr=terminal, stdout=subprocess.DEVNULL, check=True)
+    shown = os.read(screen, 1 << 16).decode()
+    assert "#" in shown and "of 400" in shown and "left" in shown
+
+
+@pytest.mark.parametrize("command", ["status", "stop"])
+def test_a_directory_without_a_job_is_a_mistake(tessel, command):
+    assert "no job" in tessel(command, ".", status=1).stderr
+
+
+def test_help_has_examples(tessel):
+    assert "tessel run solver.tsl" in tessel("--help").stdout
+    assert tessel("--version").stdout.startswith("tessel ")

@@ -1,0 +1,155 @@
+"""The same command starts a job, attaches to it, or resumes it; a different job is refused."""
+
+import os
+import shutil
+import signal
+
+import numpy as np
+import pytest
+
+from support import events_in, files_in, wait_until
+
+TWO = ["-n", 4, "--simulate-machines", 2]
+
+
+def test_a_job_leaves_nothing_running(tessel, persistent):
+    result = tessel(*persistent.command(*TWO, "--spares", 1, pause=0))
+    persistent.check(result)
+    assert "simulated" in result.stderr
+    assert not tessel.processes()
+    assert tessel.status("job")["state"] == "finished"
+
+
+def test_a_job_without_a_directory_leaves_only_its_outputs(tessel, persistent, tmp_path):
+    tessel("run", *persistent.arguments(*TWO, pause=0))
+    assert files_in(tmp_path / "out") == files_in(tmp_path / "expected")
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGHUP, signal.SIGTERM])
+def test_a_killed_client_only_detaches(tessel, persistent, number):
+    persistent.start(*TWO).signal(number)
+    persistent.check(tessel(*persistent.command(*TWO)))
+    assert len(events_in(persistent.events, "started")) >= 1
+    assert not events_in(persistent.events, "failed")
+
+
+def test_an_unwatched_job_finishes_and_keeps_its_log(tessel, persistent):
+    persistent.start(*TWO).signal(signal.SIGKILL)
+    wait_until(lambda: not tessel.processes(), "the job to end")
+    assert tessel.status("job")["state"] == "finished"
+    assert len(events_in(persistent.events, "finished")) == 1
+    persistent.check()
+
+
+def test_two_clients_each_see_every_line_and_write_no_event_twice(tessel, persistent):
+    first = persistent.start(*TWO)
+    persistent.check(tessel(*persistent.command(*TWO)))
+    persistent.check(first.wait())
+    saved = [event["iteration"] for event in events_in(persistent.events, "saved")]
+    assert saved == sorted(set(saved))
+
+
+def test_a_killed_keeper_is_replaced(tessel, persistent):
+    run = persistent.start(*TWO)
+    (keeper,) = [pid for pid, name in tessel.processes().items() if name == "tessel-keeper"]
+    os.kill(keeper, signal.SIGKILL)
+    persistent.check(run.wait())
+    assert not events_in(persistent.events, "resumed")
+
+
+def kill_the_machines_and_the_client(tessel, run):
+    for machine in tessel.status("job")["machines"]:
+        os.killpg(machine["pid"], signal.SIGKILL)
+    run.signal(signal.SIGKILL)
+
+
+INTERRUPTIONS = {
+    "ctrl-c": lambda tessel, run: (run.signal(signal.SIGINT), run.wait(75)),
+    "stop": lambda tessel, run: (tessel("stop", "job"), run.wait(75)),
+    "everything killed": lambda tessel, run: tessel.kill_all(),
+    "all but the keeper killed": kill_the_machines_and_the_client,
+}
+
+
+@pytest.mark.parametrize("interruption", INTERRUPTIONS)
+def test_the_same_command_resumes(tessel, persistent, interruption):
+    INTERRUPTIONS[interruption](tessel, persistent.start(*TWO))
+    saved = events_in(persistent.events, "saved")[-1]["iteration"]
+    persistent.check(tessel(*persistent.command(*TWO)))
+    assert events_in(persistent.events, "resumed")[-1]["iteration"] >= saved
+
+
+def test_a_finished_job_can_be_run_again(tessel, persistent, tmp_path):
+    tessel(*persistent.command(*TWO, pause=0))
+    shutil.rmtree(tmp_path / "out")
+    persistent.check(tessel(*persistent.command(*TWO, pause=0)))
+
+
+def test_a_changed_job_is_refused_and_the_old_one_still_resumes(tessel, persistent, tmp_path):
+    run = persistent.start(*TWO)
+    assert "`seed`" in tessel(*persistent.command(*TWO, "--set", "seed=2"), status=75).stderr
+    INTERRUPTIONS["stop"](tessel, run)
+
+    for options, named in [
+        (["--set", "seed=2"], "`seed`"),
+        (["--tiles", 8], "tiles"),
+        (["--no-fusion"], "--no-fusion"),
+        (["--checkpoint", "off"], "checkpoints"),
+        (["-n", 3], "--allow-resize"),
+    ]:
+        assert named in tessel(*persistent.command(*TWO, *options), status=75).stderr
+    for name, before, after, named in [
+        ("persistent.tsl", "31 *", "32 *", "the program"),
+        ("job/job.json", "(build ", "(build 0", "version"),
+    ]:
+        text = (tmp_path / name).read_text()
+        tessel.write(text.replace(before, after), name)
+        assert named in tessel(*persistent.command(*TWO), status=75).stderr
+        tessel.write(text, name)
+
+    persistent.check(tessel(*persistent.command(*TWO, "-n", 3, "--allow-resize")))
+    assert events_in(persistent.events, "resumed")[-1]["processes"] == 3
+
+
+@pytest.mark.parametrize("directory", ["data", "elsewhere"])
+def test_a_changed_input_is_refused(tessel, tmp_path, directory):
+    text = "input b: [0..9] int\nvar a: [0..9] int\niterate k in 0..1000000000 { [0..9] a += b }\noutput a = a\n"
+    command = ["run", tessel.write(text), *TWO, "--job", "job", "--events", "events", "--input"]
+    for name in "data", "elsewhere":
+        (tmp_path / name).mkdir()
+    np.save(tmp_path / "data" / "b.npy", np.arange(9))
+    run = tessel.start(*command, "data")
+    run.wait_for_event(tmp_path / "events", "saved", lambda event: event["iteration"] > 0)
+    INTERRUPTIONS["stop"](tessel, run)
+    np.save(tmp_path / directory / "b.npy", np.arange(9)[::-1])
+    assert "b.npy" in tessel(*command, directory, status=75, timeout=60).stderr
+
+
+def test_nodes_may_be_started_by_anyone_from_a_copy_of_the_keys(tessel, persistent, tmp_path):
+    run = tessel.start(*persistent.command("-n", 4, "--machines", 2, "--interface", "lo", pause=0))
+    wait_until(lambda: "tessel node --join" in run.stderr, "the invitation")
+    for name in "ab":
+        for part in "keys", "addresses":
+            shutil.copytree(tmp_path / "job" / part, tmp_path / name / part)
+    options = ["--scratch", "scratch/%n", "--simulated", "--interface", "lo"]
+    nodes = [tessel.start("node", "--join", name, "--name", name, *options) for name in "ab"]
+    persistent.check(run.wait())
+    for node in nodes:
+        node.wait()
+
+
+def test_a_job_whose_machines_never_come_gives_up(tessel, persistent):
+    tessel(*persistent.command("--machines", 2, "--interface", "lo", "--pause-limit", 1), status=75, timeout=60)
+    assert not tessel.processes()
+
+
+def test_scratch_that_is_only_memory_needs_consent(tessel, persistent, tmp_path):
+    scratch = f"/dev/shm/{tessel.environment['TESSEL_TEST_MARK']}"
+    command = persistent.command(*TWO, "--scratch", scratch, pause=0)
+    try:
+        assert "--allow-memory-scratch" in tessel(*command, status=1).stderr
+        result = tessel(*command, "--allow-memory-scratch")
+    finally:
+        shutil.rmtree(scratch, ignore_errors=True)
+    assert "power" in result.stderr
+    persistent.check(result)

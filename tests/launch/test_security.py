@@ -1,0 +1,108 @@
+"""Strangers and other jobs cannot change an answer."""
+
+import random
+import socket
+import ssl
+import stat
+import struct
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from support import events_in, files_in, wait_until
+
+THREE = ["-n", 6, "--simulate-machines", 3]
+
+
+def listeners(pids):
+    """The TCP addresses on which these processes listen, from the kernel's tables."""
+    sockets = set()
+    for pid in pids:
+        with suppress(OSError):
+            for link in Path(f"/proc/{pid}/fd").iterdir():
+                with suppress(OSError):
+                    sockets.add(str(link.readlink()))
+    found = []
+    for table in Path("/proc/net").glob("tcp*"):
+        for fields in map(str.split, table.read_text().splitlines()[1:]):
+            if fields[3] == "0A" and f"socket:[{fields[9]}]" in sockets:
+                host, port = fields[1].split(":")
+                host = socket.inet_ntoa(struct.pack("=I", int(host, 16))) if len(host) == 8 else host
+                found.append((host, int(port, 16)))
+    return found
+
+
+def send(address, data, context=None):
+    """Returns the reply, if there is one."""
+    with suppress(OSError), socket.create_connection(address, timeout=0.2) as plain:
+        with context.wrap_socket(plain) if context else plain as connection:
+            connection.sendall(data)
+            return connection.recv(100) if context else None
+
+
+def trusting_anyone(keys=None):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    if keys:
+        context.load_cert_chain(keys / "job.pem", keys / "job.key")
+    return context
+
+
+def test_a_run_on_one_machine_opens_no_port(tessel, persistent):
+    tessel.start(*persistent.command("-n", 3)).wait_for_event(persistent.events, "started")
+    wait_until(lambda: tessel.status("job")["iteration"] > 0)
+    assert not listeners(tessel.processes())
+
+
+def test_simulated_machines_listen_only_on_loopback_and_in_the_port_range(tessel, persistent):
+    run = persistent.start(*THREE, "--ports", "9100-9899")
+    found = listeners(tessel.processes())
+    assert len(found) > 6
+    assert all(host == "127.0.0.1" and 9100 <= port <= 9899 for host, port in found), found
+    persistent.check(run.wait())
+
+
+def test_only_the_user_can_read_the_keys(tessel, persistent, tmp_path):
+    tessel(*persistent.command(*THREE, pause=0))
+    keys = [tmp_path / "job" / "keys", *tmp_path.rglob("*.key")]
+    assert len(keys) >= 3 and all(stat.S_IMODE(path.stat().st_mode) & 0o077 == 0 for path in keys)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_garbage_and_wrong_keys_at_every_port_change_nothing(tessel, persistent, tmp_path, seed):
+    tessel("run", "persistent.tsl", "--set", "steps=1", "--simulate-machines", 2, "--job", "other", "--output", "other")
+    strangers = [trusting_anyone(), trusting_anyone(tmp_path / "other" / "keys")]
+    request = b"GET /version HTTP/1.1\r\nHost: etcd\r\n\r\n"
+    noise = random.Random(seed)
+
+    run = persistent.start(*THREE)
+    addresses = listeners(tessel.processes())
+    assert len(addresses) > 6
+    for address in addresses:
+        for data in noise.randbytes(3), noise.randbytes(100_000), b"\xff" * 64, bytes(64), request:
+            send(address, data)
+        for context in strangers:
+            assert not (send(address, request, context) or b"").startswith(b"HTTP/1.1 200")
+    persistent.check(run.wait())
+
+
+def test_a_node_with_another_jobs_keys_is_not_let_in(tessel, persistent, tmp_path):
+    tessel("run", "persistent.tsl", "--set", "steps=1", "--simulate-machines", 2, "--job", "other", "--output", "other")
+    run = persistent.start(*THREE)
+    for address in (tmp_path / "job" / "addresses").iterdir():
+        (tmp_path / "other" / "addresses" / address.name).write_bytes(address.read_bytes())
+    tessel.start("node", "--join", "other", "--scratch", "s", "--name", "stranger", "--simulated", "--interface", "lo")
+    while run.process.poll() is None:
+        assert "stranger" not in [machine["name"] for machine in tessel.status("job")["machines"]]
+    persistent.check(run.wait())
+
+
+def test_two_jobs_share_machines_scratch_and_ports(tessel, persistent, tmp_path):
+    shared = [*THREE, "--scratch", "scratch", "--ports", "8100-8899"]
+    other = ["run", "persistent.tsl", "--set", "seed=5", "--set", "pause=10000", "--tiles", 6]
+    neighbour = tessel.start(*other, *shared, "--job", "other", "--output", "beside")
+    persistent.check(tessel(*persistent.command(*shared)))
+    assert neighbour.wait().stdout == tessel(*other, "--set", "pause=0", "--output", "alone").stdout
+    assert files_in(tmp_path / "beside") == files_in(tmp_path / "alone")
+    assert not events_in(persistent.events, "failed")

@@ -1,0 +1,48 @@
+import os
+import shlex
+import signal
+import subprocess
+
+import pytest
+from daemons import start_sshd
+
+from support import events_in, wait_until
+
+ON_ONE_HOST = ["-n", 4, "--simulated", "--interface", "lo"]
+
+
+@pytest.fixture
+def ssh(tessel):
+    daemon, command = start_sshd(tessel)
+    yield command
+    daemon.process.kill()
+
+
+def test_a_job_over_ssh_survives_a_lost_machine(tessel, persistent, ssh):
+    tessel.write("127.0.0.1  # a comment\nlocalhost\n127.0.0.1\n", "hosts")
+    run = persistent.start(*ON_ONE_HOST, "--hosts", "@hosts", "--spares", 1, "--ssh", ssh)
+    victim = next(machine for machine in tessel.status("job")["machines"] if machine["workers"])
+    os.kill(victim["pid"], signal.SIGKILL)
+    persistent.check(run.wait())
+    assert events_in(persistent.events, "resumed")
+    wait_until(lambda: "tessel" not in tessel.processes().values(), "the nodes to leave")
+
+
+def test_hosts_that_share_no_directory_get_the_keys_and_send_the_outputs(tessel, persistent, ssh, tmp_path):
+    if subprocess.run(["unshare", "-rm", "true"]).returncode:
+        pytest.skip("there are no mount namespaces here")
+    # Each host sees empty directories in place of the submitter's.
+    (tmp_path / "out").mkdir()
+    hide = f"mount -t tmpfs none {tmp_path}/job && mount -t tmpfs none {tmp_path}/out && exec sh"
+    remote = shlex.quote(f"unshare -rm sh -c {shlex.quote(hide)}")
+    apart = f"{ssh} -o RemoteCommand={remote}"
+    wrapper = tessel.write(f"#!/bin/sh\nexec {apart} 127.0.0.1\n", "apart")
+    wrapper.chmod(0o755)
+    options = ["--hosts", "a,b", "--ssh", wrapper, "--scratch", "scratch"]
+    persistent.check(tessel(*persistent.command(*ON_ONE_HOST, *options, pause=0)))
+
+
+def test_unreachable_hosts_are_named(tessel, persistent):
+    options = ["--hosts", "127.0.0.1,localhost", "--ssh", "ssh -p 1"]
+    result = tessel(*persistent.command(*ON_ONE_HOST, *options), status=75)
+    assert "localhost did not start" in result.stderr and "refused" in result.stderr

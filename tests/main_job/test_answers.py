@@ -1,0 +1,46 @@
+"""The main job is right at any process count, and its bits depend only on the tiles."""
+
+import json
+
+import pytest
+
+from support import events_in, files_in, yardstick
+
+
+@pytest.mark.parametrize("processes", [1, 2, 3, 7, pytest.param(32, marks=pytest.mark.heavy)])
+def test_all_iterations_pass_the_checker(tessel, tiny, tmp_path, processes):
+    tessel(*yardstick.command(tiny, "out"), "-n", processes, "--events", "events", timeout=900)
+    yardstick.check(tiny, tmp_path / "out")
+    assert sorted(files_in(tmp_path / "out")) == yardstick.OUTPUTS
+    started, finished = events_in(tmp_path / "events")
+    assert (started["processes"], started["tiles"], started["machines"]) == (processes, processes, 1)
+    assert finished["iterations"] == 8000
+    assert (finished["sent_bytes"] > 0) == (processes > 1)
+
+
+def short_run(tessel, inputs, name, *options):
+    tessel(*yardstick.command(inputs, name, outer=2, inner=60), *options)
+    return files_in(tessel.directory / name)
+
+
+def test_a_rerun_gives_the_same_bytes(tessel, tiny):
+    assert short_run(tessel, tiny, "first", "-n", 7) == short_run(tessel, tiny, "second", "-n", 7)
+
+
+@pytest.mark.parametrize(
+    "options",
+    ["-n 5", "-n 32", "-n 1 --threads 4", "-n 3 --threads 3", "-n 4 --no-fusion", "-n 5 --simulate-machines 2"],
+)
+def test_only_the_tiles_decide_the_bytes(tessel, tiny, options):
+    alone = short_run(tessel, tiny, "alone", "--tiles", 64, "-n", 1)
+    assert short_run(tessel, tiny, "other", "--tiles", 64, *options.split()) == alone
+
+
+def test_an_iteration_takes_the_two_rounds_that_explain_reports(tessel, tiny, tmp_path):
+    (loop,) = json.loads(tessel("explain", yardstick.PROGRAM, "--json").stdout)["loops"]
+    assert loop["rounds"] == 2
+
+    for inner in 10, 40:  # No histogram is due before iteration 50.
+        tessel(*yardstick.command(tiny, "out", outer=1, inner=inner), "-n", 3, "--events", "events")
+    few, many = events_in(tmp_path / "events", "finished")
+    assert many["rounds"] - few["rounds"] == 30 * loop["rounds"]
