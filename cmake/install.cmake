@@ -10,6 +10,7 @@ install(DIRECTORY docs editors examples python stdlib DESTINATION share/tessel O
   PATTERN __pycache__ EXCLUDE)
 install(FILES README.md DESTINATION share/tessel OPTIONAL)
 
+find_library(HDF5_RUNTIME ${HDF5_SONAME})
 find_library(CURL_LIBRARY libcurl.so.4)
 find_library(SLEEF_LIBRARY sleef)
 find_program(ETCD_PROGRAM etcd)
@@ -17,7 +18,7 @@ pkg_get_variable(UCX_DIRECTORY ucx libdir)
 install(CODE "
   set(program \"$<TARGET_FILE:tessel>\")
   set(etcd \"${ETCD_PROGRAM}\")
-  set(loaded_later \"${HDF5_LIBRARY};${CURL_LIBRARY};${SLEEF_LIBRARY}\")
+  set(loaded_later \"${HDF5_RUNTIME};${CURL_LIBRARY};${SLEEF_LIBRARY}\")
   set(ucx_directory \"${UCX_DIRECTORY}\")
   set(CMAKE_OBJDUMP \"${CMAKE_OBJDUMP}\")
   include(\"${CMAKE_CURRENT_LIST_DIR}/bundle.cmake\")"
