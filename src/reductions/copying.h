@@ -1,6 +1,7 @@
 // Moving values whose size is known only at run time, without a call for each.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -43,6 +44,17 @@ void scatter(char* to, const char* from, const Place* places, std::int64_t count
     for (std::int64_t i = 0; i < count; ++i)
       std::memcpy(to + places[i] * size, from + i * size, size);
   });
+}
+
+/// Copies the first value over the `count - 1` after it.
+inline void repeat_first(char* values, std::int64_t count, std::size_t bytes) {
+  constexpr std::size_t kCachedBytes = 8 << 10;
+  const std::size_t all = count * bytes;
+  for (std::size_t done = bytes, pattern = bytes; done < all;) {
+    std::memcpy(values + done, values, std::min(pattern, all - done));
+    done += pattern;
+    if (pattern < kCachedBytes) pattern = done;
+  }
 }
 
 /// to[i * to_step] = from[i * from_step].

@@ -10,7 +10,11 @@
 
 namespace tessel::reductions {
 
+class Arena;
+class Bins;
+class Merger;
 class Table;
+struct Piece;
 
 /// A reduction by key or along dimensions, from the sweep that fills a table for each tile to the
 /// delivery of the results.
@@ -45,13 +49,19 @@ class Keyed {
   static void deliver(collectives::Team& team, std::span<const Delivery> deliveries);
 
  private:
-  friend class Courier;
+  /// Appends the pieces of all this worker's tiles.
+  void cut(int number, Arena& arena, std::vector<Piece>& pieces);
+  /// Finalizes into this worker's tiles. Takes all of this reduction's pieces, sorted.
+  void finalize(std::span<const Piece> pieces, arrays::Array& target);
+  void finalize_bin(std::span<const Piece> pieces, std::int64_t keys, char* results);
 
   collectives::Team* team_;
   Operation operation_;
-  arrays::SharedLayout target_;
+  std::unique_ptr<Bins> bins_;
+  std::unique_ptr<Merger> merger_;
   bool replicated_ = false, by_dimensions_ = false;
   std::vector<std::unique_ptr<Table>> tables_;
+  std::vector<char> scratch_;
 };
 
 }  // namespace tessel::reductions

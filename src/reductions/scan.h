@@ -18,6 +18,7 @@ struct Scan {
 };
 
 /// Elements stay where they are: only a state for each run of them travels, in O(log P) steps.
+/// Fills every copy of a replicated target.
 void scan(collectives::Team& team, const Scan& scan);
 
 }  // namespace tessel::reductions

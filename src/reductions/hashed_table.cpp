@@ -1,0 +1,97 @@
+#include <algorithm>
+#include <bit>
+
+#include "base/errors.h"
+#include "reductions/table.h"
+
+namespace tessel::reductions {
+namespace {
+
+/// States lie in the order in which their keys first occurred, and an open-addressed index finds
+/// them.
+class HashedTable : public Table {
+ public:
+  Kind kind() const override { return Kind::hashed; }
+
+  void begin(const Operation&, const Shape& shape) override {
+    bins_ = shape.bins;
+    std::ranges::fill(index_, kEmpty);
+    count_ = 0;
+  }
+
+  void add(const Operation& operation, const arrays::Box&, const Elements& elements,
+           const std::int64_t* keys) override {
+    thread_local KeyedSieve sieve;
+    thread_local std::vector<std::int64_t> slots;
+    const Elements kept = sieve.keep(*operation.plan, elements, keys);
+    if (kept.count == 0) return;
+    if (std::ssize(slots) < kept.count) slots.resize(kept.count);
+    make_room(kept.count);
+    const std::size_t known = count_, bytes = operation.state_bytes();
+    find_slots(keys, kept.count, slots.data());
+    if (states_.size() < count_ * bytes) states_.resize(count_ * bytes);
+    if (count_ > known) operation.identity(states_.data() + known * bytes, count_ - known);
+    operation.reducer->accumulate_at(operation.context, states_.data(), slots.data(), kept.inputs,
+                                     kept.count);
+  }
+
+  void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
+    bins_->locate(keys_.data(), count_);
+    cut_listed(*bins_, std::span(keys_).first(count_), states_.data(), nullptr,
+               operation.state_bytes(), arena, pieces);
+  }
+
+ private:
+  static constexpr std::uint32_t kEmpty = -1;
+  /// Each collision is a mispredicted branch, which costs more than an index this much too large.
+  static constexpr std::size_t kSparseness = 4;
+
+  std::size_t home_of(std::int64_t key) const {
+    return std::uint64_t(key) * 0x9e3779b97f4a7c15 >> shift_;
+  }
+
+  void make_room(std::size_t more) {
+    if (count_ + more >= kEmpty)
+      throw UserError(
+          "a tile has over 4 billion distinct keys in one reduction; use more `--tiles`");
+    if (keys_.size() < count_ + more) keys_.resize(count_ + more);
+    if (kSparseness * (count_ + more) <= index_.size()) return;
+    index_.assign(std::bit_ceil(kSparseness * (count_ + more)), kEmpty);
+    shift_ = std::countl_zero(index_.size() - 1);
+    for (std::size_t slot = 0; slot < count_; ++slot) {
+      std::size_t at = home_of(keys_[slot]);
+      while (index_[at] != kEmpty) at = (at + 1) & (index_.size() - 1);
+      index_[at] = slot;
+    }
+  }
+
+  /// A new key is put in the next slot first, so that the search treats it like a known one.
+  void find_slots(const std::int64_t* keys, std::int64_t count, std::int64_t* slots) {
+    std::uint32_t* index = index_.data();
+    std::int64_t* known = keys_.data();
+    const std::size_t mask = index_.size() - 1;
+    std::uint32_t next = count_;
+    for (std::int64_t i = 0; i < count; ++i) {
+      const std::int64_t key = known[next] = keys[i];
+      std::size_t at = home_of(key);
+      std::uint32_t slot;
+      while (known[slot = std::min(index[at], next)] != key) at = (at + 1) & mask;
+      slots[i] = index[at] = slot;
+      next += slot == next;
+    }
+    count_ = next;
+  }
+
+  const Bins* bins_ = nullptr;
+  std::vector<std::uint32_t> index_;
+  int shift_ = 0;
+  std::size_t count_ = 0;
+  std::vector<std::int64_t> keys_;
+  std::vector<char> states_;
+};
+
+}  // namespace
+
+std::unique_ptr<Table> make_hashed_table() { return std::make_unique<HashedTable>(); }
+
+}  // namespace tessel::reductions

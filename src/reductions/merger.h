@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "reductions/operation.h"
+#include "reductions/piece.h"
+
+namespace tessel::reductions {
+
+/// Combines pieces of one bin along the fixed tree, in time that follows their lengths, not the
+/// bin's.
+class Merger {
+ public:
+  Merger();
+  ~Merger();
+
+  /// `pieces` are all that some node of the tree has, in ascending order of source. The result
+  /// lasts until the next call, unless there was only one.
+  Piece merge(const Operation& operation, std::span<const Piece> pieces);
+
+ private:
+  class Accumulator;
+
+  /// Leaves the result in the accumulator for `depth`, and uses those deeper.
+  void fill(const Operation& operation, std::span<const Piece> pieces, std::size_t depth);
+
+  std::vector<std::unique_ptr<Accumulator>> accumulators_;
+};
+
+}  // namespace tessel::reductions

@@ -1,0 +1,78 @@
+// A hand-written kernel::Reducer whose results show what was counted, in what order and grouping.
+#pragma once
+
+#include <cstring>
+#include <ostream>
+
+#include "reductions/operation.h"
+#include "support/checksums.h"
+
+namespace tessel::testing {
+
+struct Digest {
+  /// A polynomial hash: associative, but changed by any element that is lost, doubled or moved.
+  std::uint64_t hash = 0, power = 1;
+  /// Changed by the grouping too.
+  std::uint64_t shape = 0;
+
+  void add(std::uint64_t value) { append({value, 0x100000001b3, value}); }
+  void append(const Digest& right) {
+    *this = {hash * right.power + right.hash, power * right.power, graft(shape, right.shape)};
+  }
+  bool has_elements_of(const Digest& other) const {
+    return hash == other.hash && power == other.power;
+  }
+};
+
+inline reductions::Operation digest_operation() {
+  using kernel::Context;
+  using Inputs = kernel::Reducer::Inputs;
+  using std::int64_t;
+  static constexpr auto at = [](const char* states, int64_t i) -> Digest& {
+    return reinterpret_cast<Digest*>(const_cast<char*>(states))[i];
+  };
+  static constexpr auto value = [](Inputs inputs, int64_t i) {
+    return reinterpret_cast<const std::uint64_t*>(inputs[0])[i];
+  };
+  static const kernel::Reducer reducer{
+      .identity =
+          [](const Context*, char* states, int64_t count) {
+            for (int64_t i = 0; i < count; ++i) at(states, i) = {};
+          },
+      .combine =
+          [](const Context*, char* left, const char* right, int64_t count) {
+            for (int64_t i = 0; i < count; ++i) at(left, i).append(at(right, i));
+          },
+      .finalize = [](const Context*, const char* states, char* results,
+                     int64_t count) { std::memcpy(results, states, count * sizeof(Digest)); },
+      .accumulate =
+          [](const Context*, char* state, Inputs inputs, int64_t count) {
+            for (int64_t i = 0; i < count; ++i) at(state, 0).add(value(inputs, i));
+          },
+      .accumulate_each =
+          [](const Context*, char* states, Inputs inputs, int64_t count) {
+            for (int64_t i = 0; i < count; ++i) at(states, i).add(value(inputs, i));
+          },
+      .accumulate_at =
+          [](const Context*, char* states, const int64_t* slots, Inputs inputs, int64_t count) {
+            for (int64_t i = 0; i < count; ++i) at(states, slots[i]).add(value(inputs, i));
+          },
+      .combine_at =
+          [](const Context*, char* left, const int64_t* slots, const char* right, int64_t count) {
+            for (int64_t i = 0; i < count; ++i) at(left, slots[i]).append(at(right, i));
+          },
+      .scan =
+          [](const Context*, char* state, Inputs inputs, char* results, int64_t count) {
+            for (int64_t i = 0; i < count; ++i)
+              at(state, 0).add(value(inputs, i)), at(results, i) = at(state, 0);
+          }};
+  static const plan::Reduction plan{.name = "digest",
+                                    .input_bytes = {8},
+                                    .state_bytes = sizeof(Digest),
+                                    .result_bytes = sizeof(Digest)};
+  static Digest frame;
+  static const Context context{reinterpret_cast<char*>(&frame)};
+  return {&plan, &reducer, &context};
+}
+
+}  // namespace tessel::testing

@@ -1,0 +1,299 @@
+// Each form of reduction against a plain loop, and against itself under other placements.
+#include <gtest/gtest.h>
+
+#include <map>
+#include <memory>
+
+#include "arrays/blocks.h"
+#include "arrays/transfer.h"
+#include "collectives/setup.h"
+#include "digest.h"
+#include "reductions/keyed.h"
+#include "reductions/scan.h"
+#include "reductions/whole.h"
+#include "support/workers.h"
+
+namespace tessel::reductions {
+namespace {
+
+using namespace tessel::testing;
+using arrays::Array;
+using arrays::Box;
+using arrays::Layout;
+using arrays::Point;
+using arrays::Region;
+using collectives::Team;
+
+std::uint64_t value_at(std::int64_t offset) { return scramble(offset); }
+bool is_kept(std::int64_t offset, bool masked) { return !masked || scramble(~offset) % 3 != 0; }
+
+void for_each_position(const Box& box, auto visit) {
+  for (std::int64_t i = 0; i < box.size(); ++i) visit(box.position_at(i));
+}
+
+/// Cuts every dimension, anywhere, so that some tiles are empty.
+Layout ragged(const Region& region, int tiles) {
+  return Layout(region, tiles, [](const Box& box, int first, int count) {
+    const std::uint64_t dice = graft(first, count);
+    const int d = dice % box.rank;
+    return Layout::Cut{box.low[d] + std::int64_t(dice / 8 % (box.extent(d) + 1)), d,
+                       int(1 + dice / 512 % (count - 1))};
+  });
+}
+
+using MakeLayout = Layout (*)(const Region&, int);
+arrays::SharedLayout lay_out(Team& team, MakeLayout make, const Region& region) {
+  return std::make_shared<Layout>(make(region, team.tiles()));
+}
+
+/// Runs `body`, which returns a hash of this worker's results, on the same tiles placed in several
+/// ways, and expects one sum of those hashes.
+void expect_same_bits_everywhere(const std::function<std::uint64_t(Team&)>& body) {
+  const std::vector<std::vector<Crew>> families{{{1, 1}},
+                                                {{1, 7}, {3, 7}, {7, 7, 3}},
+                                                {{1, 70}, {5, 70, 2, true}, {70, 70}, {21, 70, 10}},
+                                                {{1, 1000}, {6, 1000, 2}}};
+  for (const std::vector<Crew>& family : families) {
+    Shared<std::atomic<std::uint64_t>> sums(family.size());
+    for (std::size_t i = 0; i < family.size(); ++i) {
+      run_workers(family[i], [&](Team& team) { sums[i] += body(team); });
+      EXPECT_EQ(sums[i], sums[0]) << family[i];
+    }
+  }
+}
+
+/// Compares every copy of every element, and hashes each once.
+std::uint64_t check(const Array& target, const std::function<Digest(std::int64_t)>& expected) {
+  std::uint64_t hash = 0;
+  int wrong = 0;
+  for (const arrays::Tile& tile : target.tiles()) {
+    for_each_position(tile.box, [&](const Point& position) {
+      const std::int64_t key = target.region().box().offset_of(position);
+      const Digest& result = *reinterpret_cast<Digest*>(tile.patch.at(position));
+      wrong += !result.has_elements_of(expected(key));
+      if (tile.number == 0 || !target.layout().is_replicated()) hash += graft(key, result.shape);
+    });
+  }
+  EXPECT_EQ(wrong, 0) << "in " << to_string(target.region());
+  return hash;
+}
+
+/// Stands in for the executor: calls `visit(tile, block, elements, offsets in the region)`.
+void sweep(Team& team, const Layout& layout, const std::vector<Box>& boxes, bool masked,
+           auto visit) {
+  for (std::size_t i = 0; i < boxes.size(); ++i) {
+    const arrays::Blocks blocks(boxes[i], /*ordered=*/true);
+    for (std::int64_t b = 0; b < blocks.count(); ++b) {
+      std::vector<std::uint64_t> values;
+      std::vector<char> mask;
+      std::vector<std::int64_t> offsets;
+      for_each_position(blocks[b], [&](const Point& position) {
+        offsets.push_back(layout.region().box().offset_of(position));
+        values.push_back(value_at(offsets.back()));
+        mask.push_back(is_kept(offsets.back(), masked));
+      });
+      const char* input = reinterpret_cast<const char*>(values.data());
+      visit(team.own_tiles().begin + int(i), blocks[b],
+            Elements{&input, masked ? reinterpret_cast<bool*>(mask.data()) : nullptr,
+                     std::ssize(values)},
+            offsets);
+    }
+  }
+}
+
+std::vector<Box> own_boxes(Team& team, const Layout& layout) {
+  std::vector<Box> boxes;
+  for (int tile = team.own_tiles().begin; tile < team.own_tiles().end; ++tile)
+    boxes.push_back(layout.box(tile));
+  if (layout.is_replicated()) boxes[0] = layout.box(0);
+  return boxes;
+}
+
+TEST(Whole, TakesEachElementOnceAndInOrder) {
+  expect_same_bits_everywhere([](Team& team) {
+    const Operation operation = digest_operation();
+    Whole whole(team, operation);
+    std::uint64_t hash = 0;
+    for (const MakeLayout make : {Layout::in_order, Layout::replicated}) {
+      for (const std::int64_t rows : {0, 1, 53}) {
+        const Layout layout = make(Region::of({rows, 101}), team.tiles());
+        const bool masked = rows > 1;
+        whole.begin(layout.is_replicated());
+        sweep(team, layout, own_boxes(team, layout), masked,
+              [&](int tile, auto, const Elements& elements, auto) {
+                whole.add(*operation.context, tile, elements);
+              });
+        whole.end();
+        whole.finish();
+        Digest expected;
+        for (std::int64_t i = 0; i < rows * 101; ++i)
+          if (is_kept(i, masked)) expected.add(value_at(i));
+        const Digest& result = *reinterpret_cast<Digest*>(operation.context->frame);
+        EXPECT_TRUE(result.has_elements_of(expected));
+        hash = graft(hash, result.shape);
+      }
+    }
+    EXPECT_EQ(team.rounds(), 3);
+    return team.rank() == 0 ? hash : 0;
+  });
+}
+
+struct Grouping {
+  Region source, target;
+  MakeLayout source_layout, target_layout;
+  std::vector<int> dimensions;
+  std::function<std::int64_t(std::int64_t)> key_of;  // Of an offset in the source.
+  bool masked = false, ghosts = false;
+};
+
+/// Delivers all the groupings together, twice.
+std::uint64_t group(Team& team, const std::vector<Grouping>& groupings) {
+  const Operation operation = digest_operation();
+  std::vector<Keyed> reductions;
+  std::vector<Array> targets;
+  for (const Grouping& grouping : groupings) {
+    reductions.emplace_back(team, operation);
+    targets.emplace_back(lay_out(team, grouping.target_layout, grouping.target),
+                         arrays::Format{sizeof(Digest), {grouping.ghosts}},
+                         arrays::own_tiles(team));
+  }
+  for (int use = 0; use < 2; ++use) {
+    std::vector<Keyed::Delivery> deliveries;
+    for (std::size_t i = 0; i < groupings.size(); ++i) {
+      const Grouping& grouping = groupings[i];
+      const Layout layout = grouping.source_layout(grouping.source, team.tiles());
+      const std::vector<Box> boxes = own_boxes(team, layout);
+      reductions[i].begin(targets[i].shared_layout(),
+                          {boxes, layout.is_replicated(), grouping.dimensions});
+      sweep(team, layout, boxes, grouping.masked,
+            [&](int tile, const Box& block, const Elements& elements, auto keys) {
+              for (std::int64_t& key : keys) key = grouping.key_of(key);
+              reductions[i].add(*operation.context, tile, block, elements,
+                                grouping.dimensions.empty() ? keys.data() : nullptr);
+            });
+      deliveries.push_back({&reductions[i], &targets[i]});
+    }
+    Keyed::deliver(team, deliveries);
+  }
+  std::uint64_t hash = 0;
+  for (std::size_t i = 0; i < groupings.size(); ++i) {
+    const Grouping& grouping = groupings[i];
+    if (grouping.source_layout != Layout::replicated) arrays::replicate(team, targets[i]);
+    std::vector<Digest> expected(grouping.target.size());
+    for (std::int64_t offset = 0; offset < grouping.source.size(); ++offset)
+      if (is_kept(offset, grouping.masked)) expected[grouping.key_of(offset)].add(value_at(offset));
+    hash += check(targets[i], [&](std::int64_t key) { return expected[key]; });
+  }
+  return hash;
+}
+
+TEST(Keyed, TakesEachKeysElementsOnceAndInOrder) {
+  const auto spread = [](std::int64_t keys) {
+    return [=](std::int64_t i) { return std::int64_t(scramble(i) % keys); };
+  };
+  const auto clumped = [](std::int64_t i) {
+    return i % 7 == 0 ? 5 : std::int64_t(i / 4000 * 20 + scramble(i) % (1 + i % 4000 / 10));
+  };
+  const Region line = Region::of({40'009});
+  const MakeLayout even = Layout::balanced, ordered = Layout::in_order, copies = Layout::replicated;
+  expect_same_bits_everywhere([&](Team& team) {
+    return group(team, {{line, Region::of({150'001}), ragged, even, {}, spread(150'001)},
+                        {line, Region::of({601}), even, ragged, {}, spread(601), true},
+                        {line, Region::of({613}), ragged, even, {}, clumped, false, true}}) +
+           group(team, {{Region::of({97, 89}),
+                         Region::of({23, 19}),
+                         ordered,
+                         ragged,
+                         {},
+                         spread(23 * 19),
+                         true,
+                         true},
+                        {line, Region::of({300, 301}), even, ragged, {}, spread(300 * 301)},
+                        {line, Region::of({1}), even, copies, {}, spread(1)},
+                        {Region::of({500}), Region::of({40}), copies, copies, {}, spread(40)},
+                        {Region::of({500}), Region::of({90}), copies, even, {}, spread(40)},
+                        {Region::of({0}), Region::of({5}), even, even, {}, spread(5)}});
+  });
+}
+
+Grouping along(const Region& source, std::vector<int> dimensions, MakeLayout from, MakeLayout to,
+               bool masked) {
+  Region target{int(dimensions.size())};
+  for (int k = 0; k < target.rank; ++k) target.ranges[k] = source.ranges[dimensions[k]];
+  const auto key_of = [=, source = source.box()](std::int64_t offset) {
+    const Point position = source.position_at(offset);
+    std::int64_t key = 0;
+    for (const int d : dimensions) key = key * source.extent(d) + position[d];
+    return key;
+  };
+  return {source, target, from, to, dimensions, key_of, masked};
+}
+
+TEST(Keyed, ReducesAlongDimensionsInOrder) {
+  const Region grid = Region::of({11, 13, 17});
+  expect_same_bits_everywhere([&](Team& team) {
+    std::uint64_t hash = 0;
+    for (const bool masked : {false, true}) {
+      // With one dimension reduced, the tiles of any layout meet each key's elements in order.
+      hash += group(team, {along(grid, {0, 1}, ragged, ragged, masked),
+                           along(grid, {2, 0}, ragged, Layout::balanced, masked),
+                           along(grid, {1, 2}, Layout::balanced, ragged, masked),
+                           along(grid, {0}, Layout::in_order, ragged, masked),
+                           along(grid, {2}, Layout::in_order, Layout::replicated, masked)});
+    }
+    return hash + group(team, {along(Region::of({140'003, 2}), {0}, Layout::balanced,
+                                     Layout::balanced, false)});
+  });
+}
+
+std::uint64_t scan_grid(Team& team, const Region& region, MakeLayout make,
+                        std::vector<int> dimensions, bool masked) {
+  const arrays::SharedLayout layout = lay_out(team, make, region);
+  const arrays::TileRun owned = arrays::own_tiles(team);
+  const Box all = region.box();
+  Array values(layout, {8, {1}}, owned), mask(layout, {1}, owned),
+      target(layout, {sizeof(Digest)}, owned);
+  for (const arrays::Tile& tile : values.tiles()) {
+    for_each_position(tile.box, [&](const Point& position) {
+      *reinterpret_cast<std::uint64_t*>(tile.patch.at(position)) =
+          value_at(all.offset_of(position));
+      *mask.tile(tile.number).patch.at(position) = is_kept(all.offset_of(position), masked);
+    });
+  }
+  scan(team, {digest_operation(), {&values}, masked ? &mask : nullptr, dimensions, &target});
+
+  std::map<Point, std::map<Point, std::int64_t>> lines;
+  for_each_position(all, [&](const Point& position) {
+    Point line = position, place{};
+    for (std::size_t k = 0; k < dimensions.size(); ++k)
+      place[k] = std::exchange(line[dimensions[k]], 0);
+    lines[line][place] = all.offset_of(position);
+  });
+  std::vector<Digest> expected(all.size());
+  for (const auto& [line, offsets] : lines) {
+    Digest running;
+    for (const auto& [place, offset] : offsets) {
+      if (is_kept(offset, masked)) running.add(value_at(offset));
+      expected[offset] = running;
+    }
+  }
+  return check(target, [&](std::int64_t offset) { return expected[offset]; });
+}
+
+TEST(Scan, FollowsItsDimensionsUnderAnyLayout) {
+  expect_same_bits_everywhere([](Team& team) {
+    std::uint64_t hash = 0;
+    bool masked = false;
+    for (const MakeLayout make : {Layout::balanced, Layout::replicated, ragged}) {
+      hash += scan_grid(team, Region::of({5003}), make, {0}, masked = !masked);
+      hash += scan_grid(team, Region::of({0, 3}), make, {1}, false);
+      for (const std::vector<int>& dimensions :
+           {std::vector{0, 1, 2}, {2}, {0}, {2, 0}, {1, 0, 2}, {1, 2}})
+        hash += scan_grid(team, Region::of({7, 11, 13}), make, dimensions, masked = !masked);
+    }
+    return hash;
+  });
+}
+
+}  // namespace
+}  // namespace tessel::reductions
