@@ -6,5 +6,4 @@ add_executable(tessel main.cpp)
 target_link_libraries(tessel tessel_cli)
 
 # Until every component is in place, the command links without those that are missing.
-target_include_directories(tessel_cli PRIVATE ${PROJECT_SOURCE_DIR}/src pending)
 target_link_options(tessel PRIVATE LINKER:--unresolved-symbols=ignore-all -no-pie)

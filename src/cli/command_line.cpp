@@ -128,7 +128,6 @@ void add_options(CLI::App& command, ExplainOptions& explain) {
   option(command, "-n,--processes", "N", explain.processes, "With --input")->check(positive);
   option(command, "--tiles", "T", explain.tiles, "With --input")->check(positive);
   command.add_flag("--json", explain.json, "For programs to read");
-  command.add_flag("--ir", explain.ir, "Show the optimised IR");
   command.add_flag("--kernels", explain.kernels, "Show the generated C++");
 }
 
@@ -180,7 +179,8 @@ ExitStatus parse_and_run(int count, char** words) {
   add_command(app, status, "stop", "Save and stop a job, given its directory", stop_job);
   add_command(app, status, "report", "Make a web page of a job's results", write_report);
   add_command(app, status, "node", "Lend this machine to a job", run_node);
-  add_command(app, status, "verify", "Check the checkpoints in a scratch directory", verify_scratch);
+  add_command(app, status, "verify", "Check the checkpoints in a scratch directory",
+              verify_scratch);
   try {
     app.parse(count, words);
   } catch (const CLI::Success& request) {

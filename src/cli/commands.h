@@ -35,7 +35,7 @@ ExitStatus check_program(const CheckOptions& options);
 struct ExplainOptions {
   ProgramOptions program;
   int tiles = 0, processes = 1;
-  bool json = false, ir = false, kernels = false;
+  bool json = false, kernels = false;
 };
 ExitStatus explain_program(const ExplainOptions& options);
 

@@ -24,9 +24,8 @@ ExitStatus explain_program(const ExplainOptions& options) {
   const LoadedProgram program = load(options.program, Purpose::look);
   const compiler::Compiled compiled =
       compiler::compile(program.tree, {.fuse = !options.program.no_fusion});
-  if (options.ir) show(compiler::dump_ir(compiled));
   if (options.kernels) show(compiler::dump_kernels(compiled));
-  if (options.ir || options.kernels) return ExitStatus::done;
+  if (options.kernels) return ExitStatus::done;
   show(options.json ? compiler::explain_json(compiled) : compiler::explain(compiled));
   return ExitStatus::done;
 }

@@ -10,6 +10,9 @@ namespace tessel::kernel {
 
 constexpr int kMaxRank = 6;
 
+/// Reductions keep this many states side by side, whatever the processor's vectors hold.
+constexpr int kLanes = 8;
+
 /// One dimension of a region: the indices first + position * stride, for 0 <= position < count.
 /// `stride` is positive and `count` is not negative.
 struct Range {

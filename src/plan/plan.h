@@ -40,7 +40,7 @@ struct Reduction {
   /// If not 0, the state is a row of parts this long, each of which combines by itself.
   std::uint32_t part_bytes = 0;
   bool can_fail = false;  // Whether a step may record a fault.
-  Slot result;  // Of a whole reduction.
+  Slot result;            // Of a whole reduction.
   Span span;
 };
 
@@ -64,6 +64,13 @@ struct Check {
   std::string message;
   bool has_bounds = false;  // Whether the fault's value, low and high mean anything.
   Span span;
+  /// Otherwise they hold the bytes of these values, each to be shown at a place in the message.
+  struct Value {
+    std::size_t at = 0;
+    Type type;
+    std::string format;
+  };
+  std::vector<Value> values;
 };
 
 struct TextPiece {

@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "collectives/setup.h"
+#include "types/values.h"
 
 namespace tessel::runtime {
 namespace {
@@ -29,6 +30,12 @@ Diagnostic describe(const plan::Plan& plan, const Fault& fault) {
   if (check.has_bounds)
     diagnostic.message += fmt::format(": {} is not in {}..{}", fault.details.value,
                                       fault.details.low, fault.details.high);
+  const std::int64_t words[] = {fault.details.value, fault.details.low, fault.details.high};
+  for (std::size_t i = check.values.size(); i-- > 0;) {
+    const auto& [at, type, format] = check.values[i];
+    diagnostic.message.insert(
+        at, format_value(type, reinterpret_cast<const std::byte*>(&words[i]), format));
+  }
   if (fault.region.rank > 0)
     diagnostic.notes.push_back(
         "at index " +

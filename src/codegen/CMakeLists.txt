@@ -1,0 +1,1 @@
+tessel_component(codegen tessel_ir)

@@ -1,0 +1,138 @@
+#include "codegen/loop_nest.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tessel::codegen {
+namespace {
+
+using namespace fmt::literals;
+
+class NestWriter {
+ public:
+  NestWriter(Writer& writer, const Region& region, const Operands& operands, const LoopNest& nest)
+      : writer_(writer),
+        region_(region),
+        operands_(operands),
+        nest_(nest),
+        last_(region.rank() - 1) {}
+
+  std::string write() const {
+    std::string code = writer_.load(nest_.effects.variables.read) + set_up();
+    for (int d = 0; d < last_; ++d)
+      code += fmt::format("for (int64_t p{0} = low{0}; p{0} < high{0}; ++p{0}) {{\n{1}", d,
+                          index(d, fmt::format("p{}", d)));
+    code += "{\n" + start_row() + row();
+    for (std::size_t i = 0; i < nest_.columns.size(); ++i)
+      code += fmt::format("c{} += length;\n", i);
+    for (int d = 0; d <= last_; ++d) code += "}\n";
+    for (std::size_t i = 0; i < nest_.lanes.size(); ++i)
+      code += fmt::format("tk::at<decltype(lanes{0})>(block->lanes[{0}]) = lanes{0};\n", i);
+    return code;
+  }
+
+ private:
+  std::string set_up() const {
+    std::string code;
+    for (int d = 0; d <= last_; ++d)
+      code +=
+          fmt::format("const int64_t low{0} = block->low[{0}], high{0} = block->high[{0}];\n", d);
+    code += fmt::format("const int64_t length = high{0} - low{0};\n", last_);
+    for (std::uint32_t i : nest_.operands) {
+      code += fmt::format("const tk::View view{0} = block->operands[{0}];\n", i);
+      const auto step = operands_.known_step(i);
+      code += fmt::format("const int64_t step{} = {};\n", i,
+                          step ? std::to_string(*step) : fmt::format("view{}.step[{}]", i, last_));
+    }
+    for (std::size_t i = 0; i < nest_.columns.size(); ++i)
+      code += fmt::format("auto* c{0} = ({1}*)block->columns[{0}];\n", i,
+                          writer_.type(nest_.columns[i]));
+    for (std::size_t i = 0; i < nest_.lanes.size(); ++i)
+      code += fmt::format("auto lanes{0} = tk::at<{1}>(block->lanes[{0}]);\n", i,
+                          writer_.type(nest_.lanes[i]));
+    return code;
+  }
+
+  std::string index(int d, const std::string& position) const {
+    const std::string range = fmt::format("tk::axis({}, {})", Writer::name(region_.variable), d);
+    return fmt::format("const int64_t {} = {}.first + ({}) * {};\nk.move_to({}, {});\n",
+                       Writer::name(writer_.program.indices[d]), range, position,
+                       region_.axes[d].unit_stride ? "1" : range + ".stride", d, position);
+  }
+
+  std::string start_row() const {
+    std::string code;
+    for (std::uint32_t i : nest_.operands) {
+      const Type& element = writer_.program.arrays[operands_.list()[i].access.array].info.element;
+      std::string offset = fmt::format("low{1} * view{0}.step[{1}]", i, last_);
+      for (int d = 0; d < last_; ++d) offset += fmt::format(" + p{1} * view{0}.step[{1}]", i, d);
+      code += fmt::format("auto* const a{0} = ({1}*)view{0}.origin + ({2});\n", i,
+                          writer_.type(element), offset);
+    }
+    return code;
+  }
+
+  /// Of the operands of one array, only the one farthest along memory meets new cache lines.
+  std::string prefetches() const {
+    std::map<ArrayId, std::pair<std::vector<std::int64_t>, std::uint32_t>> leading;
+    for (std::uint32_t i : nest_.operands) {
+      if (operands_.known_step(i) != 1) continue;
+      const plan::Access& access = operands_.list()[i].access;
+      std::vector<std::int64_t> shift;
+      for (const plan::Subscript& subscript : access.subscripts)
+        shift.push_back(subscript.offset.constant);
+      leading[access.array] = std::max(leading[access.array], {shift, i});
+    }
+    std::string code;
+    for (const auto& [array, operand] : leading)
+      code += fmt::format("tk::prefetch_ahead(a{} + start);\n", operand.second);
+    return code;
+  }
+
+  /// The IR guarantees that no index depends on another, which is what `ivdep` says. `unroll 1`
+  /// keeps the loop over lanes whole until the vectoriser has seen it.
+  std::string row() const {
+    const std::string body = index(last_, fmt::format("low{} + x", last_)) + nest_.body;
+    if (nest_.lanes.empty())
+      return fmt::format("#pragma GCC ivdep\nfor (int64_t x = 0; x < length; ++x) {{\n{}}}\n",
+                         body);
+    return fmt::format(
+        "int64_t start = 0;\nfor (; start + tk::kLanes <= length; start += tk::kLanes) "
+        "{{\n{prefetches}"
+        "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < tk::kLanes; ++l) {{\n"
+        "const int64_t x = start + l;\n{body}}}\n}}\n"
+        "#pragma GCC unroll 1\nfor (int64_t l = 0, x = start; x < length; ++l, ++x) {{\n{body}}}\n",
+        "prefetches"_a = prefetches(), "body"_a = body);
+  }
+
+  Writer& writer_;
+  const Region& region_;
+  const Operands& operands_;
+  const LoopNest& nest_;
+  int last_;
+};
+
+}  // namespace
+
+plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Operands& operands,
+                               const LoopNest& nest) {
+  const std::string parameters = "const tk::Context* context, const tk::Block* block";
+  const std::string loops = NestWriter(writer, region, operands, nest).write();
+  const auto& arrays = nest.effects.arrays;
+  const bool repeatable = std::ranges::none_of(
+      arrays.written, [&](ArrayId array) { return arrays.read.contains(array); });
+  if (!nest.checks) return writer.add_kernel(parameters, "tk::Hopeful k{context};\n" + loops);
+  if (!repeatable) return writer.add_kernel(parameters, "tk::Careful k{context};\n" + loops);
+
+  const std::string again = fmt::format("find_fault{}", writer.next_kernel().value);
+  return writer.add_kernel(
+      parameters,
+      fmt::format("tk::Hopeful k{{context}};\n{}if (k.failed()) {}(context, block);\n", loops,
+                  again),
+      fmt::format(
+          "[[gnu::cold, gnu::noinline]] static void {}({}) {{\ntk::Careful k{{context}};\n{}}}\n",
+          again, parameters, loops));
+}
+
+}  // namespace tessel::codegen

@@ -1,0 +1,201 @@
+// Builds kernels into a shared object for each processor level, cached by all that went into it.
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <future>
+
+#include "base/embedded.h"
+#include "base/errors.h"
+#include "base/file.h"
+#include "base/hash.h"
+#include "base/process.h"
+#include "compiler/compiler.h"
+
+namespace tessel {
+std::span<const EmbeddedFile> kernel_headers();
+}
+
+namespace tessel::compiler {
+namespace {
+
+namespace fs = std::filesystem;
+using Words = std::vector<std::string>;
+
+/// None of these lets the compiler round differently. Those about traps and errno let it vectorise.
+const Words kFlags = {"-std=c++20",         "-O3",     "-ffp-contract=off", "-fno-math-errno",
+                      "-fno-trapping-math", "-fwrapv", "-fopenmp-simd",     "-fno-exceptions",
+                      "-fno-rtti",          "-fPIC",   "-fno-plt",          "-w"};
+
+Words levels_for([[maybe_unused]] Processors processors) {
+#ifdef __x86_64__
+  if (processors == Processors::any) return {"x86-64-v4", "x86-64-v3", "x86-64"};
+  const bool v3 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2") &&
+                  __builtin_cpu_supports("fma");
+  const bool v4 = v3 && __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512dq") &&
+                  __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512cd");
+  return {v4 ? "x86-64-v4" : v3 ? "x86-64-v3" : "x86-64"};
+#else
+  return {"generic"};
+#endif
+}
+
+Words flags_for(const std::string& level) {
+  Words flags = kFlags;
+  if (level != "generic") flags.push_back("-march=" + level);
+  if (level == "x86-64-v4") flags.push_back("-mprefer-vector-width=512");
+  if (level == "x86-64-v4" || level == "x86-64-v3") flags.push_back("-mtune=skylake-avx512");
+  return flags;
+}
+
+fs::path cache_folder() {
+  if (const char* named = std::getenv("TESSEL_CACHE")) return named;
+  if (const char* caches = std::getenv("XDG_CACHE_HOME")) return fs::path(caches) / "tessel";
+  if (const char* home = std::getenv("HOME")) return fs::path(home) / ".cache/tessel";
+  return {};
+}
+
+/// The compiler is no part of the key: kernels give the same bits whichever one built them.
+std::string cache_name(const codegen::Source& source, const std::string& level) {
+  std::string name;
+  for (std::uint64_t seed : {0, 1}) {
+    Hasher hasher(seed);
+    for (const EmbeddedFile& header : kernel_headers()) hasher.add(header.text);
+    for (const std::string& flag : flags_for(level)) hasher.add(flag);
+    hasher.add(source.prelude);
+    for (const std::string& piece : source.pieces) hasher.add(piece);
+    name += fmt::format("{:016x}", hasher.value());
+  }
+  return name + ".so";
+}
+
+/// A cached file ends with the hash of the rest, so that a damaged one is built again.
+std::string checksum(std::string_view object) { return fmt::format("{:016x}", hash_text(object)); }
+
+std::optional<std::string> read_cached(const fs::path& path) try {
+  constexpr std::size_t kChecksumBytes = 16;
+  const std::string stored = read_file(path);
+  std::string object = stored.substr(0, stored.size() - std::min(stored.size(), kChecksumBytes));
+  return stored == object + checksum(object) ? std::optional(std::move(object)) : std::nullopt;
+} catch (const WorldError&) {
+  return std::nullopt;
+}
+
+void write_cached(const fs::path& path, const std::string& object) try {
+  fs::create_directories(path.parent_path());
+  write_file_atomically(path, object + checksum(object), Durability::cached);
+} catch (const std::runtime_error&) {
+  // A cache that cannot be written only costs time.
+}
+
+std::size_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+/// Deals the pieces out to translation units. Each costs a compiler's start, so small programs get
+/// one.
+std::vector<std::string> split(const codegen::Source& source, std::size_t most) {
+  constexpr std::size_t kBytesPerUnit = 6000;
+  auto pieces = source.pieces;
+  std::ranges::stable_sort(pieces, std::greater(), &std::string::size);
+  std::size_t bytes = 0;
+  for (const std::string& piece : pieces) bytes += piece.size();
+  std::vector units(std::clamp<std::size_t>(bytes / kBytesPerUnit, 1, most), source.prelude);
+  for (const std::string& piece : pieces)
+    *std::ranges::min_element(units, {}, &std::string::size) += piece;
+  return units;
+}
+
+/// A folder that holds the kernel headers, and is removed with all that is built in it.
+class Workshop {
+ public:
+  Workshop() : folder_(fs::temp_directory_path() / ("tessel-" + unique_suffix())) {
+    const char* named = std::getenv("TESSEL_CXX");
+    const auto found = find_program(named ? named : "g++");
+    if (!found)
+      throw UserError(
+          "error: no C++ compiler was found to build the program's kernels\n"
+          "  = help: install g++ 12 or later, or name one in TESSEL_CXX\n");
+    compiler_ = *found;
+    fs::create_directory(folder_);
+    fs::permissions(folder_, fs::perms::owner_all);
+    fs::create_directory(folder_ / "kernel");
+    for (const EmbeddedFile& header : kernel_headers())
+      write_file_atomically(folder_ / header.name, header.text, Durability::cached);
+  }
+  ~Workshop() {
+    std::error_code ignored;
+    fs::remove_all(folder_, ignored);
+  }
+
+  std::string build(const std::vector<std::string>& units, const std::string& level) const {
+    const fs::path library = folder_ / (level + ".so");
+    // The worker itself supplies libc and SLEEF.
+    Words link = {"-shared", "-nostdlib", "-s", "-o", library};
+    std::vector<std::future<void>> compilations;
+    for (std::size_t i = 0; i < units.size(); ++i) {
+      const std::string stem = folder_ / fmt::format("{}-{}", level, i);
+      write_file_atomically(stem + ".cpp", units[i], Durability::cached);
+      Words words = flags_for(level);
+      words.insert(words.end(), {"-I", folder_, "-pipe", "-c", stem + ".cpp", "-o", stem + ".o"});
+      compilations.push_back(std::async(std::launch::async, [this, words] { run(words); }));
+      link.push_back(stem + ".o");
+    }
+    for (auto& compilation : compilations) compilation.get();
+    link.push_back("-lgcc");
+    run(link);
+    return read_file(library);
+  }
+
+ private:
+  /// The compiler's words go to a file: they would mean nothing to a user.
+  void run(Words words) const {
+    words.insert(words.begin(), compiler_);
+    const CommandResult result = run_command({.words = words});
+    if (result.end.succeeded()) return;
+    if (result.end.signal != 0) throw WorldError("the C++ compiler " + result.end.describe());
+    const std::string log = folder_.string() + ".log";
+    write_file_atomically(log, result.output, Durability::cached);
+    throw std::logic_error(
+        fmt::format("{} could not build the kernels; its report is in {}", compiler_, log));
+  }
+
+  fs::path folder_;
+  std::string compiler_;
+};
+
+}  // namespace
+
+job::Executable build(const Compiled& compiled, Processors processors) {
+  job::Executable executable{plan::encode(compiled.plan)};
+  const fs::path cache = cache_folder();
+  Words missing;
+  for (const std::string& level : levels_for(processors)) {
+    auto cached =
+        cache.empty() ? std::nullopt : read_cached(cache / cache_name(compiled.source, level));
+    if (cached)
+      executable.kernels[level] = std::move(*cached);
+    else
+      missing.push_back(level);
+  }
+  if (missing.empty()) return executable;
+
+  constexpr std::size_t kMostUnits = 8;
+  const Workshop workshop;
+  const auto units = split(compiled.source,
+                           std::clamp<std::size_t>(usable_cores() / missing.size(), 1, kMostUnits));
+  std::map<std::string, std::future<std::string>> builds;
+  for (const std::string& level : missing)
+    builds[level] =
+        std::async(std::launch::async, [&, level] { return workshop.build(units, level); });
+  for (auto& [level, built] : builds) {
+    const std::string& object = executable.kernels[level] = built.get();
+    if (!cache.empty()) write_cached(cache / cache_name(compiled.source, level), object);
+  }
+  return executable;
+}
+
+}  // namespace tessel::compiler

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+
+#include "codegen/generate.h"
+#include "ir/program.h"
+#include "job/job.h"
+
+namespace tessel::compiler {
+
+struct Options {
+  bool fuse = true;  // Changes the speed, and no bit of any result.
+};
+
+struct Compiled {
+  ir::Program program;
+  plan::Plan plan;
+  codegen::Source source;
+};
+
+Compiled compile(const tree::Program& program, Options options = {});
+
+enum class Processors { this_machine, any };
+
+/// Builds the kernels with the system's C++ compiler, or finds them in the cache: the folder
+/// $TESSEL_CACHE, by default ~/.cache/tessel.
+job::Executable build(const Compiled& compiled, Processors processors);
+
+/// What was fused, what is stored how, and what communicates, by source line.
+std::string explain(const Compiled& compiled);
+std::string explain_json(const Compiled& compiled);
+
+std::string dump_kernels(const Compiled& compiled);
+
+}  // namespace tessel::compiler

@@ -1,0 +1,251 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/overloaded.h"
+#include "codegen/reducers.h"
+#include "compiler/compiler.h"
+#include "ir/affine.h"
+#include "ir/expressions.h"
+#include "ir/steps.h"
+#include "ir/traverse.h"
+
+namespace tessel::compiler {
+namespace {
+
+using namespace ir;
+
+struct TripCost {
+  int rounds = 0, passes = 0;
+};
+
+/// Of a trip on which no conditional statement runs. Inner loops count once.
+void add_cost(const Block& block, TripCost& cost) {
+  for (const Statement& statement : block) {
+    cost.rounds += statement.as<Round>() || statement.as<Deliver>() || statement.as<Scan>();
+    cost.passes += statement.as<Sweep>() != nullptr;
+    if (!statement.as<If>())
+      for (const Block* inner : blocks_of(statement)) add_cost(*inner, cost);
+  }
+}
+
+TripCost cost_of(const Repeat& loop) {
+  TripCost cost;
+  add_cost(loop.body, cost);
+  return cost;
+}
+
+std::string counted(std::size_t count, const char* one, const char* many) {
+  return fmt::format("{} {}", count, count == 1 ? one : many);
+}
+
+class Explainer {
+ public:
+  explicit Explainer(const Program& program) : program_(program) {}
+
+  std::string run() && {
+    text_ += "Arrays\n";
+    for_each_statement(program_, [&](const Statement& statement) {
+      if (const auto* declare = statement.as<Declare>()) describe(program_.arrays[declare->array]);
+    });
+    for (ProcedureId id : program_.procedures.ids()) {
+      text_ += id == kMain ? "\nSteps\n"
+                           : fmt::format("\nSteps of `{}`\n", program_.procedures[id].name);
+      describe(program_.procedures[id].body);
+    }
+    return std::move(text_);
+  }
+
+ private:
+  void say(Span span, const std::string& what, int deeper = 0) {
+    const Sources& sources = program_.source.sources;
+    const std::string file = span.file == FileId() ? "line " : sources[span.file].name + ":";
+    text_ += fmt::format("  {:<9} {:{}}{}\n", file + std::to_string(line_of(sources, span)), "",
+                         2 * (depth_ + deeper), what);
+  }
+
+  std::string name(ArrayId array) const {
+    const std::string& given = program_.arrays[array].info.name;
+    return given.find(' ') == given.npos ? "`" + given + "`" : given;
+  }
+  std::string name(const Region& region) const {
+    for (const Array& array : program_.arrays) {
+      const std::string& given = program_.source.variables[array.region.variable].name;
+      if (array.region.axes == region.axes && !given.empty()) return given;
+    }
+    const std::string& given = program_.source.variables[region.variable].name;
+    return given.empty() ? fmt::format("a region of rank {}", region.rank()) : given;
+  }
+  const tree::Reduction& declaration(ReductionId id) const {
+    return program_.source.reductions[program_.reductions[id].declaration];
+  }
+  std::string name(ProductId id) const {
+    const plan::Product& product = program_.products[id].info;
+    return (product.transposed ? "the transpose of " : "") + name(product.matrix);
+  }
+  std::string names(const std::vector<ReductionId>& reductions) const {
+    std::vector<std::string> all;
+    for (ReductionId id : reductions) all.push_back(declaration(id).name);
+    return fmt::format("{}", fmt::join(all, ", "));
+  }
+
+  void describe(const Array& array) {
+    const plan::Array& info = array.info;
+    std::string how = info.is_operator
+                          ? "an operator: placed and stored by the counts of its nonzeros"
+                          : "in tiles of " + name(array.region);
+    if (info.below != std::vector<std::int64_t>(info.rank) || info.above != info.below)
+      how += fmt::format(", with ghosts ({}) below and ({}) above", fmt::join(info.below, ", "),
+                         fmt::join(info.above, ", "));
+    say(info.span, fmt::format("{}: {}, {}", info.name, to_string(info.element), how));
+  }
+
+  std::string method(ReductionId id) const {
+    const tree::Reduction& reduction = declaration(id);
+    if (codegen::Lanes::is_inline(program_, id)) return "in lanes, inside the loop";
+    if (has_flat_state(program_.source, reduction)) return "in lanes that keep index order";
+    return sifting_test(reduction) ? "skipping vectors that fail its test"
+                                   : "one element at a time";
+  }
+
+  std::string describe(const Task& task) const {
+    return match(
+        task.work,
+        [&](const Store& s) {
+          return (s.kept ? "store " : "keep in registers ") + name(array_of(s.target));
+        },
+        [&](const Fold& s) { return names({s.reduction}) + ", " + method(s.reduction); },
+        [&](const Group& s) {
+          return names({s.reduction}) + (s.key.index() == 0 ? " by key" : " along dimensions");
+        },
+        [&](const Feed& s) {
+          return "feed the product with " + name(s.product) +
+                 (program_.products[s.product].info.round_trip
+                      ? " (and its transpose, in one reading)"
+                      : "");
+        });
+  }
+
+  /// What the sweep reads that its own tile may not hold.
+  std::set<std::string> needs_of(const Sweep& sweep) const {
+    std::set<ArrayId> led;
+    std::set<std::string> needs;
+    for (const Task& task : sweep.lead) led.insert(array_of(std::get<Store>(task.work).target));
+    for (const Task& task : sweep.lead)
+      for (const Expr* read : elements_read(task))
+        if (!led.contains(array_of(*read)))
+          needs.insert("needs the halo of " + name(array_of(*read)));
+    for (const Task& task : sweep.tasks)
+      for (const Expr* read : elements_read(task)) {
+        const Array& array = program_.arrays[array_of(*read)];
+        const bool is_anchor = sweep.anchor
+                                   ? same(*read, *sweep.anchor)
+                                   : !sweep.ordered && is_aligned(program_, *read, sweep.region);
+        if (array.product)
+          needs.insert("takes the product with " + name(*array.product) + " block by block");
+        else if (sweep.ordered && sweep.region.rank() > 1)
+          needs.insert("an extra exchange deals " + name(array_of(*read)) + " out in index order");
+        else if (is_anchor || led.contains(array_of(*read)))
+          continue;
+        else if (shift_of(program_, *read, sweep.region.rank()))
+          needs.insert("needs the halo of " + name(array_of(*read)) + ", unless it is fresh");
+        else
+          needs.insert("fetches from other tiles what it needs of " + name(array_of(*read)));
+      }
+    return needs;
+  }
+
+  void describe(const Sweep& sweep, Span span) {
+    say(span, "one pass over " + name(sweep.region));
+    for (const Task& task : sweep.lead)
+      say(task.span, describe(task) + ", and its ghosts, so that they need no exchange", 1);
+    for (const Task& task : sweep.tasks) say(task.span, describe(task), 1);
+    for (const std::string& need : needs_of(sweep)) say(span, "(" + need + ")", 1);
+  }
+
+  void describe(const Block& block) {
+    for (const Statement& statement : block) describe(statement);
+  }
+
+  void nested(Span span, const std::string& heading, const Block& block) {
+    const std::size_t before = text_.size();
+    say(span, heading);
+    const std::size_t after_heading = text_.size();
+    ++depth_, describe(block), --depth_;
+    if (text_.size() == after_heading) text_.resize(before);
+  }
+
+  void describe(const Statement& statement) {
+    auto tell = [&](const std::string& what) { say(statement.span, what); };
+    const std::string why = statement.remark.empty() ? "" : "; it ends because " + statement.remark;
+    match(
+        statement.node, [&](const Sweep& s) { describe(s, statement.span); },
+        [&](const Scope& s) { describe(s.body); },
+        [&](const If& s) {
+          nested(statement.span, "if", s.then), nested(statement.span, "else", s.otherwise);
+        },
+        [&](const Repeat& s) {
+          const TripCost cost = cost_of(s);
+          nested(statement.span,
+                 !s.iterate ? "loop"
+                            : fmt::format("iterate: {} and {} an iteration",
+                                          counted(cost.rounds, "round", "rounds"),
+                                          counted(cost.passes, "pass", "passes")),
+                 s.body);
+        },
+        [&](const Round& s) { tell("ROUND of " + names(s.reductions) + why); },
+        [&](const Deliver& s) {
+          tell("ROUND that takes " + names(s.reductions) + " to the keys' owners");
+        },
+        [&](const Scan& s) { tell("ROUND and two passes for a scan of " + names({s.reduction})); },
+        [&](const StartHalo& s) { tell("start the halo exchange of " + name(s.array)); },
+        [&](const Multiply& s) {
+          tell("start the exchange for the product with " + name(s.product));
+        },
+        [&](const Gather& s) {
+          tell("gather from " + name(s.source) + ": requests, then replies");
+        },
+        [&](const Scatter& s) { tell("scatter to " + name(s.target) + ": one exchange"); },
+        [&](const Swap& s) {
+          tell("swap the storage of " + name(s.first) + " and " + name(s.second));
+        },
+        [&](const Call& s) { tell("call `" + program_.procedures[s.procedure].name + "`"); },
+        [&](const Read& s) { tell("read " + name(s.array)); },
+        [&](const Write& s) { tell("write " + name(s.array)); },
+        [&](const Iteration& s) {
+          std::vector<std::string> live;
+          for (ArrayId array : s.live) live.push_back(name(array));
+          tell(fmt::format("a checkpoint here holds the scalars{}{}",
+                           live.empty() ? "" : ", and what changed of ", fmt::join(live, ", ")));
+        },
+        [](const auto&) {});
+  }
+
+  const Program& program_;
+  std::string text_;
+  int depth_ = 0;
+};
+
+}  // namespace
+
+std::string explain(const Compiled& compiled) { return Explainer(compiled.program).run(); }
+
+std::string explain_json(const Compiled& compiled) {
+  const Program& program = compiled.program;
+  auto loops = nlohmann::json::array();
+  for_each_statement(program, [&](const Statement& statement) {
+    const auto* loop = statement.as<Repeat>();
+    if (!loop || !loop->iterate) return;
+    const TripCost cost = cost_of(*loop);
+    loops.push_back({{"line", line_of(program.source.sources, statement.span)},
+                     {"rounds", cost.rounds},
+                     {"passes", cost.passes}});
+  });
+  TripCost whole;
+  add_cost(program.procedures[kMain].body, whole);
+  return nlohmann::json{{"loops", loops}, {"rounds", whole.rounds}, {"passes", whole.passes}}.dump(
+             2) +
+         "\n";
+}
+
+}  // namespace tessel::compiler

@@ -1,0 +1,1 @@
+tessel_component(ir tessel_tree tessel_plan)

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "ir/effects.h"
+
+namespace tessel::ir {
+
+using ArraySet = std::set<ArrayId>;
+
+/// Which arrays hold values that may still be read. It knows statements by their addresses.
+class Liveness {
+ public:
+  explicit Liveness(const Program& program);
+
+  const ArraySet& after(const Statement& statement) const { return after_.at(&statement); }
+
+ private:
+  ArraySet before(const Block& block, ArraySet live);
+  ArraySet before(const Statement& statement, ArraySet live);
+
+  const Program& program_;
+  EffectAnalysis effects_;
+  ArraySet at_return_;
+  std::map<Label, ArraySet> at_exit_;
+  std::map<const Statement*, ArraySet> after_;
+};
+
+/// The array of which the task overwrites every element, if there is one.
+std::optional<ArrayId> overwritten_by(const Program& program, const Task& task,
+                                      const Region& region);
+
+}  // namespace tessel::ir

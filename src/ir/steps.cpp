@@ -1,0 +1,105 @@
+#include "ir/steps.h"
+
+#include <algorithm>
+
+#include "ir/expressions.h"
+
+namespace tessel::ir {
+namespace {
+
+template <class Node>
+const Node* only(const tree::Block& block) {
+  return block.size() == 1 ? std::get_if<Node>(&block[0].node) : nullptr;
+}
+
+bool is_first_field(const Expr& expr, VariableId record) {
+  return expr.op == Op::field && expr.id == 0 && is_variable(expr.operands[0], record);
+}
+
+bool is_zero(const Expr& expr) {
+  if (expr.op == Op::convert) return is_zero(expr.operands[0]);
+  return expr.op == Op::literal && expr.value == Bytes(expr.value.size());
+}
+
+/// Whether the block is `total = total + term`, in either order.
+bool adds(const tree::Block& block, VariableId state,
+          const std::function<bool(const Expr&)>& is_term) {
+  const auto* assign = only<tree::Assign>(block);
+  if (!assign || !is_first_field(assign->target, state) || assign->value.op != Op::add)
+    return false;
+  const auto& sides = assign->value.operands;
+  return (is_first_field(sides[0], state) && is_term(sides[1])) ||
+         (is_first_field(sides[1], state) && is_term(sides[0]));
+}
+
+int count_scalars(const Type& type) {
+  constexpr int kTooMany = 1000;
+  if (type.is_number() || type.kind == Type::Kind::boolean) return 1;
+  if (type.kind != Type::Kind::tuple) return kTooMany;
+  int count = 0;
+  for (const Type& field : type.fields) count = std::min(kTooMany, count + count_scalars(field));
+  return count;
+}
+
+}  // namespace
+
+bool is_sum(const tree::Reduction& reduction) {
+  if (!reduction.commutative || reduction.inputs.size() != 1 || reduction.sees_index) return false;
+  const VariableId state = reduction.state;
+  const auto* start = only<tree::Assign>(reduction.identity);
+  const auto* result = only<tree::Return>(reduction.finalize);
+  return (reduction.identity.empty() || (start && is_zero(start->value))) && result &&
+         result->value && is_first_field(*result->value, state) &&
+         adds(reduction.accumulate, state,
+              [&](const Expr& term) { return is_variable(term, reduction.inputs[0]); }) &&
+         adds(reduction.combine, state,
+              [&](const Expr& term) { return is_first_field(term, reduction.right); });
+}
+
+bool has_flat_state(const tree::Program& source, const tree::Reduction& reduction) {
+  constexpr int kMostScalars = 12;
+  return count_scalars(source.variables[reduction.state].type) <= kMostScalars;
+}
+
+const tree::If* sifting_test(const tree::Reduction& reduction) {
+  const tree::Block& body = reduction.accumulate;
+  auto declares = [](const tree::Stmt& s) { return std::holds_alternative<tree::Declare>(s.node); };
+  if (body.empty() || !std::all_of(body.begin(), body.end() - 1, declares)) return nullptr;
+  const auto* test = std::get_if<tree::If>(&body.back().node);
+  return test && test->otherwise.empty() ? test : nullptr;
+}
+
+std::optional<ElementwiseCombine> elementwise_combine(const tree::Program& source,
+                                                      const tree::Reduction& reduction) {
+  const Type& state = source.variables[reduction.state].type;
+  const auto* loop = only<tree::Loop>(reduction.combine);
+  if (state.fields.size() != 1 || state.fields[0].kind != Type::Kind::small || !loop ||
+      !loop->counter || loop->condition)
+    return std::nullopt;
+  const Expr& range = loop->counter->range;
+  if (range.op != Op::range || constant_of(range.operands[0]) != 0 ||
+      constant_of(range.operands[1]) != state.fields[0].length)
+    return std::nullopt;
+
+  // The counter and the two states may appear only together, as state.array[counter].
+  const VariableId counter = loop->counter->variable;
+  int elements = 0, counters = 0, states = 0;
+  bool leaves_loop = false;
+  walk(loop->body, [&](const tree::Stmt& stmt) {
+    leaves_loop |= std::holds_alternative<tree::Break>(stmt.node) ||
+                   std::holds_alternative<tree::Return>(stmt.node);
+    for_each_expression(stmt, [&](const Expr& expr) {
+      walk(expr, [&](const Expr& part) {
+        counters += is_variable(part, counter);
+        states += is_variable(part, reduction.state) || is_variable(part, reduction.right);
+        elements += part.op == Op::small_element && is_variable(part.operands[1], counter) &&
+                    (is_first_field(part.operands[0], reduction.state) ||
+                     is_first_field(part.operands[0], reduction.right));
+      });
+    });
+  });
+  if (leaves_loop || counters != elements || states != elements) return std::nullopt;
+  return ElementwiseCombine{state.fields[0].fields[0], counter, &loop->body};
+}
+
+}  // namespace tessel::ir

@@ -1,0 +1,27 @@
+// What a declared reduction's steps do. The compiler knows no reduction by name.
+#pragma once
+
+#include "ir/program.h"
+
+namespace tessel::ir {
+
+/// Whether it starts at zero, adds its one input to its one field, and gives that field.
+bool is_sum(const tree::Reduction& reduction);
+
+/// Whether the state is a few scalars, so that several copies of it fit in vector registers.
+bool has_flat_state(const tree::Program& source, const tree::Reduction& reduction);
+
+/// If `accumulate` does nothing unless one test passes, that If. It may follow constants.
+const tree::If* sifting_test(const tree::Reduction& reduction);
+
+/// If the state is small arrays that `combine` joins element by element, and those elements all
+/// combine alike, the statements that do so for one element.
+struct ElementwiseCombine {
+  Type element;
+  VariableId counter;
+  const tree::Block* body;
+};
+std::optional<ElementwiseCombine> elementwise_combine(const tree::Program& source,
+                                                      const tree::Reduction& reduction);
+
+}  // namespace tessel::ir

@@ -1,0 +1,104 @@
+// All that generated code needs. It is the one header that a program's kernels include.
+#pragma once
+
+#include "kernel/builtins.h"
+#include "kernel/scalar.h"
+#include "kernel/subscripts.h"
+
+namespace tessel::kernel {
+
+struct String {
+  char text[512];
+  bool operator==(const String& other) const { return __builtin_strcmp(text, other.text) == 0; }
+};
+
+template <class T>
+inline T& at(const char* memory, int64_t offset = 0) {
+  return *(T*)(memory + offset);
+}
+
+/// Lets a function return a value of megabytes straight to where it belongs.
+struct Place {
+  char* address;
+};
+
+template <class T, int64_t N>
+inline void fill_into(Small<T, N>& small, const T value) {
+  for (int64_t i = 0; i < N; ++i) small.at[i] = value;
+}
+
+template <class S, class T>
+inline S fill(const T& value) {
+  S small;
+  fill_into(small, value);
+  return small;
+}
+
+inline Range axis(Range range, int) { return range; }
+template <int N>
+inline Range axis(const Region<N>& region, int dimension) {
+  return region.axes[dimension];
+}
+
+template <class R, class... Factors>
+inline R product(const Factors&... factors) {
+  R region;
+  char* next = (char*)&region;
+  ((__builtin_memcpy(next, &factors, sizeof factors), next += sizeof factors), ...);
+  return region;
+}
+
+/// Asks for what a stream will read a few microseconds from now. The hardware alone falls behind.
+template <class T>
+inline void prefetch_ahead(const T* address) {
+  constexpr int kBytesAhead = 4096;
+  __builtin_prefetch((const char*)address + kBytesAhead, 0, 2);
+}
+
+template <class T>
+inline int64_t word_of(const T value) {
+  int64_t word = 0;
+  __builtin_memcpy(&word, &value, sizeof value);
+  return word;
+}
+
+/// Makes checks, and records the first that fails. Its branches keep a loop from vectorising.
+struct Careful {
+  const Context* context;
+  int64_t position[kMaxRank] = {};
+
+  void move_to(int dimension, int64_t to) { position[dimension] = to; }
+  bool failed() const { return context->fault->check != 0; }
+  void require(bool holds, int64_t check, int64_t value, int64_t low, int64_t high) {
+    if (__builtin_expect(holds, true) || failed()) return;
+    Fault& fault = *context->fault = {check, value, low, high, {}};
+    for (int d = 0; d < kMaxRank; ++d) fault.position[d] = position[d];
+  }
+};
+
+/// Only notes that some check failed. The block is then run again, carefully.
+struct Hopeful {
+  const Context* context;
+  int64_t failures = 0;
+
+  void move_to(int, int64_t) {}
+  bool failed() const { return failures != 0; }
+  void require(bool holds, int64_t, int64_t, int64_t, int64_t) { failures |= !holds; }
+};
+
+template <class Checker, class T>
+inline T nonzero(Checker& checker, int64_t check, T x) {
+  checker.require(x != 0, check, 0, 0, 0);
+  return x;
+}
+
+template <class Checker>
+inline int64_t within(Checker& checker, int64_t check, int64_t x, int64_t low, int64_t high) {
+  const bool holds = (low <= x) & (x < high);
+  checker.require(holds, check, x, low, high);
+  return holds ? x : low;
+}
+
+}  // namespace tessel::kernel
+
+inline void* operator new(decltype(sizeof 0), tessel::kernel::Place place) { return place.address; }

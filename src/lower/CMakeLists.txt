@@ -1,0 +1,1 @@
+tessel_component(lower tessel_ir)

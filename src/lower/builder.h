@@ -1,0 +1,82 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <set>
+
+#include "ir/expressions.h"
+#include "ir/program.h"
+
+namespace tessel::lower {
+
+using namespace ir;
+
+/// The indices of a sweep that is being built, and their region. A scalar has none.
+struct Space {
+  std::vector<VariableId> indices;
+  Region region;
+};
+
+/// Appends statements to the program, and makes the variables, regions and arrays that they need.
+class Builder {
+ public:
+  explicit Builder(tree::Program source);
+
+  template <class Node>
+  void emit(Node node) {
+    block_->push_back({std::move(node), span});
+  }
+  void append(Block block) { std::ranges::move(block, std::back_inserter(*block_)); }
+  /// The statements that `build` emits.
+  Block collect(const std::function<void()>& build);
+
+  /// Emits a sweep of one task, putting the sweep's own indices in place of the space's.
+  void emit_sweep(const Space& space, Task task, std::optional<Expr> anchor = {},
+                  bool ordered = false);
+
+  /// A variable that is not in the frame: an index, or a local of scalar code.
+  VariableId new_local(std::string name, Type type);
+  VariableId new_variable(std::string name, Type type);
+  /// Emits the declaration of a variable that is not yet in the frame.
+  void declare(VariableId variable, std::optional<Expr> value, bool constant);
+  void assign(VariableId variable, Expr value);
+  /// A constant variable that has the value now.
+  VariableId hold(Expr value);
+  bool is_constant(const Expr& expr) const;
+  Expr read(VariableId id) const { return variable(program, id); }
+
+  Region region(Expr value);
+  /// The product of some dimensions of some regions.
+  Region product(const std::vector<std::pair<Region, int>>& dimensions);
+  /// A region that a call or a return will assign, and about which nothing is known.
+  Region unknown_region(int rank);
+
+  ArrayId new_array(Array array);
+  /// Emits the declaration of an array without a border.
+  ArrayId temporary(std::string name, Type element, const Region& region);
+  /// The element of an array over the space's region at the space's index.
+  Expr at_index(ArrayId array, const Space& space) const;
+  /// Emits a new array over the space, and a sweep that stores `value` wherever `mask` holds.
+  ArrayId materialise(std::string name, const Space& space, Expr value,
+                      std::optional<Expr> mask = {});
+
+  /// Ends the compilation with a diagnostic.
+  [[noreturn]] void refuse(Span at, std::string code, std::string message, std::string help) const;
+
+  Program program;
+  ProcedureId procedure = kMain;
+  Span span;  // Of the statement being lowered.
+
+ private:
+  Axes axes_of(const Expr& region);
+
+  Block* block_ = nullptr;
+  std::set<VariableId> constants_;
+  std::map<VariableId, Axes> regions_;
+  std::vector<std::pair<Expr, Axes>> region_values_;
+  std::uint32_t axis_count_ = 0;
+  bool has_strides_ = false;
+};
+
+}  // namespace tessel::lower

@@ -1,0 +1,135 @@
+// Reading arrays inside sweeps.
+
+#include <algorithm>
+
+#include "ir/affine.h"
+#include "ir/effects.h"
+#include "lower/values.h"
+
+namespace tessel::lower {
+namespace {
+
+Expr has_border(const Array& array, Border border) {
+  return equal(array.border, integer(int(border)));
+}
+
+std::string quoted(const Array& array) { return "`" + array.info.name + "`"; }
+
+Expr check(Op op, std::vector<Expr> operands, std::string message, Span span) {
+  return {op, Type::integer(), span, std::move(operands), 0, std::move(message)};
+}
+
+/// Moves the subscripts inside the array, if its border does that.
+std::vector<Expr> fold_into(const Builder& builder, const Array& array,
+                            std::vector<Expr> subscripts) {
+  static const std::pair<Border, const char*> kFolds[] = {{Border::clamp, "clamp_index"},
+                                                          {Border::wrap, "wrap_index"},
+                                                          {Border::reflect, "reflect_index"}};
+  for (std::size_t d = 0; d < subscripts.size(); ++d) {
+    const std::vector operands{axis(builder.program, array.region, d), subscripts[d]};
+    for (const auto& [border, name] : kFolds)
+      subscripts[d] = select(has_border(array, border), builtin(name, Type::integer(), operands),
+                             subscripts[d]);
+  }
+  return subscripts;
+}
+
+/// The position that a read resolves to, or -1 for the border's constant.
+Expr position_read(const Builder& builder, const Expr& element) {
+  const Array& array = builder.program.arrays[array_of(element)];
+  const auto subscripts = fold_into(builder, array, element.operands);
+  const Expr on_border = both(has_border(array, Border::constant),
+                              negation(is_inside(builder, array.region, subscripts)));
+  return select(on_border, integer(-1),
+                checked_position(builder, array.region, subscripts, quoted(array), element.span));
+}
+
+Expr lower_gather(Builder& builder, const Expr& element, const Site& site) {
+  const Array source = builder.program.arrays[array_of(element)];
+  const ArrayId positions =
+      builder.materialise("the subscripts of " + source.info.name, site.space,
+                          select(site.guard, position_read(builder, element), integer(-1)));
+  const ArrayId values = builder.temporary("the values gathered from " + source.info.name,
+                                           element.type, site.space.region);
+  builder.emit(Gather{array_of(element), positions, values});
+  const Expr missing =
+      apply(Op::less, Type::boolean(), {builder.at_index(positions, site.space), integer(0)});
+  const Expr on_border = both(has_border(source, Border::constant), missing);
+  if (constant_of(on_border) == 0) return builder.at_index(values, site.space);
+  return select(on_border, builder.read(source.border_value), builder.at_index(values, site.space));
+}
+
+bool at_own_index(const Builder& builder, const Expr& element, const Space& space) {
+  return builder.program.arrays[array_of(element)].region.axes == space.region.axes &&
+         std::ranges::equal(element.operands, space.indices, is_variable);
+}
+
+}  // namespace
+
+Expr is_inside(const Builder& builder, const Region& region, const std::vector<Expr>& subscripts) {
+  Expr inside = boolean(true);
+  for (int d = 0; d < region.rank(); ++d)
+    inside = both(inside, builtin("range_contains", Type::boolean(),
+                                  {axis(builder.program, region, d), subscripts[d]}));
+  return inside;
+}
+
+Expr checked_position(const Builder& builder, const Region& region,
+                      const std::vector<Expr>& subscripts, const std::string& what, Span span) {
+  Expr position = integer(0);
+  for (int d = 0; d < region.rank(); ++d) {
+    const Expr range = axis(builder.program, region, d);
+    auto of_range = [&](const char* name) { return builtin(name, Type::integer(), {range}); };
+    const Expr index =
+        check(Op::within, {subscripts[d], of_range("range_first"), of_range("range_end")},
+              "this index is outside " + what, span);
+    Expr here = apply(Op::subtract, Type::integer(), {index, of_range("range_first")});
+    if (!region.axes[d].unit_stride) {
+      const Expr hit = builtin("range_contains", Type::boolean(), {range, index});
+      here = after(check(Op::nonzero, {apply(Op::convert, Type::integer(), {hit})},
+                         "this index falls between the strides of " + what, span),
+                   builtin("range_position", Type::integer(), {range, index}));
+    }
+    position = d == 0 ? here : add(multiply(position, of_range("range_count")), here);
+  }
+  return position;
+}
+
+bool normalise_subscripts(Builder& builder, Expr& element, const Site& site) {
+  std::vector<Affine> subscripts;
+  for (const Expr& subscript : element.operands) {
+    auto affine = affine_in(subscript, site.space.indices);
+    if (!affine) return false;
+    // Offsets are evaluated before the sweep, where the guard could not keep them from failing.
+    if (site.is_guarded() && EffectAnalysis(builder.program).of(subscript).can_fail) return false;
+    subscripts.push_back(std::move(*affine));
+  }
+  auto hoist = [&](Term& term) {
+    if (term.rest && term.rest->op != Op::variable)
+      term.rest = builder.read(builder.hold(*term.rest));
+  };
+  for (std::size_t d = 0; d < subscripts.size(); ++d) {
+    hoist(subscripts[d].offset);
+    for (Term& factor : subscripts[d].factors) {
+      if (factor.rest && factor.constant != 0) factor = {0, factor.expr()};
+      hoist(factor);
+    }
+    element.operands[d] = subscripts[d].expr(builder.program, site.space.indices);
+  }
+  return true;
+}
+
+Expr lower_element(Builder& builder, Expr element, const Site& site) {
+  if (!normalise_subscripts(builder, element, site)) return lower_gather(builder, element, site);
+  // The runtime checks the box of an unguarded read before the sweep. Under a guard only the kernel
+  // knows which indices are really read.
+  if (!site.is_guarded() || at_own_index(builder, element, site.space)) return element;
+  const Array& array = builder.program.arrays[array_of(element)];
+  const Expr checked =
+      select(has_border(array, Border::none),
+             checked_position(builder, array.region, element.operands, quoted(array), element.span),
+             integer(0));
+  return after(checked, element);
+}
+
+}  // namespace tessel::lower

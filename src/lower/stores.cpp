@@ -1,0 +1,89 @@
+// Parallel statements. The owner of an element computes it, wherever the subscripts allow.
+
+#include <algorithm>
+
+#include "ir/affine.h"
+#include "lower/values.h"
+
+namespace tessel::lower {
+namespace {
+
+bool is_single_index(const tree::Domain& domain) {
+  const Expr& region = domain.region;
+  if (region.op != Op::range) return false;
+  const auto low = constant_of(region.operands[0]), high = constant_of(region.operands[1]);
+  return low && high && *high - *low == 1;
+}
+
+/// Whether no two indices store to one element, and each tile's indices form a box.
+bool is_one_to_one(const Expr& target, const tree::Domain& domain) {
+  std::set<int> seen;
+  for (const Expr& subscript : target.operands) {
+    const auto affine = affine_in(subscript, domain.indices);
+    if (!affine || affine->dimensions().size() > 1) return false;
+    for (int d : affine->dimensions())
+      if (!affine->factors[d].rest) seen.insert(d);
+  }
+  return seen.size() == domain.indices.size() || is_single_index(domain);
+}
+
+Expr position_stored(const Builder& builder, const Expr& target) {
+  const Array& array = builder.program.arrays[array_of(target)];
+  return checked_position(builder, array.region, target.operands, "`" + array.info.name + "`",
+                          target.span);
+}
+
+void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& site) {
+  const std::string name = builder.program.arrays[array_of(target)].info.name;
+  const ArrayId positions =
+      builder.materialise("the subscripts of " + name, site.space,
+                          select(site.guard, position_stored(builder, target), integer(-1)));
+  const ArrayId values =
+      builder.materialise("the values stored in " + name, site.space, std::move(value), site.guard);
+  builder.emit(Scatter{values, positions, array_of(target)});
+}
+
+void emit_in_place(Builder& builder, const Expr& target, Expr value, Site site) {
+  const Array& array = builder.program.arrays[array_of(target)];
+  const bool whole = array.region.axes == site.space.region.axes &&
+                     same(target, builder.at_index(array_of(target), site.space));
+  // Under a mask the runtime cannot check the target's box, so the kernel checks each index.
+  const bool checked_here = site.is_guarded() && !whole;
+  auto clashes = [&](const Expr& part) {
+    return part.op == Op::element && part.id == target.id && (checked_here || !same(part, target));
+  };
+
+  const std::string copy = "the new values of " + array.info.name;
+  if (contains(value, clashes) || contains(site.guard, clashes)) {
+    if (contains(site.guard, clashes))
+      site.guard =
+          builder.at_index(builder.materialise("a mask", site.space, site.guard), site.space);
+    const ArrayId values = builder.materialise(copy, site.space, std::move(value), site.guard);
+    if (whole && !site.is_guarded()) return builder.emit(Swap{array_of(target), values});
+    value = builder.at_index(values, site.space);
+  }
+  if (checked_here) {
+    const Region& region = builder.program.arrays[array_of(target)].region;
+    site.guard = both(site.guard, after(position_stored(builder, target),
+                                        is_inside(builder, region, target.operands)));
+  }
+  builder.emit_sweep(site.space, {Store{target, std::move(value)}, site.guard}, target);
+}
+
+}  // namespace
+
+void lower_parallel(Builder& builder, const tree::Domain& domain, Expr target, Expr value) {
+  const Site site = masked(builder, {lower_space(builder, domain)}, domain);
+  for (Expr& subscript : target.operands) {
+    // A subscript that is the same for every index is read once, and then the store is affine.
+    const bool uniform = !site.is_guarded() && !uses(subscript, domain.indices);
+    subscript = lower_value(builder, std::move(subscript), uniform ? Site{} : site);
+  }
+  value = lower_value(builder, std::move(value), site);
+  if (is_one_to_one(target, domain) && normalise_subscripts(builder, target, site))
+    emit_in_place(builder, target, std::move(value), site);
+  else
+    emit_scatter(builder, target, std::move(value), site);
+}
+
+}  // namespace tessel::lower

@@ -1,0 +1,90 @@
+#include "lower/survey.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "ir/expressions.h"
+
+namespace tessel::lower {
+namespace {
+
+bool reads_array(const tree::Stmt& stmt) {
+  bool found = false;
+  ir::for_each_expression(stmt, [&](const tree::Expr& expr) { found |= ir::names_array(expr); });
+  return found;
+}
+
+bool is_scalar(const tree::Stmt& stmt, bool in_loop) {
+  auto all = [](const tree::Block& block, bool inside) {
+    return std::ranges::all_of(block, [=](const tree::Stmt& s) { return is_scalar(s, inside); });
+  };
+  return !reads_array(stmt) &&
+         match(
+             stmt.node, [](const tree::Declare&) { return true; },
+             [](const tree::Assign&) { return true; },
+             [&](const tree::If& s) { return all(s.then, in_loop) && all(s.otherwise, in_loop); },
+             [&](const tree::Loop& s) {
+               return !s.iterate && s.prelude.empty() && all(s.body, true);
+             },
+             [&](const tree::Break&) { return in_loop; },
+             [&](const tree::Continue&) { return in_loop; }, [](const auto&) { return false; });
+}
+
+}  // namespace
+
+Survey::Survey(const tree::Program& program) : program_(program) {
+  auto note = [&](const tree::Stmt& stmt) {
+    if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
+      assigned_.insert(ir::root_of(assign->target));
+    if (std::holds_alternative<tree::Loop>(stmt.node))
+      ir::walk(stmt, [&](const tree::Stmt& inner) {
+        if (const auto* store = std::get_if<tree::Parallel>(&inner.node))
+          changed_in_loop_.insert(store->array);
+      });
+  };
+  ir::walk(program.main, note);
+  for (tree::FunctionId id : program.functions.ids()) {
+    ir::walk(program.functions[id].body, note);
+    if (reached_from(program.functions[id].body).contains(id)) recursive_.insert(id);
+  }
+}
+
+std::set<tree::FunctionId> Survey::reached_from(const tree::Block& block) const {
+  std::set<tree::FunctionId> reached;
+  std::vector pending{&block};
+  while (!pending.empty()) {
+    const tree::Block* next = pending.back();
+    pending.pop_back();
+    ir::walk(*next, [&](const tree::Stmt& stmt) {
+      const auto* call = std::get_if<tree::Call>(&stmt.node);
+      if (call && reached.insert(call->function).second)
+        pending.push_back(&program_.functions[call->function].body);
+    });
+  }
+  return reached;
+}
+
+bool Survey::any_reached(const tree::Stmt& stmt, bool (*wanted)(const tree::Stmt&)) const {
+  bool found = false;
+  auto test = [&](const tree::Stmt& inner) { found |= wanted(inner); };
+  ir::walk(stmt, test);
+  for (tree::FunctionId id : reached_from({stmt})) ir::walk(program_.functions[id].body, test);
+  return found;
+}
+
+bool Survey::holds_iterate(const tree::Stmt& stmt) const {
+  return any_reached(stmt, [](const tree::Stmt& inner) {
+    const auto* loop = std::get_if<tree::Loop>(&inner.node);
+    return loop && loop->iterate;
+  });
+}
+
+bool Survey::has_parallel_work(const tree::Stmt& stmt) const {
+  return any_reached(stmt, [](const tree::Stmt& inner) {
+    return std::holds_alternative<tree::Parallel>(inner.node) || reads_array(inner);
+  });
+}
+
+bool is_scalar_code(const tree::Stmt& stmt) { return is_scalar(stmt, false); }
+
+}  // namespace tessel::lower

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <set>
+
+#include "tree/program.h"
+
+namespace tessel::lower {
+
+/// Facts about a whole checked program, which lowering needs before it has reached their cause.
+class Survey {
+ public:
+  explicit Survey(const tree::Program& program);
+
+  bool is_assigned(tree::VariableId variable) const { return assigned_.contains(variable); }
+  bool is_recursive(tree::FunctionId function) const { return recursive_.contains(function); }
+  bool changes_in_loop(tree::ArrayId array) const { return changed_in_loop_.contains(array); }
+
+  /// These look into the functions that the statement calls.
+  bool holds_iterate(const tree::Stmt& stmt) const;
+  bool has_parallel_work(const tree::Stmt& stmt) const;
+
+ private:
+  std::set<tree::FunctionId> reached_from(const tree::Block& block) const;
+  bool any_reached(const tree::Stmt& stmt, bool (*wanted)(const tree::Stmt&)) const;
+
+  const tree::Program& program_;
+  std::set<tree::VariableId> assigned_;
+  std::set<tree::FunctionId> recursive_;
+  std::set<tree::ArrayId> changed_in_loop_;
+};
+
+/// Whether the statement can be scalar code: it names no array, has no effect but on variables,
+/// and control leaves it only at its end.
+bool is_scalar_code(const tree::Stmt& stmt);
+
+}  // namespace tessel::lower

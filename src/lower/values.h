@@ -1,0 +1,58 @@
+// Lowering of expressions whose names are already those of the IR. What an expression cannot do
+// inside a kernel (reductions, gathers, products) is emitted before it, and it reads the result.
+#pragma once
+
+#include "lower/builder.h"
+
+namespace tessel::lower {
+
+/// Where an expression is evaluated: at the indices of `space` for which `guard` holds.
+struct Site {
+  Space space;
+  Expr guard = boolean(true);
+
+  bool is_scalar() const { return space.indices.empty(); }
+  bool is_guarded() const { return constant_of(guard) != 1; }
+};
+
+Expr lower_value(Builder& builder, Expr expr, const Site& site = {});
+
+/// The domain's indices and region. Its mask is left to the caller.
+Space lower_space(Builder& builder, const tree::Domain& domain);
+
+/// Narrows the site by the domain's mask.
+Site masked(Builder& builder, Site site, const tree::Domain& domain);
+
+// elements.cpp
+
+/// Reads an element whose subscripts are lowered: in place if they are affine, else by a gather.
+Expr lower_element(Builder& builder, Expr element, const Site& site);
+
+/// Puts affine subscripts in normal form. Returns false, having changed nothing, for others.
+bool normalise_subscripts(Builder& builder, Expr& element, const Site& site);
+
+/// Whether the subscripts are an index of the region.
+Expr is_inside(const Builder& builder, const Region& region, const std::vector<Expr>& subscripts);
+
+/// The row-major position of the subscripts in the region. It fails, with a message that calls the
+/// region `what`, if they are not an index of it.
+Expr checked_position(const Builder& builder, const Region& region,
+                      const std::vector<Expr>& subscripts, const std::string& what, Span span);
+
+// stores.cpp
+
+void lower_parallel(Builder& builder, const tree::Domain& domain, Expr target, Expr value);
+
+// reductions.cpp
+
+Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site);
+
+/// Gives every process the value of one element, in a round that it can share with reductions.
+Expr lower_single_element(Builder& builder, Expr element);
+
+// products.cpp
+
+/// If the reduction is a sum of products over an operator, emits it as a Product.
+std::optional<Expr> lower_product(Builder& builder, const Expr& expr, const Site& site);
+
+}  // namespace tessel::lower

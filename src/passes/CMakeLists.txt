@@ -1,0 +1,1 @@
+tessel_component(passes tessel_ir)

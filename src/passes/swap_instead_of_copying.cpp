@@ -1,0 +1,33 @@
+#include "ir/affine.h"
+#include "ir/expressions.h"
+#include "ir/liveness.h"
+#include "ir/traverse.h"
+#include "passes/passes.h"
+
+namespace tessel::passes {
+
+using namespace ir;
+
+void swap_instead_of_copying(Program& program) {
+  const Liveness liveness(program);
+  auto is_plain = [&](ArrayId id) {
+    const Array& array = program.arrays[id];
+    return !array.product && !array.info.is_operator && array.info.storage != Storage::sparse;
+  };
+  for_each_block(program, [&](Block& block) {
+    for (Statement& statement : block) {
+      const auto* sweep = statement.as<Sweep>();
+      const auto target =
+          sweep ? overwritten_by(program, sweep->tasks[0], sweep->region) : std::nullopt;
+      if (!target) continue;
+      const Expr& value = std::get<Store>(sweep->tasks[0].work).value;
+      if (value.op != Op::element || !is_aligned(program, value, sweep->region)) continue;
+      const ArrayId source = array_of(value);
+      if (source != *target && is_plain(source) && is_plain(*target) &&
+          !liveness.after(statement).contains(source))
+        statement.node = Swap{*target, source};
+    }
+  });
+}
+
+}  // namespace tessel::passes
