@@ -1,0 +1,205 @@
+#include "check/reduction_uses.h"
+
+#include <algorithm>
+
+#include "check/builtins.h"
+#include "check/expressions.h"
+#include "check/facts.h"
+#include "check/frames.h"
+#include "check/names.h"
+#include "check/reductions.h"
+#include "check/regions.h"
+
+namespace tessel::check {
+namespace {
+
+using Kind = Syntax::Kind;
+using Form = tree::Reduce::Form;
+
+struct Use {
+  const Syntax* name;
+  const Syntax* bracket = nullptr;
+  std::span<const Syntax> parameters, inputs;
+};
+
+Use take_apart(const Syntax& call) {
+  Use use{.name = &call.operands[0], .inputs = std::span(call.operands).subspan(1)};
+  if (use.name->kind == Kind::subscript) {
+    use.bracket = &use.name->operands[1];
+    use.name = &use.name->operands[0];
+  }
+  if (use.name->kind == Kind::call) {
+    use.parameters = std::span(use.name->operands).subspan(1);
+    use.name = &use.name->operands[0];
+  }
+  return use;
+}
+
+Expr fold(Context& context, ReductionName reduction, const Frame& frame, Arguments arguments,
+          Span span) {
+  const Binding binding =
+      bind_arguments(context, signature_of(reduction), std::move(arguments), span);
+  tree::Reduce use{.reduction = instantiate(context, reduction, binding, span),
+                   .domain = domain_of(frame)};
+  const tree::Reduction& checked = context.program.reductions[use.reduction];
+  for (Expr& value : values_of(binding))
+    (use.parameters.size() < checked.parameters.size() ? use.parameters : use.inputs)
+        .push_back(std::move(value));
+  for (const Expr& parameter : use.parameters)
+    require_uniform(context, parameter, "a reduction's parameter");
+  if (checked.sees_index) {
+    std::vector<Expr> index = read_variables(context, frame.indices);
+    use.inputs.push_back(index.size() == 1 ? index[0]
+                                           : flatten(context, frame.region->box, std::move(index)));
+  }
+  return {.op = Op::reduce, .type = checked.result, .span = span, .reduce = {std::move(use)}};
+}
+
+/// A use, checked as if it were a fold.
+struct Checked {
+  Expr fold;
+  Frame frame;
+  std::optional<std::vector<Expr>> keys;
+};
+
+Checked check_use(Context& context, const Syntax& call) {
+  const Use use = take_apart(call);
+  const Entity named = look_up(context, name_of(*use.name), Wanted::callable).entity;
+  const ReductionName* reduction = std::get_if<ReductionName>(&named);
+  if (!reduction)
+    throw Mistake("wrong-kind", use.name->span, "`{}` is {}, not a reduction", use.name->text,
+                  describe(named));
+  const syntax::Reduction& written = *reduction->syntax;
+  Arguments arguments = check_arguments(context, written.name, written.parameters, use.parameters,
+                                        call.operands[0].span, "parameter");
+
+  Pushed scope(context.names.scopes);
+  Pushed frame(context.frames, {.is_reduction = true});
+  const Syntax* key = use.bracket ? check_domain(context, *use.bracket) : nullptr;
+  for (auto& input :
+       check_arguments(context, written.name, written.inputs, use.inputs, call.span, "input"))
+    arguments.push_back(std::move(input));
+  if (!frame->region)
+    throw Mistake("no-region", call.span, "`{}` has no region to run over", use.name->text)
+        .note(
+            "without brackets it runs over the first array that its inputs read without subscripts")
+        .help(fmt::format("name one, as in `{}[i in 0..n](...)`", use.name->text));
+  Checked checked{fold(context, *reduction, *frame, std::move(arguments), call.span)};
+  if (key) checked.keys = to_integers(context, check_value(context, *key), "a key");
+  if (frame->doubtful_read && find_free_index(context, checked.fold))
+    throw Mistake("ambiguous-index", *frame->doubtful_read,
+                  "{} could be read at the reduction's index or at the statement's",
+                  quote(context, *frame->doubtful_read))
+        .help("name the indices, and give it a subscript");
+  checked.frame = *frame;
+  return checked;
+}
+
+/// A keyed reduction or a scan fills a statement's region. Anywhere else it is computed first.
+Expr place(Context& context, const Frame& outer, Expr result, bool in_place) {
+  const Span span = result.span;
+  return in_place && !outer.is_reduction
+             ? result
+             : store_hidden(context, outer, {"", span}, std::move(result));
+}
+
+Expr check_keyed(Context& context, Checked checked, Span span) {
+  if (context.frames.empty() || !context.frames.back().region)
+    throw Mistake("no-region", span, "a reduction by key needs the region of its keys")
+        .help("put it before the statement, as in `[Stations] bias = mean[Rays per station](e)`");
+  const Frame& outer = context.frames.back();
+  if (checked.keys->size() != outer.indices.size())
+    throw Mistake("rank-mismatch", span, "the key has {}, but the statement's region has {}",
+                  counted(checked.keys->size(), "number"),
+                  counted(outer.indices.size(), "dimension"));
+  const Expr* index = find_free_index(context, checked.fold);
+  for (const Expr& key : *checked.keys)
+    index = index ? index : find_free_index(context, key, checked.frame.indices);
+  if (index)
+    throw Mistake("outer-index", index->span, "a reduction by key cannot use the statement's index")
+        .help("the key plays that part: `mean[Rays per station](e - offset[station])`");
+  make_keyed(context, checked.fold, std::move(*checked.keys), outer);
+  return place(context, outer, std::move(checked.fold), true);
+}
+
+/// The indices of `outer` that the scan over `inner` runs along.
+std::vector<VariableId> scanned_indices(const Frame& outer, const Frame& inner, Span span) {
+  auto is_outer = [&](VariableId index) { return std::ranges::count(outer.indices, index) > 0; };
+  std::vector<VariableId> along = inner.replaced;
+  if (along.empty() || !std::ranges::all_of(along, is_outer)) {
+    if (inner.indices.size() == outer.indices.size()) return outer.indices;
+    along.clear();
+    for (const Expr& part : inner.region->parts)
+      for (VariableId index : indices_over(outer, part)) along.push_back(index);
+  }
+  if (std::set(along.begin(), along.end()).size() == inner.indices.size()) return along;
+  throw Mistake("scan-direction", span,
+                "it is not clear which of the statement's dimensions this scan runs along")
+      .help("name it: `[(i, j) in Grid] total = scan sum[j](a)`");
+}
+
+}  // namespace
+
+bool is_reduction_use(const Context& context, const Syntax& call) {
+  const Use use = take_apart(call);
+  if (use.name->kind != Kind::name) return false;
+  if (use.name != &call.operands[0]) return true;
+  const Symbol* symbol = find_symbol(context, use.name->text, Wanted::callable);
+  const ReductionName* reduction = symbol ? std::get_if<ReductionName>(&symbol->entity) : nullptr;
+  // `min(a)` is a reduction and `min(a, b)` a builtin.
+  return reduction && (use.inputs.size() == reduction->syntax->inputs.size() ||
+                       !std::ranges::count(builtin_names(), reduction->syntax->name.text));
+}
+
+Expr check_fold(Context& context, const Syntax& call) {
+  Checked checked = check_use(context, call);
+  return checked.keys ? check_keyed(context, std::move(checked), call.span)
+                      : std::move(checked.fold);
+}
+
+Expr check_scan(Context& context, const Syntax& scan) {
+  const Syntax& call = scan.operands[0];
+  if (call.kind != Kind::call || !is_reduction_use(context, call))
+    throw Mistake("wrong-kind", call.span, "`scan` must be followed by a reduction")
+        .help("as in `scan sum[Rays](e)`");
+  Checked checked = check_use(context, call);
+  if (checked.keys) throw Mistake("misplaced", scan.span, "a scan cannot have a key");
+  if (context.frames.empty())
+    throw Mistake("array-as-value", scan.span,
+                  "a scan gives a whole array, but one value is needed here")
+        .help("assign it to an array");
+  if (!context.frames.back().region)
+    close_frame(context, context.frames.back(), *checked.frame.region, scan.span);
+  Frame outer = context.frames.back();
+  const std::vector<VariableId> along = scanned_indices(outer, checked.frame, scan.span);
+  checked.fold.reduce[0].form = scan.text.empty() ? Form::scan : Form::exclusive_scan;
+  checked.fold.reduce[0].at = read_variables(context, along);
+
+  // If the statement covers only part of the scan, all of the scan is computed first.
+  std::vector<Expr> ranges;
+  for (std::size_t d = 0; d < outer.indices.size(); ++d) {
+    const std::size_t inner = std::ranges::find(along, outer.indices[d]) - along.begin();
+    ranges.push_back(inner < along.size() ? axis(checked.frame.region->box, inner)
+                                          : axis(outer.region->box, d));
+  }
+  const Expr box = product(std::move(ranges));
+  const bool in_place = numbers_of(context, box) == numbers_of(context, outer.region->box);
+  if (!in_place) outer = {Region::whole(box), outer.indices};
+  return place(context, outer, std::move(checked.fold), in_place);
+}
+
+Expr fold_with_library(Context& context, std::string_view name, const Frame& frame, Expr input,
+                       Span span) {
+  return fold(context, std::get<ReductionName>(context.prelude->scope.find(name)->second.entity),
+              frame, {Whole{std::move(input), {}, span}}, span);
+}
+
+void make_keyed(const Context& context, Expr& fold, std::vector<Expr> keys, const Frame& outer) {
+  tree::Reduce& use = fold.reduce[0];
+  use.form = Form::keyed;
+  use.keys = std::move(keys);
+  use.key_region = {outer.region->box};
+  use.at = read_variables(context, outer.indices);
+}
+
+}  // namespace tessel::check
