@@ -31,3 +31,6 @@ if(TESSEL_FUZZ)
 endif()
 
 include(cmake/install.cmake)
+if(TESSEL_TESTS)
+  add_subdirectory(bench)
+endif()
