@@ -48,10 +48,10 @@ class ArrayFiles {
 
   /// The paths written so far, each once.
   const std::vector<std::string>& outputs() const { return outputs_; }
-
- private:
+  /// Adds one, such as one written before the job was resumed.
   void note_output(const files::Location& location);
 
+ private:
   collectives::Team& team_;
   job::Host& host_;
   std::set<std::string> noted_;

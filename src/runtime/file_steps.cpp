@@ -99,8 +99,6 @@ void run_step(Worker& worker, const plan::Write& write) {
     sparse::write_entries(worker.files, location, declared, instance.sparse->sorted(worker.team));
   else
     worker.files.write(location, declared, worker.instances.dense(instance));
-  if (std::ranges::count(worker.outputs, location.path) == 0)
-    worker.outputs.push_back(location.path);
 }
 
 }  // namespace tessel::runtime

@@ -108,7 +108,7 @@ std::string encode_control(Worker& worker, std::vector<SavedInstance> instances)
   control.progress.value.earlier_rounds += worker.team.rounds();
   for (const Caller& caller : worker.stack)
     control.stack.push_back({caller.call.value, caller.slots, serials_of(caller.arrays)});
-  control.outputs = worker.outputs;
+  control.outputs = worker.files.outputs();
   return encoding::encode(control);
 }
 
@@ -245,7 +245,7 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
   };
   const auto control = decode<Control>(from_tile_0(kControlKey));
   worker.progress = control.progress.value;
-  worker.outputs = control.outputs;
+  for (const std::string& path : control.outputs) worker.files.note_output({path});
   const Bytes frame = from_tile_0(kFrameKey);
   TESSEL_CHECK(frame.size() == worker.frame.bytes().size(), "a checkpoint is of another program");
   std::ranges::copy(frame, worker.frame.bytes().begin());

@@ -2,7 +2,6 @@
 
 #include <array>
 #include <memory>
-#include <string>
 #include <vector>
 
 #include "arrays/array_files.h"
@@ -74,7 +73,6 @@ struct Worker {
   Frame frame;
   Instances instances;
   std::vector<Caller> stack;
-  std::vector<std::string> outputs;  // The paths written so far.
 
   Products products;
 

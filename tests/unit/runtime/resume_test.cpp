@@ -1,0 +1,186 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+#include <set>
+
+#include "check/check.h"
+#include "compiler/compiler.h"
+#include "files/writer.h"
+#include "recorder.h"
+#include "runtime/run.h"
+#include "support/workers.h"
+#include "temporary_directory.h"
+
+namespace tessel::runtime {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::EndsWith;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+constexpr int kTiles = 7;
+
+class Resume : public ::testing::Test {
+ protected:
+  void compile(const std::string& text) {
+    job_.executable = compiler::build(compiler::compile(check::check_program("test.tsl", text)),
+                                      compiler::Processors::this_machine);
+    job_.input_directory = job_.output_directory = directory_.path;
+    job_.tiles = kTiles;
+    whole_log_ = run(3, "", "whole");
+  }
+
+  /// Returns the log, which ends with the summary or the error.
+  std::string run(int workers, const fs::path& from, const fs::path& name) {
+    const fs::path to = directory_.path / name;
+    fs::create_directory(to);
+    job_.processes = workers;
+    job_.threads = workers == 2 ? 3 : 1;
+    EXPECT_TRUE(testing::Launch({workers}).run([&](transport::Endpoint& endpoint) {
+      Recorder host(collectives::Ownership(kTiles, workers).tiles_of(endpoint.rank()), from, to);
+      try {
+        runtime::run(job_, endpoint, host);
+      } catch (const UserError& error) {
+        if (endpoint.rank() == 0) host.log(error.what());
+      }
+    }));
+    return read_file(to / "log");
+  }
+
+  fs::path snapshot(int iteration) const {
+    return directory_.path / "whole" / std::to_string(iteration);
+  }
+
+  /// With another number of workers each time.
+  void expect_same_end_from_every_snapshot(int iterations) {
+    for (int iteration = 1; iteration <= iterations; ++iteration) {
+      const std::string log =
+          run(1 + iteration % kTiles, snapshot(iteration), fmt::format("from-{}", iteration));
+      EXPECT_THAT(whole_log_, EndsWith(log)) << "from iteration " << iteration;
+    }
+  }
+
+  /// Of the pieces that are in no other snapshot.
+  std::size_t new_bytes(int iteration) const {
+    std::size_t bytes = 0;
+    for (const auto& file : fs::recursive_directory_iterator(snapshot(iteration)))
+      if (file.is_regular_file() && file.hard_link_count() == 1) bytes += file.file_size();
+    return bytes;
+  }
+  std::size_t all_bytes(int iteration) const {
+    std::size_t bytes = 0;
+    for (const auto& file : fs::recursive_directory_iterator(snapshot(iteration)))
+      if (file.is_regular_file()) bytes += file.file_size();
+    return bytes;
+  }
+
+  TemporaryDirectory directory_;
+  job::Job job_;
+  std::string whole_log_;
+};
+
+TEST_F(Resume, StencilsSwapsAndScatters) {
+  compile(R"(
+    region Grid = [0..150, 0..140]
+    var a: [Grid] f64 border wrap
+    var p, r: [Grid] f64 border 0.5
+    var bins: [0..11] int
+    [(i, j) in Grid] a = random(1, i * 1000 + j)
+    iterate k in 0..8 {
+      [Grid] a = 0.3 * a@(1, 1) + 0.7 * a@(-2, 0)
+      [Grid] p = r + a - 0.5 * p
+      let q = sum[Grid](p * (p@(1, 0) + p@(0, -1)))
+      [Grid] r = r / 2 + p / q
+      [(i, j) in Grid] bins[int(a * 1000) % 11] = i + j + k
+      print "{q} {sum(r)} {sum(bins)}"
+    })");
+  EXPECT_THAT(whole_log_, HasSubstr("8 iterations"));
+  expect_same_end_from_every_snapshot(8);
+}
+
+TEST_F(Resume, InsideARecursion) {
+  compile(R"(
+    fn coarsen<R>(x: [R] f64, depth: int) -> f64 {
+      let n = size(R)
+      var y: [0..n / 2] f64 border clamp
+      [i in 0..n / 2] y = x[2 * i] + x[2 * i + 1] / 3
+      iterate k in 0..2 { y = y@(1) / 2 + y }
+      var below = 0.0
+      if depth > 0 { below = coarsen(y, depth - 1) }
+      iterate k in 0..1 { y += below }
+      print "{depth}: {sum(y)}"
+      return sum(x) / 7 + sum(y)
+    }
+    var x: [0..999] f64
+    [i in 0..999] x = random(2, i)
+    print "{coarsen(x, 3)}")");
+  EXPECT_THAT(whole_log_, HasSubstr("12 iterations"));
+  expect_same_end_from_every_snapshot(12);
+}
+
+TEST_F(Resume, LayoutsThatDependOnEarlierOnesGiveTheSameBits) {
+  compile(R"(
+    iterate k in 0..12 {
+      var total = 0.0
+      for n in 0..9 {
+        total += sum[i in 37 * n..3000 + 211 * ((k * 7 + n) % 50)](random(3, i) * 10.0^(i % 9))
+      }
+      print "{total}"
+    })");
+  EXPECT_THAT(whole_log_, HasSubstr("12 iterations"));
+  expect_same_end_from_every_snapshot(12);
+}
+
+TEST_F(Resume, OnlyLiveTilesThatChangedAreStored) {
+  std::vector<double> values(70000);
+  std::iota(values.begin(), values.end(), 0);
+  files::write_array({directory_.path / "given.npy"}, {"given", Type::real(), {70000}},
+                     reinterpret_cast<const std::byte*>(values.data()));
+  compile(R"(
+    region Line = [0..70000]
+    input given: [Line] f64
+    var fixed, dead, history: [Line] f64
+    [i in Line] fixed = random(4, i)
+    iterate k in 0..5 {
+      [Line] dead = given * k + fixed
+      history[k] = sum[i in Line](dead[69999 - i] * fixed)
+    }
+    print "{sum(history)}")");
+  const std::size_t tile = 80000, small = 10000;
+  EXPECT_LT(all_bytes(3), kTiles * tile + tile + small);
+  EXPECT_LT(new_bytes(3), tile + small);
+  expect_same_end_from_every_snapshot(5);
+}
+
+TEST_F(Resume, DataFromAFileThatTheJobWritesIsState) {
+  compile(R"(
+    var a, b: [0..50] int
+    iterate k in 0..4 {
+      [i in 0..50] a = 3 * b + i + k
+      write a to "scratch.npy"
+      read b from "scratch.npy"
+      write a to "other{k}.npy"
+      a = 0
+      write a to "scratch.npy"
+    }
+    print "{sum(b)}")");
+  EXPECT_THAT(whole_log_, HasSubstr("4 iterations"));
+  EXPECT_THAT(whole_log_, Not(HasSubstr("took scratch")));
+  expect_same_end_from_every_snapshot(4);
+}
+
+TEST_F(Resume, AFaultThatOnlyOneWorkerHadSeenIsNotLost) {
+  compile(R"(
+    var a: [0..100] int
+    iterate k in 0..5 {
+      [i in 0..100] a += 10 / (i + 1000 * k - 1090)
+    }
+    print "{sum(a)}")");
+  EXPECT_THAT(whole_log_, HasSubstr("at index 90"));
+  EXPECT_THAT(whole_log_, ::testing::StartsWith("error"));
+  expect_same_end_from_every_snapshot(5);
+}
+
+}  // namespace
+}  // namespace tessel::runtime
