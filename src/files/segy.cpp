@@ -46,7 +46,9 @@ Shape geometry(segy_file* segy, int traces, long start, int trace_bytes) {
       segy_lines_count(segy, SEGY_TR_INLINE, SEGY_TR_CROSSLINE, sorting, offsets, &inlines,
                        &crosslines, start, trace_bytes))
     return {};
-  if (sorting == SEGY_CROSSLINE_SORTING) std::swap(inlines, crosslines);
+  // A single line is sorted both ways, so it keeps the usual order.
+  if (sorting == SEGY_CROSSLINE_SORTING && inlines > 1 && crosslines > 1)
+    std::swap(inlines, crosslines);
   const Shape cube{inlines, crosslines, offsets};
   return volume(cube) == traces ? cube : Shape{};
 }
