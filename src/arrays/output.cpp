@@ -144,7 +144,10 @@ void Output::attempt(const std::function<void()>& action) {
 
 void Output::write(const Array& array) {
   if (array.region().size() == 0) return;
-  if (!is_shared() || !has_long_runs(array)) return write_by_exchange(array);
+  const std::string way = std::getenv("TESSEL_WRITE") ? std::getenv("TESSEL_WRITE") : "";
+  if (way == "map" && writer_) writer_->map();
+  if (way == "exchange" || !is_shared() || (way.empty() && !has_long_runs(array)))
+    return write_by_exchange(array);
   for (const Tile& tile : array.tiles()) attempt([&] { write_tile(array, tile); });
 }
 
