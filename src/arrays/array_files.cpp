@@ -115,7 +115,7 @@ void ArrayFiles::write(const files::Location& location, const files::Declared& d
     return write_entries(location, declared, [&](const files::EntryVisitor& visit) {
       visit_nonzeros(declared, array, visit);
     });
-  Output output(team_, location, declared, host_.saves());
+  Output output(team_, location, declared, host_.saves(), {.dense = true});
   output.write(array);
   output.publish();
   note_output(location);
@@ -126,7 +126,8 @@ void ArrayFiles::write_entries(const files::Location& location, const files::Dec
   std::int64_t own = 0;
   own_entries([&](const files::Entries& entries) { own += entries.size(); });
   const std::int64_t first = collectives::exclusive_sums(team_, {&own, 1})[0];
-  Output output(team_, location, declared, host_.saves(), collectives::sum_of_all(team_, own));
+  Output output(team_, location, declared, host_.saves(),
+                {.entries = collectives::sum_of_all(team_, own)});
   output.write_entries(first, own_entries);
   output.publish();
   note_output(location);

@@ -107,7 +107,7 @@ Stretch own_stretch(const Array& array) {
 }  // namespace
 
 Output::Output(collectives::Team& team, const files::Location& location,
-               const files::Declared& declared, bool durable, std::int64_t entries)
+               const files::Declared& declared, bool durable, files::DraftOptions options)
     : team_(team),
       element_bytes_(size_of(declared.element)),
       durability_(durable ? Durability::synced : Durability::cached) {
@@ -118,8 +118,8 @@ Output::Output(collectives::Team& team, const files::Location& location,
   together(team, [&] {
     if (team.rank() != 0) return;
     // A job that saves needs drafts with names, by which a later epoch can remove them.
-    const bool anonymous = !durable && team.endpoint().placement().machines() == 1;
-    draft_.emplace(location, declared, files::DraftOptions{entries, anonymous});
+    options.one_machine = !durable && team.endpoint().placement().machines() == 1;
+    draft_.emplace(location, declared, options);
     maker = {draft_->address(), durable ? kernel_id() : 0};
   });
   const Bytes sent = collectives::broadcast(team, 0, std::as_bytes(std::span(&maker, 1)));
@@ -144,10 +144,7 @@ void Output::attempt(const std::function<void()>& action) {
 
 void Output::write(const Array& array) {
   if (array.region().size() == 0) return;
-  const std::string way = std::getenv("TESSEL_WRITE") ? std::getenv("TESSEL_WRITE") : "";
-  if (way == "map" && writer_) writer_->map();
-  if (way == "exchange" || !is_shared() || (way.empty() && !has_long_runs(array)))
-    return write_by_exchange(array);
+  if (!is_shared() || !has_long_runs(array)) return write_by_exchange(array);
   for (const Tile& tile : array.tiles()) attempt([&] { write_tile(array, tile); });
 }
 

@@ -16,9 +16,8 @@ namespace tessel::arrays {
 /// share no directory, and the values flow to rank 0 a few megabytes at a time.
 class Output {
  public:
-  /// `entries` is the total, for a format that lists them.
   Output(collectives::Team& team, const files::Location& location, const files::Declared& declared,
-         bool durable, std::int64_t entries = 0);
+         bool durable, files::DraftOptions options);
 
   void write(const Array& array);
 

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -47,7 +46,6 @@ std::int64_t start_file(const Temporary& draft, const Location& location, const 
   const std::string header = npy_header(array.element, array.shape);
   draft.file().write(header);
   draft.file().resize(header.size() + bytes);
-  if (std::getenv("TESSEL_RESERVE")) fallocate(draft.file().get(), 0, 0, header.size() + bytes);
   return header.size();
 }
 
@@ -66,6 +64,7 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
     address_.entries = options.entries;
     address_.data_offset = start_file(*file_, location_, array_, options.entries);
   });
+  if (options.dense) fallocate(file_->file().get(), 0, 0, file_->file().size());  // Only a hint.
 }
 
 Draft::~Draft() = default;
@@ -88,7 +87,7 @@ Writer::Writer(const Location& location, Declared array, const DraftAddress& dra
       format_(format_of(location)),
       array_(std::move(array)),
       share_(share),
-      file_(FileDescriptor::open(draft.path, O_RDWR).release(), location.path),
+      file_(FileDescriptor::open(draft.path, O_WRONLY).release(), location.path),
       data_offset_(draft.data_offset),
       entries_(draft.entries),
       element_(element_of(array_.element)) {}
@@ -103,9 +102,6 @@ void Writer::write_run(std::int64_t first, std::int64_t count, const std::byte* 
     const std::byte* packed = pack(element_, elements + done * element_.bytes, length, buffer_);
     if (format_ == Format::segy)
       naming(location_, [&] { SegyWriter(array_).write_run(file_, position, length, packed); });
-    else if (mapping_)
-      std::memcpy(mapping_.get() + data_offset_ + position * item_bytes, packed,
-                  length * item_bytes);
     else
       file_.write_at(data_offset_ + position * item_bytes, {packed, length * item_bytes});
   }
@@ -126,19 +122,7 @@ void Writer::write_entries(std::int64_t first, const Entries& entries) {
   }
 }
 
-bool Writer::map() {
-  if (format_ != Format::npy && format_ != Format::hdf5) return false;
-  const std::int64_t size = file_.size();
-  // With its blocks allocated, a full disk cannot turn a store into SIGBUS.
-  if (fallocate(file_.get(), 0, 0, size) < 0) return false;
-  void* const start = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
-  if (start == MAP_FAILED) return false;
-  mapping_.reset(static_cast<std::byte*>(start), [size](std::byte* at) { munmap(at, size); });
-  return true;
-}
-
 void Writer::finish(Durability durability) {
-  mapping_.reset();
   if (format_ == Format::segy) SegyWriter(array_).write_trace_headers(file_, share_);
   if (durability == Durability::synced) file_.sync();
   // A network file system sends what it has cached, and reports errors, when a file is closed.

@@ -30,6 +30,8 @@ struct DraftOptions {
   /// Every Writer is on this machine. The draft then needs no name, so no crash can leave it
   /// behind.
   bool one_machine = false;
+  /// Every element will be written. Allocating the file's blocks all at once is then faster.
+  bool dense = false;
 };
 
 /// A hidden file beside the output, at first all zeros. Unless it is published, it is removed.
@@ -69,10 +71,6 @@ class Writer {
   /// places from `first` on in the list; otherwise `first` is ignored.
   void write_entries(std::int64_t first, const Entries& entries);
 
-  /// Makes `write_run` copy into a mapping of the file, which suits many short runs. Only for a
-  /// draft all of whose writers are on one machine. Returns false if the format does not allow it.
-  bool map();
-
   /// Once this returns, what was written is visible to the draft's maker.
   void finish(Durability durability);
 
@@ -85,7 +83,6 @@ class Writer {
   std::int64_t data_offset_, entries_;
   Element element_;
   Bytes buffer_;
-  std::shared_ptr<std::byte> mapping_;
 };
 
 /// Does all of that for an array that one process holds, packed in row-major order.
