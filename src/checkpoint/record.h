@@ -1,0 +1,86 @@
+// What a machine must remember about a job, besides the tiles.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "base/fields.h"
+
+namespace tessel::checkpoint {
+
+/// Drawn at random when a store is made, so a machine whose disk was erased is a new machine.
+using StoreId = std::uint64_t;
+
+struct Epoch {
+  std::uint32_t number = 0;
+  std::uint32_t tag = 0;  // Its coordinator's, so that two coordinators never share an epoch.
+  auto operator<=>(const Epoch&) const = default;
+  TESSEL_FIELDS(number, tag)
+};
+
+/// Iteration 0 stands for the start of the job, which needs no tiles.
+struct CheckpointId {
+  Epoch epoch;  // In which it was written.
+  std::int64_t iteration = 0;
+  auto operator<=>(const CheckpointId&) const = default;
+  TESSEL_FIELDS(epoch, iteration)
+};
+
+/// The tiles begin <= t < end.
+struct TileRun {
+  int begin = 0, end = 0;
+  bool empty() const { return begin >= end; }
+  bool contains(int tile) const { return begin <= tile && tile < end; }
+  auto operator<=>(const TileRun&) const = default;
+  TESSEL_FIELDS(begin, end)
+};
+
+/// A store seems to hold these tiles of this checkpoint. Only reading them proves it.
+struct Holding {
+  CheckpointId checkpoint;
+  TileRun tiles;
+  TESSEL_FIELDS(checkpoint, tiles)
+};
+
+/// The first tile below `tiles` that none of `runs` has.
+std::optional<int> first_gap(std::vector<TileRun> runs, int tiles);
+
+/// The part of a record that grows with the job, and so is written once an epoch, not once a save.
+struct Membership {
+  struct Share {
+    TileRun tiles;
+    int owner = 0, partner = 0;  // The two holders, as places in `names`.
+    TESSEL_FIELDS(tiles, owner, partner)
+  };
+  /// Whoever follows this record needs a majority of each council. The last is the epoch's own
+  /// machines. The others are those of the record before, until this one is on all its machines.
+  std::vector<std::vector<StoreId>> councils;
+  std::vector<std::string> names;  // Of the last council.
+  std::vector<Share> shares;
+  TESSEL_FIELDS(councils, names, shares)
+};
+
+/// Says that `checkpoint` is whole on two machines, and who may go on from it.
+struct Record {
+  Epoch epoch;
+  bool settled = false;  // It is on all the epoch's machines, so one council is left.
+  CheckpointId checkpoint;
+  Membership membership;
+
+  /// A later record supersedes an earlier one.
+  auto order() const { return std::tuple(epoch, settled, checkpoint); }
+  void settle();
+  TESSEL_FIELDS(epoch, settled, checkpoint, membership)
+};
+
+struct Pledge {
+  Epoch promised;  // The machine takes no part in an earlier epoch.
+  std::optional<Record> record;
+  TESSEL_FIELDS(promised, record)
+};
+
+}  // namespace tessel::checkpoint

@@ -1,0 +1,1 @@
+tessel_component(protocol tessel_checkpoint tessel_collectives)

@@ -1,0 +1,71 @@
+#include "protocol/audience.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace tessel::protocol {
+
+void Audience::attach(const Peer& client, const Attach& attach) {
+  silences_[client] = 0;
+  for (Event& event : std::exchange(untold_, {})) post_.send(client, std::move(event));
+  if (saved_ > attach.witnessed) post_.send(client, Event{Event::Kind::saved, saved_});
+  saved_ = std::max(saved_, attach.witnessed);
+  forget_lines(attach.logged_lines);
+  send_lines(client, 0);
+}
+
+void Audience::hear(const Peer& client, const Logged& logged) {
+  silences_[client] = 0;
+  forget_lines(logged.lines);
+}
+
+void Audience::tick() {
+  for (auto& [client, silence] : silences_) ++silence;
+  std::erase_if(silences_, [](const auto& client) { return client.second >= ticks::silence; });
+}
+
+void Audience::tell(Event event) {
+  constexpr std::size_t most_untold = 200;
+  bool is_save = event.kind == Event::Kind::saved;
+  if (is_save) saved_ = std::max(saved_, event.iteration);
+  if (!empty()) return broadcast(event);
+  if (is_save && !untold_.empty() && untold_.back().kind == event.kind) untold_.pop_back();
+  untold_.push_back(std::move(event));
+  if (untold_.size() > most_untold) untold_.pop_front();
+}
+
+void Audience::print(Lines lines) {
+  std::int64_t next = first_line_ + std::ssize(lines_);
+  // Rank 0 leaves out only lines that it has heard are in the log.
+  if (lines.first > next) forget_lines(next = lines.first);
+  std::size_t before = lines_.size();
+  for (std::size_t i = next - lines.first; i < lines.lines.size(); ++i) {
+    lines_.push_back(std::move(lines.lines[i]));
+  }
+  for (const auto& [client, silence] : silences_) send_lines(client, before);
+}
+
+void Audience::broadcast(const Message& message) {
+  for (const auto& [client, silence] : silences_) post_.send(client, message);
+}
+
+void Audience::forget_lines(std::int64_t logged) {
+  logged_ = std::max(logged_, logged);
+  lines_.erase(lines_.begin(), lines_.begin() + std::min(logged_ - first_line_, std::ssize(lines_)));
+  first_line_ = logged_;
+}
+
+void Audience::send_lines(const Peer& client, std::size_t from) {
+  constexpr std::size_t batch_bytes = 1 << 20;
+  while (from < lines_.size()) {
+    Lines batch{first_line_ + static_cast<std::int64_t>(from)};
+    for (std::size_t bytes = 0; from < lines_.size() && bytes < batch_bytes; ++from) {
+      batch.lines.push_back(lines_[from]);
+      bytes += sizeof(std::string) + lines_[from].size();
+    }
+    post_.send(client, std::move(batch));
+  }
+}
+
+}  // namespace tessel::protocol

@@ -1,0 +1,207 @@
+#include "protocol/choice.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "protocol/seating.h"
+
+namespace tessel::protocol {
+namespace {
+
+using Candidates = std::span<const Candidate>;
+using Council = std::vector<StoreId>;
+
+/// The latest record, passing over those of a side that fell behind during an even split.
+std::optional<Record> latest_record(Candidates candidates, const Circumstances& now) {
+  auto worth = [&](const Record& record) {
+    return std::pair(record.checkpoint.iteration >= now.witnessed, record.order());
+  };
+  const Record* latest = nullptr;
+  for (const Candidate& candidate : candidates) {
+    const auto& record = candidate.promise->record;
+    if (record && (!latest || worth(*record) > worth(*latest))) latest = &*record;
+  }
+  if (!latest) return std::nullopt;
+  Record whole = *latest;
+  if (whole.membership.councils.empty() && now.known) whole.membership = now.known->membership;
+  return whole;
+}
+
+/// Empty if `fit` may speak for `council`, and otherwise why not.
+///
+/// A node that has been restarted may have an old disk and not know it. It counts only beside a
+/// client, which knows what was announced, or when the whole council is there. An even split is
+/// decided by the client, or between two machines by the one that replaces the other.
+std::string quorum_lacking(const Council& council, Candidates fit, const Circumstances& now) {
+  std::set<StoreId> voters(council.begin(), council.end());
+  std::size_t present = 0, current = 0;
+  bool newcomer = false;
+  for (const auto& [profile, promise, unfit] : fit) {
+    bool votes = voters.contains(profile->store);
+    present += votes;
+    current += votes && promise->current;
+    newcomer |= !votes && !promise->record;
+  }
+  if (present == council.size()) return {};
+  std::size_t counted = now.watched && now.all_have_arrived ? present : current;
+  bool breaks_tie = now.watched || (council.size() == 2 && newcomer);
+  if (2 * counted + breaks_tie > council.size()) return {};
+  return fmt::format(
+      "only {} of the {} machines that hold the job's record can vote, and a majority is needed; "
+      "bring the others back{}",
+      counted, council.size(), now.watched ? "" : ", or attach with the same `tessel run`");
+}
+
+std::vector<Source> sources_of(const CheckpointId& checkpoint, Candidates candidates) {
+  std::vector<Source> sources;
+  for (const auto& [profile, promise, unfit] : candidates) {
+    for (const Holding& holding : promise->holdings) {
+      if (holding.checkpoint != checkpoint) continue;
+      sources.push_back({profile->peer, profile->dock, holding.tiles});
+    }
+  }
+  return sources;
+}
+
+/// Empty if every tile of `checkpoint` is within reach, and otherwise why not.
+std::string tiles_lacking(const JobTerms& job, const CheckpointId& checkpoint,
+                          Candidates candidates, const Circumstances& now) {
+  if (checkpoint.iteration == 0) return {};
+  if (now.damaged.contains(checkpoint)) {
+    return fmt::format(
+        "every copy within reach of some tile of iteration {} is damaged; bring back a machine "
+        "with a good one, or allow an older start with --accept-older",
+        checkpoint.iteration);
+  }
+  if (checkpoint == job.archived) return {};
+  std::vector<TileRun> runs;
+  for (const Source& source : sources_of(checkpoint, candidates)) runs.push_back(source.tiles);
+  std::optional<int> gap = checkpoint::first_gap(std::move(runs), job.tiles);
+  if (!gap) return {};
+  return fmt::format(
+      "both copies of tile {} of iteration {} are out of reach; bring back one of its holders, or "
+      "allow an older start with --accept-older",
+      *gap, checkpoint.iteration);
+}
+
+std::string record_lacking(const JobTerms& job, const std::optional<Record>& record,
+                           Candidates candidates, Candidates fit, const Circumstances& now) {
+  CheckpointId checkpoint = record ? record->checkpoint : CheckpointId{};
+  if (checkpoint.iteration < now.witnessed) {
+    return fmt::format(
+        "iteration {} was saved, but the machines within reach know only of iteration {}; bring "
+        "back the others, or allow an older start with --accept-older",
+        now.witnessed, checkpoint.iteration);
+  }
+  if (!record) return now.watched ? "" : "no client has said whether the job has run before";
+  if (std::string lack = tiles_lacking(job, checkpoint, candidates, now); !lack.empty()) return lack;
+  for (const Council& council : record->membership.councils) {
+    if (std::string lack = quorum_lacking(council, fit, now); !lack.empty()) return lack;
+  }
+  return {};
+}
+
+/// Where to start without the consent of the record's machines, if that is allowed: from the
+/// archive if it loses nothing, and from the best there is if the user has asked for that.
+std::optional<CheckpointId> fallback(const JobTerms& job, const std::optional<Record>& record,
+                                     Candidates candidates, const Circumstances& now) {
+  if (!now.watched || !now.all_have_arrived) return std::nullopt;
+  CheckpointId best = now.damaged.contains(job.archived) ? CheckpointId{} : job.archived;
+  if (!now.accept_older) {
+    bool moved = std::ranges::none_of(candidates, [](auto& one) { return one.promise->current; });
+    std::int64_t needed = std::max(now.witnessed, record ? record->checkpoint.iteration : 0);
+    if (moved && best.iteration > 0 && best.iteration >= needed) return best;
+    return std::nullopt;
+  }
+  std::set<CheckpointId> held;
+  for (const Candidate& candidate : candidates) {
+    for (const Holding& holding : candidate.promise->holdings) held.insert(holding.checkpoint);
+  }
+  for (const CheckpointId& one : held) {
+    if (one.iteration > best.iteration && tiles_lacking(job, one, candidates, now).empty()) {
+      best = one;
+    }
+  }
+  return best;
+}
+
+/// Two nodes on one kernel, or with copies of one store, are one machine.
+std::vector<Candidate> fit_ones(Candidates candidates, std::string& excuse) {
+  std::vector<Candidate> fit(candidates.begin(), candidates.end());
+  std::ranges::stable_partition(fit, [](auto& one) { return one.promise->current; });
+  std::set<std::string> kernels;
+  std::set<StoreId> stores;
+  std::erase_if(fit, [&](const Candidate& one) {
+    if (!one.unfit.empty()) {
+      excuse = one.unfit;
+      return true;
+    }
+    if (kernels.insert(one.profile->kernel).second && stores.insert(one.profile->store).second) {
+      return false;
+    }
+    if (excuse.empty()) excuse = one.profile->name + " is the same machine as another node";
+    return true;
+  });
+  return fit;
+}
+
+void describe(const Roster& roster, Candidates fit, checkpoint::Membership& membership) {
+  std::map<Peer, StoreId> stores;
+  for (const Candidate& one : fit) stores[one.profile->peer] = one.profile->store;
+  Council council;
+  for (int seat = 0; seat < roster.size(); ++seat) {
+    council.push_back(stores[roster.seats[seat].peer]);
+    membership.names.push_back(roster.seats[seat].name);
+    if (roster.tiles_of(seat).empty()) continue;
+    membership.shares.push_back({roster.tiles_of(seat), seat, roster.partner_of(seat)});
+  }
+  std::ranges::sort(council);
+  std::erase(membership.councils, council);
+  membership.councils.push_back(std::move(council));
+}
+
+}  // namespace
+
+std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates,
+                                      const Circumstances& now) {
+  std::string excuse;
+  std::vector<Candidate> fit = fit_ones(candidates, excuse);
+  auto shortage = [&](const std::string& lack) {
+    return Shortage{excuse.empty() ? lack : excuse + ", so " + lack};
+  };
+
+  Choice choice{.record = {.epoch = now.epoch}};
+  if (job.saves) {
+    std::optional<Record> record = latest_record(candidates, now);
+    std::string lack = record_lacking(job, record, candidates, fit, now);
+    bool archive_is_ahead = job.archived.iteration > (record ? record->checkpoint.iteration : 0);
+    std::optional<CheckpointId> start;
+    if (!lack.empty() || archive_is_ahead) start = fallback(job, record, candidates, now);
+    if (start) {
+      choice.record.checkpoint = *start;
+    } else if (!lack.empty()) {
+      return shortage(lack);
+    } else if (record) {
+      choice.record.checkpoint = record->checkpoint;
+      choice.record.membership.councils = std::move(record->membership.councils);
+    }
+    choice.resumes = record || start;
+    choice.sources = sources_of(choice.record.checkpoint, candidates);
+  }
+
+  std::vector<const Profile*> profiles;
+  for (const Candidate& one : fit) profiles.push_back(one.profile);
+  std::optional<Roster> roster = seat_machines(job, now.epoch, profiles, choice.sources);
+  if (!roster) {
+    return shortage(fmt::format(
+        "{} processes need {} machines and only {} can be used; add one with `tessel node --join`",
+        job.processes, machines_needed(job), fit.size()));
+  }
+  choice.roster = std::move(*roster);
+  describe(choice.roster, fit, choice.record.membership);
+  return choice;
+}
+
+}  // namespace tessel::protocol

@@ -1,0 +1,239 @@
+#include "protocol/member.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace tessel::protocol {
+
+void Member::invited(const Peer& coordinator, const Invite& invite) {
+  if (invite.epoch <= pledge_.promised) return;
+  leave();
+  coordinator_ = coordinator;
+  pledge_.promised = invite.epoch;
+  phase_ = Phase::promised;
+  world_.disk.write_pledge(pledge_, once_written([this, invite](Disk::Written written) {
+    Promise promise{invite.epoch, pledge_.record, std::move(written.holdings), current_};
+    if (promise.record && promise.record->settled && promise.record->epoch == invite.known) {
+      promise.record->membership = {};
+    }
+    world_.post.send(coordinator_, std::move(promise));
+  }));
+}
+
+void Member::leave() {
+  if (phase_ == Phase::seated) world_.crew.close();
+  phase_ = Phase::outside;
+  ++visit_;
+  doubt_.reset();
+  pings_.clear();
+}
+
+Pulse Member::answer(const Beat& beat) {
+  if (phase_ != Phase::seated) return {};
+  world_.crew.forget_lines(beat.logged_lines);
+  if (beat.probe) probe();
+  return {roster_.epoch, world_.crew.iteration(), world_.crew.was_idle()};
+}
+
+void Member::obey(const Order& order) {
+  if (order.epoch != pledge_.promised) return;  // The fence.
+  const auto* adopt = std::get_if<Adopt>(&order.what);
+  if (phase_ != (adopt ? Phase::promised : Phase::seated)) return;
+  if (adopt && !adopt->roster.valid()) return;
+  const Roster& roster = adopt ? adopt->roster : roster_;
+  if (adopt) seat_ = std::ranges::find(roster.seats, self_, &Seat::peer) - roster.seats.begin();
+  if (seat_ == roster.size()) return leave();
+
+  collectives::Run children = roster.children_of(seat_);
+  for (int child = children.begin; child < children.end; ++child) {
+    world_.post.send(roster.seats[child].peer, order);
+  }
+  std::visit([this](const auto& what) { take(what); }, order.what);
+}
+
+void Member::take(const Adopt& adopt) {
+  phase_ = Phase::seated;
+  job_ = adopt.job;
+  roster_ = adopt.roster;
+  tally_ = Tally(1 + roster_.children_of(seat_).size());
+  awaited_copies_.clear();
+  early_copies_.clear();
+  pruned_ = false;
+  next_probed_ = seat_;
+  world_.crew.open(roster_, seat_, *job_);
+  if (!job_->saves) return report(Stage::adopted);
+
+  pledge_.record = adopt.record;
+  world_.disk.write_pledge(pledge_, once_written([this](Disk::Written) {
+    current_ = true;
+    report(Stage::adopted);
+  }));
+}
+
+void Member::take(const Begin& begin) {
+  has_begun_ = true;
+  CheckpointId from;
+  if (job_->saves) {
+    // The record is on every machine of the epoch, so no earlier one can be chosen again.
+    from = pledge_.record->checkpoint;
+    pledge_.record->settle();
+    world_.disk.write_pledge(pledge_, once_written([](Disk::Written) {}));
+    world_.disk.prune(from.epoch, roster_.epoch);
+    expect_copies(begin.gate.next_save);
+  }
+  if (roster_.seats[seat_].workers() > 0) return world_.crew.start(from, begin);
+  report(Stage::listening);
+  report(Stage::running);
+}
+
+void Member::take(const Introduce& introduce) {
+  if (std::ssize(introduce.addresses) == roster_.processes) {
+    world_.crew.introduce(introduce.addresses);
+  }
+}
+
+void Member::take(const Commit& commit) {
+  if (!job_->saves) return;
+  pledge_.record->checkpoint = {roster_.epoch, commit.iteration};
+  TileRun to_archive = commit.archive ? roster_.tiles_of(seat_) : TileRun{};
+  world_.disk.write_commit(
+      pledge_.record->checkpoint, to_archive, once_written([this, commit](Disk::Written written) {
+        report(Stage::recorded,
+               {.iteration = commit.iteration, .archive_error = written.archive_error});
+      }));
+}
+
+void Member::take(const Release& release) {
+  gate_.saved = release.gate.saved;
+  world_.crew.release(release.gate);
+  if (!std::exchange(pruned_, true)) world_.disk.prune(roster_.epoch, roster_.epoch);
+  expect_copies(release.gate.next_save);
+}
+
+void Member::expect_copies(std::int64_t iteration) {
+  gate_.next_save = iteration;
+  pace_ = {};
+  awaited_copies_ = {roster_.tiles_of(seat_), roster_.guarded_by(seat_)};
+  std::erase_if(awaited_copies_, [](TileRun tiles) { return tiles.empty(); });
+  if (awaited_copies_.empty()) report(Stage::stored, {.iteration = iteration});
+  for (auto [tiles, early] : std::exchange(early_copies_, {})) copy_synced(tiles, early, {});
+}
+
+void Member::copy_synced(TileRun tiles, std::int64_t iteration, const Pace& pace) {
+  if (iteration != gate_.next_save || std::erase(awaited_copies_, tiles) == 0) {
+    // The seat before has heard an order that is still on its way here.
+    early_copies_.emplace_back(tiles, iteration);
+    return;
+  }
+  if (tiles == roster_.tiles_of(seat_)) pace_ = pace;
+  if (awaited_copies_.empty()) report(Stage::stored, {.iteration = iteration, .pace = pace_});
+}
+
+void Member::workers_listening(std::vector<WorkerContact> workers) {
+  report(Stage::listening, {.workers = std::move(workers)});
+}
+
+void Member::workers_running() { report(Stage::running); }
+
+void Member::printed(Lines lines) { world_.post.send(coordinator_, std::move(lines)); }
+
+void Member::finished(std::string summary) {
+  world_.post.send(coordinator_, Finished{roster_.epoch, std::move(summary)});
+}
+
+void Member::report(Stage stage, Report details) {
+  details.epoch = roster_.epoch;
+  details.stage = stage;
+  pass_up(seat_, std::move(details));
+}
+
+void Member::hear(const Peer& child, Report report) {
+  if (phase_ != Phase::seated || report.epoch != roster_.epoch) return;
+  collectives::Run children = roster_.children_of(seat_);
+  for (int seat = children.begin; seat < children.end; ++seat) {
+    if (roster_.seats[seat].peer == child) return pass_up(seat, std::move(report));
+  }
+}
+
+void Member::pass_up(int seat, Report report) {
+  std::optional<Report> merged = tally_.add(seat, std::move(report));
+  if (!merged) return;
+  int parent = roster_.parent_of(seat_);
+  merged->to_root = parent == root_seat;
+  world_.post.send(merged->to_root ? coordinator_ : roster_.seats[parent].peer,
+                   std::move(*merged));
+}
+
+Disk::OnWritten Member::once_written(std::function<void(Disk::Written)> then) {
+  return [this, visit = visit_, then = std::move(then)](Disk::Written written) {
+    if (visit != visit_) return;
+    if (written.error.empty()) return then(std::move(written));
+    send_fault(Fault::Kind::disk, std::move(written.error));
+  };
+}
+
+void Member::failed(Fault::Kind kind, std::string text) {
+  if (kind != Fault::Kind::trouble) return send_fault(kind, std::move(text));
+  // Trouble is mostly the echo of a failure elsewhere, whose own report would say more.
+  if (doubt_) return;
+  doubt_ = Doubt{std::move(text)};
+  probe();
+}
+
+void Member::send_fault(Fault::Kind kind, std::string text, Peer other) {
+  std::int64_t iteration = phase_ == Phase::seated ? world_.crew.iteration() : 0;
+  world_.post.send(coordinator_,
+                   Fault{pledge_.promised, kind, std::move(text), std::move(other), iteration});
+  leave();
+}
+
+void Member::lost(const Peer& peer) {
+  if (phase_ != Phase::seated) return;
+  if (auto ping = pings_.find(peer); ping != pings_.end()) {
+    ping->second = std::max(ping->second, ticks::probe - ticks::doubt + 1);
+    return;
+  }
+  for (int seat : neighbours()) {
+    if (roster_.seats[seat].peer != peer) continue;
+    return failed(Fault::Kind::trouble, "its connection to " + roster_.seats[seat].name + " broke");
+  }
+}
+
+void Member::tick() {
+  for (auto& [peer, age] : pings_) {
+    if (++age >= ticks::probe) return send_fault(Fault::Kind::unreachable, {}, peer);
+  }
+  if (doubt_ && ++doubt_->age > ticks::doubt) send_fault(Fault::Kind::trouble, doubt_->text);
+}
+
+/// Tests the links that are likeliest to matter, and a few others in turn. To test all at once
+/// would take a connection for each pair of machines.
+void Member::probe() {
+  constexpr int others = 4;
+  for (int seat : neighbours()) ping(seat);
+  if (seat_ >= roster_.holders) return;
+  for (int rank : world_.crew.awaited_ranks()) {
+    auto owner = std::ranges::upper_bound(roster_.seats, rank, {}, &Seat::end_rank);
+    if (owner != roster_.seats.end()) ping(owner - roster_.seats.begin());
+  }
+  for (int i = 0; i < others; ++i) ping(next_probed_ = (next_probed_ + 1) % roster_.holders);
+}
+
+void Member::ping(int seat) {
+  const Peer& peer = roster_.seats[seat].peer;
+  // The link to the coordinator has heartbeats.
+  if (seat == seat_ || peer == coordinator_) return;
+  if (pings_.emplace(peer, 0).second) world_.post.send(peer, Ping{});
+}
+
+std::vector<int> Member::neighbours() const {
+  std::vector<int> seats;
+  if (int parent = roster_.parent_of(seat_); parent != root_seat) seats.push_back(parent);
+  collectives::Run children = roster_.children_of(seat_);
+  for (int child = children.begin; child < children.end; ++child) seats.push_back(child);
+  if (seat_ < roster_.holders) seats.push_back(roster_.partner_of(seat_));
+  return seats;
+}
+
+}  // namespace tessel::protocol

@@ -1,0 +1,241 @@
+// Everything that nodes and clients say to one another.
+//
+// Messages from one peer to another arrive in order. If one is lost, its sender is told that the
+// peer was lost, and the receiver may be told too.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "protocol/pacing.h"
+#include "protocol/reports.h"
+#include "protocol/roster.h"
+
+namespace tessel::protocol {
+
+// Finding a coordinator. Nothing here is durable, and no promise rests on it.
+
+/// Of two coordinators that meet, the one with the lesser claim gives way.
+struct Claim {
+  bool working = false;  // It has begun an epoch, so it had a majority.
+  std::uint32_t term = 0;
+  Peer coordinator;
+  auto operator<=>(const Claim&) const = default;
+  TESSEL_FIELDS(working, term, coordinator)
+};
+
+/// Who coordinates?
+struct Seek {
+  bool wants_job = false;  // The sender is a node that has not been given the job.
+  TESSEL_FIELDS(wants_job)
+};
+/// Not I. Try this one, if it is not empty.
+struct Elsewhere {
+  Peer coordinator;
+  TESSEL_FIELDS(coordinator)
+};
+/// From a client that knows of no coordinator: you do.
+struct Appoint {
+  JobTerms job;
+  TESSEL_FIELDS(job)
+};
+/// I do.
+struct Call {
+  Claim claim;
+  TESSEL_FIELDS(claim)
+};
+struct Join {
+  Profile profile;
+  Epoch promised;
+  TESSEL_FIELDS(profile, promised)
+};
+
+// Heartbeats.
+
+/// The job's own etcd. Each one that is founded has a new generation.
+struct EtcdCluster {
+  Epoch generation;
+  std::vector<std::string> urls;
+  TESSEL_FIELDS(generation, urls)
+};
+struct EtcdSeat {
+  enum class State : std::uint8_t { none, joining, voting };
+  State state = State::none;
+  Epoch generation;
+  std::string url;
+  TESSEL_FIELDS(state, generation, url)
+};
+
+struct Beat {
+  Claim claim;
+  std::int64_t iteration = 0, saved = 0, logged_lines = 0;
+  bool probe = false;  // All workers are waiting, so test the links between machines.
+  EtcdCluster etcd;
+  TESSEL_FIELDS(claim, iteration, saved, logged_lines, probe, etcd)
+};
+/// A node's answer to a beat.
+struct Pulse {
+  Epoch epoch;
+  std::int64_t iteration = 0;  // That all its workers have completed.
+  bool idle = false;           // They have done nothing but wait since the last pulse.
+  EtcdSeat etcd;
+  TESSEL_FIELDS(epoch, iteration, idle, etcd)
+};
+struct Ping {
+  bool answer = false;
+  TESSEL_FIELDS(answer)
+};
+/// Run a member of this cluster, or found it if it has no members.
+struct HostEtcd {
+  EtcdCluster cluster;
+  TESSEL_FIELDS(cluster)
+};
+
+// Gathering for an epoch.
+
+/// End any earlier epoch for good, and say what you have.
+struct Invite {
+  Epoch epoch;
+  Epoch known;  // The coordinator has the membership of this epoch's settled record.
+  TESSEL_FIELDS(epoch, known)
+};
+struct Promise {
+  Epoch epoch;
+  std::optional<Record> record;  // Without its membership, if the coordinator has that.
+  std::vector<Holding> holdings;
+  bool current = false;  // The node wrote that record since it started, so its disk is not old.
+  TESSEL_FIELDS(epoch, record, holdings, current)
+};
+
+// An epoch. Orders go down its tree, and reports come up, one from each child.
+
+struct Source {
+  Peer peer;
+  Dock dock;
+  TileRun tiles;
+  TESSEL_FIELDS(peer, dock, tiles)
+};
+struct WorkerContact {
+  int rank = 0, pid = 0;
+  std::string address;
+  TESSEL_FIELDS(rank, pid, address)
+};
+
+/// Write this record, and make ready to hold copies. Answered by `Stage::adopted`.
+struct Adopt {
+  Roster roster;
+  Record record;
+  JobTerms job;
+  TESSEL_FIELDS(roster, record, job)
+};
+/// Start workers from the record's checkpoint. They save it again before they compute.
+struct Begin {
+  Gate gate;
+  std::vector<Source> sources;
+  TESSEL_FIELDS(gate, sources)
+};
+struct Introduce {
+  std::vector<std::string> addresses;  // By rank.
+  TESSEL_FIELDS(addresses)
+};
+/// Every tile of this iteration is on two machines: record that. Answered by `Stage::recorded`.
+struct Commit {
+  std::int64_t iteration = 0;
+  bool archive = false;  // And copy it to the shared directory.
+  TESSEL_FIELDS(iteration, archive)
+};
+/// Every machine has recorded it, so it is saved.
+struct Release {
+  Gate gate;
+  TESSEL_FIELDS(gate)
+};
+struct Order {
+  Epoch epoch;
+  std::variant<Adopt, Begin, Introduce, Commit, Release> what;
+  TESSEL_FIELDS(epoch, what)
+};
+
+enum class Stage : std::uint8_t { adopted, listening, running, stored, recorded };
+
+/// The sender and all below it have reached `stage`.
+struct Report {
+  Epoch epoch;
+  Stage stage = Stage::adopted;
+  std::int64_t iteration = 0;          // For `stored` and `recorded`.
+  std::vector<WorkerContact> workers;  // For `listening`.
+  Pace pace;                           // For `stored`.
+  std::string archive_error;           // For `recorded`.
+  bool to_root = false;                // A coordinator's node also has a seat, with children.
+  TESSEL_FIELDS(epoch, stage, iteration, workers, pace, archive_error, to_root)
+};
+
+/// Something ended the epoch on the sender's machine.
+struct Fault {
+  enum class Kind : std::uint8_t {
+    mistake,      // The program's own error.
+    refusal,      // An input has changed since the checkpoint.
+    bug,          // A worker crashed.
+    killed,       // A worker was killed or frozen from outside.
+    trouble,      // A connection broke, a file could not be written, or the like.
+    disk,         // The store cannot be written.
+    unreachable,  // `other` does not answer.
+    unreadable,   // Every copy of some tile is damaged.
+  };
+  Epoch epoch;
+  Kind kind = Kind::trouble;
+  std::string text;
+  Peer other;
+  std::int64_t iteration = 0;
+  TESSEL_FIELDS(epoch, kind, text, other, iteration)
+};
+/// Printed lines, from rank 0's machine to the coordinator and on to clients.
+struct Lines {
+  std::int64_t first = 0;
+  std::vector<std::string> lines;
+  TESSEL_FIELDS(first, lines)
+};
+struct Finished {
+  Epoch epoch;
+  std::string summary;
+  TESSEL_FIELDS(epoch, summary)
+};
+/// End your workers.
+struct Halt {};
+/// The job is over.
+struct End {
+  Outcome outcome;
+  TESSEL_FIELDS(outcome)
+};
+
+// Clients.
+
+struct Attach {
+  std::int64_t witnessed = 0;  // The latest iteration that a client heard was saved.
+  std::int64_t logged_lines = 0;
+  bool accept_older = false;
+  TESSEL_FIELDS(witnessed, logged_lines, accept_older)
+};
+/// A client's answer to a beat.
+struct Logged {
+  std::int64_t lines = 0;
+  TESSEL_FIELDS(lines)
+};
+/// A client's answer to `End`.
+struct Farewell {};
+struct Stop {};
+/// Answered by a `Status` or by `Elsewhere`.
+struct Ask {};
+
+template <class Archive, class Empty>
+  requires std::is_empty_v<Empty>
+void serialize(Archive&, Empty&) {}
+
+using Message = std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, HostEtcd,
+                             Invite, Promise, Order, Report, Fault, Lines, Finished, Halt, End,
+                             Attach, Logged, Event, Farewell, Stop, Ask, Status>;
+
+std::string encode(const Message& message);
+/// Nothing if the bytes are not a message.
+std::optional<Message> decode(std::string_view bytes);
+
+}  // namespace tessel::protocol

@@ -1,0 +1,33 @@
+// The protocol has no clock. It counts ticks, which a frozen or starved node does not get, so a
+// node that wakes does not blame the others for its own silence. No promise rests on these values.
+#pragma once
+
+#include <chrono>
+
+namespace tessel::protocol {
+
+inline constexpr std::chrono::milliseconds tick_length{100};
+
+namespace ticks {
+
+inline constexpr int second = 10;
+inline constexpr int beat = 3;            // Between heartbeats.
+inline constexpr int recent = 15;         // A peer heard within this is taken to be alive.
+inline constexpr int silence = 50;        // A peer not heard for this long is given up.
+inline constexpr int call = 5;            // Between attempts to find other nodes.
+inline constexpr int ballot = 15;         // For etcd to answer, and for the winner to call.
+inline constexpr int latecomers = 10;     // For machines that would be welcome but are not needed.
+inline constexpr int first_arrivals = 30; // The same, when all the machines have just been started.
+inline constexpr int before_pause = 30;   // A shortage that lasts this long is called a pause.
+inline constexpr int before_first_pause = 100;
+inline constexpr int retry = 40;          // Before a machine that failed is tried again.
+inline constexpr int doubt = 5;           // For the real cause of a broken connection to show.
+inline constexpr int before_probes = 10;  // All workers have waited so long: test the links.
+inline constexpr int probe = 40;          // For the answer to such a test.
+inline constexpr int stall = 150;         // They have waited so long although the links work.
+inline constexpr int last_save = 50;      // For one more save before stopping.
+inline constexpr int linger = 100;        // For a client to come and hear how the job ended.
+inline constexpr int etcd_change = 150;   // For a new etcd member to work.
+
+}  // namespace ticks
+}  // namespace tessel::protocol

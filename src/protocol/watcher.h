@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "protocol/world.h"
+
+namespace tessel::protocol {
+
+/// A client's side of the protocol. It hands the job to a node if nobody coordinates, follows one
+/// coordinator at a time, and passes on each printed line once.
+class Watcher {
+ public:
+  struct Handlers {
+    std::function<void(const Event&)> on_event;
+    std::function<void(const std::vector<std::string>&)> on_lines;
+    std::function<void(std::int64_t iteration, std::int64_t saved)> on_progress;
+    std::function<void(const Outcome&)> on_end;
+  };
+
+  /// `memory` is what the job's directory says.
+  Watcher(Post& post, JobTerms job, Attach memory, Handlers handlers);
+
+  void receive(const Peer& from, Message message);
+  void lost(const Peer& peer);
+  /// To be called every `tick_length`, and once at the start.
+  void tick();
+  void logged(std::int64_t lines) { logged_lines_ = lines; }
+  void stop();
+
+ private:
+  void introduce(const Peer& seeker, const Seek& seek);
+  void answer(const Peer& from, const Call& call);
+  void hear(Message message);
+  void pass_on(const Event& event);
+  void pass_on(Lines lines);
+  void lose_coordinator();
+  void tick_alone();
+  void end(const Outcome& outcome);
+
+  Post& post_;
+  JobTerms job_;
+  Handlers handlers_;
+  std::int64_t witnessed_, next_line_, logged_lines_;
+  bool accept_older_;
+
+  Claim followed_;
+  int silence_ = 0;
+  std::int64_t alone_for_ = 0;
+  std::set<Peer> hinted_;
+  std::set<std::string> notices_;
+  std::string pause_reason_, last_failure_;
+  bool has_followed_ = false, has_worked_ = false, awaits_start_ = false;
+  std::optional<int> stopping_for_;
+  bool ended_ = false;
+};
+
+}  // namespace tessel::protocol
