@@ -6,3 +6,7 @@
   void serialize(Archive& archive) { \
     archive(__VA_ARGS__);            \
   }
+
+#define TESSEL_NO_FIELDS   \
+  template <class Archive> \
+  void serialize(Archive&) {}

@@ -1,1 +1,1 @@
-tessel_component(checkpoint tessel_base nlohmann_json::nlohmann_json)
+tessel_component(checkpoint tessel_base tessel_job)

@@ -200,7 +200,9 @@ struct Finished {
   TESSEL_FIELDS(epoch, summary)
 };
 /// End your workers.
-struct Halt {};
+struct Halt {
+  TESSEL_NO_FIELDS
+};
 /// The job is over.
 struct End {
   Outcome outcome;
@@ -221,14 +223,16 @@ struct Logged {
   TESSEL_FIELDS(lines)
 };
 /// A client's answer to `End`.
-struct Farewell {};
-struct Stop {};
+struct Farewell {
+  TESSEL_NO_FIELDS
+};
+struct Stop {
+  TESSEL_NO_FIELDS
+};
 /// Answered by a `Status` or by `Elsewhere`.
-struct Ask {};
-
-template <class Archive, class Empty>
-  requires std::is_empty_v<Empty>
-void serialize(Archive&, Empty&) {}
+struct Ask {
+  TESSEL_NO_FIELDS
+};
 
 using Message = std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, HostEtcd,
                              Invite, Promise, Order, Report, Fault, Lines, Finished, Halt, End,

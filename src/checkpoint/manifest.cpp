@@ -1,0 +1,73 @@
+#include "checkpoint/manifest.h"
+
+#include <algorithm>
+
+#include "base/encoding.h"
+#include "base/hash.h"
+
+namespace tessel::checkpoint {
+namespace {
+
+static_assert(std::has_unique_object_representations_v<Root>);
+
+std::uint64_t hash_of(const Root& root) {
+  return hash_bytes(std::as_bytes(std::span(&root, 1)).subspan(sizeof root.own_hash));
+}
+
+/// Whether `part` may follow `before`, if there is one, in a manifest.
+bool follows(const Part* before, const Part& part) {
+  if (part.bytes > max_part_bytes || part.offset >= std::uint64_t{1} << 60) return false;
+  if (before && part.tile < before->tile) return false;
+  return part.index == 0 || (before && before->tile == part.tile && before->key == part.key &&
+                             before->index + 1 == part.index && before->bytes == max_part_bytes);
+}
+
+}  // namespace
+
+std::span<const Part> Manifest::parts_of(int tile) const {
+  return std::ranges::equal_range(parts, tile, {}, &Part::tile);
+}
+
+std::uint64_t lay_out(std::span<Part> parts) {
+  constexpr std::uint64_t cache_line = 64;
+  std::uint64_t end = 0, last_cut = 0;
+  for (Part& part : parts) {
+    if (part.offset == Part::kept) continue;
+    bool cut = part.bytes == max_part_bytes || end - last_cut >= max_part_bytes;
+    part.offset = round_up(end, cut ? page_bytes : cache_line);
+    if (cut) last_cut = part.offset;
+    end = part.offset + part.bytes;
+  }
+  return round_up(end);
+}
+
+Root Root::of(const Manifest& manifest, std::string_view encoded, std::uint64_t offset) {
+  Root root{0, manifest.checkpoint, offset, encoded.size(), hash_text(encoded)};
+  root.own_hash = hash_of(root);
+  return root;
+}
+
+std::optional<Root> Root::parse(std::span<const std::byte> page) {
+  constexpr std::uint64_t longest_manifest = 1 << 30;
+  Root root;
+  if (page.size() < sizeof root) return std::nullopt;
+  std::memcpy(&root, page.data(), sizeof root);
+  if (root.own_hash != hash_of(root) || root.bytes > longest_manifest) return std::nullopt;
+  return root;
+}
+
+std::string encode(const Manifest& manifest) { return encoding::encode(manifest); }
+
+std::optional<Manifest> decode_manifest(std::string_view bytes, const Root& root) {
+  if (hash_text(bytes) != root.hash) return std::nullopt;
+  std::optional<Manifest> manifest = encoding::decode<Manifest>(bytes);
+  if (!manifest || manifest->checkpoint != root.checkpoint) return std::nullopt;
+  const Part* before = nullptr;
+  for (const Part& part : manifest->parts) {
+    if (!manifest->tiles.contains(part.tile) || !follows(before, part)) return std::nullopt;
+    before = &part;
+  }
+  return manifest;
+}
+
+}  // namespace tessel::checkpoint

@@ -1,0 +1,70 @@
+// How the tile images of one checkpoint lie in memory and in a file.
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string_view>
+
+#include "checkpoint/record.h"
+
+namespace tessel::checkpoint {
+
+/// Writes bypass the page cache, so they are whole pages.
+inline constexpr std::uint64_t page_bytes = 4096;
+inline constexpr std::uint64_t max_part_bytes = 1 << 20;
+
+constexpr std::uint64_t round_up(std::uint64_t bytes, std::uint64_t unit = page_bytes) {
+  return (bytes + unit - 1) / unit * unit;
+}
+
+/// A piece of a tile's image, or a stretch of a long one, with its own checksum.
+struct Part {
+  /// In a parcel: it has not changed since the last checkpoint, and stays where it is.
+  static constexpr std::uint64_t kept = ~std::uint64_t{0};
+
+  int tile = 0;
+  std::uint32_t index = 0;  // Within its piece.
+  std::uint64_t key = 0;
+  std::uint64_t offset = 0, bytes = 0, hash = 0;
+  TESSEL_FIELDS(tile, index, key, offset, bytes, hash)
+};
+
+/// The parts of a tile are consecutive, and so are those of a piece. Offsets are in the file.
+struct Manifest {
+  CheckpointId checkpoint;
+  TileRun tiles;
+  std::vector<Part> parts;
+
+  std::span<const Part> parts_of(int tile) const;
+  TESSEL_FIELDS(checkpoint, tiles, parts)
+};
+
+/// What one worker has put in its staging memory. Offsets are in that memory.
+struct Parcel {
+  std::int64_t iteration = 0;
+  std::uint64_t bytes = 0;  // Whole pages.
+  std::vector<Part> parts;
+  TESSEL_FIELDS(iteration, bytes, parts)
+};
+
+/// Gives each part that is not kept an offset, and returns the bytes used. Pieces stay contiguous,
+/// and at least every other megabyte a part starts on a page, where a write may be cut.
+std::uint64_t lay_out(std::span<Part> parts);
+
+/// The first two pages of a copy's file are roots, used in turn, each of which leads to a manifest.
+struct Root {
+  std::uint64_t own_hash = 0;  // Of the fields below.
+  CheckpointId checkpoint;
+  std::uint64_t offset = 0, bytes = 0, hash = 0;  // Of the manifest.
+
+  static constexpr std::uint64_t end = 2 * page_bytes;
+  static Root of(const Manifest& manifest, std::string_view encoded, std::uint64_t offset);
+  /// Nothing unless `page` starts with an intact root.
+  static std::optional<Root> parse(std::span<const std::byte> page);
+};
+
+std::string encode(const Manifest& manifest);
+/// Nothing unless `bytes` are the well-formed manifest that `root` leads to.
+std::optional<Manifest> decode_manifest(std::string_view bytes, const Root& root);
+
+}  // namespace tessel::checkpoint

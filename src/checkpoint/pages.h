@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace tessel::checkpoint {
+
+/// Mapped memory that starts on a huge page. A disk takes a huge page in one request, where small
+/// pages need one request a megabyte: see journal/checkpoint-speed.md.
+class Pages {
+ public:
+  static constexpr std::size_t huge_bytes = 2 << 20;
+
+  Pages() = default;
+  /// Private zeros.
+  explicit Pages(std::size_t bytes);
+  /// A stretch of a memory file, from a multiple of `huge_bytes`.
+  Pages(int file, std::uint64_t offset, std::size_t bytes);
+  Pages(Pages&& other) noexcept { *this = std::move(other); }
+  Pages& operator=(Pages&& other) noexcept;
+  ~Pages();
+
+  /// Asks the kernel for huge pages even if it does not give them to memory files by itself.
+  void make_huge();
+
+  /// It may be longer than was asked for.
+  std::span<std::byte> bytes() const { return bytes_; }
+
+ private:
+  std::span<std::byte> bytes_;
+};
+
+}  // namespace tessel::checkpoint

@@ -1,0 +1,147 @@
+#include "checkpoint/planner.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/errors.h"
+#include "base/hash.h"
+
+namespace tessel::checkpoint {
+namespace {
+
+// A disk wants few, large writes, and a small checkpoint wants a few to be under way at once.
+constexpr std::uint64_t least_write_bytes = 640 << 10;
+constexpr std::uint64_t stretch_bytes = 2 << 20;
+constexpr std::uint64_t no_end = ~std::uint64_t{0};
+
+struct alignas(page_bytes) Page {
+  std::byte bytes[page_bytes];
+};
+
+}  // namespace
+
+Planner::Planner(CopyName name, int parcels)
+    : parcels_(parcels), manifest_{{name.epoch}, name.tiles}, gaps_{{Root::end, no_end}} {}
+
+std::vector<Write> Planner::add(const Parcel& parcel, std::span<const std::byte> memory,
+                                const std::shared_ptr<const void>& owner) {
+  if (arrived_ == 0) manifest_.checkpoint.iteration = parcel.iteration;
+  TESSEL_CHECK(parcel.iteration == manifest_.checkpoint.iteration, "workers save one iteration");
+
+  std::uint64_t start = 0;
+  std::size_t first = 0;
+  auto cut = [&](std::size_t part, std::uint64_t offset) {
+    append(std::span(parcel.parts).subspan(first, part - first), start,
+           memory.subspan(start, offset - start), owner);
+    first = part;
+    start = offset;
+  };
+  for (std::size_t i = 0; i < parcel.parts.size(); ++i) {
+    const Part& part = parcel.parts[i];
+    if (part.offset == Part::kept || part.offset % page_bytes != 0 || part.offset == start) continue;
+    if (part.offset + max_part_bytes - start > stretch_bytes) cut(i, part.offset);
+  }
+  cut(parcel.parts.size(), parcel.bytes);
+  if (++arrived_ == parcels_) finish();
+  return std::exchange(ready_, {});
+}
+
+void Planner::keep(const Part& part) {
+  std::span<const Part> before = previous_.parts_of(part.tile);
+  // Parts are in the order of their keys, so a piece's first can be looked up.
+  auto first = std::ranges::lower_bound(before, part.key, {}, &Part::key);
+  TESSEL_CHECK(before.end() - first > part.index && first[part.index].hash == part.hash,
+               "a part that is kept was in the last checkpoint");
+  manifest_.parts.push_back(first[part.index]);
+}
+
+void Planner::append(std::span<const Part> parts, std::uint64_t start,
+                     std::span<const std::byte> stretch, const std::shared_ptr<const void>& owner) {
+  if (pending_.bytes() + stretch.size() > Write::max_bytes) flush();
+  std::uint64_t base = pending_.bytes();
+  for (Part part : parts) {
+    if (part.offset == Part::kept) {
+      keep(part);
+      continue;
+    }
+    part.offset = base + (part.offset - start);
+    pending_.checks.push_back({part.offset, part.bytes, part.hash});
+    pending_parts_.push_back(manifest_.parts.size());
+    manifest_.parts.push_back(part);
+  }
+  if (stretch.empty()) return;
+  pending_.segments.push_back(stretch);
+  pending_.owners.push_back(owner);
+  if (pending_.bytes() >= least_write_bytes) flush();
+}
+
+void Planner::flush() {
+  if (pending_.segments.empty()) return;
+  pending_.iteration = manifest_.checkpoint.iteration;
+  pending_.offset = allocate(pending_.bytes());
+  for (std::size_t i : std::exchange(pending_parts_, {})) {
+    manifest_.parts[i].offset += pending_.offset;
+  }
+  ready_.push_back(std::exchange(pending_, {}));
+  ++writes_;
+}
+
+void Planner::finish() {
+  flush();
+  pending_ = {};  // Parts without bytes may be left.
+  pending_parts_.clear();
+  std::ranges::sort(manifest_.parts, {},
+                    [](const Part& part) { return std::tuple(part.tile, part.key, part.index); });
+  std::string encoded = encode(manifest_);
+  Root root = Root::of(manifest_, encoded, allocate(round_up(encoded.size())));
+  auto bytes = std::as_bytes(std::span(encoded));
+  for (std::uint64_t at = 0; at < bytes.size(); at += stretch_bytes) {
+    add_write(root.offset + at, bytes.subspan(at, std::min(stretch_bytes, bytes.size() - at)), 0);
+  }
+  add_write(checkpoints_++ % 2 * page_bytes, std::as_bytes(std::span(&root, 1)), writes_ + 1);
+
+  previous_ = manifest_;
+  find_gaps(root);
+  manifest_.parts.clear();
+  arrived_ = 0;
+  writes_ = 0;
+}
+
+void Planner::add_write(std::uint64_t offset, std::span<const std::byte> bytes,
+                        std::uint64_t count) {
+  auto pages = std::make_shared<std::vector<Page>>(round_up(bytes.size()) / page_bytes);
+  std::memcpy(pages->data(), bytes.data(), bytes.size());
+  ready_.push_back({.iteration = manifest_.checkpoint.iteration,
+                    .offset = offset,
+                    .count = count,
+                    .segments = {std::as_bytes(std::span(*pages))},
+                    .checks = {{0, bytes.size(), hash_bytes(bytes)}},
+                    .owners = {pages}});
+  ++writes_;
+}
+
+std::uint64_t Planner::allocate(std::uint64_t bytes) {
+  auto gap = std::ranges::find_if(gaps_, [&](auto& one) { return one.second - one.first >= bytes; });
+  auto [start, end] = *gap;
+  gaps_.erase(gap);
+  if (start + bytes < end) gaps_[start + bytes] = end;
+  return start;
+}
+
+void Planner::find_gaps(const Root& root) {
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> used{{root.offset, root.bytes}};
+  for (const Part& part : previous_.parts) {
+    if (part.bytes > 0) used.emplace_back(part.offset, part.bytes);
+  }
+  std::ranges::sort(used);
+  gaps_.clear();
+  std::uint64_t free_from = Root::end;
+  for (auto [offset, bytes] : used) {
+    std::uint64_t page = offset / page_bytes * page_bytes;
+    if (page > free_from) gaps_[free_from] = page;
+    free_from = std::max(free_from, round_up(offset + bytes));
+  }
+  gaps_[free_from] = no_end;
+}
+
+}  // namespace tessel::checkpoint

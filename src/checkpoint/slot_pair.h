@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+namespace tessel::checkpoint {
+
+/// A small value kept in two files, `STEM.0` and `STEM.1`, which are overwritten in turn:
+///
+///   checksum of the rest | serial number | length | value | zeros to the end of a page
+///
+/// A torn write leaves the value before. Unlike a rename, an overwrite takes one sync and works on
+/// a full disk.
+class SlotPair {
+ public:
+  /// Reads the files, if they are there.
+  explicit SlotPair(std::filesystem::path stem);
+
+  const std::optional<std::string>& value() const { return value_; }
+  /// Returns once it is synced. Throws a WorldError.
+  void write(std::string value);
+
+ private:
+  std::string path(std::uint64_t serial) const;
+
+  std::filesystem::path stem_;
+  std::uint64_t serial_ = 0;
+  std::optional<std::string> value_;
+  bool name_is_synced_[2] = {};
+};
+
+}  // namespace tessel::checkpoint

@@ -1,0 +1,100 @@
+#include "checkpoint/verify.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/errors.h"
+#include "checkpoint/store.h"
+
+namespace tessel::checkpoint {
+namespace {
+
+struct Findings {
+  std::set<int> intact, damaged;
+};
+using Survey = std::map<CheckpointId, Findings>;
+
+void check_copy(CopyReader& reader, const CopyName& name, Survey& survey) {
+  std::vector<std::byte> buffer(max_part_bytes);
+  std::vector<Root> roots = reader.roots();
+  // The later one first, because a running job overwrites it last.
+  std::ranges::sort(roots, std::greater{}, &Root::checkpoint);
+  for (const Root& root : roots) {
+    std::optional<Manifest> manifest = reader.manifest(root);
+    Findings& findings = survey[root.checkpoint];
+    for (int tile = name.tiles.begin; tile < name.tiles.end; ++tile) {
+      auto is_intact = [&](const Part& part) { return reader.read_part(part, buffer); };
+      bool intact = manifest && std::ranges::all_of(manifest->parts_of(tile), is_intact);
+      (intact ? findings.intact : findings.damaged).insert(tile);
+    }
+  }
+}
+
+nlohmann::json describe(const std::string& job, const Record& record) {
+  const auto& names = record.membership.names;
+  nlohmann::json holders = nlohmann::json::array();
+  for (const Membership::Share& share : record.membership.shares) {
+    // Until an epoch's first save, its record names the checkpoint of an earlier one.
+    if (record.checkpoint.epoch != record.epoch) break;
+    holders.push_back({{"first_tile", share.tiles.begin},
+                       {"last_tile", share.tiles.end - 1},
+                       {"machines", nlohmann::json::array(
+                                        {names.at(share.owner), names.at(share.partner)})}});
+  }
+  return {{"job", job},
+          {"epoch", record.epoch.number},
+          {"iteration", record.checkpoint.iteration},
+          {"machines", names},
+          {"holders", holders}};
+}
+
+void verify_store(const std::filesystem::path& directory, nlohmann::json& result) {
+  constexpr int attempts = 20;
+  std::optional<Record> record;
+  Survey survey;
+  for (int attempt = 0; attempt < attempts; ++attempt) {
+    record = Store(directory).pledge().record;
+    survey.clear();
+    for (const CopyName& name : copies_in(directory)) {
+      check_copy(*read_copy(directory / name.file_name()), name, survey);
+    }
+    // If the record has moved on, what seems damaged may just have been overwritten.
+    std::optional<Record> later = Store(directory).pledge().record;
+    if (!record || !later || later->order() == record->order()) break;
+  }
+
+  std::string job = directory.filename().string().substr(std::size("job-") - 1);
+  if (record) result["records"].push_back(describe(job, *record));
+  for (const auto& [checkpoint, findings] : survey) {
+    result["checkpoints"].push_back({{"job", job},
+                                     {"epoch", checkpoint.epoch.number},
+                                     {"iteration", checkpoint.iteration},
+                                     {"recorded", record && record->checkpoint == checkpoint},
+                                     {"tiles", findings.intact},
+                                     {"damaged", findings.damaged}});
+  }
+}
+
+}  // namespace
+
+nlohmann::json verify(const std::filesystem::path& scratch) {
+  std::error_code error;
+  std::filesystem::directory_iterator entries(scratch, error);
+  if (error) {
+    throw UserError(fmt::format("cannot read the scratch directory {}: {}", scratch.string(),
+                                error.message()));
+  }
+  std::set<std::filesystem::path> stores;
+  for (const auto& entry : entries) {
+    if (entry.path().filename().string().starts_with("job-")) stores.insert(entry.path());
+  }
+  nlohmann::json result{{"checkpoints", nlohmann::json::array()},
+                        {"records", nlohmann::json::array()}};
+  for (const auto& store : stores) verify_store(store, result);
+  return result;
+}
+
+}  // namespace tessel::checkpoint
