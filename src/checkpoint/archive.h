@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "checkpoint/copy.h"
 
@@ -21,7 +22,8 @@ class Archive {
 
   /// Adds the tiles of `checkpoint` that are in the copy at `file`, checking each part. Whoever adds
   /// tile 0 first removes all checkpoints but the latest. Throws a WorldError.
-  void add(const CheckpointId& checkpoint, const std::filesystem::path& file) const;
+  void add(const CheckpointId& checkpoint, const std::filesystem::path& file,
+ const std::function<void()>& after_each_part) const;
 
  private:
   std::vector<CheckpointId> checkpoints() const;

@@ -21,6 +21,14 @@ struct StoredPledge {
   TESSEL_FIELDS(id, pledge)
 };
 
+void make_directory(const std::filesystem::path& directory) {
+  std::error_code ignored;
+  std::filesystem::path scratch = directory.parent_path();
+  if (std::filesystem::create_directories(scratch, ignored)) sync_directory(scratch / "..");
+  if (::mkdir(directory.c_str(), 0700) == 0) return sync_directory(scratch);
+  if (errno != EEXIST) throw_errno("cannot make " + directory.string());
+}
+
 }  // namespace
 
 Store::Store(std::filesystem::path directory)
@@ -43,18 +51,10 @@ std::filesystem::path Store::directory_of(const std::filesystem::path& scratch,
   return scratch / ("job-" + job_name);
 }
 
-void Store::make_directory() const {
-  std::error_code ignored;
-  std::filesystem::path scratch = directory_.parent_path();
-  if (std::filesystem::create_directories(scratch, ignored)) sync_directory(scratch / "..");
-  if (::mkdir(directory_.c_str(), 0700) == 0) return sync_directory(scratch);
-  if (errno != EEXIST) throw_errno("cannot make " + directory_.string());
-}
-
-FileDescriptor Store::occupy() const {
+FileDescriptor Store::occupy(const std::filesystem::path& directory) {
   try {
-    make_directory();
-    FileDescriptor lock = FileDescriptor::open(directory_, O_RDONLY);
+    make_directory(directory);
+    FileDescriptor lock = FileDescriptor::open(directory, O_RDONLY);
     // A node that has just been killed or dismissed may take a moment to go.
     for (int attempt = 0; attempt < 1000; ++attempt) {
       if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return lock;
@@ -64,7 +64,7 @@ FileDescriptor Store::occupy() const {
     throw UserError(fmt::format("{}; choose another --scratch", error.what()));
   }
   throw UserError(fmt::format("another node of this job uses {}; give each its own --scratch",
-                              directory_.string()));
+                              directory.string()));
 }
 
 std::vector<Holding> Store::holdings() const {
@@ -78,7 +78,7 @@ std::vector<Holding> Store::holdings() const {
 }
 
 void Store::write(const Pledge& pledge) {
-  make_directory();  // It may have been erased under a running node.
+  make_directory(directory_);  // It may have been erased under a running node.
   pledges_.write(encoding::encode(StoredPledge{id_, pledge}));
 }
 

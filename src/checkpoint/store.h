@@ -23,7 +23,7 @@ class Store {
                                             const std::string& job_name);
   /// Makes the directory, and keeps other nodes out of it for as long as the result is open.
   /// Throws a UserError if that cannot be done.
-  [[nodiscard]] FileDescriptor occupy() const;
+  [[nodiscard]] static FileDescriptor occupy(const std::filesystem::path& directory);
 
   const std::filesystem::path& directory() const { return directory_; }
   StoreId id() const { return id_; }
@@ -35,8 +35,6 @@ class Store {
   void commit(const CheckpointId& checkpoint);
 
  private:
-  void make_directory() const;
-
   std::filesystem::path directory_;
   SlotPair pledges_, commits_;
   StoreId id_ = 0;

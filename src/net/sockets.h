@@ -1,4 +1,4 @@
-// The plumbing of TCP sockets, for this component's own use.
+// The plumbing of TCP sockets.
 #pragma once
 
 #include <netinet/in.h>

@@ -56,7 +56,9 @@ std::string quorum_lacking(const Council& council, Candidates fit, const Circums
 
 std::vector<Source> sources_of(const CheckpointId& checkpoint, Candidates candidates) {
   std::vector<Source> sources;
-  for (const auto& [profile, promise, unfit] : candidates) {
+  std::vector<Candidate> fit_first(candidates.begin(), candidates.end());
+  std::ranges::stable_partition(fit_first, [](auto& one) { return one.unfit.empty(); });
+  for (const auto& [profile, promise, unfit] : fit_first) {
     for (const Holding& holding : promise->holdings) {
       if (holding.checkpoint != checkpoint) continue;
       sources.push_back({profile->peer, profile->dock, holding.tiles});

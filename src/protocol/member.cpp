@@ -96,12 +96,20 @@ void Member::take(const Introduce& introduce) {
 void Member::take(const Commit& commit) {
   if (!job_->saves) return;
   pledge_.record->checkpoint = {roster_.epoch, commit.iteration};
-  TileRun to_archive = commit.archive ? roster_.tiles_of(seat_) : TileRun{};
-  world_.disk.write_commit(
-      pledge_.record->checkpoint, to_archive, once_written([this, commit](Disk::Written written) {
-        report(Stage::recorded,
-               {.iteration = commit.iteration, .archive_error = written.archive_error});
-      }));
+  world_.disk.write_commit(pledge_.record->checkpoint, once_written([this, commit](Disk::Written) {
+    if (commit.archive && !roster_.tiles_of(seat_).empty()) return archive();
+    report(Stage::recorded, {.iteration = commit.iteration});
+  }));
+}
+
+/// The job waits for this, so that the copy is not overwritten meanwhile, but goes on if it fails.
+void Member::archive() {
+  const CheckpointId checkpoint = pledge_.record->checkpoint;
+  auto then = [this, checkpoint, visit = visit_](Disk::Written written) {
+    if (visit != visit_) return;
+    report(Stage::recorded, {.iteration = checkpoint.iteration, .archive_error = written.error});
+  };
+  world_.disk.archive(*job_, checkpoint, roster_.tiles_of(seat_), then);
 }
 
 void Member::take(const Release& release) {

@@ -54,6 +54,7 @@ class Member {
   void take(const Commit& commit);
   void take(const Release& release);
 
+  void archive();
   void expect_copies(std::int64_t iteration);
   void report(Stage stage, Report details = {});
   void pass_up(int seat, Report report);

@@ -32,7 +32,8 @@ struct Seek {
 /// Not I. Try this one, if it is not empty.
 struct Elsewhere {
   Peer coordinator;
-  TESSEL_FIELDS(coordinator)
+  bool from_client = false;
+  TESSEL_FIELDS(coordinator, from_client)
 };
 /// From a client that knows of no coordinator: you do.
 struct Appoint {

@@ -22,7 +22,7 @@ using Peer = std::string;
 
 /// What the protocol needs to know of a job. The rest is in `payload`, for the workers.
 struct JobTerms {
-  int processes = 1, tiles = 1, machines = 2, spares = 0;
+  int processes = 1, tiles = 1, threads = 1, machines = 2, spares = 0;
   bool saves = true;
   std::int64_t pause_limit_s = 600;
   std::string archive;  // A shared directory, or empty.
@@ -31,7 +31,7 @@ struct JobTerms {
   std::vector<std::string> etcd_urls;  // A site's own etcd.
   int fan_out = 32;                    // Of the tree that carries an epoch's orders and reports.
   std::string payload;
-  TESSEL_FIELDS(processes, tiles, machines, spares, saves, pause_limit_s, archive, archive_period_s,
+  TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive, archive_period_s,
                 archived, etcd_urls, fan_out, payload)
 };
 

@@ -22,6 +22,7 @@ void Watcher::receive(const Peer& from, Message message) {
   if (ended_) return;
   match(
       message, [&](const Seek& seek) { introduce(from, seek); },
+      [&](const Ask&) { post_.send(from, Elsewhere{followed_.coordinator, true}); },
       [&](const Call& call) { answer(from, call); },
       [&](const Elsewhere& hint) {
         if (from == followed_.coordinator) lose_coordinator();

@@ -27,6 +27,8 @@ class Watcher {
   void tick();
   void logged(std::int64_t lines) { logged_lines_ = lines; }
   void stop();
+  /// To be kept in the job's directory.
+  std::int64_t witnessed() const { return witnessed_; }
 
  private:
   void introduce(const Peer& seeker, const Seek& seek);

@@ -27,16 +27,18 @@ class Disk {
   struct Written {
     std::string error;
     std::vector<Holding> holdings;  // After `write_pledge`.
-    std::string archive_error;      // After `write_commit`.
   };
   using OnWritten = std::function<void(Written)>;
 
-  /// These two call back once what they wrote is synced.
+  /// These three call back once what they wrote is synced.
   virtual void write_pledge(const checkpoint::Pledge& pledge, OnWritten then) = 0;
-  /// Makes the record name `checkpoint`, and copies the tiles `to_archive` to the shared directory.
-  virtual void write_commit(const CheckpointId& checkpoint, TileRun to_archive, OnWritten then) = 0;
-  /// Removes the copies of all epochs but these.
-  virtual void prune(Epoch keep, Epoch keep_too) = 0;
+  /// Makes the record name `checkpoint`.
+  virtual void write_commit(const CheckpointId& checkpoint, OnWritten then) = 0;
+  /// Copies these tiles to the job's shared directory.
+  virtual void archive(const JobTerms& job, const CheckpointId& checkpoint, TileRun tiles,
+                       OnWritten then) = 0;
+  /// Sooner or later removes the copies of epochs before `current`, but for those of `kept`.
+  virtual void prune(Epoch kept, Epoch current) = 0;
 };
 
 /// A machine's workers, and the copying of their tiles. What they do comes back through the

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "checkpoint/pages.h"
+#include "protocol/pacing.h"
+
+namespace tessel::node {
+
+/// The memory that a node shares with its workers for one epoch. It is a sparse memory file, with
+/// one region for the notices below, one for the addresses of all ranks, and one for each worker to
+/// stage its checkpoints in. A worker's iteration costs it one store and two loads here.
+class Board {
+ public:
+  /// Written by one worker, and read by the node.
+  struct alignas(64) Vitals {
+    std::atomic<std::int64_t> iteration, heartbeats;
+    std::atomic<std::int64_t> last_waiting_ns;  // When it last found itself in a long wait.
+    std::atomic<int> awaited_rank;
+
+    void note_waiting(int rank = -1);
+    bool is_waiting() const;
+  };
+
+  /// For the node.
+  explicit Board(int workers);
+  /// For a worker.
+  Board(FileDescriptor file, int workers);
+
+  int descriptor() const { return file_.get(); }
+  Vitals& vitals(int worker) const;
+  static std::uint64_t staging_offset(int worker);
+
+  void post_gate(const protocol::Gate& gate);
+  protocol::Gate gate() const;
+
+  void post_logged_lines(std::int64_t count);
+  std::int64_t logged_lines() const;
+
+  void post_addresses(const std::vector<std::string>& addresses);
+  bool has_addresses() const;
+  std::string address_of(int rank) const;
+
+  /// To wait for a post: read `posts`, test, and then `wait` with what was read.
+  std::uint32_t posts() const;
+  void wait(std::uint32_t posts, std::chrono::microseconds patience) const;
+
+ private:
+  struct Notices;
+  Notices& notices() const;
+  void wake_workers();
+
+  FileDescriptor file_;
+  checkpoint::Pages memory_;
+};
+
+}  // namespace tessel::node

@@ -1,0 +1,44 @@
+// Tiles travel between machines on plain sockets, because TLS would halve the speed of a save.
+// A connection opens with the token of the dock that it calls, which was learnt over TLS. Like the
+// workers' own messages, tiles are hidden from strangers but not from one who taps the network.
+//
+//   caller:            Hello
+//   then, to deliver:  (WriteHeader, its checks, its bytes)...
+//   or, to fetch:      (FetchRequest, answered by one byte that says whether the bytes follow)...
+#pragma once
+
+#include <array>
+#include <chrono>
+
+#include "checkpoint/copy.h"
+#include "checkpoint/pages.h"
+#include "protocol/roster.h"
+
+namespace tessel::node::bulk {
+
+enum class Purpose : std::uint32_t { deliver, fetch };
+
+struct Hello {
+  std::array<char, 32> token{};
+  Purpose purpose = Purpose::deliver;
+  checkpoint::CopyName copy;
+};
+
+/// A socket that blocks, and is not yet connected.
+FileDescriptor make_socket();
+
+// All of these block, and throw a WorldError if the connection fails or the peer talks nonsense.
+
+void call(const FileDescriptor& socket, const protocol::Dock& dock, Purpose purpose,
+          const checkpoint::CopyName& copy);
+
+void send_write(const FileDescriptor& socket, const checkpoint::Write& write);
+/// The write's bytes are in `buffer`, and have been checked.
+checkpoint::Write receive_write(const FileDescriptor& socket, checkpoint::Pages& buffer);
+
+std::unique_ptr<checkpoint::CopyReader> fetch_from(const protocol::Dock& dock,
+                                                   const checkpoint::CopyName& copy);
+/// Answers requests until the connection fails.
+[[noreturn]] void serve(const FileDescriptor& socket, checkpoint::CopyReader& copy);
+
+}  // namespace tessel::node::bulk

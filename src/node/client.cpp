@@ -1,0 +1,94 @@
+#include "node/client.h"
+
+#include "base/encoding.h"
+#include "checkpoint/archive.h"
+#include "node/mesh.h"
+#include "protocol/timing.h"
+#include "protocol/watcher.h"
+
+namespace tessel::node {
+namespace {
+
+protocol::JobTerms terms_of(const Submission& submission, const JobDirectory& directory) {
+  const job::Job& job = submission.job;
+  protocol::JobTerms terms{.processes = job.processes,
+                           .tiles = job.tiles,
+                           .threads = job.threads,
+                           .machines = submission.machines,
+                           .spares = submission.spares,
+                           .saves = submission.checkpoints,
+                           .pause_limit_s = submission.pause_limit.count(),
+                           .archive_period_s = submission.archive_period.count(),
+                           .etcd_urls = submission.etcd_urls,
+                           .payload = encoding::encode(job)};
+  if (submission.archive.empty() || !terms.saves) return terms;
+  terms.archive = std::filesystem::absolute(submission.archive) / ("job-" + directory.job_name());
+  terms.archived = checkpoint::Archive(terms.archive, job.tiles).latest();
+  return terms;
+}
+
+}  // namespace
+
+class Client::Implementation {
+ public:
+  Implementation(net::Loop& loop, const ClientOptions& options, const Submission& submission,
+                 Handlers handlers)
+      : directory_(options.job_directory),
+        handlers_(std::move(handlers)),
+        mesh_(loop, directory_, net::own_host(options.interface), options.ports,
+              {.on_message = [this](auto& from,
+                                    auto message) { watcher.receive(from, std::move(message)); },
+               .on_lost = [this](auto& peer) { watcher.lost(peer); }}),
+        ticks_(loop.every(protocol::tick_length, [this] { watcher.tick(); })),
+        watcher(mesh_, terms_of(submission, directory_),
+                {submission.checkpoints ? directory_.witnessed() : 0, options.logged_lines,
+                 submission.accept_older},
+                {.on_event = [this](const protocol::Event& event) { pass_on(event); },
+                 .on_lines = handlers_.on_lines,
+                 .on_progress =
+                     [this](std::int64_t iteration, std::int64_t saved) {
+                       if (handlers_.on_progress) handlers_.on_progress(iteration, saved);
+                     },
+                 .on_end = [this](const protocol::Outcome& outcome) { end(outcome); }}) {
+    directory_.publish(JobDirectory::client_name, mesh_.self());
+    watcher.tick();
+  }
+
+  ~Implementation() { directory_.withdraw(JobDirectory::client_name, mesh_.self()); }
+
+ private:
+  void pass_on(const protocol::Event& event) {
+    using Kind = protocol::Event::Kind;
+    if (event.kind == Kind::saved || event.kind == Kind::resumed) {
+      directory_.witness(watcher.witnessed());
+    }
+    handlers_.on_event(event);
+  }
+
+  void end(const protocol::Outcome& outcome) {
+    directory_.mark_end();
+    handlers_.on_end(outcome,
+                     encoding::decode<job::Summary>(outcome.summary).value_or(job::Summary{}));
+  }
+
+  JobDirectory directory_;
+  Handlers handlers_;
+  Mesh mesh_;
+  net::Wait ticks_;
+
+ public:
+  protocol::Watcher watcher;
+};
+
+Client::Client(net::Loop& loop, const ClientOptions& options, const Submission& submission,
+               Handlers handlers)
+    : implementation_(
+          std::make_unique<Implementation>(loop, options, submission, std::move(handlers))) {}
+
+Client::~Client() = default;
+
+void Client::logged(std::int64_t count) { implementation_->watcher.logged(count); }
+
+void Client::stop() { implementation_->watcher.stop(); }
+
+}  // namespace tessel::node

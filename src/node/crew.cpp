@@ -1,0 +1,233 @@
+#include "node/crew.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "base/overloaded.h"
+#include "protocol/timing.h"
+#include "transport/shared_memory.h"
+
+namespace tessel::node {
+
+using Kind = protocol::Fault::Kind;
+
+void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) {
+  shift_.emplace(Shift{roster, seat, job});
+  if (!job.saves) return;
+  checkpoint::CopyName own{roster.epoch, roster.tiles_of(seat)};
+  shift_->planner.emplace(own, roster.seats[seat].workers());
+  shift_->copier = std::make_unique<Copier>(
+      loop_, setting_.store, own, checkpoint::CopyName{roster.epoch, roster.guarded_by(seat)},
+      setting_.activity,
+      Copier::Handlers{
+          .on_synced = [this](checkpoint::TileRun tiles,
+                              std::int64_t at) { member_->copy_synced(tiles, at, shift_->pace); },
+          .on_failure = [this](Kind kind, std::string text) { fail(kind, std::move(text)); }});
+}
+
+void Crew::take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket) {
+  if (shift_ && shift_->copier) shift_->copier->receive(copy, std::move(socket));
+}
+
+void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {
+  try {
+    start_workers(from, begin);
+    const protocol::Roster& roster = shift_->roster;
+    if (shift_->copier) shift_->copier->connect(roster.seats[roster.partner_of(shift_->seat)].dock);
+  } catch (const WorldError& error) {
+    shift_->start_failure = loop_.after({}, [this, text = std::string(error.what())] {
+      fail(Kind::trouble, text);
+    });
+  }
+}
+
+WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
+                            const protocol::Begin& begin) const {
+  const protocol::Roster& roster = shift_->roster;
+  WorkerOrder order{.job = shift_->job.payload,
+                    .seat = shift_->seat,
+                    .first_rank = rank_of(0),
+                    .interface = setting_.interface,
+                    .first_port = setting_.options.ports.first,
+                    .last_port = setting_.options.ports.last,
+                    .secret = hash_text(roster.seats[0].dock.token,
+                                        std::uint64_t{roster.epoch.number} << 32 | roster.epoch.tag),
+                    .saves = shift_->job.saves,
+                    .from = from,
+                    .store = setting_.store,
+                    .archive = shift_->job.archive};
+  for (const protocol::Seat& seat : roster.seats) order.workers_of_seat.push_back(seat.workers());
+  checkpoint::TileRun own = roster.tiles_of(shift_->seat);
+  for (const protocol::Source& source : begin.sources) {
+    bool overlaps = source.tiles.begin < own.end && own.begin < source.tiles.end;
+    if (overlaps && source.peer != roster.seats[shift_->seat].peer) order.sources.push_back(source);
+  }
+  return order;
+}
+
+void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {
+  const protocol::JobTerms& job = shift_->job;
+  const int count = shift_->roster.seats[shift_->seat].workers();
+  const bool simulated = setting_.options.simulated;
+  Board& board = shift_->board.emplace(count);
+  board.post_gate(begin.gate);
+  for (int index = 0; index < count; ++index) board.vitals(index).iteration = from.iteration;
+
+  cores_ = {};
+  cores_ = claim_cores({count, job.threads, simulated ? job.processes : 0, simulated ? rank_of(0) : 0});
+  auto memory =
+      transport::SharedMemory::create(count, (simulated ? job.processes : count) * job.threads);
+  std::vector<Worker> workers = zygote_.start(loop_,
+                                              {.count = count,
+                                               .order = encode(order_for(from, begin)),
+                                               .shared = {board.descriptor(), memory.descriptor()},
+                                               .cores = cores_.cores},
+                                              [this](const WorkerEnd& end) { ended(end); });
+  for (int index = 0; index < count; ++index) {
+    auto channel = net::adopt(loop_, std::move(workers[index].channel));
+    channel->handle({.on_frame = [this, index](
+                                     std::string frame) { hear(index, decode_worker_message(frame)); },
+                     .on_close = [](const std::string&) {}});
+    shift_->hands.push_back({workers[index].pid, std::move(channel)});
+  }
+}
+
+void Crew::hear(int index, WorkerMessage message) {
+  match(
+      message,
+      [&](says::Listening& listening) {
+        auto& all = shift_->listening;
+        all.push_back({rank_of(index), shift_->hands[index].pid, std::move(listening.address)});
+        if (all.size() == shift_->hands.size()) member_->workers_listening(std::move(all));
+      },
+      [&](says::Running&) {
+        if (++shift_->running == shift_->hands.size()) member_->workers_running();
+      },
+      [&](says::Staged& staged) { take_parcel(index, staged); },
+      [&](says::Line& line) { take_line(std::move(line)); },
+      [&](says::Finished& finished) {
+        flush_lines();
+        member_->finished(std::move(finished.summary));
+      },
+      [&](says::Failed& failed) { fail(failed.kind, std::move(failed.text)); });
+}
+
+void Crew::take_parcel(int index, const says::Staged& staged) {
+  if (!shift_->saving_since) {
+    std::chrono::duration<double> staging(staged.staging_s);
+    shift_->saving_since = net::Clock::now() - duration_cast<net::Clock::duration>(staging);
+    shift_->pace.iteration_s = staged.iteration_s;
+  }
+  auto& memory = shift_->hands[index].staging;
+  if (!memory || memory->bytes().size() < staged.parcel.bytes) {
+    memory = std::make_shared<checkpoint::Pages>(
+        shift_->board->descriptor(), Board::staging_offset(index), staged.parcel.bytes);
+  }
+  shift_->copier->ship(shift_->planner->add(staged.parcel, memory->bytes(), memory));
+}
+
+void Crew::release(const protocol::Gate& gate) {
+  if (!shift_->board) return;
+  shift_->board->post_gate(gate);
+  if (auto since = std::exchange(shift_->saving_since, std::nullopt)) {
+    double& mean = shift_->pace.save_s;
+    double took = std::chrono::duration<double>(net::Clock::now() - *since).count();
+    mean = mean == 0 ? took : (mean + took) / 2;
+  }
+}
+
+/// Lines go on in batches, at the latest with the next tick.
+void Crew::take_line(says::Line line) {
+  constexpr std::size_t batch_lines = 256, long_line = 4096;
+  protocol::Lines& batch = shift_->lines;
+  if (line.number != batch.first + std::ssize(batch.lines)) flush_lines();
+  if (batch.lines.empty()) batch.first = line.number;
+  batch.lines.push_back(std::move(line.text));
+  if (batch.lines.size() == batch_lines || batch.lines.back().size() > long_line) flush_lines();
+}
+
+void Crew::flush_lines() {
+  if (!shift_->lines.lines.empty()) member_->printed(std::exchange(shift_->lines, {}));
+}
+
+void Crew::introduce(const std::vector<std::string>& addresses) {
+  if (shift_->board) shift_->board->post_addresses(addresses);
+}
+
+void Crew::forget_lines(std::int64_t logged) {
+  if (shift_->board) shift_->board->post_logged_lines(logged);
+}
+
+void Crew::close() {
+  zygote_.kill_workers();
+  shift_.reset();
+}
+
+void Crew::ended(const WorkerEnd& end) {
+  using End = WorkerEnd::Kind;
+  if (end.kind == End::mistake) return fail(Kind::mistake, end.message);
+  Kind kind = end.kind == End::killed ? Kind::killed : end.kind == End::trouble ? Kind::trouble : Kind::bug;
+  fail(kind, fmt::format("worker {} (process {}){} {}", rank_of(end.index), end.pid,
+                         kind == Kind::killed ? "" : " failed:", end.message));
+}
+
+void Crew::fail(Kind kind, std::string text) {
+  flush_lines();
+  member_->failed(kind, std::move(text));
+}
+
+void Crew::tick() {
+  if (!shift_) return;
+  flush_lines();
+  for (int index = 0; index < std::ssize(shift_->hands); ++index) {
+    Hand& hand = shift_->hands[index];
+    std::int64_t heartbeats = shift_->board->vitals(index).heartbeats;
+    hand.silence = std::exchange(hand.heartbeats, heartbeats) == heartbeats ? hand.silence + 1 : 0;
+    if (hand.silence < protocol::ticks::silence) continue;
+    return fail(Kind::killed,
+                fmt::format("worker {} (process {}) is frozen", rank_of(index), hand.pid));
+  }
+  watch_disk();
+}
+
+void Crew::watch_disk() {
+  constexpr int patience_s = 120;
+  const Activity& activity = *setting_.activity;
+  std::uint64_t ended = activity.ended;
+  bool stuck = std::exchange(operations_at_tick_, ended) == ended && activity.begun > ended;
+  disk_silence_ = stuck ? disk_silence_ + 1 : 0;
+  if (disk_silence_ < patience_s * protocol::ticks::second) return;
+  disk_silence_ = 0;
+  fail(Kind::disk, fmt::format("the disk of {} has not answered for {} s", setting_.store.string(),
+                               patience_s));
+}
+
+std::int64_t Crew::iteration() {
+  std::optional<std::int64_t> least;
+  for (int index = 0; index < std::ssize(shift_->hands); ++index) {
+    std::int64_t reached = shift_->board->vitals(index).iteration;
+    least = std::min(least.value_or(reached), reached);
+  }
+  return least.value_or(0);
+}
+
+bool Crew::was_idle() {
+  const Activity& activity = *setting_.activity;
+  bool idle = std::exchange(operations_at_pulse_, activity.ended) == activity.begun;
+  for (int index = 0; index < std::ssize(shift_->hands); ++index) {
+    idle = idle && shift_->board->vitals(index).is_waiting();
+  }
+  return idle;
+}
+
+std::vector<int> Crew::awaited_ranks() {
+  std::vector<int> ranks;
+  for (int index = 0; index < std::ssize(shift_->hands); ++index) {
+    if (int rank = shift_->board->vitals(index).awaited_rank; rank >= 0) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+}  // namespace tessel::node

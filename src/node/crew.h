@@ -1,0 +1,92 @@
+#pragma once
+
+#include <optional>
+
+#include "checkpoint/planner.h"
+#include "net/connection.h"
+#include "node/board.h"
+#include "node/copier.h"
+#include "node/cores.h"
+#include "node/node.h"
+#include "node/worker_messages.h"
+#include "node/zygote.h"
+#include "protocol/member.h"
+
+namespace tessel::node {
+
+/// A node's real workers: starts and watches them, and turns their parcels into copies.
+class Crew final : public protocol::Crew {
+ public:
+  struct Setting {
+    NodeOptions options;
+    std::string interface;
+    std::filesystem::path store;
+    std::shared_ptr<Activity> activity;
+  };
+
+  Crew(net::Loop& loop, Zygote& zygote, Setting setting)
+      : loop_(loop), zygote_(zygote), setting_(std::move(setting)) {}
+  ~Crew() override { close(); }
+
+  void report_to(protocol::Member& member) { member_ = &member; }
+  /// To be called every `protocol::tick_length`.
+  void tick();
+  void take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket);
+
+  void open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) override;
+  void start(const checkpoint::CheckpointId& from, const protocol::Begin& begin) override;
+  void introduce(const std::vector<std::string>& addresses) override;
+  void release(const protocol::Gate& gate) override;
+  void forget_lines(std::int64_t logged) override;
+  void close() override;
+  std::int64_t iteration() override;
+  bool was_idle() override;
+  std::vector<int> awaited_ranks() override;
+
+ private:
+  struct Hand {
+    pid_t pid = 0;
+    std::unique_ptr<net::Connection> channel;
+    std::shared_ptr<checkpoint::Pages> staging;
+    std::int64_t heartbeats = 0;
+    int silence = 0;
+  };
+  /// All that lasts for one epoch.
+  struct Shift {
+    const protocol::Roster& roster;
+    int seat;
+    const protocol::JobTerms& job;
+    std::unique_ptr<Copier> copier;
+    std::optional<checkpoint::Planner> planner;
+    std::optional<Board> board;
+    std::vector<Hand> hands;
+    std::vector<protocol::WorkerContact> listening;
+    std::size_t running = 0;
+    protocol::Lines lines;
+    protocol::Pace pace;
+    std::optional<net::Clock::time_point> saving_since;
+    net::Wait start_failure;
+  };
+
+  WorkerOrder order_for(const checkpoint::CheckpointId& from, const protocol::Begin& begin) const;
+  void start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin);
+  void hear(int index, WorkerMessage message);
+  void take_parcel(int index, const says::Staged& staged);
+  void take_line(says::Line line);
+  void flush_lines();
+  void ended(const WorkerEnd& end);
+  void fail(protocol::Fault::Kind kind, std::string text);
+  void watch_disk();
+  int rank_of(int index) const { return shift_->roster.seats[shift_->seat].first_rank + index; }
+
+  net::Loop& loop_;
+  Zygote& zygote_;
+  Setting setting_;
+  protocol::Member* member_ = nullptr;
+  CoreClaim cores_;
+  std::optional<Shift> shift_;
+  std::uint64_t operations_at_pulse_ = 0, operations_at_tick_ = 0;
+  int disk_silence_ = 0;
+};
+
+}  // namespace tessel::node

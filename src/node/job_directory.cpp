@@ -1,0 +1,88 @@
+#include "node/job_directory.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <random>
+
+#include "base/errors.h"
+#include "base/hash.h"
+
+namespace tessel::node {
+namespace {
+
+std::string read_or_nothing(const std::filesystem::path& path) {
+  try {
+    return read_file(path);
+  } catch (const WorldError&) {
+    return {};
+  }
+}
+
+void try_to_write(const std::filesystem::path& path, const std::string& contents) {
+  try {
+    write_file_atomically(path, contents, Durability::cached);
+  } catch (const WorldError&) {
+    // The directory may be a copy that nobody else reads, or on a disk that is full.
+  }
+}
+
+}  // namespace
+
+JobDirectory::JobDirectory(std::filesystem::path path)
+    : path_(std::filesystem::absolute(path)),
+      credentials_(net::credentials_in(keys())),
+      job_name_(fmt::format("{:016x}", hash_text(read_file(credentials_.authority)))) {}
+
+void JobDirectory::publish(const std::string& name, const std::string& address) const {
+  std::error_code ignored;
+  std::filesystem::create_directory(path_ / "addresses", ignored);
+  try_to_write(path_ / "addresses" / name, address);
+}
+
+void JobDirectory::withdraw(const std::string& name, const std::string& address) const {
+  std::filesystem::path file = path_ / "addresses" / name;
+  if (read_or_nothing(file) == address) ::unlink(file.c_str());
+}
+
+std::vector<std::string> JobDirectory::addresses(std::size_t limit) const {
+  std::vector<std::filesystem::path> files;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path_ / "addresses", error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (entry->path().filename() != client_name) files.push_back(entry->path());
+  }
+  std::ranges::shuffle(files, std::mt19937(std::random_device()()));
+  files.resize(std::min(files.size(), limit));
+  files.insert(files.begin(), path_ / "addresses" / client_name);
+
+  std::vector<std::string> addresses;
+  for (const auto& file : files) addresses.push_back(read_or_nothing(file));
+  std::erase(addresses, "");
+  return addresses;
+}
+
+std::int64_t JobDirectory::witnessed() const {
+  std::string text = read_or_nothing(path_ / "witness");
+  std::int64_t iteration = 0;
+  std::from_chars(text.data(), text.data() + text.size(), iteration);
+  return iteration;
+}
+
+void JobDirectory::witness(std::int64_t iteration) {
+  try {
+    if (!witness_) witness_ = FileDescriptor::open(path_ / "witness", O_WRONLY | O_CREAT);
+    std::string text = fmt::format("{:019}\n", iteration);
+    witness_.write_at(0, std::as_bytes(std::span(text)));
+  } catch (const WorldError&) {
+    // Too low a witness only checks less.
+  }
+}
+
+std::string JobDirectory::end_mark() const { return read_or_nothing(path_ / "ended"); }
+
+void JobDirectory::mark_end() const { try_to_write(path_ / "ended", unique_suffix()); }
+
+}  // namespace tessel::node

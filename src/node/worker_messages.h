@@ -1,0 +1,68 @@
+// What a node and its workers tell one another, besides what is on their board.
+#pragma once
+
+#include <variant>
+
+#include "checkpoint/manifest.h"
+#include "protocol/messages.h"
+
+namespace tessel::node {
+
+/// The same for all the workers of a machine.
+struct WorkerOrder {
+  std::string job;  // An encoded job::Job.
+  std::vector<int> workers_of_seat;
+  int seat = 0, first_rank = 0;
+  std::string interface;
+  int first_port = 0, last_port = 0;
+  std::uint64_t secret = 0;
+
+  bool saves = false;
+  checkpoint::CheckpointId from;
+  std::string store, archive;             // Directories. The archive's may be empty.
+  std::vector<protocol::Source> sources;  // Other machines that have `from`.
+  TESSEL_FIELDS(job, workers_of_seat, seat, first_rank, interface, first_port, last_port, secret,
+                saves, from, store, archive, sources)
+};
+
+namespace says {
+
+struct Listening {
+  std::string address;
+  TESSEL_FIELDS(address)
+};
+struct Running {
+  TESSEL_NO_FIELDS
+};
+struct Staged {
+  checkpoint::Parcel parcel;
+  double iteration_s = 0, staging_s = 0;
+  TESSEL_FIELDS(parcel, iteration_s, staging_s)
+};
+struct Line {
+  std::int64_t number = 0;
+  std::string text;
+  TESSEL_FIELDS(number, text)
+};
+struct Finished {
+  std::string summary;
+  TESSEL_FIELDS(summary)
+};
+struct Failed {
+  protocol::Fault::Kind kind{};
+  std::string text;
+  TESSEL_FIELDS(kind, text)
+};
+
+}  // namespace says
+
+using WorkerMessage = std::variant<says::Listening, says::Running, says::Staged, says::Line,
+                                   says::Finished, says::Failed>;
+
+std::string encode(const WorkerOrder& order);
+std::string encode(const WorkerMessage& message);
+/// Both ends are the same program, so bytes that make no sense are a bug.
+WorkerOrder decode_order(std::string_view bytes);
+WorkerMessage decode_worker_message(std::string_view bytes);
+
+}  // namespace tessel::node
