@@ -1,8 +1,8 @@
 #pragma once
 
 /// Lists the members of a struct that base/encoding.h turns into bytes.
-#define TESSEL_FIELDS(...)           \
-  template <class Archive>           \
+#define TESSEL_FIELDS(...)                  \
+  template <class Archive>                  \
   void serialize(Archive& cereal_archive) { \
     cereal_archive(__VA_ARGS__);            \
   }

@@ -12,7 +12,8 @@
 namespace tessel::checkpoint {
 namespace {
 
-void write_compactly(CopyReader& from, Manifest manifest, const FileDescriptor& to, const std::function<void()>& after_each_part) {
+void write_compactly(CopyReader& from, Manifest manifest, const FileDescriptor& to,
+                     const std::function<void()>& after_each_part) {
   std::vector<std::byte> buffer(max_part_bytes);
   std::uint64_t end = Root::end;
   for (Part& part : manifest.parts) {
@@ -62,7 +63,8 @@ CheckpointId Archive::latest() const {
   return latest;
 }
 
-void Archive::add(const CheckpointId& checkpoint, const std::filesystem::path& file, const std::function<void()>& after_each_part) const {
+void Archive::add(const CheckpointId& checkpoint, const std::filesystem::path& file,
+                  const std::function<void()>& after_each_part) const {
   std::unique_ptr<CopyReader> reader = read_copy(file);
   std::optional<Manifest> manifest = reader->manifest(checkpoint);
   if (!manifest) throw WorldError(file.string() + " is damaged");
@@ -77,7 +79,8 @@ void Archive::add(const CheckpointId& checkpoint, const std::filesystem::path& f
   std::filesystem::path folder = directory_of(checkpoint), path = folder / file.filename();
   std::filesystem::create_directories(folder, ignored);
   std::string draft = path.string() + "." + unique_suffix();
-  write_compactly(*reader, *manifest, FileDescriptor::open(draft, O_WRONLY | O_CREAT, 0600), after_each_part);
+  write_compactly(*reader, *manifest, FileDescriptor::open(draft, O_WRONLY | O_CREAT, 0600),
+                  after_each_part);
   if (std::rename(draft.c_str(), path.c_str()) != 0) throw_errno("cannot make " + path.string());
   for (const auto& directory : {folder, directory_, directory_ / ".."}) sync_directory(directory);
 }

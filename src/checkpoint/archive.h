@@ -20,10 +20,10 @@ class Archive {
   /// The latest checkpoint of which all tiles are there, or iteration 0.
   CheckpointId latest() const;
 
-  /// Adds the tiles of `checkpoint` that are in the copy at `file`, checking each part. Whoever adds
-  /// tile 0 first removes all checkpoints but the latest. Throws a WorldError.
+  /// Adds the tiles of `checkpoint` that are in the copy at `file`, checking each part. Whoever
+  /// adds tile 0 first removes all checkpoints but the latest. Throws a WorldError.
   void add(const CheckpointId& checkpoint, const std::filesystem::path& file,
- const std::function<void()>& after_each_part) const;
+           const std::function<void()>& after_each_part) const;
 
  private:
   std::vector<CheckpointId> checkpoints() const;

@@ -40,7 +40,8 @@ void write_segments(const FileDescriptor& file, const Write& write) {
     vectors.push_back({const_cast<std::byte*>(segment.data()), segment.size()});
   }
   int count = std::min<int>(vectors.size(), IOV_MAX);
-  std::uint64_t done = std::max<ssize_t>(0, ::pwritev(file.get(), &vectors[0], count, write.offset));
+  std::uint64_t done =
+      std::max<ssize_t>(0, ::pwritev(file.get(), &vectors[0], count, write.offset));
   // Whatever is left goes piecemeal, which also finds out why it was left.
   std::uint64_t start = 0;
   for (auto segment : write.segments) {

@@ -38,7 +38,8 @@ std::vector<Write> Planner::add(const Parcel& parcel, std::span<const std::byte>
   };
   for (std::size_t i = 0; i < parcel.parts.size(); ++i) {
     const Part& part = parcel.parts[i];
-    if (part.offset == Part::kept || part.offset % page_bytes != 0 || part.offset == start) continue;
+    if (part.offset == Part::kept || part.offset % page_bytes != 0 || part.offset == start)
+      continue;
     if (part.offset + max_part_bytes - start > stretch_bytes) cut(i, part.offset);
   }
   cut(parcel.parts.size(), parcel.bytes);
@@ -121,7 +122,8 @@ void Planner::add_write(std::uint64_t offset, std::span<const std::byte> bytes,
 }
 
 std::uint64_t Planner::allocate(std::uint64_t bytes) {
-  auto gap = std::ranges::find_if(gaps_, [&](auto& one) { return one.second - one.first >= bytes; });
+  auto gap =
+      std::ranges::find_if(gaps_, [&](auto& one) { return one.second - one.first >= bytes; });
   auto [start, end] = *gap;
   gaps_.erase(gap);
   if (start + bytes < end) gaps_[start + bytes] = end;

@@ -14,8 +14,8 @@ class Planner {
  public:
   Planner(CopyName name, int parcels);
 
-  /// `memory` is the worker's staging memory, which `owner` keeps mapped. After the last parcel of a
-  /// checkpoint, the writes include its manifest and its root.
+  /// `memory` is the worker's staging memory, which `owner` keeps mapped. After the last parcel of
+  /// a checkpoint, the writes include its manifest and its root.
   std::vector<Write> add(const Parcel& parcel, std::span<const std::byte> memory,
                          const std::shared_ptr<const void>& owner);
 

@@ -86,7 +86,8 @@ void Store::commit(const CheckpointId& checkpoint) { commits_.write(encoding::en
 
 void prune(const std::filesystem::path& directory, Epoch kept, Epoch current) {
   for (const CopyName& name : copies_in(directory)) {
-    if (name.epoch < current && name.epoch != kept) ::unlink((directory / name.file_name()).c_str());
+    if (name.epoch < current && name.epoch != kept)
+      ::unlink((directory / name.file_name()).c_str());
   }
 }
 

@@ -1,7 +1,7 @@
 // A machine's store for one job, SCRATCH/job-NAME:
 //
-//   pledge.0, pledge.1   the store's id, its promise and its record; written twice or thrice an epoch
-//   commit.0, commit.1   the checkpoint that the record names now; written at each save
+//   pledge.0, pledge.1   the store's id, its promise and its record; written twice or thrice an
+//   epoch commit.0, commit.1   the checkpoint that the record names now; written at each save
 //   epoch-*.copy         see copy.h
 #pragma once
 

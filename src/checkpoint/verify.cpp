@@ -39,10 +39,10 @@ nlohmann::json describe(const std::string& job, const Record& record) {
   for (const Membership::Share& share : record.membership.shares) {
     // Until an epoch's first save, its record names the checkpoint of an earlier one.
     if (record.checkpoint.epoch != record.epoch) break;
-    holders.push_back({{"first_tile", share.tiles.begin},
-                       {"last_tile", share.tiles.end - 1},
-                       {"machines", nlohmann::json::array(
-                                        {names.at(share.owner), names.at(share.partner)})}});
+    holders.push_back(
+        {{"first_tile", share.tiles.begin},
+         {"last_tile", share.tiles.end - 1},
+         {"machines", nlohmann::json::array({names.at(share.owner), names.at(share.partner)})}});
   }
   return {{"job", job},
           {"epoch", record.epoch.number},
@@ -84,8 +84,8 @@ nlohmann::json verify(const std::filesystem::path& scratch) {
   std::error_code error;
   std::filesystem::directory_iterator entries(scratch, error);
   if (error) {
-    throw UserError(fmt::format("cannot read the scratch directory {}: {}", scratch.string(),
-                                error.message()));
+    throw UserError(
+        fmt::format("cannot read the scratch directory {}: {}", scratch.string(), error.message()));
   }
   std::set<std::filesystem::path> stores;
   for (const auto& entry : entries) {

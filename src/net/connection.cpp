@@ -204,7 +204,7 @@ std::unique_ptr<Connection> connect(Loop& loop, const Security& security, const 
   try {
     const sockaddr_in peer = socket_address(address);
     FileDescriptor socket = tcp_socket();
-    tune(socket);
+    tune_for_control(socket);
     if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&peer), sizeof peer) != 0 &&
         errno != EINPROGRESS) {
       throw_errno("cannot reach " + address.text());

@@ -27,7 +27,7 @@ void Listener::accept() {
   const bool crowded = socket ? unproved_.size() >= most_unproved : errno == EMFILE;
   if (crowded && !unproved_.empty()) unproved_.pop_front();
   if (!socket) return;
-  tune(socket);
+  tune_for_control(socket);
   try {
     unproved_.push_back(make_connection(
         loop_, secure_stream(std::move(socket), security_, Role::server), time_to_prove));

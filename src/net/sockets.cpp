@@ -63,4 +63,9 @@ void tune(const FileDescriptor& socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
 }
 
+void tune_for_control(const FileDescriptor& socket) {
+  tune(socket);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
+}
+
 }  // namespace tessel::net

@@ -21,4 +21,8 @@ std::uint16_t port_of(const FileDescriptor& socket);
 /// Sends small frames at once, and notices in the end if the peer's machine has vanished.
 void tune(const FileDescriptor& socket);
 
+/// Also breaks the connection if what was sent goes unacknowledged for ten seconds. Otherwise TCP
+/// waits ever longer between attempts, and a link would stay dead for minutes after it was mended.
+void tune_for_control(const FileDescriptor& socket);
+
 }  // namespace tessel::net

@@ -5,8 +5,8 @@
 
 namespace tessel::node {
 
-/// Counts a node's disk operations, on whichever thread, to tell a slow disk from a wait for another
-/// machine and from a disk that hangs.
+/// Counts a node's disk operations, on whichever thread, to tell a slow disk from a wait for
+/// another machine and from a disk that hangs.
 struct Activity {
   std::atomic<std::uint64_t> begun = 0, ended = 0;
 

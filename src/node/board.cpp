@@ -71,7 +71,8 @@ std::int64_t Board::logged_lines() const { return notices().logged_lines; }
 void Board::post_addresses(const std::vector<std::string>& addresses) {
   std::vector<std::uint64_t> offsets{(addresses.size() + 1) * sizeof(std::uint64_t)};
   std::string text;
-  for (const std::string& address : addresses) offsets.push_back(offsets[0] + (text += address).size());
+  for (const std::string& address : addresses)
+    offsets.push_back(offsets[0] + (text += address).size());
   file_.write_at(addresses_offset, std::as_bytes(std::span(offsets)));
   file_.write_at(addresses_offset + offsets[0], std::as_bytes(std::span(text)));
   notices().has_addresses = true;
@@ -82,7 +83,8 @@ bool Board::has_addresses() const { return notices().has_addresses; }
 
 std::string Board::address_of(int rank) const {
   std::uint64_t bounds[2];
-  file_.read_at(addresses_offset + rank * sizeof bounds[0], std::as_writable_bytes(std::span(bounds)));
+  file_.read_at(addresses_offset + rank * sizeof bounds[0],
+                std::as_writable_bytes(std::span(bounds)));
   std::string address(bounds[1] - bounds[0], '\0');
   file_.read_at(addresses_offset + bounds[0], std::as_writable_bytes(std::span(address)));
   return address;

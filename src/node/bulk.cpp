@@ -101,7 +101,8 @@ void call(const FileDescriptor& socket, const protocol::Dock& dock, Purpose purp
 }
 
 void send_write(const FileDescriptor& socket, const Write& write) {
-  WriteHeader header{write.iteration, write.offset, write.count, write.bytes(), write.checks.size()};
+  WriteHeader header{write.iteration, write.offset, write.count, write.bytes(),
+                     write.checks.size()};
   send_value(socket, header, MSG_MORE);
   send_all(socket, std::as_bytes(std::span(write.checks)), MSG_MORE);
   for (const auto& segment : write.segments) {

@@ -10,8 +10,9 @@
 namespace tessel::node {
 
 /// Makes a machine's copies during one epoch. Each write of its own workers' tiles goes to its disk
-/// and to its partner at the same time, and the writes that come from the seat before go to its disk
-/// too. Each of those three streams has a few threads, so that no one write holds up the others.
+/// and to its partner at the same time, and the writes that come from the seat before go to its
+/// disk too. Each of those three streams has a few threads, so that no one write holds up the
+/// others.
 ///
 /// Destroying it does not wait for the threads, which may be stuck in a slow disk. All that they
 /// can still touch is the unsaved part of this epoch's own files.

@@ -37,27 +37,27 @@ void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& be
     const protocol::Roster& roster = shift_->roster;
     if (shift_->copier) shift_->copier->connect(roster.seats[roster.partner_of(shift_->seat)].dock);
   } catch (const WorldError& error) {
-    shift_->start_failure = loop_.after({}, [this, text = std::string(error.what())] {
-      fail(Kind::trouble, text);
-    });
+    shift_->start_failure =
+        loop_.after({}, [this, text = std::string(error.what())] { fail(Kind::trouble, text); });
   }
 }
 
 WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
                             const protocol::Begin& begin) const {
   const protocol::Roster& roster = shift_->roster;
-  WorkerOrder order{.job = shift_->job.payload,
-                    .seat = shift_->seat,
-                    .first_rank = rank_of(0),
-                    .interface = setting_.interface,
-                    .first_port = setting_.options.ports.first,
-                    .last_port = setting_.options.ports.last,
-                    .secret = hash_text(roster.seats[0].dock.token,
-                                        std::uint64_t{roster.epoch.number} << 32 | roster.epoch.tag),
-                    .saves = shift_->job.saves,
-                    .from = from,
-                    .store = setting_.store,
-                    .archive = shift_->job.archive};
+  WorkerOrder order{
+      .job = shift_->job.payload,
+      .seat = shift_->seat,
+      .first_rank = rank_of(0),
+      .interface = setting_.interface,
+      .first_port = setting_.options.ports.first,
+      .last_port = setting_.options.ports.last,
+      .secret = hash_text(roster.seats[0].dock.token,
+                          std::uint64_t{roster.epoch.number} << 32 | roster.epoch.tag),
+      .saves = shift_->job.saves,
+      .from = from,
+      .store = setting_.store,
+      .archive = shift_->job.archive};
   for (const protocol::Seat& seat : roster.seats) order.workers_of_seat.push_back(seat.workers());
   checkpoint::TileRun own = roster.tiles_of(shift_->seat);
   for (const protocol::Source& source : begin.sources) {
@@ -76,7 +76,8 @@ void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::B
   for (int index = 0; index < count; ++index) board.vitals(index).iteration = from.iteration;
 
   cores_ = {};
-  cores_ = claim_cores({count, job.threads, simulated ? job.processes : 0, simulated ? rank_of(0) : 0});
+  cores_ =
+      claim_cores({count, job.threads, simulated ? job.processes : 0, simulated ? rank_of(0) : 0});
   auto memory =
       transport::SharedMemory::create(count, (simulated ? job.processes : count) * job.threads);
   std::vector<Worker> workers = zygote_.start(loop_,
@@ -87,9 +88,10 @@ void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::B
                                               [this](const WorkerEnd& end) { ended(end); });
   for (int index = 0; index < count; ++index) {
     auto channel = net::adopt(loop_, std::move(workers[index].channel));
-    channel->handle({.on_frame = [this, index](
-                                     std::string frame) { hear(index, decode_worker_message(frame)); },
-                     .on_close = [](const std::string&) {}});
+    channel->handle(
+        {.on_frame = [this,
+                      index](std::string frame) { hear(index, decode_worker_message(frame)); },
+         .on_close = [](const std::string&) {}});
     shift_->hands.push_back({workers[index].pid, std::move(channel)});
   }
 }
@@ -122,8 +124,8 @@ void Crew::take_parcel(int index, const says::Staged& staged) {
   }
   auto& memory = shift_->hands[index].staging;
   if (!memory || memory->bytes().size() < staged.parcel.bytes) {
-    memory = std::make_shared<checkpoint::Pages>(
-        shift_->board->descriptor(), Board::staging_offset(index), staged.parcel.bytes);
+    memory = std::make_shared<checkpoint::Pages>(shift_->board->descriptor(),
+                                                 Board::staging_offset(index), staged.parcel.bytes);
   }
   shift_->copier->ship(shift_->planner->add(staged.parcel, memory->bytes(), memory));
 }
@@ -168,7 +170,9 @@ void Crew::close() {
 void Crew::ended(const WorkerEnd& end) {
   using End = WorkerEnd::Kind;
   if (end.kind == End::mistake) return fail(Kind::mistake, end.message);
-  Kind kind = end.kind == End::killed ? Kind::killed : end.kind == End::trouble ? Kind::trouble : Kind::bug;
+  Kind kind = end.kind == End::killed    ? Kind::killed
+              : end.kind == End::trouble ? Kind::trouble
+                                         : Kind::bug;
   fail(kind, fmt::format("worker {} (process {}){} {}", rank_of(end.index), end.pid,
                          kind == Kind::killed ? "" : " failed:", end.message));
 }

@@ -10,7 +10,8 @@
 
 namespace tessel::node {
 
-/// A node's dealings with real etcd, kept off its loop: its ballots, and the member that it may run.
+/// A node's dealings with real etcd, kept off its loop: its ballots, and the member that it may
+/// run.
 class EtcdHost final : public protocol::Etcd {
  public:
   /// A member keeps its files in `directory`.

@@ -67,7 +67,8 @@ class Inquiry {
           if (stopping_ || (status_ && status_->machines.size() >= status.machines.size())) return;
           coordinator_ = from;
           status_ = std::move(status);
-          deadline_ = loop_.after(status_->state == "running" ? 0ms : 200ms, [this] { loop_.stop(); });
+          deadline_ =
+              loop_.after(status_->state == "running" ? 0ms : 200ms, [this] { loop_.stop(); });
         },
         [&](protocol::Elsewhere& hint) {
           node_answered_ |= !hint.from_client;

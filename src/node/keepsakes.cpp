@@ -11,8 +11,9 @@ constexpr std::uint64_t inputs_key = ~std::uint64_t{0} << 32;  // The keys of ba
 constexpr std::size_t sealed_bytes = 16 << 10;
 
 job::Snapshot::Piece piece_of(std::uint64_t key, std::uint64_t version, const std::string& bytes) {
-  return {key, version, bytes.size(),
-          [&bytes](std::span<std::byte> into) { std::memcpy(into.data(), bytes.data(), bytes.size()); }};
+  return {key, version, bytes.size(), [&bytes](std::span<std::byte> into) {
+            std::memcpy(into.data(), bytes.data(), bytes.size());
+          }};
 }
 
 template <class T>

@@ -9,7 +9,8 @@
 namespace tessel::node {
 
 /// What rank 0's host adds to the image of tile 0: the hashes of the inputs, and the printed lines
-/// that are not yet in the job's log. Their keys are the highest 2^32, which the runtime leaves free.
+/// that are not yet in the job's log. Their keys are the highest 2^32, which the runtime leaves
+/// free.
 class Keepsakes {
  public:
   /// False if the file had another hash before the checkpoint that was restored.

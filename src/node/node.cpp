@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <random>
 
@@ -84,15 +85,16 @@ class Node {
   }
 
   protocol::Profile profile() const {
-    return {.peer = mesh_.self(),
-            .store = store_.id(),
-            .name = options_.name,
-            .scratch = options_.scratch,
-            .kernel = options_.simulated ? mesh_.self() : read_file("/proc/sys/kernel/random/boot_id"),
-            .pid = ::getpid(),
-            .slots = options_.slots,
-            .dock = dock_.contact(),
-            .caveat = caveat_};
+    return {
+        .peer = mesh_.self(),
+        .store = store_.id(),
+        .name = options_.name,
+        .scratch = options_.scratch,
+        .kernel = options_.simulated ? mesh_.self() : read_file("/proc/sys/kernel/random/boot_id"),
+        .pid = ::getpid(),
+        .slots = options_.slots,
+        .dock = dock_.contact(),
+        .caveat = caveat_};
   }
 
   void hear(const protocol::Peer& from, protocol::Message message) {
@@ -127,7 +129,8 @@ class Node {
     if (!outcome || status_) return;
     // A coordinator that gave up in a pause may have been the minority of a job that runs on.
     bool final = outcome->status != ExitStatus::try_later || outcome->stopped;
-    if (final && machine_.coordinates() && directory_.end_mark() == end_mark_) directory_.mark_end();
+    if (final && machine_.coordinates() && directory_.end_mark() == end_mark_)
+      directory_.mark_end();
     if (!outcome->message.empty()) fmt::print(stderr, "{}\n", outcome->message);
     leave(outcome->status);
   }

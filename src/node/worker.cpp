@@ -34,7 +34,8 @@ transport::Placement placement_of(const WorkerOrder& order) {
 /// To other machines a worker that exits looks like one that died, so it stays until it is killed.
 void linger(transport::Endpoint& endpoint, Board::Vitals& vitals,
             std::chrono::steady_clock::duration limit) {
-  for (auto end = std::chrono::steady_clock::now() + limit; std::chrono::steady_clock::now() < end;) {
+  for (auto end = std::chrono::steady_clock::now() + limit;
+       std::chrono::steady_clock::now() < end;) {
     try {
       endpoint.progress();
     } catch (const WorldError&) {

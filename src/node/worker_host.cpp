@@ -69,13 +69,15 @@ void WorkerHost::load_checkpoint() {
   images_ = stager_.images(parcel, tiles);
   tell(says::Staged{std::move(parcel)});
   if (rank_ != 0) return;
-  for (const says::Line& line : keepsakes_.take_from(images_->front())) print(line.number, line.text);
+  for (const says::Line& line : keepsakes_.take_from(images_->front()))
+    print(line.number, line.text);
 }
 
 void WorkerHost::read_input(const std::string& path, std::uint64_t hash) {
   if (keepsakes_.note_input(input_name(job_, path), hash)) return;
   std::string text = fmt::format(
-      "the job cannot resume, because the input {} has changed since it was saved. Put the old file "
+      "the job cannot resume, because the input {} has changed since it was saved. Put the old "
+      "file "
       "back, or start afresh with another --job",
       path);
   tell(says::Failed{protocol::Fault::Kind::refusal, text});
@@ -102,7 +104,8 @@ void WorkerHost::end_iteration(std::int64_t iteration,
   if (may_go_on()) return;
   Clock::time_point held = Clock::now();
   wait_until(may_go_on, progress);
-  computing_since_ = computing_since_ > held ? Clock::now() : computing_since_ + (Clock::now() - held);
+  computing_since_ =
+      computing_since_ > held ? Clock::now() : computing_since_ + (Clock::now() - held);
 }
 
 void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot) {

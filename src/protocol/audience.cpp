@@ -52,7 +52,8 @@ void Audience::broadcast(const Message& message) {
 
 void Audience::forget_lines(std::int64_t logged) {
   logged_ = std::max(logged_, logged);
-  lines_.erase(lines_.begin(), lines_.begin() + std::min(logged_ - first_line_, std::ssize(lines_)));
+  lines_.erase(lines_.begin(),
+               lines_.begin() + std::min(logged_ - first_line_, std::ssize(lines_)));
   first_line_ = logged_;
 }
 

@@ -98,7 +98,8 @@ std::string record_lacking(const JobTerms& job, const std::optional<Record>& rec
         now.witnessed, checkpoint.iteration);
   }
   if (!record) return now.watched ? "" : "no client has said whether the job has run before";
-  if (std::string lack = tiles_lacking(job, checkpoint, candidates, now); !lack.empty()) return lack;
+  if (std::string lack = tiles_lacking(job, checkpoint, candidates, now); !lack.empty())
+    return lack;
   for (const Council& council : record->membership.councils) {
     if (std::string lack = quorum_lacking(council, fit, now); !lack.empty()) return lack;
   }

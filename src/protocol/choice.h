@@ -2,7 +2,8 @@
 //
 // A checkpoint is announced only once its record is on every machine of its epoch. A new epoch
 // needs promises from a majority of the machines of the latest record that they know. So no earlier
-// epoch can announce anything more, and a later one that announced anything is known to one of them.
+// epoch can announce anything more, and a later one that announced anything is known to one of
+// them.
 #pragma once
 
 #include <set>

@@ -37,8 +37,7 @@ void Coordinator::receive(const Peer& from, Message message) {
   if (ended_) return;
   match(
       message, [&](Seek&) { post_.send(from, Call{claim()}); },
-      [&](Ask&) { post_.send(from, status()); },
-      [&](Join& join) { enrol(from, std::move(join)); },
+      [&](Ask&) { post_.send(from, status()); }, [&](Join& join) { enrol(from, std::move(join)); },
       [&](Attach& what) { attach(from, what); },
       [&](Logged& logged) {
         audience_.has(from) ? audience_.hear(from, logged) : post_.send(from, Call{claim()});
@@ -224,8 +223,9 @@ void Coordinator::stop() {
   std::string saved = std::to_string(audience_.saved());
   finish({.status = ExitStatus::try_later,
           .stopped = true,
-          .message = audience_.saved() > 0 ? "the job was stopped with iteration " + saved + " saved"
-                                           : "the job was stopped with nothing saved"});
+          .message = audience_.saved() > 0
+                         ? "the job was stopped with iteration " + saved + " saved"
+                         : "the job was stopped with nothing saved"});
   if (audience_.empty()) dismiss();
 }
 

@@ -12,13 +12,14 @@ void Member::invited(const Peer& coordinator, const Invite& invite) {
   coordinator_ = coordinator;
   pledge_.promised = invite.epoch;
   phase_ = Phase::promised;
-  world_.disk.write_pledge(pledge_, once_written([this, invite](Disk::Written written) {
-    Promise promise{invite.epoch, pledge_.record, std::move(written.holdings), current_};
-    if (promise.record && promise.record->settled && promise.record->epoch == invite.known) {
-      promise.record->membership = {};
-    }
-    world_.post.send(coordinator_, std::move(promise));
-  }));
+  world_.disk.write_pledge(
+      pledge_, once_written([this, invite](Disk::Written written) {
+        Promise promise{invite.epoch, pledge_.record, std::move(written.holdings), current_};
+        if (promise.record && promise.record->settled && promise.record->epoch == invite.known) {
+          promise.record->membership = {};
+        }
+        world_.post.send(coordinator_, std::move(promise));
+      }));
 }
 
 void Member::leave() {
@@ -66,9 +67,9 @@ void Member::take(const Adopt& adopt) {
 
   pledge_.record = adopt.record;
   world_.disk.write_pledge(pledge_, once_written([this](Disk::Written) {
-    current_ = true;
-    report(Stage::adopted);
-  }));
+                             current_ = true;
+                             report(Stage::adopted);
+                           }));
 }
 
 void Member::take(const Begin& begin) {
@@ -97,9 +98,10 @@ void Member::take(const Commit& commit) {
   if (!job_->saves) return;
   pledge_.record->checkpoint = {roster_.epoch, commit.iteration};
   world_.disk.write_commit(pledge_.record->checkpoint, once_written([this, commit](Disk::Written) {
-    if (commit.archive && !roster_.tiles_of(seat_).empty()) return archive();
-    report(Stage::recorded, {.iteration = commit.iteration});
-  }));
+                             if (commit.archive && !roster_.tiles_of(seat_).empty())
+                               return archive();
+                             report(Stage::recorded, {.iteration = commit.iteration});
+                           }));
 }
 
 /// The job waits for this, so that the copy is not overwritten meanwhile, but goes on if it fails.
@@ -169,8 +171,7 @@ void Member::pass_up(int seat, Report report) {
   if (!merged) return;
   int parent = roster_.parent_of(seat_);
   merged->to_root = parent == root_seat;
-  world_.post.send(merged->to_root ? coordinator_ : roster_.seats[parent].peer,
-                   std::move(*merged));
+  world_.post.send(merged->to_root ? coordinator_ : roster_.seats[parent].peer, std::move(*merged));
 }
 
 Disk::OnWritten Member::once_written(std::function<void(Disk::Written)> then) {

@@ -45,7 +45,8 @@ void Coordinator::try_to_begin() {
   if (auto* shortage = std::get_if<Shortage>(&result)) {
     shortage_ = std::move(shortage->reason);
     for (const auto& [peer, follower] : followers_) {
-      if (!follower.promise && !follower.unfit.empty()) shortage_ = follower.unfit + "; " + shortage_;
+      if (!follower.promise && !follower.unfit.empty())
+        shortage_ = follower.unfit + "; " + shortage_;
     }
     return;
   }
@@ -69,7 +70,8 @@ void Coordinator::tick_gathering() {
   if (conductor_) return;
   std::int64_t waited = now_ - std::max(gathering_since_, last_arrival_);
   bool starting = appointed_ && !has_worked_;
-  if (!shortage_.empty() && waited >= (starting ? ticks::before_first_pause : ticks::before_pause)) {
+  if (!shortage_.empty() &&
+      waited >= (starting ? ticks::before_first_pause : ticks::before_pause)) {
     pause(shortage_);
   }
   if (!pause_reason_.empty() && paused_for_ > job_.pause_limit_s * ticks::second) {
@@ -152,8 +154,8 @@ void Coordinator::handle(Follower& follower, const Fault& fault) {
 
 /// Leaves one of the two out of the next epoch: the one more often at the end of a broken link.
 std::string Coordinator::cut_between(Follower& accuser, Follower& accused) {
-  std::string what = fmt::format("machine {} cannot reach machine {}", accuser.profile.name,
-                                 accused.profile.name);
+  std::string what =
+      fmt::format("machine {} cannot reach machine {}", accuser.profile.name, accused.profile.name);
   (++accuser.blame > ++accused.blame ? accuser : accused).unfit = what;
   return what;
 }

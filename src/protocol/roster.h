@@ -31,8 +31,8 @@ struct JobTerms {
   std::vector<std::string> etcd_urls;  // A site's own etcd.
   int fan_out = 32;                    // Of the tree that carries an epoch's orders and reports.
   std::string payload;
-  TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive, archive_period_s,
-                archived, etcd_urls, fan_out, payload)
+  TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive,
+                archive_period_s, archived, etcd_urls, fan_out, payload)
 };
 
 /// Where a machine takes and serves copies of tiles. Only those who know `token` are heard.

@@ -81,7 +81,8 @@ std::optional<Roster> seat_machines(const JobTerms& job, Epoch epoch,
   int rank = 0;
   for (int seat = 0; seat < available; ++seat) {
     const Profile& machine = *machines[seat];
-    roster.seats.push_back({machine.peer, machine.name, machine.dock, rank, rank + (*workers)[seat]});
+    roster.seats.push_back(
+        {machine.peer, machine.name, machine.dock, rank, rank + (*workers)[seat]});
     rank += (*workers)[seat];
   }
   return roster;

@@ -11,7 +11,7 @@ class Setbacks {
  public:
   enum class Verdict {
     retry,
-    pause,    // It may pass, as a full file system does, but not by trying again at once.
+    pause,  // It may pass, as a full file system does, but not by trying again at once.
     give_up,
   };
 

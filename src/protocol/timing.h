@@ -11,14 +11,15 @@ inline constexpr std::chrono::milliseconds tick_length{100};
 namespace ticks {
 
 inline constexpr int second = 10;
-inline constexpr int beat = 3;            // Between heartbeats.
-inline constexpr int recent = 15;         // A peer heard within this is taken to be alive.
-inline constexpr int silence = 50;        // A peer not heard for this long is given up.
-inline constexpr int call = 5;            // Between attempts to find other nodes.
-inline constexpr int ballot = 15;         // For etcd to answer, and for the winner to call.
-inline constexpr int latecomers = 10;     // For machines that would be welcome but are not needed.
-inline constexpr int first_arrivals = 30; // The same, when all the machines have just been started.
-inline constexpr int before_pause = 30;   // A shortage that lasts this long is called a pause.
+inline constexpr int beat = 3;         // Between heartbeats.
+inline constexpr int recent = 15;      // A peer heard within this is taken to be alive.
+inline constexpr int silence = 50;     // A peer not heard for this long is given up.
+inline constexpr int call = 5;         // Between attempts to find other nodes.
+inline constexpr int ballot = 15;      // For etcd to answer, and for the winner to call.
+inline constexpr int latecomers = 10;  // For machines that would be welcome but are not needed.
+inline constexpr int first_arrivals =
+    30;                                  // The same, when all the machines have just been started.
+inline constexpr int before_pause = 30;  // A shortage that lasts this long is called a pause.
 inline constexpr int before_first_pause = 100;
 inline constexpr int retry = 40;          // Before a machine that failed is tried again.
 inline constexpr int doubt = 5;           // For the real cause of a broken connection to show.

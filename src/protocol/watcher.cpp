@@ -22,7 +22,9 @@ void Watcher::receive(const Peer& from, Message message) {
   if (ended_) return;
   match(
       message, [&](const Seek& seek) { introduce(from, seek); },
-      [&](const Ask&) { post_.send(from, Elsewhere{followed_.coordinator, true}); },
+      [&](const Ask&) {
+        post_.send(from, Elsewhere{followed_.coordinator, true});
+      },
       [&](const Call& call) { answer(from, call); },
       [&](const Elsewhere& hint) {
         if (from == followed_.coordinator) lose_coordinator();
@@ -31,7 +33,8 @@ void Watcher::receive(const Peer& from, Message message) {
       },
       [&](const auto&) {
         if (from == followed_.coordinator) return hear(std::move(message));
-        if (std::holds_alternative<Beat>(message)) post_.send(from, Elsewhere{followed_.coordinator});
+        if (std::holds_alternative<Beat>(message))
+          post_.send(from, Elsewhere{followed_.coordinator});
       });
 }
 
