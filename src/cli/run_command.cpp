@@ -79,8 +79,8 @@ void complete_request(RunOptions& options, const LoadedProgram& program) {
   request.job.bindings = program.bindings;
   request.job.input_directory = program.input_directory;
   request.job.output_directory = absolute(request.job.output_directory);
-  request.job_directory = absolute(request.job_directory);
-  request.events = absolute(request.events);
+  request.job_directory = cli::absolute(request.job_directory);
+  request.events = cli::absolute(request.events);
   request.archive = absolute(request.archive);
   request.machines.scratch = absolute(request.machines.scratch);
   if (!options.checkpoint.empty()) request.checkpoints = options.checkpoint == "on";

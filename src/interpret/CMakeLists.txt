@@ -1,5 +1,2 @@
 pkg_check_modules(ffi REQUIRED IMPORTED_TARGET GLOBAL libffi)
-tessel_component(interpret tessel_tree tessel_files PkgConfig::ffi ${CMAKE_DL_LIBS})
-if(TARGET interpret_test)
-  target_link_libraries(interpret_test tessel_check)
-endif()
+tessel_component(interpret tessel_check tessel_files PkgConfig::ffi ${CMAKE_DL_LIBS})

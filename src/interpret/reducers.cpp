@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "base/errors.h"
-#include "base/overloaded.h"
+#include "check/walk.h"
 #include "interpret/samples.h"
 
 namespace tessel::interpret {
@@ -23,38 +22,14 @@ bool is_known(const Expr& expr, const Known& known) {
 }
 
 void find_uses(const Expr& expr, Uses& uses) {
-  for (const Expr& operand : expr.operands) find_uses(operand, uses);
-  for (const tree::Reduce& use : expr.reduce) {
-    uses.emplace(use.reduction, &use);
-    for (const auto* exprs : {&use.parameters, &use.inputs, &use.keys, &use.domain.mask})
-      for (const Expr& inner : *exprs) find_uses(inner, uses);
-  }
+  for (const tree::Reduce& use : expr.reduce) uses.emplace(use.reduction, &use);
+  check::for_each_child(expr, [&](const Expr& child) { find_uses(child, uses); });
 }
 
-void find_uses(const std::optional<Expr>& expr, Uses& uses) {
-  if (expr) find_uses(*expr, uses);
-}
-
-void find_uses(const tree::TextPiece& piece, Uses& uses) { find_uses(piece.value, uses); }
-void find_uses(const tree::Stmt& stmt, Uses& uses);
-
-template <class T>
-void find_uses(const std::vector<T>& items, Uses& uses) {
-  for (const T& item : items) find_uses(item, uses);
-}
-
-void find_uses(const tree::Stmt& stmt, Uses& uses) {
-  const auto find = [&](const auto&... parts) { (find_uses(parts, uses), ...); };
-  match(
-      stmt.node, [&](const tree::Declare& s) { find(s.value); },
-      [&](const tree::Assign& s) { find(s.target, s.value); },
-      [&](const tree::DeclareArray& s) { find(s.region, s.border_value); },
-      [&](const tree::Parallel& s) { find(s.value, s.subscripts, s.domain.mask); },
-      [&](const tree::If& s) { find(s.condition, s.then, s.otherwise); },
-      [&](const tree::Loop& s) { find(s.prelude, s.condition, s.body); },
-      [&](const tree::Call& s) { find(s.values); }, [&](const tree::Return& s) { find(s.value); },
-      [&](const tree::Print& s) { find(s.text); }, [&](const tree::Fail& s) { find(s.text); },
-      [](const auto&) {});
+void find_uses(const tree::Block& block, Uses& uses) {
+  check::for_each_statement(block, [&](const tree::Stmt& stmt) {
+    check::for_each_expr(stmt, [&](const Expr& expr) { find_uses(expr, uses); });
+  });
 }
 
 Known declare_variables(const tree::Program& program, const Settings& settings, Machine& machine) {

@@ -47,11 +47,14 @@ Bytes Machine::reduce(const Expr& expr) {
   const tree::Reduce& use = expr.reduce[0];
   const Reducer reducer{program_.reductions[use.reduction], evaluate_all(use.parameters),
                         expr.span};
+  const std::vector<tree::VariableId> enclosing = frame().indices;
+  std::erase_if(frame().indices, [&](tree::VariableId id) { return !pass_uses(use, id); });
   Index outer;
   for (tree::VariableId id : frame().indices)
-    if (pass_uses(use, id)) outer.push_back(from_bytes<std::int64_t>(variable(id).data()));
+    outer.push_back(from_bytes<std::int64_t>(variable(id).data()));
   const auto pass = std::pair(&use, outer);
   if (!frame().reduced.contains(pass)) frame().reduced[pass] = fold(reducer, use);
+  frame().indices = enclosing;
   const States& states = frame().reduced[pass];
 
   const Index at = integers(use.at);
