@@ -1,0 +1,78 @@
+"""Runs every program of this folder in the interpreter, and compiled under several layouts."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from expectations import Expectations
+from support import events_in
+
+HERE = Path(__file__).parent
+PROGRAMS = [path for path in sorted(HERE.glob("*/*.tsl")) if path.parent.name != "lib"]
+MORE_TILES_THAN_ELEMENTS = 120
+
+
+def each(programs):
+    names = [f"{path.parent.name}/{path.stem}" for path in programs]
+    return pytest.mark.parametrize("expected", map(Expectations, programs), ids=names)
+
+
+def run(tessel, expected, *options):
+    """Checks what is printed and any error, and gives the arrays that were written."""
+    result = tessel(*expected.command(), *options, status=1 if expected.all("error") else 0)
+    assert result.stdout.splitlines() == expected.all("output"), options
+    for text in expected.all("error"):
+        assert text in result.stderr, options
+    for index in expected.all("index"):
+        assert f"at index {index}" in result.stderr, options
+    if line := expected.failing_line():
+        assert result.stderr.count(f"{expected.path.name}:{line}:") == 1, (options, result.stderr)
+    arrays = {}
+    for path in tessel.directory.glob("*.npy"):
+        arrays[path.name] = np.load(path)
+        path.unlink()
+    return arrays
+
+
+def bits(arrays):
+    return {name: (array.dtype, array.shape, array.tobytes()) for name, array in arrays.items()}
+
+
+@each(PROGRAMS)
+def test_meaning(tessel, expected):
+    assert expected.all("output") or expected.all("error") or expected.all("approximate")
+    meant = run(tessel, expected, "--interpret")
+
+    def run_compiled(*options):
+        arrays = run(tessel, expected, *options)
+        assert arrays.keys() == meant.keys()
+        for name, array in arrays.items():
+            if expected.all("approximate"):
+                np.testing.assert_allclose(
+                    array, meant[name], rtol=1e-11, err_msg=f"{name} {options}"
+                )
+            else:
+                np.testing.assert_array_equal(array, meant[name], f"{name} {options}", strict=True)
+        return bits(arrays)
+
+    for processes in (1, 2, 3, 7):
+        run_compiled("-n", processes)
+    run_compiled("-n", 3, "--tiles", MORE_TILES_THAN_ELEMENTS)
+    for tiles in map(int, expected.words("tiles") or [4]):
+        first = run_compiled("--tiles", tiles, "-n", 1, "--threads", 3)
+        assert run_compiled("--tiles", tiles, "-n", min(tiles, 5)) == first
+        assert run_compiled("--tiles", tiles, "-n", min(tiles, 2), "--no-fusion") == first
+
+
+@each([path for path in PROGRAMS if Expectations(path).all("plan")])
+def test_rounds(tessel, expected):
+    """The program has a parameter `trips`, so that one more trip shows what a trip really costs."""
+    rounds = int(expected.words("plan")[0])
+    (loop,) = json.loads(tessel("explain", expected.path, "--json").stdout)["loops"]
+    assert loop["rounds"] == rounds
+    for trips in (3, 4):
+        tessel(*expected.command(), "-n", 3, "--set", f"trips={trips}", "--events", f"{trips}.json")
+    fewer, more = (events_in(tessel.directory / f"{trips}.json", "finished")[0] for trips in (3, 4))
+    assert more["rounds"] - fewer["rounds"] == rounds

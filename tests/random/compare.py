@@ -1,0 +1,209 @@
+#!/usr/bin/python3
+"""Compares compiled random programs with the interpreter.
+
+    tests/random/compare.py 1000 2000          try the seeds 1000 to 1999
+    tests/random/compare.py 1234 --keep DIR    replay one; shrink it and leave it in DIR if it fails
+"""
+
+import argparse
+import concurrent.futures
+import dataclasses
+import os
+import random as randomness
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from statements import FEATURES, generate
+
+DTYPES = {"int": "i8", "i32": "i4", "f64": "f8", "f32": "f4", "bool": "?", "c128": "c16"}
+
+
+@dataclasses.dataclass
+class Trial:
+    """Sizes, and two ways to run with one tile count, which must give the same bits."""
+
+    sizes: dict
+    options: list
+    other_options: list
+
+    def settings(self):
+        return [word for name, size in self.sizes.items() for word in ("--set", f"{name}={size}")]
+
+
+@dataclasses.dataclass
+class Outcome:
+    status: int
+    printed: str
+    message: str
+    files: dict
+
+
+def draw_trials(seed, text):
+    random = randomness.Random(f"trials {seed}")
+    for trial in range(3):
+        sizes = {name: random.choice([1, 2, 3, 4, 5, 7, 9]) for name in ("nx", "ny", "nz")}
+        if trial == 1:  # Long enough for several blocks, if the interpreter can afford it.
+            nested = re.search(r"in \W*\[[^\]]*X.*in \W*\[[^\]]*X", text)
+            sizes = {name: min(size, 3) for name, size in sizes.items()}
+            sizes["nx"] = random.randint(10, 40) if nested else random.choice([33, 130, 1100, 5000])
+        if trial == 2 and random.random() < 0.3:
+            sizes[random.choice(list(sizes))] = 0
+        tiles = random.choice([1, 2, 3, 4, 5, 6, 7, 8, 12, 16, 30, 97])
+        processes = [min(tiles, random.choice([1, 2, 2, 3, 5])) for _ in range(2)]
+        options = [["--tiles", str(tiles), "-n", str(n)] for n in processes]
+        options[1] += ["--no-fusion"] if trial == 0 and seed % 2 else ["--threads", "2"]
+        yield Trial(sizes, *options)
+
+
+def write_inputs(program, trial, directory):
+    generator = np.random.default_rng(0)
+    for array in program.inputs:
+        shape = [trial.sizes[axis.count] for axis in array.axes]
+        values = generator.integers(-20, 20, shape) / (4 if array.type[0] in "fc" else 1)
+        if array.sparse:
+            values = np.where(generator.random(shape) < 0.2, values, 0)
+        np.save(directory / f"{array.name}.npy", values.astype(DTYPES[array.type]))
+
+
+def run(tessel, directory, options):
+    output = directory / "out"
+    shutil.rmtree(output, ignore_errors=True)
+    command = [tessel, "run", "program.tsl", "--input", ".", "--output", "out", *options]
+    try:
+        done = subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=300)
+    except subprocess.TimeoutExpired:
+        return Outcome(-1, "", "it hung", {})
+    files = {path.stem: np.load(path) for path in output.glob("*.npy")}
+    return Outcome(done.returncode, done.stdout, done.stderr, files)
+
+
+def without_signed_zeros(text):
+    """A sparse array does not store -0."""
+    return re.sub(r"-0(?![.\d])", "0", text)
+
+
+def differs_from_meaning(meant, got):
+    if got.status != meant.status:
+        return f"status {got.status} for {meant.status}: {got.message[-1500:]}{meant.message}"
+    if without_signed_zeros(got.printed) != without_signed_zeros(meant.printed):
+        return f"printed:\n{got.printed}instead of\n{meant.printed}"
+    if got.files.keys() != meant.files.keys():
+        return f"wrote: {sorted(got.files)} instead of {sorted(meant.files)}"
+    for name, wanted in meant.files.items():
+        found, tolerance = got.files[name], 1e-11 if name.startswith("rounded") else 0
+        alike = (found.shape, found.dtype) == (wanted.shape, wanted.dtype)
+        if tolerance and alike and np.allclose(found, wanted, tolerance, 0, equal_nan=True):
+            continue
+        if not alike or not np.array_equal(found, wanted, equal_nan=True):
+            return f"values: {name} is\n{found}\ninstead of\n{wanted}"
+
+
+def differs_in_bits(one, other):
+    def bits(outcome):
+        return outcome.status, outcome.printed, {k: v.tobytes() for k, v in outcome.files.items()}
+
+    if bits(one) != bits(other):
+        return differs_from_meaning(one, other) or "bits: they differ at one tile count"
+
+
+def find_difference(tessel, program, trial, directory):
+    (directory / "program.tsl").write_text(program.text)
+    write_inputs(program, trial, directory)
+    meant = run(tessel, directory, ["--interpret", *trial.settings()])
+    if meant.status != 0 and "error[run]" not in meant.message:
+        return f"refused: {meant.message[:1500]}"
+    if meant.status != 0 and all(trial.sizes.values()):
+        return f"failed: {meant.message}"  # Only an empty axis makes a generated program fail.
+    got = run(tessel, directory, trial.options + trial.settings())
+    return differs_from_meaning(meant, got) or differs_in_bits(
+        got, run(tessel, directory, trial.other_options + trial.settings())
+    )
+
+
+def pieces_to_delete(lines):
+    """Each line, or if it opens a block, the whole block; the last first."""
+    for first in reversed(range(len(lines))):
+        depth, end = 0, first
+        while end < len(lines) and (end == first or depth > 0):
+            depth += lines[end].count("{") - lines[end].count("}")
+            end += 1
+        if depth == 0:
+            yield first, end
+
+
+def shrink(tessel, program, trial, directory, difference):
+    """Deletes lines for as long as the same kind of difference remains."""
+    kind, lines = difference.split(":")[0], program.text.splitlines(keepends=True)
+    protected = next(i for i, line in enumerate(lines) if line.startswith("param"))
+    first = len(lines)
+    while piece := next((p for p in pieces_to_delete(lines) if p[0] < first), None):
+        first, end = piece
+        if first < protected and lines[first].startswith((" ", "}")):
+            continue
+        shorter = dataclasses.replace(program, text="".join(lines[:first] + lines[end:]))
+        found = find_difference(tessel, shorter, trial, directory)
+        if found and found.split(":")[0] == kind:
+            program, difference, lines = shorter, found, lines[:first] + lines[end:]
+    (directory / "program.tsl").write_text(program.text)
+    return difference
+
+
+def try_seed(tessel, seed, directory, without=(), shrinking=False):
+    """Gives None if all is well, and otherwise what went wrong."""
+    program = generate(seed, without)
+    for trial in draw_trials(seed, program.text):
+        if difference := find_difference(tessel, program, trial, directory):
+            if shrinking and not difference.startswith("refused"):
+                difference = shrink(tessel, program, trial, directory, difference)
+            options = " ".join(trial.settings() + trial.options)
+            return f"seed {seed}, {options} (then {' '.join(trial.other_options)}): {difference}"
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    parser.add_argument("first", type=int)
+    parser.add_argument("end", type=int, nargs="?")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--keep", type=Path, help="where to leave failing programs")
+    parser.add_argument("--no-shrink", action="store_true")
+    parser.add_argument("--without", nargs="*", default=[], choices=FEATURES)
+    parser.add_argument(
+        "--tessel", type=Path, default=Path(__file__).parents[2] / "build/bin/tessel"
+    )
+    arguments = parser.parse_args()
+    seeds = range(arguments.first, arguments.end or arguments.first + 1)
+    failures = 0
+    with concurrent.futures.ProcessPoolExecutor(arguments.jobs) as pool:
+        for count, failure in enumerate(pool.map(attempt, [arguments] * len(seeds), seeds), 1):
+            failures += failure is not None
+            if failure:
+                print(failure, flush=True)
+            if count % 100 == 0 or count == len(seeds):
+                print(f"{count} programs, {failures} failed", flush=True)
+    return failures > 0
+
+
+def attempt(arguments, seed):
+    with tempfile.TemporaryDirectory() as directory:
+        os.environ["TESSEL_CACHE"] = f"{directory}/cache"
+        os.environ["TESSEL_PIN"] = "0"
+        shrinking = arguments.keep and not arguments.no_shrink
+        failure = try_seed(
+            arguments.tessel.resolve(), seed, Path(directory), arguments.without, shrinking
+        )
+        if failure and arguments.keep:
+            Path(directory, "failure.txt").write_text(failure)
+            shutil.copytree(directory, arguments.keep / str(seed), dirs_exist_ok=True)
+        return failure
+
+
+if __name__ == "__main__":
+    sys.exit(main())
