@@ -81,7 +81,7 @@ inline T arg(Complex<T> z) {
 template <Float T>
 inline Complex<T> exp(Complex<T> z) {
   const T size = exp(z.re);
-  return {size * cos(z.im), z.im == 0 ? z.im : size * sin(z.im)};
+  return {multiply(size, cos(z.im)), z.im == 0 ? z.im : multiply(size, sin(z.im))};
 }
 template <Float T>
 inline Complex<T> log(Complex<T> z) {
@@ -89,11 +89,11 @@ inline Complex<T> log(Complex<T> z) {
 }
 template <Float T>
 inline Complex<T> sin(Complex<T> z) {
-  return {sin(z.re) * cosh(z.im), cos(z.re) * sinh(z.im)};
+  return {multiply(sin(z.re), cosh(z.im)), multiply(cos(z.re), sinh(z.im))};
 }
 template <Float T>
 inline Complex<T> cos(Complex<T> z) {
-  return {cos(z.re) * cosh(z.im), -(sin(z.re) * sinh(z.im))};
+  return {multiply(cos(z.re), cosh(z.im)), -multiply(sin(z.re), sinh(z.im))};
 }
 
 /// The root whose real part is not negative.

@@ -37,7 +37,7 @@ inline double random_normal(int64_t seed, int64_t index) {
   const uint64_t bits = uint64_t(random_bits(seed, index));
   const double radius = 1 - detail::unit_interval(detail::scramble(bits + detail::kGoldenRatio));
   const double turn = detail::unit_interval(detail::scramble(bits - detail::kGoldenRatio));
-  return sqrt(-2 * log(radius)) * cos(6.283185307179586 * turn);
+  return multiply(sqrt(-2 * log(radius)), cos(6.283185307179586 * turn));
 }
 
 }  // namespace tessel::kernel

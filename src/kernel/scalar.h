@@ -92,9 +92,16 @@ template <Float T>
 inline T subtract(T x, T y) {
   return x - y;
 }
+/// GCC 12.2 fuses products with alternating sums and differences, as in complex arithmetic, even
+/// under -ffp-contract=off. The barrier stops that, so every product that is added goes through
+/// here.
 template <Float T>
 inline T multiply(T x, T y) {
+#if __has_builtin(__builtin_assoc_barrier)
+  return __builtin_assoc_barrier(x * y);
+#else
   return x * y;
+#endif
 }
 template <Float T>
 inline T divide(T x, T y) {
@@ -115,7 +122,7 @@ inline Complex<T> subtract(Complex<T> x, Complex<T> y) {
 }
 template <Float T>
 inline Complex<T> multiply(Complex<T> x, Complex<T> y) {
-  return {x.re * y.re - x.im * y.im, x.re * y.im + x.im * y.re};
+  return {multiply(x.re, y.re) - multiply(x.im, y.im), multiply(x.re, y.im) + multiply(x.im, y.re)};
 }
 
 /// Smith's method, which does not overflow where |y| squared would.
@@ -123,9 +130,9 @@ template <Float T>
 inline Complex<T> divide(Complex<T> x, Complex<T> y) {
   const bool wide = __builtin_fabs(y.re) >= __builtin_fabs(y.im);
   const T large = wide ? y.re : y.im, small = wide ? y.im : y.re;
-  const T ratio = small == 0 ? T(0) : small / large, scale = large + small * ratio;
-  return {(wide ? x.re + x.im * ratio : x.re * ratio + x.im) / scale,
-          (wide ? x.im - x.re * ratio : x.im * ratio - x.re) / scale};
+  const T ratio = small == 0 ? T(0) : small / large, scale = large + multiply(small, ratio);
+  const T re = multiply(x.re, ratio), im = multiply(x.im, ratio);
+  return {(wide ? x.re + im : re + x.im) / scale, (wide ? x.im - re : im - x.re) / scale};
 }
 
 /// Between any two scalar types. A float becomes an integer by dropping its fraction, saturating

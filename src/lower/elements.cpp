@@ -59,6 +59,15 @@ Expr lower_gather(Builder& builder, const Expr& element, const Site& site) {
   return select(on_border, builder.read(source.border_value), builder.at_index(values, site.space));
 }
 
+Expr has_indices(const Builder& builder, const Region& region) {
+  Expr all = boolean(true);
+  for (int d = 0; d < region.rank(); ++d) {
+    const Expr count = builtin("range_count", Type::integer(), {axis(builder.program, region, d)});
+    all = both(all, negation(equal(count, integer(0))));
+  }
+  return all;
+}
+
 bool at_own_index(const Builder& builder, const Expr& element, const Space& space) {
   return builder.program.arrays[array_of(element)].region.axes == space.region.axes &&
          std::ranges::equal(element.operands, space.indices, is_variable);
@@ -105,8 +114,10 @@ bool normalise_subscripts(Builder& builder, Expr& element, const Site& site) {
     subscripts.push_back(std::move(*affine));
   }
   auto hoist = [&](Term& term) {
-    if (term.rest && term.rest->op != Op::variable)
-      term.rest = builder.read(builder.hold(*term.rest));
+    if (!term.rest || term.rest->op == Op::variable) return;
+    if (EffectAnalysis(builder.program).of(*term.rest).can_fail)
+      term.rest = select(has_indices(builder, site.space.region), *term.rest, integer(0));
+    term.rest = builder.read(builder.hold(*term.rest));
   };
   for (std::size_t d = 0; d < subscripts.size(); ++d) {
     hoist(subscripts[d].offset);
