@@ -119,6 +119,7 @@ void ArrayFiles::write(const files::Location& location, const files::Declared& d
   output.write(array);
   output.publish();
   note_output(location);
+  if (team_.rank() == 0) host_.wrote(location.path);
 }
 
 void ArrayFiles::write_entries(const files::Location& location, const files::Declared& declared,
@@ -131,6 +132,7 @@ void ArrayFiles::write_entries(const files::Location& location, const files::Dec
   output.write_entries(first, own_entries);
   output.publish();
   note_output(location);
+  if (team_.rank() == 0) host_.wrote(location.path);
 }
 
 void ArrayFiles::note_output(const files::Location& location) {

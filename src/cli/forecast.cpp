@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/overloaded.h"
+#include "check/walk.h"
 #include "types/values.h"
 
 namespace tessel::cli {
@@ -11,17 +12,6 @@ namespace {
 
 using namespace tree;
 using Count = std::optional<double>;  // Nothing if unknown. A double cannot overflow.
-
-/// Whether `test` holds for any statement of the block, nested ones included.
-bool any_statement(const Block& block, const auto& test) {
-  return std::ranges::any_of(block, [&](const Stmt& statement) {
-    const auto* branch = std::get_if<If>(&statement.node);
-    const auto* loop = std::get_if<Loop>(&statement.node);
-    return test(statement) || (loop && any_statement(loop->body, test)) ||
-           (branch &&
-            (any_statement(branch->then, test) || any_statement(branch->otherwise, test)));
-  });
-}
 
 bool may_end_early(const Block& body) {
   return std::ranges::any_of(body, [](const Stmt& statement) {
@@ -38,11 +28,10 @@ class Forecast {
     const auto note_assignment = [&](const Stmt& statement) {
       const auto* assign = std::get_if<Assign>(&statement.node);
       if (assign && assign->target.op == Op::variable) changing_.insert(assign->target.id);
-      return false;
     };
-    any_statement(program_.main, note_assignment);
+    check::for_each_statement(program_.main, note_assignment);
     for (const Function& function : program_.functions)
-      any_statement(function.body, note_assignment);
+      check::for_each_statement(function.body, note_assignment);
 
     for (const Parameter& parameter : program_.parameters) {
       const auto& [name, type, span] = program_.variables[parameter.variable];

@@ -67,6 +67,9 @@ class Host {
   /// Rank 0 reports each printed line. Numbers start at 0, and a replay repeats them.
   virtual void print(std::int64_t number, const std::string& line) = 0;
 
+  /// Rank 0 reports each output file as soon as it is whole.
+  virtual void wrote(const std::string& /*path*/) {}
+
   /// Rank 0 calls this once every worker has finished and every output is whole.
   virtual void finished(const Summary& summary) = 0;
 };

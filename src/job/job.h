@@ -17,6 +17,13 @@ struct Executable {
   TESSEL_FIELDS(plan, kernels)
 };
 
+/// Where the job was submitted, if that may not share a file system with its machines.
+struct Submitter {
+  std::string address;  // Takes output files.
+  std::string sign;     // A file in its output directory. Whoever sees it need send nothing.
+  TESSEL_FIELDS(address, sign)
+};
+
 struct Job {
   Executable executable;
   std::map<std::string, std::string> parameters;  // Values as the user wrote them.
@@ -24,8 +31,9 @@ struct Job {
   std::map<std::string, std::string> bindings;  // Paths that overrule those of named files.
   int processes = 1, tiles = 1, threads = 1;
   bool profile = false;
+  Submitter submitter;
   TESSEL_FIELDS(executable, parameters, input_directory, output_directory, bindings, processes,
-                tiles, threads, profile)
+                tiles, threads, profile, submitter)
 };
 
 /// The cost of one step of the plan.

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "launch/fleet.h"
+#include "launch/reception.h"
 #include "launch/scribe.h"
 #include "net/background.h"
 #include "net/frames.h"
@@ -18,8 +19,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-node::Submission submission_of(const Request& request) {
-  return {.job = request.job,
+node::Submission submission_of(const Request& request, const job::Submitter& submitter) {
+  job::Job job = request.job;
+  job.submitter = submitter;
+  return {.job = job,
           .machines = request.machines.count,
           .spares = request.machines.spares,
           .checkpoints = request.saves(),
@@ -54,10 +57,11 @@ class Keeper {
   void start() {
     const Machines& machines = request_.machines;
     const bool attaching = nodes_remain();
+    reception_.emplace(request_, attaching);
     client_.emplace(loop_,
                     node::ClientOptions{record_.directory(), machines.interface,
                                         net::PortRange::parse(machines.ports), synced_lines_},
-                    submission_of(request_), handlers());
+                    submission_of(request_, reception_->submitter()), handlers());
     if (attaching) {
       notice("attached to the running job");
     } else if (machines.launcher == Launcher::user) {
@@ -161,6 +165,7 @@ class Keeper {
   /// The nodes leave by themselves, unless they are frozen or cut off.
   void end(const Ending& ending) {
     if (std::exchange(ended_, true)) return;
+    reception_.reset();
     scribe_.end(ending);
     const auto give_up = [this] {
       fleet_.signal(request_.machines.launcher == Launcher::simulated ? SIGKILL : SIGTERM);
@@ -179,6 +184,7 @@ class Keeper {
 
   net::Loop loop_;
   Fleet fleet_;
+  std::optional<Reception> reception_;
   std::optional<node::Client> client_;
   std::vector<net::Wait> timers_;
   net::Background background_{loop_};

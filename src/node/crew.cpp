@@ -58,6 +58,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .from = from,
       .store = setting_.store,
       .archive = shift_->job.archive};
+  order.keys = setting_.options.job_directory / "keys";
   for (const protocol::Seat& seat : roster.seats) order.workers_of_seat.push_back(seat.workers());
   checkpoint::TileRun own = roster.tiles_of(shift_->seat);
   for (const protocol::Source& source : begin.sources) {

@@ -86,6 +86,7 @@ void WorkerHost::read_input(const std::string& path, std::uint64_t hash) {
 
 void WorkerHost::running(std::int64_t iteration) {
   images_.reset();
+  next_write_ = {iteration, 0};
   tell(says::Running{});
   if (order_.saves) wait_until([&] { return board_.gate().next_save > iteration; }, nullptr);
   computing_since_ = Clock::now();
@@ -95,6 +96,7 @@ void WorkerHost::end_iteration(std::int64_t iteration,
                                const std::function<job::Snapshot()>& snapshot,
                                const std::function<void()>& progress) {
   vitals_.iteration.store(iteration, std::memory_order_relaxed);
+  next_write_ = {iteration, 0};
   if (!order_.saves) return;
   auto may_go_on = [&] {
     protocol::Gate gate = board_.gate();
@@ -138,6 +140,11 @@ void WorkerHost::print(std::int64_t number, const std::string& text) {
   says::Line line{number, text};
   if (order_.saves) keepsakes_.note_line(line);
   tell(std::move(line));
+}
+
+void WorkerHost::wrote(const std::string& path) {
+  deliver(job_.submitter, order_.keys, path, next_write_);
+  ++next_write_.second;
 }
 
 void WorkerHost::finished(const job::Summary& summary) {

@@ -3,6 +3,7 @@
 #include "checkpoint/stager.h"
 #include "job/host.h"
 #include "node/board.h"
+#include "node/delivery.h"
 #include "node/keepsakes.h"
 #include "node/worker_messages.h"
 
@@ -27,6 +28,7 @@ class WorkerHost final : public job::Host {
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
                      const std::function<void()>& progress) override;
   void print(std::int64_t number, const std::string& line) override;
+  void wrote(const std::string& path) override;
   void finished(const job::Summary& summary) override;
 
  private:
@@ -45,6 +47,7 @@ class WorkerHost final : public job::Host {
   Keepsakes keepsakes_;
   std::optional<std::vector<job::SavedImage>> images_;
   std::int64_t staged_ = 0, next_line_ = 0;
+  WriteNumber next_write_;
   Clock::time_point computing_since_;  // The last snapshot's end, moved on by each wait since.
 };
 

@@ -17,11 +17,13 @@ struct WorkerOrder {
   int first_port = 0, last_port = 0;
   std::uint64_t secret = 0;
 
+  std::string keys;  // Their directory.
+
   bool saves = false;
   checkpoint::CheckpointId from;
   std::string store, archive;             // Directories. The archive's may be empty.
   std::vector<protocol::Source> sources;  // Other machines that have `from`.
-  TESSEL_FIELDS(job, workers_of_seat, seat, first_rank, interface, first_port, last_port, secret,
+  TESSEL_FIELDS(job, workers_of_seat, seat, first_rank, interface, first_port, last_port, secret, keys,
                 saves, from, store, archive, sources)
 };
 
