@@ -37,9 +37,10 @@ std::string node_name(const NodeOptions& options) {
 ExitStatus run_node(const NodeOptions& options) {
   const std::string name = node_name(options);
   std::string scratch = options.scratch.empty() ? default_scratch() : options.scratch;
-  if (const auto mark = scratch.rfind("%n"); mark != std::string::npos) scratch.replace(mark, 2, name);
-  return node::run({.job_directory = absolute(options.job_directory),
-                    .scratch = absolute(scratch),
+  if (const auto mark = scratch.rfind("%n"); mark != std::string::npos)
+    scratch.replace(mark, 2, name);
+  return node::run({.job_directory = full_path(options.job_directory),
+                    .scratch = full_path(scratch),
                     .name = name,
                     .interface = options.interface,
                     .ports = net::PortRange::parse(options.ports),
@@ -62,7 +63,7 @@ ExitStatus stop_job(const DirectoryOptions& options) {
 
 ExitStatus write_report(const ReportOptions& options) {
   const std::string path =
-      absolute(options.page.empty() ? options.directory + "/report.html" : options.page);
+      full_path(options.page.empty() ? options.directory + "/report.html" : options.page);
   write_file_atomically(path, report::page_of(options.directory), Durability::cached);
   fmt::print("{}\n", path);
   return ExitStatus::done;

@@ -49,12 +49,13 @@ Assignments read_parameter_file(const std::string& path) {
 
 void require_declared(const Assignments& settings, const tree::Program& program) {
   std::set<std::string> declared;
-  for (const auto& each : program.parameters) declared.insert(program.variables[each.variable].name);
+  for (const auto& each : program.parameters)
+    declared.insert(program.variables[each.variable].name);
   for (const auto& [name, value] : settings) {
     if (declared.contains(name)) continue;
-    throw UserError(fmt::format(
-        "--set {}={}: the program has no parameter `{}`; it has {}", name, value, name,
-        declared.empty() ? "none" : fmt::format("{}", fmt::join(declared, ", "))));
+    throw UserError(
+        fmt::format("--set {}={}: the program has no parameter `{}`; it has {}", name, value, name,
+                    declared.empty() ? "none" : fmt::format("{}", fmt::join(declared, ", "))));
   }
 }
 
@@ -69,12 +70,12 @@ Assignments declared_values(const Assignments& given, const tree::Program& progr
       parse_value(variable.name, variable.type, found->second);
       values.insert(*found);
     } else if (parameter.required && purpose == Purpose::run) {
-      missing += render(
-          program.sources,
-          {.code = "missing-parameter",
-           .message = fmt::format("the parameter `{}` has no value", variable.name),
-           .labels = {{variable.span, "it has no default"}},
-           .help = fmt::format("add `--set {}=VALUE`, or put it in the --params file", variable.name)});
+      missing += render(program.sources,
+                        {.code = "missing-parameter",
+                         .message = fmt::format("the parameter `{}` has no value", variable.name),
+                         .labels = {{variable.span, "it has no default"}},
+                         .help = fmt::format("add `--set {}=VALUE`, or put it in the --params file",
+                                             variable.name)});
     }
   }
   if (!missing.empty()) throw UserError(missing);
@@ -92,16 +93,17 @@ LoadedProgram load(const ProgramOptions& options, Purpose purpose) {
   LoadedProgram loaded{
       .tree = check::load_program(options.path, has_settings ? std::optional(given) : std::nullopt),
       .bindings = split_assignments(options.bindings, "--bind NAME=PATH"),
-      .input_directory = absolute(options.input_directory.empty() ? "." : options.input_directory)};
+      .input_directory =
+          full_path(options.input_directory.empty() ? "." : options.input_directory)};
   require_declared(settings, loaded.tree);
   loaded.parameters = declared_values(given, loaded.tree, purpose);
   for (auto& [name, path] : loaded.bindings) {
-    if (!path.starts_with('/')) path = absolute(".") + "/" + path;
+    if (!path.starts_with('/')) path = full_path(".") + "/" + path;
   }
   return loaded;
 }
 
-std::string absolute(const std::string& path) {
+std::string full_path(const std::string& path) {
   if (path.empty()) return path;
   std::filesystem::path whole;
   for (const auto& part : std::filesystem::absolute(path)) {

@@ -21,6 +21,6 @@ enum class Purpose { run, look };
 LoadedProgram load(const ProgramOptions& options, Purpose purpose);
 
 /// Absolute and without dots, so that it means the same to every process. Empty stays empty.
-std::string absolute(const std::string& path);
+std::string full_path(const std::string& path);
 
 }  // namespace tessel::cli

@@ -78,11 +78,11 @@ void complete_request(RunOptions& options, const LoadedProgram& program) {
   request.job.parameters = program.parameters;
   request.job.bindings = program.bindings;
   request.job.input_directory = program.input_directory;
-  request.job.output_directory = absolute(request.job.output_directory);
-  request.job_directory = cli::absolute(request.job_directory);
-  request.events = cli::absolute(request.events);
-  request.archive = absolute(request.archive);
-  request.machines.scratch = absolute(request.machines.scratch);
+  request.job.output_directory = full_path(request.job.output_directory);
+  request.job_directory = full_path(request.job_directory);
+  request.events = full_path(request.events);
+  request.archive = full_path(request.archive);
+  request.machines.scratch = full_path(request.machines.scratch);
   if (!options.checkpoint.empty()) request.checkpoints = options.checkpoint == "on";
   request.pause_limit = std::chrono::seconds(std::llround(std::ceil(options.pause_limit_s)));
   request.archive_period = std::chrono::seconds(options.archive_period_s);

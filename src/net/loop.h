@@ -31,7 +31,8 @@ class Loop {
   [[nodiscard]] Wait every(Clock::duration period, Callback callback);
   /// Each time the signal arrives.
   [[nodiscard]] Wait on_signal(int number, Callback callback);
-  /// For as long as `fd` has something to read, or is at its end. The caller still owns `fd`.
+  /// For as long as `fd` has something to read, or is at its end. The caller still owns `fd`,
+  /// but it no longer blocks.
   [[nodiscard]] Wait while_readable(int fd, Callback callback);
   [[nodiscard]] Wait while_writable(int fd, Callback callback);
 
