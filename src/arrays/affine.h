@@ -20,6 +20,8 @@ struct Affine {
   Point operator()(const Point& position) const;
   /// The bounding box of the points of `box`, cut off at plus and minus 2^62.
   Box image(const Box& box) const;
+
+  bool operator==(const Affine&) const = default;
 };
 
 /// Turns a map to indices into a map to the positions of `region`, continued beyond its ends.

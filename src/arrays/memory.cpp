@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <cstdlib>
 #include <cstring>
@@ -15,7 +16,7 @@ namespace {
 
 constexpr std::size_t kLine = 64, kPage = 4096, kHugePage = 2 << 20;
 constexpr std::size_t kLeastMapped = 64 << 10;  // Below this, malloc does better.
-constexpr std::size_t kSpareMappings = 8;
+constexpr std::size_t kSpareMappings = 1024;
 
 std::size_t round_up(std::size_t bytes, std::size_t unit) {
   return (bytes + unit - 1) / unit * unit;
@@ -41,8 +42,11 @@ char* map(std::size_t length) {
   return start + skipped;
 }
 
-/// Freed mappings, newest last. Before it maps more it unmaps as much of them, so keeping them
-/// never raises the peak.
+/// Freed mappings, newest last.
+///
+/// Before it maps more it unmaps as much of them, so keeping them does not raise the peak. But once
+/// it is asked for a length that it gave up in that way, as in a loop with temporaries of several
+/// sizes, it lets them take up to a quarter more.
 class Pool {
  public:
   struct Taken {
@@ -52,20 +56,26 @@ class Pool {
 
   Taken take(std::size_t length) {
     const std::lock_guard lock(mutex_);
+    in_use_ += length;
     const auto found = std::find_if(spare_.rbegin(), spare_.rend(),
                                     [&](const Mapping& spare) { return spare.length == length; });
+    most_in_use_ = std::max(most_in_use_, in_use_);
     if (found != spare_.rend()) {
       char* const data = found->data;
       spare_.erase(std::next(found).base());
       return {data, true};
     }
-    for (std::size_t freed = 0; freed < length && !spare_.empty();) freed += unmap_oldest();
+    const bool regretted = std::ranges::count(given_up_, length) > 0;
+    const std::size_t allowed = most_in_use_ + (regretted ? most_in_use_ / 4 + kHugePage : 0);
+    while (mapped_ + length > allowed && !spare_.empty()) unmap_oldest();
+    mapped_ += length;
     // Steps of 9 lines visit all 64 offsets in a page, and keep neighbours far apart.
-    return {map(length) + (mapped_++ * 9 * kLine) % kPage, false};
+    return {map(length) + (mappings_++ * 9 * kLine) % kPage, false};
   }
 
   void give_back(char* data, std::size_t length) {
     const std::lock_guard lock(mutex_);
+    in_use_ -= length;
     spare_.push_back({data, length});
     if (spare_.size() > kSpareMappings) unmap_oldest();
   }
@@ -76,16 +86,19 @@ class Pool {
     std::size_t length;
   };
 
-  std::size_t unmap_oldest() {
+  void unmap_oldest() {
     const auto [data, length] = spare_.front();
     munmap(data - reinterpret_cast<std::uintptr_t>(data) % kPage, length);
     spare_.erase(spare_.begin());
-    return length;
+    mapped_ -= length;
+    given_up_[unmappings_++ % given_up_.size()] = length;
   }
 
   std::mutex mutex_;
   std::vector<Mapping> spare_;
-  std::size_t mapped_ = 0;
+  std::array<std::size_t, kSpareMappings> given_up_{};  // The latest lengths.
+  std::size_t in_use_ = 0, most_in_use_ = 0, mapped_ = 0;
+  std::size_t mappings_ = 0, unmappings_ = 0;
 };
 
 Pool& pool() {

@@ -17,6 +17,8 @@ Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* c
     : worker_(worker),
       sweep_(sweep),
       region_(worker.frame.region(sweep.region, sweep.rank)),
+      indices_(sweep.operands.size()),
+      has_moved_(sweep.operands.size()),
       operands_(sweep.operands.size()) {
   if (!arrays::checked_size(region_))
     worker.faults.raise(
@@ -49,27 +51,42 @@ bool Binding::suits(std::span<Instance* const> arrays) const {
 }
 
 void Binding::update(std::span<Instance* const> arrays, std::span<const std::int64_t> values) {
-  if (updates_ > 0 && std::ranges::equal(values, values_)) return;
-  updates_ = std::min(updates_ + 1, 2);
+  if (is_bound_ && std::ranges::equal(values, values_)) return;
   values_.assign(values.begin(), values.end());
 
-  indices_.clear();
-  for (const plan::Operand& operand : sweep_.operands)
-    indices_.push_back(indices_of(operand.access, region_, worker_.frame));
+  const arrays::Affine anchor = sweep_.anchor ? indices_of(*sweep_.anchor, region_, worker_.frame)
+                                              : arrays::Affine::indices_of(region_);
+  const bool anchor_moved = !is_bound_ || anchor != partition_.anchor();
+  find_moved_operands(anchor_moved);
   refuse_strays(arrays);
+  if (anchor_moved) {
+    partition_ = {region_.box(), *layout_, anchor};
+    share_out();
+  }
+  bind_operands(arrays);
+  is_bound_ = true;
+}
 
-  const arrays::Partition partition(region_.box(), *layout_,
-                                    sweep_.anchor
-                                        ? indices_of(*sweep_.anchor, region_, worker_.frame)
-                                        : arrays::Affine::indices_of(region_));
-  share_out(partition);
-  bind_operands(partition, arrays);
+/// Operands of one array may share copies, so they move together.
+void Binding::find_moved_operands(bool all) {
+  moved_.clear();
+  for (std::uint32_t i = 0; i < operands_.size(); ++i) {
+    const arrays::Affine indices = indices_of(sweep_.operands[i].access, region_, worker_.frame);
+    has_moved_[i] = all || indices != indices_[i];
+    indices_[i] = indices;
+  }
+  for (std::uint32_t i = 0; i < operands_.size(); ++i) {
+    bool moved = has_moved_[i];
+    for (std::uint32_t j = 0; j < operands_.size() && !moved; ++j)
+      moved = has_moved_[j] && name_of(i) == name_of(j);
+    if (moved) moved_.push_back(i);
+  }
 }
 
 void Binding::refuse_strays(std::span<Instance* const> arrays) const {
   std::optional<Stray> first;
   std::size_t culprit = 0;
-  for (std::size_t i = 0; i < operands_.size(); ++i) {
+  for (std::uint32_t i : moved_) {
     if (sweep_.operands[i].guarded) continue;
     const auto stray = find_stray(sweep_.operands[i], indices_[i], region_, *arrays[i]);
     if (stray && (!first || stray->position < first->position)) first = stray, culprit = i;
@@ -87,14 +104,14 @@ void Binding::refuse_strays(std::span<Instance* const> arrays) const {
        .help = operand.writes ? "" : "shrink the statement's region, or give the array a border"});
 }
 
-void Binding::share_out(const arrays::Partition& partition) {
+void Binding::share_out() {
   const arrays::TileRun owned = arrays::own_tiles(worker_.team);
   boxes_.clear(), shares_.clear();
   slabs_ = elements_ = largest_block_ = 0;
   for (int i = 0; i < owned.count; ++i) {
     const int tile = owned.first + i;
     const arrays::Box& box =
-        boxes_.emplace_back(partition.share(layout_->is_replicated() && i == 0 ? 0 : tile));
+        boxes_.emplace_back(partition_.share(layout_->is_replicated() && i == 0 ? 0 : tile));
     if (box.empty()) continue;
     const Share& share =
         shares_.emplace_back(Share{tile, arrays::Blocks(box, sweep_.ordered), slabs_});
@@ -107,25 +124,40 @@ void Binding::share_out(const arrays::Partition& partition) {
     shares_[i].views = views_.data() + i * operands_.size();
 }
 
+bool Binding::is_written(const Instance* array, std::span<Instance* const> arrays) const {
+  return std::ranges::any_of(written_, [&](std::uint32_t i) { return arrays[i] == array; });
+}
+
 bool Binding::is_computed_ahead(const Instance* array, std::span<Instance* const> arrays) const {
   return std::ranges::any_of(
       written_, [&](std::uint32_t i) { return arrays[i] == array && leads(sweep_, i); });
 }
 
-void Binding::bind_operands(const arrays::Partition& partition, std::span<Instance* const> arrays) {
-  const BoundOperand::Setting setting{worker_.team, partition, boxes_, updates_ > 1};
+void Binding::bind_operands(std::span<Instance* const> arrays) {
+  const BoundOperand::Setting setting{worker_.team, partition_, boxes_, is_bound_};
+  for (std::uint32_t i : moved_) {
+    TESSEL_CHECK(!(sweep_.operands[i].writes || leads(sweep_, i)) || arrays[i]->layout == layout_,
+                 "an operand that is written, or used ahead, must lie with the anchor");
+    operands_[i].aim(setting, sweep_.operands[i], indices_[i], *arrays[i]->dense,
+                     is_computed_ahead(arrays[i], arrays));
+    // A copy would not show what the sweep itself writes, so a written array's stay apart.
+    for (std::uint32_t j = 0; j < i && !is_written(arrays[i], arrays); ++j)
+      if (name_of(j) == name_of(i) && shapes_[j].layout == shapes_[i].layout &&
+          operands_[j].share_copies_with(operands_[i]))
+        break;
+  }
   const int first_tile = worker_.team.own_tiles().begin;
+  for (std::uint32_t i : moved_) {
+    operands_[i].bind(setting, *arrays[i]->dense);
+    for (const Share& share : shares_)
+      operands_[i].set_steps(share.tile - first_tile, share.views[i]);
+  }
+
   with_ghosts_.clear(), fetched_.clear();
   for (std::uint32_t i = 0; i < operands_.size(); ++i) {
-    const plan::Operand& operand = sweep_.operands[i];
-    BoundOperand& bound = operands_[i];
-    TESSEL_CHECK(!(operand.writes || leads(sweep_, i)) || arrays[i]->layout == layout_,
-                 "an operand that is written, or used ahead, must lie with the anchor");
-    bound.bind(setting, operand, indices_[i], *arrays[i]->dense,
-               is_computed_ahead(arrays[i], arrays));
-    if (operand.reads && (bound.needs_ghosts() || leads(sweep_, i))) with_ghosts_.push_back(i);
-    if (bound.fetches()) fetched_.push_back(i);
-    for (const Share& share : shares_) bound.set_steps(share.tile - first_tile, share.views[i]);
+    if (sweep_.operands[i].reads && (operands_[i].needs_ghosts() || leads(sweep_, i)))
+      with_ghosts_.push_back(i);
+    if (operands_[i].fetches()) fetched_.push_back(i);
   }
 }
 

@@ -50,9 +50,14 @@ class Binding {
     Border border;
   };
 
+  plan::ArrayId name_of(std::uint32_t operand) const {
+    return sweep_.operands[operand].access.array;
+  }
+  void find_moved_operands(bool all);
   void refuse_strays(std::span<Instance* const> arrays) const;
-  void share_out(const arrays::Partition& partition);
-  void bind_operands(const arrays::Partition& partition, std::span<Instance* const> arrays);
+  void share_out();
+  void bind_operands(std::span<Instance* const> arrays);
+  bool is_written(const Instance* array, std::span<Instance* const> arrays) const;
   bool is_computed_ahead(const Instance* array, std::span<Instance* const> arrays) const;
 
   Worker& worker_;
@@ -62,15 +67,17 @@ class Binding {
   arrays::SharedLayout layout_;
   std::uint64_t layouts_forgotten_ = 0;
 
-  int updates_ = 0;  // Counts up to 2.
+  bool is_bound_ = false;
   std::vector<std::int64_t> values_;
   std::vector<arrays::Affine> indices_;
+  std::vector<char> has_moved_;
+  arrays::Partition partition_;
   std::vector<arrays::Box> boxes_;
   std::vector<Share> shares_;
   std::vector<kernel::View> views_;
   std::int64_t slabs_ = 0, elements_ = 0, largest_block_ = 0;
   std::vector<BoundOperand> operands_;
-  std::vector<std::uint32_t> with_ghosts_, fetched_, written_;  // Numbers of operands.
+  std::vector<std::uint32_t> moved_, with_ghosts_, fetched_, written_;  // Numbers of operands.
 };
 
 }  // namespace tessel::runtime

@@ -80,11 +80,14 @@ std::optional<Stray> find_stray(const plan::Operand& operand, const Affine& indi
   return first;
 }
 
-void BoundOperand::bind(const Setting& setting, const plan::Operand& operand, const Affine& indices,
-                        const Array& array, bool computed_ahead) {
+void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, const Affine& indices,
+                       const Array& array, bool computed_ahead) {
   region_ = array.region();
   border_ = array.format().border;
-  before_ = operand.before, after_ = operand.after;
+  below_ = above_ = {};
+  below_[region_.rank - 1] = operand.before, above_[region_.rank - 1] = operand.after;
+  writes_ = operand.writes;
+  lender_ = nullptr;
   const std::optional<Affine> positions = to_positions(indices, region_);
   cells_ = positions.value_or(indices);
   spread_ = !positions;
@@ -98,19 +101,45 @@ void BoundOperand::bind(const Setting& setting, const plan::Operand& operand, co
     reach_ = *reach;
   else
     reach_ = array.format().has_ghosts() ? reach_by_tiles(setting, array) : Reach::anywhere;
+}
 
+bool BoundOperand::share_copies_with(BoundOperand& other) {
+  constexpr std::int64_t kFurthest = 8;
+  const auto copies = [](const BoundOperand& one) {
+    return one.reach_ == Reach::anywhere && !one.writes_ && !one.lender_;
+  };
+  if (!copies(*this) || !copies(other) || spread_ != other.spread_ ||
+      cells_.slope != other.cells_.slope)
+    return false;
+  arrays::Point shift{};
+  for (int a = 0; a < region_.rank; ++a) {
+    const std::int64_t furthest = cells_.slope[a] == arrays::Point{} ? 0 : kFurthest;
+    if (__builtin_sub_overflow(other.cells_.base[a], cells_.base[a], &shift[a]) ||
+        shift[a] < -furthest || shift[a] > furthest)
+      return false;
+  }
+  for (int a = 0; a < region_.rank; ++a) {
+    below_[a] = std::max(below_[a], other.below_[a] - shift[a]);
+    above_[a] = std::max(above_[a], other.above_[a] + shift[a]);
+  }
+  other.lender_ = this;
+  return true;
+}
+
+void BoundOperand::bind(const Setting& setting, const Array& array) {
   shares_.resize(setting.shares.size());
-  for (std::size_t i = 0; i < shares_.size(); ++i)
-    place(shares_[i], setting.shares[i], array.owned().first + int(i), array);
+  for (std::size_t i = 0; i < shares_.size(); ++i) {
+    shares_[i].copied = false;
+    if (setting.shares[i].empty()) continue;
+    if (!lender_) find_storage(shares_[i], setting.shares[i], array.owned().first + int(i), array);
+    find_view(shares_[i], (lender_ ? lender_ : this)->shares_[i].storage);
+  }
   transfer_.reset();
-  if (reach_ == Reach::anywhere) plan_fetch(setting, array);
+  if (reach_ == Reach::anywhere && !lender_) plan_fetch(setting, array);
 }
 
 Box BoundOperand::cells_for(const Box& share) const {
-  Box cells = cells_.image(share);
-  if (cells.empty()) return cells;
-  cells.low[cells.rank - 1] -= before_;
-  cells.high[cells.rank - 1] += after_;
+  Box cells = grown(cells_.image(share), below_, above_);
   for (int a = 0; spread_ && arrays::echoes(border_) && a < cells.rank; ++a)
     cells.low[a] = round_down(cells.low[a], region_.ranges[a]);
   return cells;
@@ -161,33 +190,33 @@ bool BoundOperand::must_copy(int tile, const Box& needed, const Array& array) co
   return spread_ || !held_by(tile, array).contains(needed);
 }
 
-void BoundOperand::place(Share& share, const Box& box, int tile, const Array& array) const {
+void BoundOperand::find_storage(Share& share, const Box& box, int tile, const Array& array) const {
   share.home = array.layout().is_replicated() ? 0 : tile - array.owned().first;
-  share.copied = false;
-  if (box.empty()) return;
-  arrays::Patch patch = array.tiles()[share.home].patch;
-  patch.origin = 0;
-
+  share.storage = array.tiles()[share.home].patch;
+  share.storage.origin = 0;
+  if (reach_ != Reach::anywhere) return;
   share.needed = needed_for(box);
-  share.copied = reach_ == Reach::anywhere && must_copy(tile, share.needed, array);
-  if (share.copied) {
-    const Box& cells = share.cells = cells_for(box);
-    share.copy_bytes = array.element_bytes();
-    for (int a = 0; a < cells.rank; ++a)
-      if (__builtin_mul_overflow(share.copy_bytes, cells.extent(a), &share.copy_bytes))
-        throw std::bad_alloc();
-    share.in_copy = patch = arrays::Patch::packed(nullptr, cells, array.element_bytes());
-    if (spread_) {
-      share.in_copy.origin = std::uintptr_t(patch.at(region_.index_at({})));
-      for (int a = 0; a < cells.rank; ++a) share.in_copy.step[a] *= region_.ranges[a].stride;
-    }
-  }
+  share.copied = must_copy(tile, share.needed, array);
+  if (!share.copied) return;
 
-  share.offset = std::uintptr_t(patch.at(cells_.base));
+  share.cells = cells_for(box);
+  share.copy_bytes = array.element_bytes();
+  for (int a = 0; a < region_.rank; ++a)
+    if (__builtin_mul_overflow(share.copy_bytes, share.cells.extent(a), &share.copy_bytes))
+      throw std::bad_alloc();
+  share.in_copy = share.storage =
+      arrays::Patch::packed(nullptr, share.cells, array.element_bytes());
+  if (!spread_) return;
+  share.in_copy.origin = std::uintptr_t(share.storage.at(region_.index_at({})));
+  for (int a = 0; a < region_.rank; ++a) share.in_copy.step[a] *= region_.ranges[a].stride;
+}
+
+void BoundOperand::find_view(Share& share, const arrays::Patch& storage) const {
+  share.offset = std::uintptr_t(storage.at(cells_.base));
   share.step = {};
   for (int a = 0; a < cells_.array_rank; ++a)
     for (int d = 0; d < cells_.sweep_rank; ++d)
-      share.step[d] = add(share.step[d], multiply(cells_.slope[a][d], patch.step[a]));
+      share.step[d] = add(share.step[d], multiply(cells_.slope[a][d], storage.step[a]));
 }
 
 void BoundOperand::plan_fetch(const Setting& setting, const Array& array) {

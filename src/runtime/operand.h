@@ -27,9 +27,15 @@ class BoundOperand {
     bool passing = false;
   };
 
-  /// `computed_ahead` says that the sweep's Lead writes this array, ghosts included.
-  void bind(const Setting& setting, const plan::Operand& operand, const arrays::Affine& indices,
-            const arrays::Array& array, bool computed_ahead);
+  /// Decides how far the tiles must reach. `computed_ahead` says that the sweep's Lead writes this
+  /// array, ghosts included.
+  void aim(const Setting& setting, const plan::Operand& operand, const arrays::Affine& indices,
+           const arrays::Array& array, bool computed_ahead);
+  /// If both would copy nearly the same boxes of one array, as the points of a stencil do, widens
+  /// this one's copies to serve the other too. Returns whether it did.
+  bool share_copies_with(BoundOperand& other);
+  /// Works out each tile's view, and the messages if there are any.
+  void bind(const Setting& setting, const arrays::Array& array);
 
   bool needs_ghosts() const { return reach_ == Reach::ghosts; }
   bool fetches() const { return transfer_.has_value(); }
@@ -43,10 +49,10 @@ class BoundOperand {
   /// For this worker's i-th tile. Steps are fixed by `bind`, and the origin by a fetch or a Swap.
   void set_steps(std::size_t i, kernel::View& view) const;
   char* origin(std::size_t i, const arrays::Array& array) const {
-    const Share& share = shares_[i];
+    const Share& share = (lender_ ? lender_ : this)->shares_[i];
     const std::uintptr_t start =
         share.copied ? std::uintptr_t(share.copy.data()) : array.tiles()[share.home].patch.origin;
-    return reinterpret_cast<char*>(start + share.offset);
+    return reinterpret_cast<char*>(start + shares_[i].offset);
   }
 
  private:
@@ -54,7 +60,8 @@ class BoundOperand {
   enum class Reach { own, ghosts, anywhere };
 
   struct Share {
-    std::size_t home = 0;  // Which of this worker's tiles of the array it uses.
+    std::size_t home = 0;   // Which of this worker's tiles of the array it uses.
+    arrays::Patch storage;  // By cells, with the tile's origin or the copy's start at address 0.
     std::uintptr_t offset = 0;
     arrays::Point step{};
 
@@ -72,7 +79,9 @@ class BoundOperand {
   Reach reach_by_tiles(const Setting& setting, const arrays::Array& array) const;
   void plan_fetch(const Setting& setting, const arrays::Array& array);
   bool must_copy(int tile, const arrays::Box& needed, const arrays::Array& array) const;
-  void place(Share& share, const arrays::Box& box, int tile, const arrays::Array& array) const;
+  void find_storage(Share& share, const arrays::Box& box, int tile,
+                    const arrays::Array& array) const;
+  void find_view(Share& share, const arrays::Patch& storage) const;
 
   // A view's cells are the array's positions. But an operand may fall between the indices
   // of a strided array; its copy is then spread out, and its cells are indices.
@@ -80,7 +89,9 @@ class BoundOperand {
   bool spread_ = false;
   arrays::Region region_;
   Border border_ = Border::none;
-  std::int64_t before_ = 0, after_ = 0;
+  arrays::Point below_{}, above_{};  // The further cells read around each one.
+  bool writes_ = false;
+  const BoundOperand* lender_ = nullptr;  // Whose copies it uses, if not its own.
 
   Reach reach_ = Reach::own;
   std::vector<Share> shares_;

@@ -73,17 +73,27 @@ void check_case(collectives::Team& team, Dice& dice) {
     shares.push_back(
         partition.share(partition.layout().is_replicated() && shares.empty() ? 0 : tile.number));
 
-  BoundOperand bound;
-  bound.bind({team, partition, shares, dice(0, 1) == 1}, drawn.operand, drawn.indices, array,
-             false);
+  Case near = drawn;  // Another point of the same stencil.
+  for (int a = 0; a < array.region().rank; ++a) near.indices.base[a] += dice(0, 1) * dice(-3, 3);
+  const Case* const cases[] = {&drawn, &near};
+
+  const BoundOperand::Setting setting{team, partition, shares, dice(0, 1) == 1};
+  BoundOperand operands[2];
+  for (int k : {0, 1}) operands[k].aim(setting, cases[k]->operand, cases[k]->indices, array, false);
+  if (dice(0, 3) > 0) operands[0].share_copies_with(operands[1]);
+  for (BoundOperand& bound : operands) bound.bind(setting, array);
+
   for (std::int64_t start : {1000, 2000}) {
     number(array, start);
-    if (bound.needs_ghosts()) halo.refresh(array);
-    if (bound.fetches()) bound.start_fetch(array), bound.finish_fetch();
-    for (std::size_t i = 0; i < shares.size(); ++i) {
-      kernel::View view{bound.origin(i, array)};
-      bound.set_steps(i, view);
-      expect_view(drawn, array, start, shares[i], view);
+    for (int k : {0, 1}) {
+      BoundOperand& bound = operands[k];
+      if (bound.needs_ghosts()) halo.refresh(array);
+      if (bound.fetches()) bound.start_fetch(array), bound.finish_fetch();
+      for (std::size_t i = 0; i < shares.size(); ++i) {
+        kernel::View view{bound.origin(i, array)};
+        bound.set_steps(i, view);
+        expect_view(*cases[k], array, start, shares[i], view);
+      }
     }
   }
 }
