@@ -20,4 +20,10 @@ void Record::settle() {
   settled = true;
 }
 
+void Record::advance(const CheckpointId& committed) {
+  if (committed.epoch != epoch) return;
+  checkpoint = std::max(checkpoint, committed);
+  settle();
+}
+
 }  // namespace tessel::checkpoint

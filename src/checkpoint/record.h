@@ -75,6 +75,8 @@ struct Record {
   /// A later record supersedes an earlier one.
   auto order() const { return std::tuple(epoch, settled, checkpoint); }
   void settle();
+  /// Names `committed` instead, if that is a later checkpoint of its own epoch.
+  void advance(const CheckpointId& committed);
   TESSEL_FIELDS(epoch, settled, checkpoint, membership)
 };
 

@@ -40,10 +40,7 @@ Store::Store(std::filesystem::path directory)
   if (!stored) return;
   pledge_ = std::move(stored->pledge);
   auto committed = encoding::decode<CheckpointId>(commits_.value().value_or(""));
-  if (committed && pledge_.record && committed->epoch == pledge_.record->epoch) {
-    pledge_.record->checkpoint = std::max(pledge_.record->checkpoint, *committed);
-    pledge_.record->settle();
-  }
+  if (committed && pledge_.record) pledge_.record->advance(*committed);
 }
 
 std::filesystem::path Store::directory_of(const std::filesystem::path& scratch,

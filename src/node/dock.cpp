@@ -1,5 +1,6 @@
 #include "node/dock.h"
 
+#include <fcntl.h>
 #include <openssl/crypto.h>
 #include <sys/socket.h>
 
@@ -44,6 +45,7 @@ void Dock::hear(std::list<Caller>::iterator caller) {
 
 void Dock::admit(const bulk::Hello& hello, FileDescriptor socket) {
   net::tune(socket);
+  ::fcntl(socket.get(), F_SETFL, 0);  // The loop has made it non-blocking.
   if (hello.purpose == bulk::Purpose::deliver) return on_delivery_(hello.copy, std::move(socket));
   std::thread([socket = std::move(socket), file = store_ / hello.copy.file_name()] {
     try {

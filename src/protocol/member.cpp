@@ -96,7 +96,7 @@ void Member::take(const Introduce& introduce) {
 
 void Member::take(const Commit& commit) {
   if (!job_->saves) return;
-  pledge_.record->checkpoint = {roster_.epoch, commit.iteration};
+  pledge_.record->advance({roster_.epoch, commit.iteration});
   world_.disk.write_commit(pledge_.record->checkpoint, once_written([this, commit](Disk::Written) {
                              if (commit.archive && !roster_.tiles_of(seat_).empty())
                                return archive();
