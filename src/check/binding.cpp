@@ -91,6 +91,27 @@ ArrayView bind_array(Context& context, const Signature& signature,
   return {copy};
 }
 
+/// In `axpy(inout y, a, y)` the second `y` keeps the values that it had at the call.
+void copy_if_also_changed(Context& context, const Signature& signature, Binding& binding,
+                          Span use) {
+  std::set<ArrayId> changed;
+  for (std::size_t i = 0; i < binding.arguments.size(); ++i)
+    if (signature.parameters[i]->inout)
+      changed.insert(std::get<ArrayView>(binding.arguments[i]).id);
+  for (std::size_t i = 0; i < binding.arguments.size(); ++i) {
+    ArrayView* view = std::get_if<ArrayView>(&binding.arguments[i]);
+    if (!view || signature.parameters[i]->inout || !changed.contains(view->id)) continue;
+    const ArrayFacts facts = context.arrays[view->id];
+    if (facts.border.value && facts.border.value->op != Op::literal)
+      continue;  // Is reported later.
+    const ArrayId copy =
+        declare_array(context, {"", use}, element_type(context, *view), facts.region, facts.border,
+                      context.program.arrays[view->id].storage);
+    fill_array(context, copy, {*view, {}, use});
+    view->id = copy;
+  }
+}
+
 std::string key_of(Context& context, const Entity& entity) {
   return match(
       entity,
@@ -139,6 +160,7 @@ Binding bind_arguments(Context& context, const Signature& signature, Arguments a
       declare(context, parameter.name, binding.arguments[i]);
     }
   }
+  copy_if_also_changed(context, signature, binding, use);
   for (const Entity& argument : binding.arguments) binding.key += key_of(context, argument) + ";";
   for (const auto& [name, generic] : binding.generics)
     binding.key += key_of(context, generic.entity) + ";";

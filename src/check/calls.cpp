@@ -6,6 +6,7 @@
 #include "check/conversions.h"
 #include "check/expressions.h"
 #include "check/facts.h"
+#include "check/formulas.h"
 #include "check/functions.h"
 #include "check/names.h"
 #include "check/reduction_uses.h"
@@ -101,7 +102,7 @@ std::optional<Entity> emit_call(Context& context, FunctionName function, const B
                     function.syntax->name.text)
           .label("this differs from element to element")
           .note("it uses distributed arrays, prints, or changes something outside itself")
-          .help("read the elements in this statement, and pass the function only their values");
+          .help("to read arrays for each element, its body must be only `let`s and a `return`");
   for (const Entity& argument : binding.arguments) {
     if (const ArrayView* view = std::get_if<ArrayView>(&argument)) call.arrays.push_back(view->id);
     if (const Region* region = std::get_if<Region>(&argument))
@@ -148,9 +149,14 @@ std::optional<Entity> call_function(Context& context, FunctionName function, con
                   "`{}` calls itself, so the type of its result must be written", written.name.text)
         .see(written.name.span, "declared here")
         .help("add `-> type` after its parameters");
-  if (!context.program.functions[tree::FunctionId(instance.id)].pure)
-    return emit_call(context, function, binding, instance, call.span);
-  return make(Op::call, *instance.result->type, values_of(binding), instance.id);
+  std::vector<Expr> values = values_of(binding);
+  if (context.program.functions[tree::FunctionId(instance.id)].pure)
+    return make(Op::call, *instance.result->type, std::move(values), instance.id);
+  const bool per_element = std::ranges::any_of(
+      values, [&](const Expr& value) { return find_free_index(context, value); });
+  if (per_element && instance.finished)
+    if (auto formula = write_out(context, written, binding, *instance.result)) return formula;
+  return emit_call(context, function, binding, instance, call.span);
 }
 
 std::optional<Entity> call_anything(Context& context, const Syntax& call) {

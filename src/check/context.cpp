@@ -28,7 +28,8 @@ void blame_the_user(const Context& context, Diagnostic& diagnostic, Span stateme
   labels.resize(1);
   labels[0].text = "in the library";
   labels.insert(labels.begin(), {statement, ""});
-  diagnostic.help = "check the arguments against the manual's chapter on the library";
+  if (diagnostic.code != "operand-types" || diagnostic.help.empty())
+    diagnostic.help = "check the arguments against the manual's chapter on the library";
 }
 
 }  // namespace

@@ -294,9 +294,7 @@ tree::Text check_text(Context& context, const Syntax& written) {
                      : value_of(context, std::move(entity), shown.span);
     require_uniform(context, value, "what is put into text");
     if (const auto problem = check_format(value.type, format))
-      throw Mistake("bad-format", span, "`{}` is not a format for {}", format,
-                    a_value_of(value.type))
-          .note(*problem)
+      throw Mistake("bad-format", span, "{}", *problem)
           .help("formats are like `.3f`, `10.2e` and `>6`");
     return tree::TextPiece{"", std::move(value), format};
   };

@@ -85,8 +85,7 @@ Expr on_scalars(Context& context, Operation operation, Expr left, Expr right, Sp
       {"+", Op::add}, {"-", Op::subtract}, {"*", Op::multiply}, {"/", Op::divide}};
   const bool equality = operation == "==" || operation == "!=";
   const auto type = common_type(left, right);
-  if (!type || !(equality ? is_scalar(*type) : type->is_number()))
-    refuse(operation, left, right, span);
+  if (!type || !(equality || type->is_number())) refuse(operation, left, right, span);
   if (operation == "^") return power(context, std::move(left), std::move(right), span);
   const bool on_bits =
       operation == "&" || operation == "|" || operation == "<<" || operation == ">>";

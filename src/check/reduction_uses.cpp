@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "check/builtins.h"
+#include "check/conversions.h"
 #include "check/expressions.h"
 #include "check/facts.h"
 #include "check/frames.h"
@@ -55,6 +56,31 @@ Expr fold(Context& context, ReductionName reduction, const Frame& frame, Argumen
   return {.op = Op::reduce, .type = checked.result, .span = span, .reduce = {std::move(use)}};
 }
 
+/// `norm(v)` of a small array is a plain call, so it may be made for each element or in a step.
+std::optional<Expr> fold_small(Context& context, ReductionName reduction, Arguments arguments,
+                               Span span) {
+  std::vector<Expr> smalls;
+  for (auto& input : std::span(arguments).subspan(reduction.syntax->parameters.size())) {
+    Expr* value = input ? std::get_if<Expr>(&input->entity) : nullptr;
+    if (!value || value->type.kind != Type::Kind::small ||
+        (!smalls.empty() && value->type.length != smalls[0].type.length))
+      return std::nullopt;
+    const VariableId element =
+        new_variable(context, {"", value->span}, value->type.fields[0], Origin::variable);
+    smalls.push_back(std::exchange(*value, read_variable(context, element)));
+  }
+  if (smalls.empty()) return std::nullopt;
+  const Binding binding =
+      bind_arguments(context, signature_of(reduction), std::move(arguments), span);
+  const tree::FunctionId id =
+      instantiate_serial(context, reduction, binding, smalls[0].type.length, span);
+  std::vector<Expr> values = values_of(binding);
+  const std::span inputs = std::span(values).last(smalls.size());
+  for (std::size_t i = 0; i < smalls.size(); ++i)
+    inputs[i] = convert(context, smalls[i], Type::small(inputs[i].type, smalls[i].type.length));
+  return make(Op::call, context.program.functions[id].result, std::move(values), id.value);
+}
+
 /// A use, checked as if it were a fold.
 struct Checked {
   Expr fold;
@@ -79,6 +105,9 @@ Checked check_use(Context& context, const Syntax& call) {
   for (auto& input :
        check_arguments(context, written.name, written.inputs, use.inputs, call.span, "input"))
     arguments.push_back(std::move(input));
+  if (auto call_on_small =
+          frame->region ? std::nullopt : fold_small(context, *reduction, arguments, call.span))
+    return {std::move(*call_on_small)};
   if (!frame->region)
     throw Mistake("no-region", call.span, "`{}` has no region to run over", use.name->text)
         .note(
@@ -163,7 +192,8 @@ Expr check_scan(Context& context, const Syntax& scan) {
     throw Mistake("wrong-kind", call.span, "`scan` must be followed by a reduction")
         .help("as in `scan sum[Rays](e)`");
   Checked checked = check_use(context, call);
-  if (checked.keys) throw Mistake("misplaced", scan.span, "a scan cannot have a key");
+  if (checked.keys || !checked.frame.region)
+    throw Mistake("misplaced", scan.span, "a scan runs over a region, without a key");
   if (context.frames.empty())
     throw Mistake("array-as-value", scan.span,
                   "a scan gives a whole array, but one value is needed here")

@@ -145,6 +145,8 @@ Bytes apply_scalar(const tree::Expr& expr, std::span<const Bytes> operands) {
   if (expr.op == Op::builtin) return builtins.apply(expr, operands);
   TESSEL_CHECK(expr.operands.front().type.kind == expr.operands.back().type.kind,
                "an operator's operands differ in type");
+  if (expr.operands[0].type.kind == Kind::string)  // Padded with zeros.
+    return to_bytes((operands[0] == operands[1]) == (expr.op == Op::equal));
   return with_scalar(expr.operands[0].type, [&]<class T>(T) {
     const T x = from_bytes<T>(operands.front().data());
     if (expr.op != Op::convert)

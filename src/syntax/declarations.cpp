@@ -97,7 +97,7 @@ void parse_step(Cursor& in, Reduction& reduction, std::vector<Diagnostic>& diagn
         "they are `state`, `identity`, `accumulate`, `accumulate_run`, `combine` and `finalize`");
   const Name name = in.expect_name("a step");
   if (step ? step->has_value() : reduction.state.has_value())
-    fail("repeated-step", fmt::format("`{}` already has a `{}`", reduction.name.text, name.text),
+    fail("repeated-step", fmt::format("`{}` already has its `{}`", reduction.name.text, name.text),
          name.span, "remove one of them");
   if (!step) {
     reduction.state = parse_fields(in);

@@ -29,7 +29,7 @@ enum class Op {
   subtract,
   multiply,
   divide,
-  // Two operands of one scalar type, giving a bool.
+  // Two operands of one scalar type, giving a bool. The first two also take strings.
   equal,
   not_equal,
   less,

@@ -67,7 +67,8 @@ class Contract {
 
   void verify(const Stmt& statement, Visible& visible) {
     match(
-        statement.node, [&](const Parallel& store) { verify(store, visible); }, [&](const Loop& loop) { verify(loop, visible); },
+        statement.node, [&](const Parallel& store) { verify(store, visible); },
+        [&](const Loop& loop) { verify(loop, visible); },
         [&](const auto& node) {
           check::for_each_expr(statement, [&](const Expr& expr) { verify(expr, visible); });
           verify_node(node, visible);
@@ -95,17 +96,23 @@ class Contract {
   }
 
   void verify_node(const Declare& declare, Visible& visible) {
-    TESSEL_CHECK(!declare.value || declare.value->type == program_.variables[declare.variable].type, "a variable's first value");
+    TESSEL_CHECK(!declare.value || declare.value->type == program_.variables[declare.variable].type,
+                 "a variable's first value");
     TESSEL_CHECK(visible.variables.insert(declare.variable).second, "a variable is declared once");
   }
-  void verify_node(const Assign& assign, Visible&) { TESSEL_CHECK(assign.target.type == assign.value.type, "an assignment's type"); }
+  void verify_node(const Assign& assign, Visible&) {
+    TESSEL_CHECK(assign.target.type == assign.value.type, "an assignment's type");
+  }
   void verify_node(const DeclareArray& declare, Visible& visible) {
     const Array& array = program_.arrays[declare.array];
     int rank = 0;
     for (int factor : array.factors) rank += factor;
-    TESSEL_CHECK(declare.region.type == Type::region(array.rank) && rank == array.rank, "an array's rank");
-    TESSEL_CHECK(!declare.border_value || declare.border_value->type == array.element, "a border's type");
-    TESSEL_CHECK(!visible.pure && visible.arrays.insert(declare.array).second, "an array is declared once");
+    TESSEL_CHECK(declare.region.type == Type::region(array.rank) && rank == array.rank,
+                 "an array's rank");
+    TESSEL_CHECK(!declare.border_value || declare.border_value->type == array.element,
+                 "a border's type");
+    TESSEL_CHECK(!visible.pure && visible.arrays.insert(declare.array).second,
+                 "an array is declared once");
   }
   void verify_node(const If& branch, Visible& visible) {
     TESSEL_CHECK(branch.condition.type == Type::boolean(), "a condition's type");
@@ -118,27 +125,40 @@ class Contract {
     verify_arguments(call.values, function.parameters);
     TESSEL_CHECK(std::ranges::equal(call.arrays, function.array_parameters,
                                     [&](ArrayId argument, ArrayId parameter) {
-                                      const Array &a = program_.arrays[argument], &b = program_.arrays[parameter];
-                                      return visible.arrays.contains(argument) && a.rank == b.rank && a.element == b.element;
+                                      const Array &a = program_.arrays[argument],
+                                                  &b = program_.arrays[parameter];
+                                      return visible.arrays.contains(argument) &&
+                                             a.rank == b.rank && a.element == b.element;
                                     }),
                  "a call's arrays");
-    if (call.result) TESSEL_CHECK(program_.variables[*call.result].type == function.result, "a call's result");
+    if (call.result)
+      TESSEL_CHECK(program_.variables[*call.result].type == function.result, "a call's result");
     if (call.result) visible.variables.insert(*call.result);
     if (call.result_array) visible.arrays.insert(*call.result_array);
   }
   void verify_node(const Return& result, Visible& visible) {
-    TESSEL_CHECK(visible.result && (!result.value || result.value->type == *visible.result), "a result's type");
+    TESSEL_CHECK(visible.result && (!result.value || result.value->type == *visible.result),
+                 "a result's type");
     TESSEL_CHECK(!result.array || visible.arrays.contains(*result.array), "a result is in scope");
   }
-  void verify_node(const Measure& measure, Visible& visible) { visible.variables.insert(measure.variable); }
-  void verify_node(const Break&, Visible& visible) { TESSEL_CHECK(visible.in_loop, "a break is in a loop"); }
-  void verify_node(const Continue&, Visible& visible) { TESSEL_CHECK(visible.in_loop, "a continue is in a loop"); }
+  void verify_node(const Measure& measure, Visible& visible) {
+    visible.variables.insert(measure.variable);
+  }
+  void verify_node(const Break&, Visible& visible) {
+    TESSEL_CHECK(visible.in_loop, "a break is in a loop");
+  }
+  void verify_node(const Continue&, Visible& visible) {
+    TESSEL_CHECK(visible.in_loop, "a continue is in a loop");
+  }
   void verify_node(const Fail&, Visible&) {}
-  void verify_node(const auto&, Visible& visible) { TESSEL_CHECK(!visible.pure, "a pure body has no effects"); }
+  void verify_node(const auto&, Visible& visible) {
+    TESSEL_CHECK(!visible.pure, "a pure body has no effects");
+  }
 
   void enter(const Domain& domain, Visible& visible) {
     verify(domain.region, visible.without_indices());
-    TESSEL_CHECK(!visible.pure && domain.region.type == Type::region(domain.indices.size()), "a domain's rank");
+    TESSEL_CHECK(!visible.pure && domain.region.type == Type::region(domain.indices.size()),
+                 "a domain's rank");
     for (VariableId index : domain.indices) {
       TESSEL_CHECK(bound_.insert(index).second, "an index has one domain");
       visible.indices.insert(index);
@@ -146,13 +166,19 @@ class Contract {
     for (const Expr& mask : domain.mask) verify(mask, visible);
   }
 
-  void verify_subscripts(ArrayId array, const std::vector<Expr>& subscripts, const Visible& visible) {
+  void verify_subscripts(ArrayId array, const std::vector<Expr>& subscripts,
+                         const Visible& visible) {
     TESSEL_CHECK(!visible.pure && visible.arrays.contains(array), "an array is in scope");
-    TESSEL_CHECK(std::ranges::count(subscripts, Type::integer(), &Expr::type) == program_.arrays[array].rank, "an int for each dimension");
+    TESSEL_CHECK(
+        std::ranges::count(subscripts, Type::integer(), &Expr::type) == program_.arrays[array].rank,
+        "an int for each dimension");
   }
 
-  void verify_arguments(const std::vector<Expr>& values, const std::vector<VariableId>& parameters) {
-    auto fits = [&](const Expr& value, VariableId parameter) { return value.type == program_.variables[parameter].type; };
+  void verify_arguments(const std::vector<Expr>& values,
+                        const std::vector<VariableId>& parameters) {
+    auto fits = [&](const Expr& value, VariableId parameter) {
+      return value.type == program_.variables[parameter].type;
+    };
     TESSEL_CHECK(std::ranges::equal(values, parameters, fits), "the types of arguments");
   }
 
@@ -162,7 +188,8 @@ class Contract {
     verify_arguments(use.inputs, reduction.inputs);
     for (const auto* uniform : {&use.parameters, &use.key_region})
       for (const Expr& expr : *uniform) verify(expr, outer.without_indices());
-    for (const Expr& at : use.at) TESSEL_CHECK(outer.indices.contains(VariableId(at.id)), "`at` is an outer index");
+    for (const Expr& at : use.at)
+      TESSEL_CHECK(outer.indices.contains(VariableId(at.id)), "`at` is an outer index");
     Visible inner = use.form == Reduce::Form::keyed ? outer.without_indices() : outer;
     enter(use.domain, inner);
     for (const auto* varying : {&use.inputs, &use.keys})
@@ -173,44 +200,65 @@ class Contract {
     for (const Expr& operand : expr.operands) verify(operand, visible);
     for (const Reduce& use : expr.reduce) verify(use, visible);
     if (expr.op == Op::variable)
-      TESSEL_CHECK(visible.variables.contains(VariableId(expr.id)) || visible.indices.contains(VariableId(expr.id)), "a variable is in scope");
-    if (expr.op == Op::region_of) TESSEL_CHECK(visible.arrays.contains(ArrayId(expr.id)), "an array is in scope");
+      TESSEL_CHECK(visible.variables.contains(VariableId(expr.id)) ||
+                       visible.indices.contains(VariableId(expr.id)),
+                   "a variable is in scope");
+    if (expr.op == Op::region_of)
+      TESSEL_CHECK(visible.arrays.contains(ArrayId(expr.id)), "an array is in scope");
     if (expr.op == Op::element) verify_subscripts(ArrayId(expr.id), expr.operands, visible);
-    if (expr.op == Op::call) verify_arguments(expr.operands, program_.functions[FunctionId(expr.id)].parameters);
+    if (expr.op == Op::call)
+      verify_arguments(expr.operands, program_.functions[FunctionId(expr.id)].parameters);
     TESSEL_CHECK(is_well_typed(expr), "an expression's type");
   }
 
   bool is_well_typed(const Expr& expr) const {
     const Type& type = expr.type;
     const auto& in = expr.operands;
-    auto all_are = [&](const Type& wanted) { return std::ranges::count(in, wanted, &Expr::type) == std::ssize(in); };
-    auto is_scalar = [](const Type& candidate) { return candidate.is_number() || candidate == Type::boolean(); };
+    auto all_are = [&](const Type& wanted) {
+      return std::ranges::count(in, wanted, &Expr::type) == std::ssize(in);
+    };
+    auto is_scalar = [](const Type& candidate) {
+      return candidate.is_number() || candidate == Type::boolean();
+    };
     using enum Op;
     switch (expr.op) {
       case literal:
         return expr.value.size() == size_of(type);
       case variable:
         return type == program_.variables[VariableId(expr.id)].type;
-      case negate: case add: case subtract: case multiply: case divide: case nonzero: case within:
+      case negate:
+      case add:
+      case subtract:
+      case multiply:
+      case divide:
+      case nonzero:
+      case within:
         return type.is_number() && all_are(type);
-      case equal: case not_equal:
-        return is_scalar(in[0].type) && all_are(in[0].type);
-      case less: case less_equal:
+      case equal:
+      case not_equal:
+        return in[0].type.fields.empty() && all_are(in[0].type);
+      case less:
+      case less_equal:
         return (in[0].type.is_integer() || in[0].type.is_float()) && all_are(in[0].type);
-      case logical_not: case logical_and: case logical_or:
+      case logical_not:
+      case logical_and:
+      case logical_or:
         return all_are(Type::boolean());
       case select:
         return in[0].type == Type::boolean() && in[1].type == type && in[2].type == type;
       case convert:
         return is_scalar(type) && is_scalar(in[0].type);
       case call:
-        return program_.functions[FunctionId(expr.id)].pure && type == program_.functions[FunctionId(expr.id)].result;
+        return program_.functions[FunctionId(expr.id)].pure &&
+               type == program_.functions[FunctionId(expr.id)].result;
       case make_tuple:
         return std::ranges::equal(in, type.fields, {}, &Expr::type);
       case field:
         return type == in[0].type.fields.at(expr.id);
-      case make_small: case fill_small:
-        return all_are(type.fields.at(0)) && (expr.op == fill_small || std::ssize(in) == type.length);
+      case make_small:
+      case fill_small:
+        return all_are(type.fields.at(0)) &&
+               (expr.op == fill_small || std::ssize(in) == type.length);
       case small_element:
         return type == in[0].type.fields.at(0) && in[1].type == Type::integer();
       case range:
