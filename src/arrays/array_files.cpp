@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "arrays/output.h"
+#include "arrays/written_files.h"
 #include "base/errors.h"
 #include "collectives/setup.h"
 #include "files/entry_batch.h"
@@ -90,7 +91,7 @@ void ArrayFiles::read(const files::Location& location, const files::Declared& de
 
 void ArrayFiles::note_input(const files::Location& location) {
   if (!host_.saves() && files::format_of(location) != files::Format::npz) return;
-  if (!noted_.insert(location.path).second) return;
+  if (WrittenFiles::is_version(location.path) || !noted_.insert(location.path).second) return;
   struct Digest {
     std::uint64_t hash = 0, damage = 0;
   } digest;
@@ -110,34 +111,31 @@ void ArrayFiles::note_input(const files::Location& location) {
 }
 
 void ArrayFiles::write(const files::Location& location, const files::Declared& declared,
-                       const Array& array) {
+                       const Array& array, files::DraftOptions options) {
   if (files::lists_entries(files::format_of(location)))
-    return write_entries(location, declared, [&](const files::EntryVisitor& visit) {
-      visit_nonzeros(declared, array, visit);
-    });
-  Output output(team_, location, declared, host_.saves(), {.dense = true});
+    return write_entries(
+        location, declared,
+        [&](const files::EntryVisitor& visit) { visit_nonzeros(declared, array, visit); }, options);
+  options.dense = true;
+  Output output(team_, location, declared, host_.saves(), options);
   output.write(array);
   output.publish();
-  note_output(location);
+  noted_.insert(location.path);  // What the job wrote itself is no input.
   if (team_.rank() == 0) host_.wrote(location.path);
 }
 
 void ArrayFiles::write_entries(const files::Location& location, const files::Declared& declared,
-                               const std::function<void(const files::EntryVisitor&)>& own_entries) {
+                               const std::function<void(const files::EntryVisitor&)>& own_entries,
+                               files::DraftOptions options) {
   std::int64_t own = 0;
   own_entries([&](const files::Entries& entries) { own += entries.size(); });
   const std::int64_t first = collectives::exclusive_sums(team_, {&own, 1})[0];
-  Output output(team_, location, declared, host_.saves(),
-                {.entries = collectives::sum_of_all(team_, own)});
+  options.entries = collectives::sum_of_all(team_, own);
+  Output output(team_, location, declared, host_.saves(), options);
   output.write_entries(first, own_entries);
   output.publish();
-  note_output(location);
+  noted_.insert(location.path);
   if (team_.rank() == 0) host_.wrote(location.path);
-}
-
-void ArrayFiles::note_output(const files::Location& location) {
-  noted_.insert(location.path);  // What the job wrote itself is no input.
-  if (std::ranges::count(outputs_, location.path) == 0) outputs_.push_back(location.path);
 }
 
 }  // namespace tessel::arrays

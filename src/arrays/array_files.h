@@ -4,12 +4,11 @@
 #include <functional>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "arrays/array.h"
 #include "collectives/team.h"
 #include "files/location.h"
-#include "files/shapes.h"
+#include "files/writer.h"
 #include "job/host.h"
 
 namespace tessel::arrays {
@@ -39,23 +38,19 @@ class ArrayFiles {
   void note_input(const files::Location& location);
 
   /// When this returns the file is whole, and if the job saves, synced.
-  void write(const files::Location& location, const files::Declared& declared, const Array& array);
+  void write(const files::Location& location, const files::Declared& declared, const Array& array,
+             files::DraftOptions options = {});
 
   /// The same for a sparse array. `own_entries` visits this worker's nonzeros, tile by tile, and
   /// may be called twice. No entry may be on two workers.
   void write_entries(const files::Location& location, const files::Declared& declared,
-                     const std::function<void(const files::EntryVisitor&)>& own_entries);
-
-  /// The paths written so far, each once.
-  const std::vector<std::string>& outputs() const { return outputs_; }
-  /// Adds one, such as one written before the job was resumed.
-  void note_output(const files::Location& location);
+                     const std::function<void(const files::EntryVisitor&)>& own_entries,
+                     files::DraftOptions options = {});
 
  private:
   collectives::Team& team_;
   job::Host& host_;
   std::set<std::string> noted_;
-  std::vector<std::string> outputs_;
 };
 
 }  // namespace tessel::arrays

@@ -57,13 +57,22 @@ void Temporary::remove_earlier(const std::string& target) {
     if (entry->path().filename().string().starts_with(prefix)) unlink(entry->path().c_str());
 }
 
-void Temporary::publish(Durability durability) {
+void Temporary::publish(Durability durability, const std::string& second_name) {
   // By name, because a library may have put another file in our descriptor's place.
   if (durability == Durability::synced) FileDescriptor::open(path_, O_RDONLY).sync();
   const auto link_as = [&](const std::string& name) {
     return linkat(AT_FDCWD, path_.c_str(), AT_FDCWD, name.c_str(), AT_SYMLINK_FOLLOW) == 0;
   };
   // A link cannot replace a file, but a rename can.
+  if (!second_name.empty()) {
+    const std::string twin = hidden_ + "-twin";
+    std::error_code error;
+    if (!link_as(twin) && fs::copy_file(path_, twin, error))  // Some file systems have no links.
+      FileDescriptor::open(twin, O_RDONLY).sync();
+    if (error) throw WorldError(fmt::format("cannot write {}: {}", second_name, error.message()));
+    if (std::rename(twin.c_str(), second_name.c_str()) < 0)
+      throw_errno("cannot write " + second_name);
+  }
   const bool named = path_ == hidden_;
   if (named || !link_as(target_)) {
     if ((!named && !link_as(hidden_)) || std::rename(hidden_.c_str(), target_.c_str()) < 0)

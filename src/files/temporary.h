@@ -21,7 +21,7 @@ class Temporary {
   const std::string& path() const { return path_; }
   const FileDescriptor& file() const { return file_; }
 
-  void publish(Durability durability);
+  void publish(Durability durability, const std::string& second_name);
 
  private:
   std::string target_, hidden_, path_;

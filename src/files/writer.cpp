@@ -27,10 +27,10 @@ void naming(const Location& location, Action action) {
 
 /// Returns where the elements start.
 std::int64_t start_file(const Temporary& draft, const Location& location, const Declared& array,
-                        std::int64_t entries) {
+                        const DraftOptions& options) {
   const Format format = format_of(location);
   if (lists_entries(format)) {
-    EntryList(array, entries).start(draft.file());
+    EntryList(array, options.entries).start(draft.file());
     return 0;
   }
   const auto item_bytes = std::int64_t(packed_bytes(element_of(array.element)));
@@ -38,7 +38,11 @@ std::int64_t start_file(const Temporary& draft, const Location& location, const 
   if (bytes >> 60)
     throw Malformed(fmt::format("the shape {} is too large for a dense file. Write .npz or .mtx",
                                 to_string(array.shape)));
-  if (format == Format::hdf5) return start_hdf5(draft.path(), location, array);
+  if (format == Format::hdf5) {
+    Location earlier = location;
+    if (!options.earlier_contents.empty()) earlier.path = options.earlier_contents;
+    return start_hdf5(draft.path(), earlier, array);
+  }
   if (format == Format::segy) {
     SegyWriter(array).start(draft.path());
     return 0;
@@ -52,7 +56,7 @@ std::int64_t start_file(const Temporary& draft, const Location& location, const 
 }  // namespace
 
 Draft::Draft(Location location, Declared array, DraftOptions options)
-    : location_(std::move(location)), array_(std::move(array)) {
+    : location_(std::move(location)), array_(std::move(array)), second_name_(options.second_name) {
   naming(location_, [&] {
     const bool is_hdf5 = format_of(location_) == Format::hdf5;
     if (!location_.dataset.empty() && !is_hdf5)
@@ -62,7 +66,7 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
     file_ = std::make_unique<Temporary>(location_.path, options.one_machine && !is_hdf5);
     file_->path().copy(address_.path, sizeof address_.path - 1);
     address_.entries = options.entries;
-    address_.data_offset = start_file(*file_, location_, array_, options.entries);
+    address_.data_offset = start_file(*file_, location_, array_, options);
   });
   if (options.dense) fallocate(file_->file().get(), 0, 0, file_->file().size());  // Only a hint.
 }
@@ -71,7 +75,7 @@ Draft::~Draft() = default;
 
 void Draft::publish(Durability durability) {
   const Format format = format_of(location_);
-  if (!lists_entries(format)) return file_->publish(durability);
+  if (!lists_entries(format)) return file_->publish(durability, second_name_);
   const EntryList list(array_, address_.entries);
   Temporary finished(location_.path, /*anonymous=*/false);
   if (format == Format::npz)
@@ -79,7 +83,7 @@ void Draft::publish(Durability durability) {
   else
     list.copy_to_matrix_market(file_->file(), finished.file());
   FileDescriptor::open(file_->path(), O_RDONLY);  // Fails if a later draft has removed this one.
-  finished.publish(durability);
+  finished.publish(durability, second_name_);
 }
 
 Writer::Writer(const Location& location, Declared array, const DraftAddress& draft, Share share)

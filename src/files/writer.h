@@ -32,6 +32,10 @@ struct DraftOptions {
   bool one_machine = false;
   /// Every element will be written. Allocating the file's blocks all at once is then faster.
   bool dense = false;
+  /// If given, the finished file has this path too, and has it first.
+  std::string second_name;
+  /// If given, an HDF5 output keeps this file's other contents, not those of the file it replaces.
+  std::string earlier_contents;
 };
 
 /// A hidden file beside the output, at first all zeros. Unless it is published, it is removed.
@@ -54,6 +58,7 @@ class Draft {
  private:
   Location location_;
   Declared array_;
+  std::string second_name_;
   std::unique_ptr<Temporary> file_;
   DraftAddress address_;
 };

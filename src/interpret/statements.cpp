@@ -139,8 +139,11 @@ Flow Machine::run(const tree::Print& stmt, Span) {
 Flow Machine::run(const tree::Fail& stmt, Span span) { fail(span, show(stmt.text)); }
 
 files::Location Machine::input_location(const tree::File& file) {
-  if (file.name.empty()) return files::locate(show(file.path), settings_.input_directory);
-  return files::find_input(file.name, settings_.input_directory, settings_.bindings);
+  if (!file.name.empty())
+    return files::find_input(file.name, settings_.input_directory, settings_.bindings);
+  const files::Location own = files::locate(show(file.path), settings_.output_directory);
+  if (std::ranges::count(outcome_.outputs, own.path)) return own;
+  return files::locate(show(file.path), settings_.input_directory);
 }
 
 files::Declared Machine::describe(tree::ArrayId id, files::Shape shape) const {

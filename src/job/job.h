@@ -56,8 +56,10 @@ struct Summary {
   std::vector<StepProfile> steps;    // If a profile was asked for.
   std::vector<double> busy_s;        // By rank, if a profile was asked for.
   std::vector<std::string> outputs;  // The paths written.
+  /// Files that only a recovery needs. The launcher removes them once the end is recorded.
+  std::vector<std::string> leftovers;
   TESSEL_FIELDS(iterations, rounds, setup_s, solve_s, sent_bytes, max_received_bytes,
-                peak_memory_bytes, nonzero_imbalance, steps, busy_s, outputs)
+                peak_memory_bytes, nonzero_imbalance, steps, busy_s, outputs, leftovers)
 };
 
 }  // namespace tessel::job

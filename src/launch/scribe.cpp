@@ -91,6 +91,7 @@ std::vector<Json> Scribe::end(const Ending& ending) {
   state_.workers.clear();
   write_state();
   for (const Json& last : events) event(last);
+  for (const std::string& path : ending.summary.leftovers) ::unlink(path.c_str());
   return events;
 }
 

@@ -8,45 +8,67 @@
 namespace tessel::runtime {
 namespace {
 
-files::Location input_location(Worker& worker, const plan::File& file) {
-  const job::Job& job = worker.job;
-  files::Location location;
-  arrays::together(worker.team, [&] {
-    location = file.name.empty()
-                   ? files::locate(worker.frame.format(file.path), job.input_directory)
-                   : files::find_input(file.name, job.input_directory, job.bindings);
-  });
-  return location;
-}
-
 files::Location output_location(const Worker& worker, const plan::File& file) {
   const job::Job& job = worker.job;
   return file.name.empty() ? files::locate(worker.frame.format(file.path), job.output_directory)
                            : files::place_output(file.name, job.output_directory, job.bindings);
 }
 
+/// A path means the file that the program wrote there, if it has, and otherwise an input.
+files::Location input_location(Worker& worker, const plan::File& file) {
+  const job::Job& job = worker.job;
+  files::Location location;
+  if (file.name.empty()) {
+    if (const auto own = worker.written.find(output_location(worker, file))) return *own;
+    location = files::locate(worker.frame.format(file.path), job.input_directory);
+  } else {
+    arrays::together(worker.team, [&] {
+      location = files::find_input(file.name, job.input_directory, job.bindings);
+    });
+  }
+  return worker.written.find(location).value_or(location);
+}
+
 files::Declared describe(const plan::Array& array, files::Shape shape) {
   return {array.name, array.element, std::move(shape), array.factors};
 }
 
-/// Whether any step of the program might write a file of that name, in whatever directory.
-bool may_be_written(const Worker& worker, const files::Location& input) {
-  const auto name_of = [](const std::string& path) {
-    return std::filesystem::path(path).filename().string();
-  };
+std::string name_of(const std::string& path) { return std::filesystem::path(path).filename(); }
+
+/// Whether `file` might have the name of `other`, in whatever directory and whatever the values in
+/// its path.
+bool may_name(const Worker& worker, const plan::File& file, const files::Location& other) {
+  const std::string name = name_of(other.path);
+  if (!file.name.empty() && name.starts_with(file.name + ".")) return true;
+  std::string known;  // How the path starts.
+  for (const plan::TextPiece& piece : file.path) {
+    known += piece.literal;
+    if (!piece.value) continue;
+    const auto has_slash = [](const plan::TextPiece& any) {
+      return any.literal.find('/') != std::string::npos ||
+             (any.value && any.type.kind == Type::Kind::string);
+    };
+    return std::ranges::any_of(file.path, has_slash) ||
+           name.starts_with(name_of(files::locate(known).path));
+  }
+  return name == name_of(output_location(worker, file).path);
+}
+
+/// Whether some step of that kind might use the file.
+template <class Action>
+bool may_use(const Worker& worker, const files::Location& location) {
   return std::ranges::any_of(worker.plan.steps, [&](const plan::Step& step) {
-    const auto* write = std::get_if<plan::Write>(&step.action);
-    if (!write) return false;
-    std::string known;  // How the file's name starts, whatever the values in its path.
-    for (const plan::TextPiece& piece : write->file.path) {
-      known += piece.literal;
-      if (piece.value && piece.type.kind == Type::Kind::string) return true;
-      if (piece.value)
-        return name_of(input.path).starts_with(name_of(known)) ||
-               write->file.path.back().literal.find('/') != std::string::npos;
-    }
-    return name_of(output_location(worker, write->file).path) == name_of(input.path);
+    const auto* action = std::get_if<Action>(&step.action);
+    return action && may_name(worker, action->file, location);
   });
+}
+
+files::DraftOptions note_write(Worker& worker, const files::Location& location) {
+  constexpr std::int64_t kBeyondAnyRecovery = 100;  // Twice what a job may lose.
+  const std::int64_t now = worker.progress.iterations;
+  worker.written.forget_overwritten(now - kBeyondAnyRecovery, worker.team.rank() == 0);
+  return worker.written.add(location.path,
+                            worker.host.saves() && may_use<plan::Read>(worker, location), now);
 }
 
 /// Other inputs are used as dense arrays anyway, so their zeros are not counted.
@@ -68,7 +90,9 @@ void run_step(Worker& worker, const plan::Measure& measure) {
 void read_into(Worker& worker, Instance& instance, const files::Location& location) {
   const plan::Array& array = worker.plan.arrays[instance.declared_as];
   const files::Declared declared = describe(array, arrays::shape_of(instance.region));
-  const bool can_be_read_again = worker.host.saves() && !may_be_written(worker, location);
+  const bool can_be_read_again = worker.host.saves() &&
+                                 !arrays::WrittenFiles::is_version(location.path) &&
+                                 !may_use<plan::Write>(worker, location);
   std::optional<sparse::Sorted> entries;
   if (may_be_sparse(array, location))
     entries = sparse::read_entries(worker.team, location, declared, instance.region, array.storage);
@@ -95,10 +119,12 @@ void run_step(Worker& worker, const plan::Write& write) {
   Instance& instance = worker.instances[write.array];
   const files::Declared declared =
       describe(worker.plan.arrays[write.array], arrays::shape_of(instance.region));
+  const files::DraftOptions options = note_write(worker, location);
   if (instance.is_sparse())
-    sparse::write_entries(worker.files, location, declared, instance.sparse->sorted(worker.team));
+    sparse::write_entries(worker.files, location, declared, instance.sparse->sorted(worker.team),
+                          options);
   else
-    worker.files.write(location, declared, worker.instances.dense(instance));
+    worker.files.write(location, declared, worker.instances.dense(instance), options);
 }
 
 }  // namespace tessel::runtime

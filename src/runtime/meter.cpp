@@ -100,7 +100,8 @@ job::Summary Meter::summary() {
                        .max_received_bytes = all.received_bytes,
                        .peak_memory_bytes = all.memory_bytes,
                        .nonzero_imbalance = worker_.products.nonzero_imbalance(),
-                       .outputs = worker_.files.outputs()};
+                       .outputs = worker_.written.paths(),
+                       .leftovers = worker_.written.all_versions()};
   if (worker_.job.profile) add_profile(summary);
   return summary;
 }

@@ -63,8 +63,8 @@ struct Control {
   std::vector<SavedInstance> instances;
   Names names;
   std::vector<SavedCaller> stack;
-  std::vector<std::string> outputs;
-  TESSEL_FIELDS(progress, instances, names, stack, outputs)
+  arrays::WrittenFiles written;
+  TESSEL_FIELDS(progress, instances, names, stack, written)
 };
 
 job::Snapshot::Piece piece_of(Key key, std::uint64_t version, std::string bytes) {
@@ -108,7 +108,7 @@ std::string encode_control(Worker& worker, std::vector<SavedInstance> instances)
   control.progress.value.earlier_rounds += worker.team.rounds();
   for (const Caller& caller : worker.stack)
     control.stack.push_back({caller.call.value, caller.slots, serials_of(caller.arrays)});
-  control.outputs = worker.files.outputs();
+  control.written = worker.written;
   return encoding::encode(control);
 }
 
@@ -245,7 +245,7 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
   };
   const auto control = decode<Control>(from_tile_0(kControlKey));
   worker.progress = control.progress.value;
-  for (const std::string& path : control.outputs) worker.files.note_output({path});
+  worker.written = control.written;
   const Bytes frame = from_tile_0(kFrameKey);
   TESSEL_CHECK(frame.size() == worker.frame.bytes().size(), "a checkpoint is of another program");
   std::ranges::copy(frame, worker.frame.bytes().begin());

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "arrays/array_files.h"
+#include "arrays/written_files.h"
 #include "collectives/team.h"
 #include "job/host.h"
 #include "reductions/keyed.h"
@@ -73,6 +74,7 @@ struct Worker {
   Frame frame;
   Instances instances;
   std::vector<Caller> stack;
+  arrays::WrittenFiles written;
 
   Products products;
 

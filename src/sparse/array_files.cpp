@@ -51,20 +51,24 @@ std::optional<Sorted> read_entries(collectives::Team& team, const files::Locatio
 }
 
 void write_entries(arrays::ArrayFiles& files, const files::Location& location,
-                   const files::Declared& declared, const Sorted& matrix) {
+                   const files::Declared& declared, const Sorted& matrix,
+                   const files::DraftOptions& options) {
   constexpr std::size_t kBatch = 8192;
-  files.write_entries(location, declared, [&](const files::EntryVisitor& visit) {
-    std::vector<std::int64_t> rows;
-    for (const EntryList& list : matrix.tiles)
-      for (const EntryList::Run& run : list.runs())
-        for (std::size_t i = run.begin; i < run.end;) {
-          rows.push_back(run.row);
-          if (++i < list.size() && rows.size() < kBatch) continue;
-          const std::size_t first = i - rows.size();
-          visit({rows, list.columns().subspan(first, rows.size()), list.value(first)});
-          rows.clear();
-        }
-  });
+  files.write_entries(
+      location, declared,
+      [&](const files::EntryVisitor& visit) {
+        std::vector<std::int64_t> rows;
+        for (const EntryList& list : matrix.tiles)
+          for (const EntryList::Run& run : list.runs())
+            for (std::size_t i = run.begin; i < run.end;) {
+              rows.push_back(run.row);
+              if (++i < list.size() && rows.size() < kBatch) continue;
+              const std::size_t first = i - rows.size();
+              visit({rows, list.columns().subspan(first, rows.size()), list.value(first)});
+              rows.clear();
+            }
+      },
+      options);
 }
 
 }  // namespace tessel::sparse

@@ -21,6 +21,7 @@ std::optional<Sorted> read_entries(collectives::Team& team, const files::Locatio
                                    Storage storage);
 
 void write_entries(arrays::ArrayFiles& files, const files::Location& location,
-                   const files::Declared& declared, const Sorted& matrix);
+                   const files::Declared& declared, const Sorted& matrix,
+                   const files::DraftOptions& options = {});
 
 }  // namespace tessel::sparse
