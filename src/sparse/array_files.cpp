@@ -39,7 +39,7 @@ std::optional<Sorted> read_entries(collectives::Team& team, const files::Locatio
   EntryList list(size_of(declared.element));
   arrays::together(team, [&] {
     reader->read_entries(share, [&](const files::Entries& batch) {
-      if (list.empty()) list.reserve(expected);
+      if (list.empty()) list.reserve(expected + expected / 4);  // With room for evening out.
       append_batch(batch, list);
     });
   });

@@ -88,7 +88,7 @@ void order(std::span<Item> items) {
 }  // namespace
 
 // A tree grown on a sample puts the pieces of rows in a line, which exact counts then cut.
-std::vector<std::uint32_t> cluster_rows(collectives::Team& team, const Sorted& matrix) {
+Bins cluster_rows(collectives::Team& team, const Sorted& matrix) {
   const int tiles = team.tiles();
   const arrays::Box region = matrix.shape.column_region().box();
   const std::size_t piece = matrix.longest_whole_row(tiles);
@@ -119,7 +119,7 @@ std::vector<std::uint32_t> cluster_rows(collectives::Team& team, const Sorted& m
   collectives::combine_each(team, std::span(counts), std::plus{});
   std::exclusive_scan(counts.begin(), counts.end(), counts.begin(), std::int64_t{0});
 
-  std::vector<std::uint32_t> destinations;
+  Bins destinations;
   destinations.reserve(held);
   for (const auto& [leaf, size] : pieces) {
     destinations.insert(destinations.end(), size,

@@ -11,7 +11,7 @@ namespace tessel::sparse {
 
 /// A tile for each of this worker's entries. The tiles get equal counts, to within one piece of a
 /// row; only rows longer than `longest_whole_row` are cut. Collective.
-std::vector<std::uint32_t> cluster_rows(collectives::Team& team, const Sorted& matrix);
+Bins cluster_rows(collectives::Team& team, const Sorted& matrix);
 
 /// The runs of `list`, with similar ones near one another.
 std::vector<EntryList::Run> in_local_order(const EntryList& list, const arrays::Region& columns);

@@ -67,7 +67,7 @@ void store_entries(collectives::Team& team, const Sorted& matrix, arrays::Array&
   const Key from = coordinates.key_of(window.low), to = coordinates.key_of(last);
 
   std::vector<EntryList> lists(1, EntryList(dense.element_bytes()));
-  std::vector<std::uint32_t> owners;
+  Bins owners;
   for (const EntryList& list : matrix.tiles) {
     auto run = std::ranges::lower_bound(list.runs(), from.row, {}, &EntryList::Run::row);
     for (; !window.empty() && run != list.runs().end() && run->row <= to.row; ++run)

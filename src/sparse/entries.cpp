@@ -32,6 +32,22 @@ Key Coordinates::key_of(const arrays::Point& position) const {
   return {rows_.offset_of(position), columns_.offset_of(rest)};
 }
 
+EntryList::EntryList(std::size_t element_bytes, std::vector<Run> runs,
+                     LargeVector<std::int64_t> columns, LargeVector<std::byte> values)
+    : element_bytes_(element_bytes),
+      runs_(std::move(runs)),
+      columns_(std::move(columns)),
+      values_(std::move(values)) {
+  std::size_t kept = 0;
+  for (const Run run : runs_) {
+    if (kept > 0 && runs_[kept - 1].row == run.row)
+      runs_[kept - 1].end = run.end;
+    else
+      runs_[kept++] = run;
+  }
+  runs_.resize(kept);
+}
+
 void EntryList::reserve(std::size_t entries, std::size_t runs) {
   runs_.reserve(runs);
   columns_.reserve(entries);
@@ -43,13 +59,24 @@ void EntryList::append(std::int64_t row, std::span<const std::int64_t> columns,
   if (columns.empty()) return;
   if (runs_.empty() || runs_.back().row != row) runs_.push_back({row, size(), size()});
   runs_.back().end += columns.size();
-  columns_.insert(columns_.end(), columns.begin(), columns.end());
-  const auto* bytes = static_cast<const std::byte*>(values);
-  values_.insert(values_.end(), bytes, bytes + columns.size() * element_bytes_);
+  const std::size_t first = size();
+  columns_.resize(first + columns.size());
+  values_.resize(size() * element_bytes_);
+  std::ranges::copy(columns, &columns_[first]);
+  std::copy_n(static_cast<const std::byte*>(values), columns.size() * element_bytes_, value(first));
 }
 
 void EntryList::append(const EntryList& from) {
   for (const Run& run : from.runs()) append(from, run);
+}
+
+void EntryList::keep(std::size_t begin, std::size_t end) {
+  for (Run& run : runs_)
+    run = {run.row, std::clamp(run.begin, begin, end) - begin, std::clamp(run.end, begin, end) - begin};
+  std::erase_if(runs_, [](const Run& run) { return run.size() == 0; });
+  columns_.resize(end), values_.resize(end * element_bytes_);
+  columns_.erase(columns_.begin(), columns_.begin() + begin);
+  values_.erase(values_.begin(), values_.begin() + begin * element_bytes_);
 }
 
 bool EntryList::is_sorted() const {
@@ -75,7 +102,8 @@ void EntryList::write_image(std::span<std::byte> image) const {
 }
 
 EntryList EntryList::from_image(std::span<const std::byte> image, std::size_t element_bytes) {
-  const auto take = [&]<class Value>(std::vector<Value>& values, std::size_t count) {
+  const auto take = [&](auto& values, std::size_t count) {
+    using Value = std::decay_t<decltype(values[0])>;
     values.resize(count);
     std::ranges::copy(image.first(count * sizeof(Value)),
                       reinterpret_cast<std::byte*>(values.data()));

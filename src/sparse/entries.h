@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "arrays/box.h"
+#include "sparse/large_vector.h"
 #include "types/type.h"
 
 namespace tessel::sparse {
@@ -53,6 +54,9 @@ class EntryList {
   };
 
   explicit EntryList(std::size_t element_bytes = 0) : element_bytes_(element_bytes) {}
+  /// `runs` cover the entries in order.
+  EntryList(std::size_t element_bytes, std::vector<Run> runs, LargeVector<std::int64_t> columns,
+            LargeVector<std::byte> values);
 
   std::size_t element_bytes() const { return element_bytes_; }
   std::size_t size() const { return columns_.size(); }
@@ -75,6 +79,8 @@ class EntryList {
     append(part.row, from.columns(part), from.value(part.begin));
   }
   void append(const EntryList& from);
+  /// Removes all but the entries begin <= i < end.
+  void keep(std::size_t begin, std::size_t end);
 
   /// Calls `visit(key, address of the value)` for each entry in turn.
   template <class Visit>
@@ -94,9 +100,12 @@ class EntryList {
  private:
   std::size_t element_bytes_;
   std::vector<Run> runs_;
-  std::vector<std::int64_t> columns_;
-  Bytes values_;
+  LargeVector<std::int64_t> columns_;
+  LargeVector<std::byte> values_;
 };
+
+/// Where each of some entries is to go.
+using Bins = LargeVector<std::uint32_t>;
 
 /// Whether an element need not be stored. Both of a float's zeros count.
 using ZeroTest = bool (*)(const std::byte* value, std::size_t bytes);

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "collectives/setup.h"
+#include "sparse/locator.h"
 
 namespace tessel::sparse {
 namespace {
@@ -16,22 +17,19 @@ constexpr double kTolerance = 1.2;
 /// ...and are then filled to no more than this.
 constexpr double kFullness = 1.1;
 
-std::vector<std::uint32_t> owners_of_entries(const Sorted& matrix, Side side,
+Bins owners_of_entries(const Sorted& matrix, Side side,
                                              const arrays::Layout& layout) {
-  const arrays::Box whole = layout.region().box();
   std::size_t held = 0;
   for (const EntryList& list : matrix.tiles) held += list.size();
-  std::vector<std::uint32_t> owners;
-  if (layout.tiles() == 1) return std::vector<std::uint32_t>(held);
-  owners.reserve(held);
-  for (const EntryList& list : matrix.tiles) {
-    if (side == Side::columns) {
-      for (std::int64_t column : list.columns())
-        owners.push_back(layout.owner(whole.position_at(column)));
-    } else {
+  if (layout.tiles() == 1) return Bins(held, 0);
+  Bins owners(held);
+  std::uint32_t* next = owners.data();
+  for (Locator locator(layout); const EntryList& list : matrix.tiles) {
+    if (side == Side::columns)
+      for (std::int64_t column : list.columns()) *next++ = locator.owner(column);
+    else
       for (const EntryList::Run& run : list.runs())
-        owners.insert(owners.end(), run.size(), layout.owner(whole.position_at(run.row)));
-    }
+        next = std::fill_n(next, run.size(), locator.owner(run.row));
   }
   return owners;
 }
@@ -65,10 +63,10 @@ std::vector<std::int64_t> quotas_for(const std::vector<std::int64_t>& counts, st
 
 }  // namespace
 
-std::vector<std::uint32_t> send_home(collectives::Team& team, const Sorted& matrix, Side side,
+Bins send_home(collectives::Team& team, const Sorted& matrix, Side side,
                                      const arrays::Layout& layout) {
   const int tiles = team.tiles();
-  std::vector<std::uint32_t> bins = owners_of_entries(matrix, side, layout);
+  Bins bins = owners_of_entries(matrix, side, layout);
   std::vector<std::int64_t> held(tiles);
   for (std::uint32_t owner : bins) ++held[owner];
   std::vector<std::int64_t> counts = held;

@@ -18,7 +18,7 @@ inline std::uint32_t bin_of(std::uint32_t tile, Bin bin) { return tile * kBinsPe
 /// A bin for each of this worker's entries: home, on the tile that owns its position on `side`.
 /// But if that would overload some tile, its excess goes to tiles with room, as guests. So a heavy
 /// row or column is cut, and never gathered in one place. Collective.
-std::vector<std::uint32_t> send_home(collectives::Team& team, const Sorted& matrix, Side side,
+Bins send_home(collectives::Team& team, const Sorted& matrix, Side side,
                                      const arrays::Layout& layout);
 
 }  // namespace tessel::sparse

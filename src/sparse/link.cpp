@@ -4,7 +4,6 @@
 #include <map>
 #include <numeric>
 
-#include "base/errors.h"
 #include "sparse/ship.h"
 
 namespace tessel::sparse {
@@ -54,11 +53,11 @@ void add_stretches(Link::Stretch place, std::span<const Index> indices,
 
 /// Plans a tile's slots, and writes to each of their owners the addresses that it wants.
 Link::Holder plan_holder(const collectives::Team& team, int tile,
-                         std::span<const std::int64_t> positions, TravelOrder& order,
+                         std::span<const std::int64_t> positions, Locator& locator,
                          Messages& messages, std::vector<Letter>& letters) {
   std::vector<std::pair<std::uint64_t, std::uint32_t>> sorted;
   sorted.reserve(positions.size());
-  for (std::int64_t position : positions) sorted.emplace_back(order(position), sorted.size());
+  for (std::int64_t position : positions) sorted.emplace_back(locator.place(position), sorted.size());
   if (!std::ranges::is_sorted(sorted)) std::ranges::sort(sorted);
 
   Link::Holder holder{.slots = positions.size()};
@@ -110,29 +109,6 @@ void plan_owner(std::vector<Request>& requests, Link::Owner& owner) {
 
 }  // namespace
 
-arrays::Blocks addressable_blocks(const arrays::Box& tile) {
-  const arrays::Blocks blocks(tile);
-  if (blocks.count() > UINT32_MAX / kBlock)
-    throw UserError(
-        "a tile of a vector is too long for a product with a sparse array; use more processes, or "
-        "a larger --tiles");
-  return blocks;
-}
-
-TravelOrder::TravelOrder(const arrays::Layout& layout)
-    : layout_(layout), whole_(layout.region().box()), place_of_tile_(layout.tiles(), -1) {}
-
-std::uint64_t TravelOrder::operator()(std::int64_t position) {
-  const arrays::Point point = whole_.position_at(position);
-  const int owner = layout_.owner(point);
-  int& place = place_of_tile_[owner];
-  if (place < 0) {
-    place = int(blocks_.size());
-    blocks_.push_back(addressable_blocks(layout_.box(owner)));
-  }
-  return std::uint64_t(owner) << 32 | address_in(blocks_[place], point);
-}
-
 Link::Link(collectives::Team& team, arrays::SharedLayout shared_layout,
            const std::vector<std::vector<std::int64_t>>& positions)
     : layout(std::move(shared_layout)) {
@@ -147,10 +123,10 @@ Link::Link(collectives::Team& team, arrays::SharedLayout shared_layout,
   }
 
   std::vector<Letter> letters;
-  TravelOrder order(*layout);
+  Locator locator(*layout);
   Messages with_owners(owning_peers), with_holders(holding_peers);
   for (int i = 0; i < own.size(); ++i)
-    holders.push_back(plan_holder(team, own.begin + i, positions[i], order, with_owners, letters));
+    holders.push_back(plan_holder(team, own.begin + i, positions[i], locator, with_owners, letters));
   for (const Letter& letter : letters)
     if (letter.from != letter.to) remote_slots += letter.as<Address>().size();
 

@@ -4,22 +4,10 @@
 #include <span>
 #include <vector>
 
-#include "arrays/blocks.h"
-#include "arrays/layout.h"
 #include "collectives/team.h"
+#include "sparse/locator.h"
 
 namespace tessel::sparse {
-
-/// A position within its tile, as its block times Blocks::kMostElements, plus its offset there.
-using Address = std::uint32_t;
-
-/// Throws a UserError if the tile is too large for addresses.
-arrays::Blocks addressable_blocks(const arrays::Box& tile);
-
-inline Address address_in(const arrays::Blocks& blocks, const arrays::Point& position) {
-  const arrays::Blocks::Place place = blocks.locate(position);
-  return Address(place.block * arrays::Blocks::kMostElements + place.offset);
-}
 
 /// The exchange plan for one side of an operator, its rows or its columns.
 ///
@@ -77,20 +65,6 @@ struct Link {
   std::vector<Peer> owning_peers, holding_peers;
   /// Slots whose position another tile owns, on this worker.
   std::int64_t remote_slots = 0;
-};
-
-/// The order in which positions of a layout travel: by owner, then by address.
-class TravelOrder {
- public:
-  explicit TravelOrder(const arrays::Layout& layout);
-  /// The owner is in the upper half, and the address in the lower.
-  std::uint64_t operator()(std::int64_t position);
-
- private:
-  const arrays::Layout& layout_;
-  arrays::Box whole_;
-  std::vector<int> place_of_tile_;  // In `blocks_`, or -1.
-  std::vector<arrays::Blocks> blocks_;
 };
 
 }  // namespace tessel::sparse

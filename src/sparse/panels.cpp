@@ -1,9 +1,12 @@
 #include "sparse/panels.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
+#include <numeric>
 
 #include "base/errors.h"
+#include "sparse/large_vector.h"
 
 namespace tessel::sparse {
 namespace {
@@ -31,6 +34,15 @@ bool is_band(std::span<const Line> lines) {
   return true;
 }
 
+std::vector<Line> longest_first(const std::vector<Line>& lines) {
+  std::array<std::size_t, kLongLine> next{};
+  for (Line line : lines) ++next[line.size()];
+  std::exclusive_scan(next.rbegin(), next.rend(), next.rbegin(), std::size_t{0});
+  std::vector<Line> sorted(lines.size());
+  for (Line line : lines) sorted[next[line.size()]++] = line;
+  return sorted;
+}
+
 /// One panel's lines, sorted into formats.
 struct Sorting {
   Sorting(std::span<const Nonzero> nonzeros, Panels::Order order) {
@@ -48,7 +60,7 @@ struct Sorting {
         ++i;
       }
     }
-    std::ranges::stable_sort(grouped, std::greater{}, &Line::size);
+    grouped = longest_first(grouped);
     if (order == Panels::Order::by_length)
       std::ranges::stable_sort(singles, {}, [](Line line) { return (line.size() - 1) / kLanes; });
 
@@ -69,11 +81,13 @@ struct Sorting {
 /// Appends panels to two streams.
 class Writer {
  public:
-  Writer(std::size_t element_bytes, char* values, FormatCounts& counts)
-      : element_bytes_(element_bytes), values_(values), counts_(counts) {}
+  Writer(std::size_t element_bytes, std::size_t nonzeros, std::size_t panels, char* values, FormatCounts& counts)
+      : element_bytes_(element_bytes), values_(values),
+        structure_(nonzeros * (sizeof(std::uint32_t) + sizeof(Group) / kLanes) + panels * 2 * sizeof(Group)),
+        counts_(counts) {}
 
   const char* next_value() const { return values_; }
-  const std::vector<char>& structure() const { return structure_; }
+  std::span<const char> structure() const { return {structure_.data(), next_}; }
 
   void write(const Sorting& lines) {
     panel_ = lines.panel;
@@ -82,7 +96,7 @@ class Writer {
     for (std::size_t i = 0; i < lines.grouped.size(); i += kLanes)
       write_group(group_at(lines.grouped, i));
     for (Line line : lines.singles) write_single(line);
-    structure_.resize((structure_.size() + 7) / 8 * 8);
+    while (structure().size() % 8 != 0) put(char{0});
     counts_.lines += lines.banded.size() + lines.grouped.size() + lines.singles.size();
   }
 
@@ -93,8 +107,7 @@ class Writer {
 
   template <class Value>
   void put(const Value& value) {
-    const auto* bytes = reinterpret_cast<const char*>(&value);
-    structure_.insert(structure_.end(), bytes, bytes + sizeof value);
+    std::memcpy(std::exchange(next_, next_ + sizeof value), &value, sizeof value);
   }
   void put_minor(const Nonzero& nonzero) {
     const std::uint32_t minor = nonzero.minor - panel_.first_minor;
@@ -155,7 +168,8 @@ class Writer {
 
   std::size_t element_bytes_;
   char* values_;
-  std::vector<char> structure_;
+  LargeVector<char> structure_;  // As long as it could need to be.
+  char* next_ = structure_.data();
   FormatCounts& counts_;
   Panel panel_;
 };
@@ -180,7 +194,7 @@ Panels::Panels(std::span<const Nonzero> nonzeros, std::span<const std::size_t> s
     : element_bytes_(element_bytes) {
   if (nonzeros.empty()) return;
   values_ = arrays::Buffer(nonzeros.size() * element_bytes, arrays::Buffer::Start::anything);
-  Writer writer(element_bytes, values_.data(), counts_);
+  Writer writer(element_bytes, nonzeros.size(), starts.size(), values_.data(), counts_);
   std::vector<std::size_t> offsets;
   panels_.reserve(starts.size() - 1);
   for (std::size_t p = 0; p + 1 < starts.size(); ++p) {

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <cmath>
 #include <cstdlib>
 
 #include "sparse/clusters.h"
+#include "sparse/locator.h"
 #include "sparse/sample.h"
-#include "sparse/ship.h"
 
 namespace tessel::sparse {
 namespace {
@@ -29,6 +31,8 @@ constexpr double kLopsided = 16;
 using Layouts = std::array<SharedLayout, 2>;
 int index(Side side) { return int(side); }
 
+std::int64_t position_of(Key key, Side side) { return side == Side::rows ? key.row : key.column; }
+
 bool is_square(const Shape& shape) { return shape.row_region() == shape.column_region(); }
 
 bool is_far_shorter(const Shape& shape, Side side) {
@@ -36,63 +40,65 @@ bool is_far_shorter(const Shape& shape, Side side) {
   return length * length * kLopsided < shape.size();
 }
 
-/// Counts the slots of one side, for a sample of its positions.
-void estimate_slots(Team& team, const Sorted& matrix, const std::vector<std::uint32_t>& bins,
-                    Side side, bool is_home, const Layout& layout, Estimate& estimate) {
-  const std::uint64_t rate = std::bit_ceil(std::uint64_t(matrix.count / team.tiles() / 4096 + 1));
-  std::vector<std::vector<std::int64_t>> wanted(team.size());  // Pairs of position and tile.
-  const std::uint32_t* bin = bins.data();
-  std::pair<std::int64_t, std::int64_t> last{-1, -1};
-  for (const EntryList& list : matrix.tiles)
-    list.for_each([&](Key key, const std::byte*) {
-      const std::uint32_t here = *bin++;
-      const std::int64_t position = side == Side::rows ? key.row : key.column;
-      if (scramble(position + 1) & (rate - 1) || (is_home && here % kBinsPerTile == kHome)) return;
-      const std::pair<std::int64_t, std::int64_t> slot{position, here / kBinsPerTile};
-      if (std::exchange(last, slot) == slot) return;
-      auto& pairs = wanted[team.owner_of(int(slot.second))];
-      pairs.insert(pairs.end(), {slot.first, slot.second});
-    });
+/// Some positions of one side, with all of their entries on this worker.
+struct SideSample {
+  SideSample(const Sorted& matrix, Side side, int tiles)
+      : side(side), rate(std::bit_ceil(std::uint64_t(matrix.count / tiles / 4096 + 1))) {
+    std::size_t number = 0;
+    for (const EntryList& list : matrix.tiles)
+      list.for_each([&](Key key, const std::byte*) {
+        if ((scramble(position_of(key, side) + 1) & (rate - 1)) == 0) entries.emplace_back(key, number);
+        ++number;
+      });
+  }
 
+  Side side;
+  std::uint64_t rate;                                // One position in so many. A power of 2.
+  std::vector<std::pair<Key, std::size_t>> entries;  // With their numbers on this worker.
+};
+
+/// Adds the slots that a side would need if each entry went to `tile_of(key, number)`.
+void estimate_slots(Team& team, const SideSample& sample, const Layout& layout, auto tile_of,
+                    Estimate& estimate) {
+  using Slot = std::array<std::int64_t, 2>;  // A position and a tile.
+  std::vector<std::vector<Slot>> wanted(team.size());
+  for (const auto& [key, number] : sample.entries) {
+    const Slot slot{position_of(key, sample.side), tile_of(key, number)};
+    std::vector<Slot>& slots = wanted[team.owner_of(int(slot[1]))];
+    if (slots.empty() || slots.back() != slot) slots.push_back(slot);
+  }
   std::vector<collectives::Parcel> parcels;
   for (int rank = 0; rank < team.size(); ++rank)
     if (!wanted[rank].empty()) parcels.push_back(collectives::Parcel::of(rank, wanted[rank]));
-  std::vector<std::array<std::int64_t, 2>> slots;
+  std::vector<Slot> slots;
   for (const auto& parcel : collectives::all_to_all(team, std::move(parcels)))
-    std::ranges::copy(parcel.as<std::array<std::int64_t, 2>>(), std::back_inserter(slots));
+    std::ranges::copy(parcel.as<Slot>(), std::back_inserter(slots));
   std::ranges::sort(slots);
   slots.erase(std::unique(slots.begin(), slots.end()), slots.end());
 
-  const arrays::Box whole = layout.region().box();
   std::array<std::int64_t, 2> counts{std::ssize(slots), 0};
-  for (const auto& [position, tile] : slots)
-    counts[1] += layout.owner(whole.position_at(position)) != tile;
+  for (Locator locator(layout); const auto& [position, tile] : slots)
+    counts[1] += locator.owner(position) != tile;
   collectives::combine_each(team, std::span<std::int64_t>(counts), std::plus{});
-  estimate.slots += double(counts[0] * rate);
-  estimate.remote_slots += double(counts[1] * rate);
+  estimate.slots += double(counts[0] * sample.rate);
+  estimate.remote_slots += double(counts[1] * sample.rate);
 }
 
-Estimate estimate(Team& team, const Sorted& matrix, const Placement& placement) {
-  Estimate estimate{placement.policy};
-  const std::optional<Side> home = home_of(placement.policy);
-  estimate_slots(team, matrix, placement.bins, Side::rows, home == Side::rows, *placement.rows,
-                 estimate);
-  estimate_slots(team, matrix, placement.bins, Side::columns, home == Side::columns,
-                 *placement.columns, estimate);
+/// Ignores guests, which change the slots little. `clusters` is only for that policy.
+Estimate estimate(Team& team, const Sorted& matrix, const std::array<SideSample, 2>& samples,
+                  Policy policy, const Layouts& layouts, const Bins& clusters) {
+  Estimate estimate{policy};
+  const std::optional<Side> home = home_of(policy);
+  Locator homes(*layouts[index(home.value_or(Side::rows))]);
+  const auto tile_of = [&](Key key, std::size_t number) {
+    return home ? homes.owner(position_of(key, *home)) : int(clusters[number]);
+  };
+  for (const SideSample& sample : samples)
+    if (sample.side != home)
+      estimate_slots(team, sample, *layouts[index(sample.side)], tile_of, estimate);
   estimate.cost = double(matrix.count) * (home ? 1 : kRoundTripShare) + kSlotCost * estimate.slots +
                   kRemoteSlotCost * estimate.remote_slots;
   return estimate;
-}
-
-Placement apply(Team& team, const Sorted& matrix, Policy policy, const Layouts& layouts) {
-  Placement placement{policy, layouts[index(Side::rows)], layouts[index(Side::columns)]};
-  if (const std::optional<Side> home = home_of(policy)) {
-    placement.bins = send_home(team, matrix, *home, *layouts[index(*home)]);
-  } else {
-    placement.bins = cluster_rows(team, matrix);
-    for (std::uint32_t& bin : placement.bins) bin = bin_of(bin, kGuests);
-  }
-  return placement;
 }
 
 /// The policies that might be best. Every worker has all of a replicated side, so it is no home.
@@ -129,20 +135,28 @@ Layouts completed(Team& team, const Sorted& matrix, Policy policy, Layouts layou
   return layouts;
 }
 
-Placement cheapest(Team& team, const Sorted& matrix, const std::vector<Policy>& policies,
-                   const Layouts& layouts) {
-  Placement best;
+struct Choice {
+  Policy policy;
+  Layouts layouts;  // Those that would suit it, if they were worked out.
+  Bins clusters;
   std::vector<Estimate> estimates;
-  for (double least = 0; const Policy policy : policies) {
-    Placement placement = apply(team, matrix, policy, completed(team, matrix, policy, layouts));
-    if (policies.size() == 1) return placement;
-    estimates.push_back(estimate(team, matrix, placement));
+};
+
+/// Tries each policy with layouts of its own, so the choice does not depend on which exist.
+Choice cheapest(Team& team, const Sorted& matrix, const std::vector<Policy>& policies) {
+  Choice best{policies.front()};
+  if (policies.size() == 1) return best;
+  const std::array samples{SideSample(matrix, Side::rows, team.tiles()),
+                           SideSample(matrix, Side::columns, team.tiles())};
+  for (double least = INFINITY; const Policy policy : policies) {
+    const Layouts layouts = completed(team, matrix, policy, {});
+    if (policy == Policy::clustered) best.clusters = cluster_rows(team, matrix);
+    const double cost =
+        best.estimates.emplace_back(estimate(team, matrix, samples, policy, layouts, best.clusters)).cost;
     // A later policy must be clearly better, since these are estimates.
-    if (estimates.size() > 1 && estimates.back().cost >= 0.95 * least) continue;
-    least = estimates.back().cost;
-    best = std::move(placement);
+    if (cost < 0.95 * least) least = cost, best.policy = policy, best.layouts = layouts;
   }
-  best.estimates = std::move(estimates);
+  if (best.policy != Policy::clustered) best.clusters = Bins();
   return best;
 }
 
@@ -163,21 +177,23 @@ Placement place(Team& team, const Sorted& matrix, arrays::Registry& registry,
                 std::optional<Policy> forced) {
   if (const char* policy = std::getenv("TUNE_POLICY"))
     forced = Policy(std::atoi(policy));  // TUNING
-  const auto choose = [&](const Layouts& layouts) {
-    return cheapest(team, matrix, forced ? std::vector{*forced} : candidates(matrix, layouts),
-                    layouts);
-  };
-  const Layouts known{registry.find(matrix.shape.row_region()),
-                      registry.find(matrix.shape.column_region())};
-  Placement placement = choose(known);
-  if (known[0] && known[1]) return placement;
+  Layouts layouts{registry.find(matrix.shape.row_region()),
+                  registry.find(matrix.shape.column_region())};
+  Choice choice = cheapest(team, matrix, forced ? std::vector{*forced} : candidates(matrix, layouts));
+  for (std::size_t i = 0; i < layouts.size(); ++i)
+    if (!layouts[i]) layouts[i] = choice.layouts[i];
+  layouts = completed(team, matrix, choice.policy, layouts);
+  for (SharedLayout& layout : layouts) layout = registry.offer(*layout);
 
-  // The losers were tried with layouts of their own. A resumed job will try them with these.
-  placement.rows = registry.offer(*placement.rows);
-  placement.columns = registry.offer(*placement.columns);
-  if (placement.estimates.empty()) return placement;
-  placement.bins = std::vector<std::uint32_t>();
-  return choose({placement.rows, placement.columns});
+  Placement placement{choice.policy, layouts[index(Side::rows)], layouts[index(Side::columns)], {},
+                      std::move(choice.estimates)};
+  if (const std::optional<Side> home = home_of(choice.policy)) {
+    placement.bins = send_home(team, matrix, *home, *layouts[index(*home)]);
+  } else {
+    placement.bins = placement.estimates.empty() ? cluster_rows(team, matrix) : std::move(choice.clusters);
+    for (std::uint32_t& bin : placement.bins) bin = bin_of(bin, kGuests);
+  }
+  return placement;
 }
 
 }  // namespace tessel::sparse

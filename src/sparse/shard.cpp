@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "sparse/clusters.h"
-#include "sparse/link.h"
+#include "sparse/locator.h"
 #include "sparse/numbering.h"
 
 namespace tessel::sparse {
@@ -23,12 +23,12 @@ double value_of(const EntryList& list, std::size_t i) {
 
 /// Nonzeros on their way into panels.
 struct Draft {
-  std::vector<Nonzero> nonzeros;
+  LargeVector<Nonzero> nonzeros;
   std::vector<std::size_t> starts{0};
 };
 
 /// Orders one block's nonzeros by major, and otherwise leaves their order.
-void sort_block(std::span<Nonzero> nonzeros, std::vector<Nonzero>& spare) {
+void sort_block(std::span<Nonzero> nonzeros, LargeVector<Nonzero>& spare) {
   if (std::ranges::is_sorted(nonzeros, {}, &Nonzero::major)) return;
   std::array<std::size_t, kBlock> next{};
   for (const Nonzero& nonzero : nonzeros) ++next[nonzero.major];
@@ -39,10 +39,10 @@ void sort_block(std::span<Nonzero> nonzeros, std::vector<Nonzero>& spare) {
 
 Draft draft_home(EntryList list, Side side, const arrays::Layout& layout, int tile,
                  Numbering& minors) {
-  const arrays::Box whole = layout.region().box();
+  Locator locator(layout);
   const arrays::Blocks blocks = addressable_blocks(layout.box(tile));
-  const auto address = [&](std::int64_t at) { return address_in(blocks, whole.position_at(at)); };
-  std::vector<Address> addresses;
+  const auto address = [&](std::int64_t at) { return Address(locator.place(at)); };
+  LargeVector<Address> addresses;
   addresses.reserve(list.size());
   if (side == Side::rows)
     for (const Run& run : list.runs())
@@ -50,7 +50,7 @@ Draft draft_home(EntryList list, Side side, const arrays::Layout& layout, int ti
   else
     for (std::int64_t column : list.columns()) addresses.push_back(address(column));
 
-  Draft draft{std::vector<Nonzero>(list.size()), std::vector<std::size_t>(blocks.count() + 1)};
+  Draft draft{LargeVector<Nonzero>(list.size()), std::vector<std::size_t>(blocks.count() + 1)};
   for (Address at : addresses) ++draft.starts[at / kBlock + 1];
   std::partial_sum(draft.starts.begin(), draft.starts.end(), draft.starts.begin());
   std::vector<std::size_t> next = draft.starts;
@@ -61,7 +61,7 @@ Draft draft_home(EntryList list, Side side, const arrays::Layout& layout, int ti
           addresses[i] % kBlock, side == Side::columns ? row : minors(list.columns()[i]),
           value_of(list, i)};
   }
-  std::vector<Nonzero> spare;
+  LargeVector<Nonzero> spare;
   for (std::int64_t block = 0; block < blocks.count(); ++block)
     sort_block({draft.nonzeros.data() + draft.starts[block], draft.nonzeros.data() + next[block]},
                spare);
@@ -110,11 +110,12 @@ std::vector<std::int64_t> assign_slots(const Numbering& numbering, const arrays:
   std::vector<std::uint32_t> slots(numbered.size(), kNone);
   std::vector<std::int64_t> positions;
   if (layout.is_replicated()) {
-    std::ranges::transform(numbered, slots.begin(), TravelOrder(layout));
+    Locator locator(layout);
+std::ranges::transform(numbered, slots.begin(), [&](auto at) { return locator.place(at); });
   } else if (order == SlotOrder::travel) {
     std::vector<std::pair<std::uint64_t, std::uint32_t>> sorted;
-    for (TravelOrder travel(layout); std::int64_t position : numbered)
-      sorted.emplace_back(travel(position), sorted.size());
+    for (Locator locator(layout); std::int64_t position : numbered)
+      sorted.emplace_back(locator.place(position), sorted.size());
     std::ranges::sort(sorted);
     for (const auto& [key, number] : sorted) {
       slots[number] = std::uint32_t(positions.size());

@@ -1,6 +1,8 @@
 #include "sparse/ship.h"
 
+#include <algorithm>
 #include <cstring>
+#include <map>
 
 #include "collectives/all_to_all.h"
 #include "collectives/setup.h"
@@ -9,7 +11,11 @@ namespace tessel::sparse {
 namespace {
 
 using collectives::Parcel;
+using collectives::Team;
 using Run = EntryList::Run;
+
+/// Entries travel in waves of this many from each worker, so that the copies on the way stay small.
+constexpr std::int64_t kWaveEntries = 1 << 16;
 
 /// A parcel of entries is this, then its runs, its columns and its values.
 struct Header {
@@ -34,88 +40,161 @@ struct Packed {
   std::byte* values = nullptr;
 };
 
-/// Calls `visit(bin, list, piece)` for each longest piece of a run that goes to one bin.
-void for_each_piece(const std::vector<EntryList>& lists, const std::uint32_t* bins, auto visit) {
-  for (const EntryList& list : lists) {
-    for (const Run& run : list.runs())
-      for (std::size_t begin = run.begin, end = begin; begin < run.end; begin = end) {
-        while (end < run.end && bins[end] == bins[begin]) ++end;
-        visit(bins[begin], list, Run{run.row, begin, end});
+class Sender {
+ public:
+  Sender(const Team& team, std::size_t element_bytes, std::vector<EntryList> lists, Bins bins,
+         int bins_per_tile)
+      : team_(team),
+        element_bytes_(element_bytes),
+        lists_(std::move(lists)),
+        bins_(std::move(bins)),
+        bins_per_tile_(bins_per_tile),
+        all_bins_(std::size_t(team.tiles()) * bins_per_tile) {}
+
+  /// A header for each bin that will get entries.
+  std::vector<Parcel> notices() const {
+    std::vector<Parcel> parcels;
+    for (const Header& header : count(0, bins_.size()))
+      if (header.entries > 0) parcels.push_back(Parcel::of(rank_of(header), std::vector{header}));
+    return parcels;
+  }
+
+  std::vector<Parcel> pack(std::size_t begin, std::size_t end) const {
+    std::vector<Parcel> parcels;
+    std::vector<Packed> cursors(all_bins_);
+    for (const Header& header : count(begin, end)) {
+      if (header.entries == 0) continue;
+      Bytes bytes(sizeof header + header.runs * sizeof(PackedRun) +
+                  header.entries * (sizeof(std::int64_t) + element_bytes_));
+      std::memcpy(bytes.data(), &header, sizeof header);
+      cursors[header.bin] = Packed(bytes);
+      parcels.push_back({rank_of(header), std::move(bytes)});
+    }
+    std::vector<std::int64_t> last_row(all_bins_, -1);
+    for_each_piece(begin, end, [&](std::uint32_t bin, const EntryList& list, const Run& piece) {
+      Packed& cursor = cursors[bin];
+      if (std::exchange(last_row[bin], piece.row) != piece.row) *cursor.runs++ = {piece.row, 0};
+      cursor.runs[-1].size += piece.size();
+      cursor.columns = std::ranges::copy(list.columns(piece), cursor.columns).out;
+      cursor.values = std::copy(list.value(piece.begin), list.value(piece.end), cursor.values);
+    });
+    return parcels;
+  }
+
+ private:
+  int rank_of(const Header& header) const { return team_.owner_of(int(header.bin / bins_per_tile_)); }
+
+  /// Calls `visit(bin, list, piece)` for each longest piece of a run that goes to one bin, among
+  /// the entries from `first` up to `last`.
+  void for_each_piece(std::size_t first, std::size_t last, auto visit) const {
+    for (std::size_t before = 0; const EntryList& list : lists_) {
+      const std::uint32_t* bins = bins_.data() + before;
+      std::size_t begin = std::max(first, before) - before;
+      const std::size_t stop = std::clamp(last, before, before + list.size()) - before;
+      for (auto run = std::ranges::upper_bound(list.runs(), begin, {}, &Run::end); begin < stop;) {
+        std::size_t end = begin + 1;
+        for (const std::size_t most = std::min(stop, run->end); end < most && bins[end] == bins[begin];)
+          ++end;
+        visit(bins[begin], list, Run{run->row, begin, end});
+        run += (begin = end) == run->end;
       }
-    bins += list.size();
-  }
-}
-
-std::vector<Parcel> pack(const collectives::Team& team, std::size_t element_bytes,
-                         const std::vector<EntryList>& lists,
-                         const std::vector<std::uint32_t>& bins, int bins_per_tile) {
-  std::vector<Header> headers(std::size_t(team.tiles()) * bins_per_tile);
-  std::vector<std::int64_t> last_row(headers.size(), -1);
-  for_each_piece(lists, bins.data(), [&](std::uint32_t bin, const EntryList&, const Run& piece) {
-    headers[bin].runs += std::exchange(last_row[bin], piece.row) != piece.row;
-    headers[bin].entries += piece.size();
-  });
-
-  std::vector<Parcel> parcels;
-  std::vector<Packed> cursors(headers.size());
-  for (std::size_t bin = 0; bin < headers.size(); ++bin) {
-    Header& header = headers[bin];
-    if (header.entries == 0) continue;
-    header.bin = bin;
-    Bytes bytes(sizeof header + header.runs * sizeof(PackedRun) +
-                header.entries * (sizeof(std::int64_t) + element_bytes));
-    std::memcpy(bytes.data(), &header, sizeof header);
-    cursors[bin] = Packed(bytes);
-    parcels.push_back({team.owner_of(int(bin / bins_per_tile)), std::move(bytes)});
-    last_row[bin] = -1;
+      before += list.size();
+    }
   }
 
-  for_each_piece(lists, bins.data(), [&](std::uint32_t bin, const EntryList& list, Run piece) {
-    Packed& cursor = cursors[bin];
-    if (std::exchange(last_row[bin], piece.row) != piece.row) *cursor.runs++ = {piece.row, 0};
-    cursor.runs[-1].size += piece.size();
-    cursor.columns = std::ranges::copy(list.columns(piece), cursor.columns).out;
-    cursor.values = std::copy(list.value(piece.begin), list.value(piece.end), cursor.values);
-  });
-  return parcels;
-}
-
-void unpack(Packed packed, EntryList& list) {
-  for (const PackedRun& run : std::span(packed.runs, packed.header->runs)) {
-    list.append(run.row, {packed.columns, run.size}, packed.values);
-    packed.columns += run.size;
-    packed.values += run.size * list.element_bytes();
+  std::vector<Header> count(std::size_t begin, std::size_t end) const {
+    std::vector<Header> headers(all_bins_);
+    std::vector<std::int64_t> last_row(all_bins_, -1);
+    for_each_piece(begin, end, [&](std::uint32_t bin, const EntryList&, const Run& piece) {
+      headers[bin].bin = bin;
+      headers[bin].runs += std::exchange(last_row[bin], piece.row) != piece.row;
+      headers[bin].entries += piece.size();
+    });
+    return headers;
   }
-}
+
+  const Team& team_;
+  std::size_t element_bytes_;
+  std::vector<EntryList> lists_;
+  Bins bins_;
+  int bins_per_tile_;
+  std::size_t all_bins_;
+};
+
+/// Knows beforehand how much each sender has for each bin, so it stores entries in their places.
+class Receiver {
+ public:
+  Receiver(const Team& team, std::size_t element_bytes, int bins_per_tile,
+           const std::vector<Parcel>& notices)
+      : element_bytes_(element_bytes),
+        first_bin_(std::size_t(team.own_tiles().begin) * bins_per_tile),
+        bins_(std::size_t(team.own_tiles().size()) * bins_per_tile) {
+    std::vector<Place> totals(bins_.size());
+    for (const Parcel& notice : notices) {
+      const Header& header = notice.as<Header>().front();
+      Place& total = totals[header.bin - first_bin_];
+      bins_[header.bin - first_bin_].next[notice.rank] = total;
+      total.runs += header.runs, total.entries += header.entries;
+    }
+    for (std::size_t i = 0; i < bins_.size(); ++i) {
+      bins_[i].runs.resize(totals[i].runs);
+      bins_[i].columns.resize(totals[i].entries);
+      bins_[i].values.resize(totals[i].entries * element_bytes);
+    }
+  }
+
+  void store(Parcel& parcel) {
+    const Packed packed(parcel.bytes);
+    Bin& bin = bins_[packed.header->bin - first_bin_];
+    Place& next = bin.next[parcel.rank];
+    const std::size_t count = packed.header->entries;
+    std::copy_n(packed.columns, count, &bin.columns[next.entries]);
+    std::copy_n(packed.values, count * element_bytes_, bin.values.data() + next.entries * element_bytes_);
+    for (const PackedRun& run : std::span(packed.runs, packed.header->runs)) {
+      // A wave may end inside a run.
+      if (!std::exchange(next.begun, true) || bin.runs[next.runs - 1].row != run.row)
+        bin.runs[next.runs++] = {run.row, next.entries};
+      bin.runs[next.runs - 1].end = next.entries += run.size;
+    }
+  }
+
+  std::vector<EntryList> lists() && {
+    std::vector<EntryList> lists;
+    for (Bin& bin : bins_)
+      lists.emplace_back(element_bytes_, std::move(bin.runs), std::move(bin.columns), std::move(bin.values));
+    return lists;
+  }
+
+ private:
+  struct Place {
+    std::size_t runs = 0, entries = 0;
+    bool begun = false;
+  };
+  struct Bin {
+    std::vector<Run> runs;
+    LargeVector<std::int64_t> columns;
+    LargeVector<std::byte> values;
+    std::map<int, Place> next;  // By sender.
+  };
+
+  std::size_t element_bytes_, first_bin_;
+  std::vector<Bin> bins_;
+};
 
 }  // namespace
 
-std::vector<EntryList> ship(collectives::Team& team, std::size_t element_bytes,
-                            std::vector<EntryList> lists, std::vector<std::uint32_t> bins,
-                            int bins_per_tile) {
-  std::vector<Parcel> parcels = pack(team, element_bytes, lists, bins, bins_per_tile);
-  lists.clear();
-  bins = std::vector<std::uint32_t>();
-  parcels = collectives::all_to_all(team, std::move(parcels));
-
-  const std::size_t first_bin = std::size_t(team.own_tiles().begin) * bins_per_tile;
-  std::vector<Header> totals(std::size_t(team.own_tiles().size()) * bins_per_tile);
-  for (Parcel& parcel : parcels) {
-    const Header& header = *Packed(parcel.bytes).header;
-    totals[header.bin - first_bin].runs += header.runs;
-    totals[header.bin - first_bin].entries += header.entries;
-  }
-  for (const Header& total : totals)
-    lists.emplace_back(element_bytes).reserve(total.entries, total.runs);
-  for (Parcel& parcel : parcels) {
-    Bytes bytes = std::move(parcel.bytes);
-    const Packed packed(bytes);
-    unpack(packed, lists[packed.header->bin - first_bin]);
-  }
-  return lists;
+std::vector<EntryList> ship(Team& team, std::size_t element_bytes, std::vector<EntryList> lists,
+                            Bins bins, int bins_per_tile) {
+  const std::int64_t most = collectives::max_of_all(team, std::ssize(bins));
+  const Sender sender(team, element_bytes, std::move(lists), std::move(bins), bins_per_tile);
+  Receiver receiver(team, element_bytes, bins_per_tile, collectives::all_to_all(team, sender.notices()));
+  for (std::int64_t first = 0; first < most; first += kWaveEntries)
+    for (Parcel& parcel : collectives::all_to_all(team, sender.pack(first, first + kWaveEntries)))
+      receiver.store(parcel);
+  return std::move(receiver).lists();
 }
 
-std::vector<Letter> deliver(collectives::Team& team, std::vector<Letter> letters) {
+std::vector<Letter> deliver(Team& team, std::vector<Letter> letters) {
   int address[2];
   std::vector<Parcel> parcels;
   for (Letter& letter : letters) {

@@ -89,7 +89,7 @@ std::vector<EntryList> only(EntryList list) {
 EntryList split_by_key(Team& team, EntryList list, std::int64_t count) {
   if (team.size() == 1) return list;
   const std::vector<Key> splitters = choose_splitters(team, list, count);
-  std::vector<std::uint32_t> bins;
+  Bins bins;
   bins.reserve(list.size());
   list.for_each([&](Key key, const std::byte*) {
     const auto rank = std::ranges::upper_bound(splitters, key) - splitters.begin();
@@ -146,27 +146,54 @@ std::int64_t held_before(std::span<const Summary> earlier, std::int64_t row) {
 }
 
 /// Rows are cut into pieces of the longest whole length. A piece goes where its first entry would
-/// if all were dealt out evenly.
-void deal(Team& team, EntryList list, Sorted& sorted) {
-  const std::vector<Summary> summaries = summarise(team, list);
-  const auto earlier = std::span(summaries).first(team.rank());
-  sorted.count = total(summaries);
-  sorted.before = total(earlier);
-  if (team.tiles() == 1) {
-    sorted.tiles = only(std::move(list));
-    return;
-  }
-
-  const std::int64_t piece = sorted.longest_whole_row(team.tiles());
-  std::vector<std::uint32_t> bins(list.size());
+/// if all were dealt out evenly. Calls `visit(piece, tile)`.
+void for_each_piece(const EntryList& list, std::span<const Summary> earlier, std::int64_t count,
+                    std::int64_t length, int tiles, auto visit) {
+  const std::int64_t before = total(earlier);
   for (const Run& run : list.runs()) {
     const std::int64_t begin = run.begin, end = run.end;
-    const std::int64_t skipped = begin == 0 ? held_before(earlier, run.row) % piece : 0;
-    for (std::int64_t first = begin - skipped; first < end; first += piece)
-      std::fill(bins.begin() + std::max(first, begin), bins.begin() + std::min(first + piece, end),
-                std::uint32_t((sorted.before + first) * team.tiles() / sorted.count));
+    const std::int64_t skipped = begin == 0 ? held_before(earlier, run.row) % length : 0;
+    for (std::int64_t first = begin - skipped; first < end; first += length)
+      visit(Run{run.row, std::size_t(std::max(first, begin)), std::size_t(std::min(first + length, end))},
+            int((before + first) * tiles / count));
   }
-  sorted.tiles = ship(team, size_of(sorted.element), only(std::move(list)), std::move(bins));
+}
+
+/// Puts the entries that stayed among those that came, copying them only if some came before them.
+EntryList join(EntryList stayed, EntryList came) {
+  if (stayed.empty()) return came;
+  if (came.empty() || stayed.back() < came.front()) {
+    stayed.append(came);
+    return stayed;
+  }
+  std::size_t earlier = 0;
+  came.for_each([&](Key key, const std::byte*) { earlier += key < stayed.front(); });
+  EntryList joined = came;
+  joined.keep(0, earlier);
+  came.keep(earlier, came.size());
+  joined.append(stayed);
+  joined.append(came);
+  return joined;
+}
+
+void deal(Team& team, EntryList list, Sorted& sorted) {
+  const std::vector<Summary> summaries = summarise(team, list);
+  sorted.count = total(summaries);
+  const std::size_t element_bytes = list.element_bytes();
+  EntryList leaving(element_bytes);
+  Bins bins;
+  std::size_t stay_begin = 0, stay_end = 0;  // For this worker's first tile.
+  for_each_piece(list, std::span(summaries).first(team.rank()), sorted.count,
+                 sorted.longest_whole_row(team.tiles()), team.tiles(), [&](const Run& piece, int tile) {
+                   if (tile < team.own_tiles().begin) stay_begin = piece.end;
+                   if (tile <= team.own_tiles().begin) stay_end = piece.end;
+                   if (tile == team.own_tiles().begin) return;
+                   leaving.append(list, piece);
+                   bins.insert(bins.end(), piece.size(), tile);
+                 });
+  list.keep(stay_begin, stay_end);
+  sorted.tiles = ship(team, element_bytes, only(std::move(leaving)), std::move(bins));
+  sorted.tiles.front() = join(std::move(list), std::move(sorted.tiles.front()));
 
   std::int64_t held = 0;
   for (const EntryList& tile : sorted.tiles) held += tile.size();
