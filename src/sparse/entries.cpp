@@ -72,7 +72,8 @@ void EntryList::append(const EntryList& from) {
 
 void EntryList::keep(std::size_t begin, std::size_t end) {
   for (Run& run : runs_)
-    run = {run.row, std::clamp(run.begin, begin, end) - begin, std::clamp(run.end, begin, end) - begin};
+    run = {run.row, std::clamp(run.begin, begin, end) - begin,
+           std::clamp(run.end, begin, end) - begin};
   std::erase_if(runs_, [](const Run& run) { return run.size() == 0; });
   columns_.resize(end), values_.resize(end * element_bytes_);
   columns_.erase(columns_.begin(), columns_.begin() + begin);

@@ -17,8 +17,7 @@ constexpr double kTolerance = 1.2;
 /// ...and are then filled to no more than this.
 constexpr double kFullness = 1.1;
 
-Bins owners_of_entries(const Sorted& matrix, Side side,
-                                             const arrays::Layout& layout) {
+Bins owners_of_entries(const Sorted& matrix, Side side, const arrays::Layout& layout) {
   std::size_t held = 0;
   for (const EntryList& list : matrix.tiles) held += list.size();
   if (layout.tiles() == 1) return Bins(held, 0);
@@ -64,7 +63,7 @@ std::vector<std::int64_t> quotas_for(const std::vector<std::int64_t>& counts, st
 }  // namespace
 
 Bins send_home(collectives::Team& team, const Sorted& matrix, Side side,
-                                     const arrays::Layout& layout) {
+               const arrays::Layout& layout) {
   const int tiles = team.tiles();
   Bins bins = owners_of_entries(matrix, side, layout);
   std::vector<std::int64_t> held(tiles);

@@ -19,6 +19,6 @@ inline std::uint32_t bin_of(std::uint32_t tile, Bin bin) { return tile * kBinsPe
 /// But if that would overload some tile, its excess goes to tiles with room, as guests. So a heavy
 /// row or column is cut, and never gathered in one place. Collective.
 Bins send_home(collectives::Team& team, const Sorted& matrix, Side side,
-                                     const arrays::Layout& layout);
+               const arrays::Layout& layout);
 
 }  // namespace tessel::sparse

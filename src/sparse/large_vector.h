@@ -20,7 +20,9 @@ struct LargeAllocator {
   explicit LargeAllocator(const LargeAllocator<Other>&) {}
   bool operator==(const LargeAllocator&) const = default;
 
-  Value* allocate(std::size_t count) { return static_cast<Value*>(allocate_large(count * sizeof(Value))); }
+  Value* allocate(std::size_t count) {
+    return static_cast<Value*>(allocate_large(count * sizeof(Value)));
+  }
   void deallocate(Value* values, std::size_t count) { free_large(values, count * sizeof(Value)); }
   /// Leaves the value unset.
   void construct(Value* place) { ::new (place) Value; }

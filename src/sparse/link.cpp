@@ -57,7 +57,8 @@ Link::Holder plan_holder(const collectives::Team& team, int tile,
                          Messages& messages, std::vector<Letter>& letters) {
   std::vector<std::pair<std::uint64_t, std::uint32_t>> sorted;
   sorted.reserve(positions.size());
-  for (std::int64_t position : positions) sorted.emplace_back(locator.place(position), sorted.size());
+  for (std::int64_t position : positions)
+    sorted.emplace_back(locator.place(position), sorted.size());
   if (!std::ranges::is_sorted(sorted)) std::ranges::sort(sorted);
 
   Link::Holder holder{.slots = positions.size()};
@@ -126,7 +127,8 @@ Link::Link(collectives::Team& team, arrays::SharedLayout shared_layout,
   Locator locator(*layout);
   Messages with_owners(owning_peers), with_holders(holding_peers);
   for (int i = 0; i < own.size(); ++i)
-    holders.push_back(plan_holder(team, own.begin + i, positions[i], locator, with_owners, letters));
+    holders.push_back(
+        plan_holder(team, own.begin + i, positions[i], locator, with_owners, letters));
   for (const Letter& letter : letters)
     if (letter.from != letter.to) remote_slots += letter.as<Address>().size();
 

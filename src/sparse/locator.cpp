@@ -29,7 +29,8 @@ Locator::Locator(const arrays::Layout& layout)
     : layout_(layout),
       whole_(layout.region().box()),
       per_line_(1 / double(line_length(whole_))),
-      recent_(std::bit_ceil(std::min<std::uint64_t>(kMostRecent, whole_.size() / line_length(whole_)))),
+      recent_(
+          std::bit_ceil(std::min<std::uint64_t>(kMostRecent, whole_.size() / line_length(whole_)))),
       last_box_(layout.box(0)),
       place_of_tile_(layout.tiles(), -1) {}
 

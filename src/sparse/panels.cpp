@@ -81,9 +81,12 @@ struct Sorting {
 /// Appends panels to two streams.
 class Writer {
  public:
-  Writer(std::size_t element_bytes, std::size_t nonzeros, std::size_t panels, char* values, FormatCounts& counts)
-      : element_bytes_(element_bytes), values_(values),
-        structure_(nonzeros * (sizeof(std::uint32_t) + sizeof(Group) / kLanes) + panels * 2 * sizeof(Group)),
+  Writer(std::size_t element_bytes, std::size_t nonzeros, std::size_t panels, char* values,
+         FormatCounts& counts)
+      : element_bytes_(element_bytes),
+        values_(values),
+        structure_(nonzeros * (sizeof(std::uint32_t) + sizeof(Group) / kLanes) +
+                   panels * 2 * sizeof(Group)),
         counts_(counts) {}
 
   const char* next_value() const { return values_; }

@@ -47,7 +47,8 @@ struct SideSample {
     std::size_t number = 0;
     for (const EntryList& list : matrix.tiles)
       list.for_each([&](Key key, const std::byte*) {
-        if ((scramble(position_of(key, side) + 1) & (rate - 1)) == 0) entries.emplace_back(key, number);
+        if ((scramble(position_of(key, side) + 1) & (rate - 1)) == 0)
+          entries.emplace_back(key, number);
         ++number;
       });
   }
@@ -152,7 +153,8 @@ Choice cheapest(Team& team, const Sorted& matrix, const std::vector<Policy>& pol
     const Layouts layouts = completed(team, matrix, policy, {});
     if (policy == Policy::clustered) best.clusters = cluster_rows(team, matrix);
     const double cost =
-        best.estimates.emplace_back(estimate(team, matrix, samples, policy, layouts, best.clusters)).cost;
+        best.estimates.emplace_back(estimate(team, matrix, samples, policy, layouts, best.clusters))
+            .cost;
     // A later policy must be clearly better, since these are estimates.
     if (cost < 0.95 * least) least = cost, best.policy = policy, best.layouts = layouts;
   }
@@ -179,18 +181,23 @@ Placement place(Team& team, const Sorted& matrix, arrays::Registry& registry,
     forced = Policy(std::atoi(policy));  // TUNING
   Layouts layouts{registry.find(matrix.shape.row_region()),
                   registry.find(matrix.shape.column_region())};
-  Choice choice = cheapest(team, matrix, forced ? std::vector{*forced} : candidates(matrix, layouts));
+  Choice choice =
+      cheapest(team, matrix, forced ? std::vector{*forced} : candidates(matrix, layouts));
   for (std::size_t i = 0; i < layouts.size(); ++i)
     if (!layouts[i]) layouts[i] = choice.layouts[i];
   layouts = completed(team, matrix, choice.policy, layouts);
   for (SharedLayout& layout : layouts) layout = registry.offer(*layout);
 
-  Placement placement{choice.policy, layouts[index(Side::rows)], layouts[index(Side::columns)], {},
+  Placement placement{choice.policy,
+                      layouts[index(Side::rows)],
+                      layouts[index(Side::columns)],
+                      {},
                       std::move(choice.estimates)};
   if (const std::optional<Side> home = home_of(choice.policy)) {
     placement.bins = send_home(team, matrix, *home, *layouts[index(*home)]);
   } else {
-    placement.bins = placement.estimates.empty() ? cluster_rows(team, matrix) : std::move(choice.clusters);
+    placement.bins =
+        placement.estimates.empty() ? cluster_rows(team, matrix) : std::move(choice.clusters);
     for (std::uint32_t& bin : placement.bins) bin = bin_of(bin, kGuests);
   }
   return placement;

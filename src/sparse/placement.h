@@ -33,7 +33,7 @@ struct Estimate {
 struct Placement {
   Policy policy = Policy::with_rows;
   arrays::SharedLayout rows, columns;
-  Bins bins;  // For each of this worker's entries.
+  Bins bins;                        // For each of this worker's entries.
   std::vector<Estimate> estimates;  // Of the policies that were tried, if there was a choice.
 };
 

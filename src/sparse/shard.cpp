@@ -111,7 +111,7 @@ std::vector<std::int64_t> assign_slots(const Numbering& numbering, const arrays:
   std::vector<std::int64_t> positions;
   if (layout.is_replicated()) {
     Locator locator(layout);
-std::ranges::transform(numbered, slots.begin(), [&](auto at) { return locator.place(at); });
+    std::ranges::transform(numbered, slots.begin(), [&](auto at) { return locator.place(at); });
   } else if (order == SlotOrder::travel) {
     std::vector<std::pair<std::uint64_t, std::uint32_t>> sorted;
     for (Locator locator(layout); std::int64_t position : numbered)

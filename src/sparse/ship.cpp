@@ -82,7 +82,9 @@ class Sender {
   }
 
  private:
-  int rank_of(const Header& header) const { return team_.owner_of(int(header.bin / bins_per_tile_)); }
+  int rank_of(const Header& header) const {
+    return team_.owner_of(int(header.bin / bins_per_tile_));
+  }
 
   /// Calls `visit(bin, list, piece)` for each longest piece of a run that goes to one bin, among
   /// the entries from `first` up to `last`.
@@ -93,7 +95,8 @@ class Sender {
       const std::size_t stop = std::clamp(last, before, before + list.size()) - before;
       for (auto run = std::ranges::upper_bound(list.runs(), begin, {}, &Run::end); begin < stop;) {
         std::size_t end = begin + 1;
-        for (const std::size_t most = std::min(stop, run->end); end < most && bins[end] == bins[begin];)
+        for (const std::size_t most = std::min(stop, run->end);
+             end < most && bins[end] == bins[begin];)
           ++end;
         visit(bins[begin], list, Run{run->row, begin, end});
         run += (begin = end) == run->end;
@@ -149,7 +152,8 @@ class Receiver {
     Place& next = bin.next[parcel.rank];
     const std::size_t count = packed.header->entries;
     std::copy_n(packed.columns, count, &bin.columns[next.entries]);
-    std::copy_n(packed.values, count * element_bytes_, bin.values.data() + next.entries * element_bytes_);
+    std::copy_n(packed.values, count * element_bytes_,
+                bin.values.data() + next.entries * element_bytes_);
     for (const PackedRun& run : std::span(packed.runs, packed.header->runs)) {
       // A wave may end inside a run.
       if (!std::exchange(next.begun, true) || bin.runs[next.runs - 1].row != run.row)
@@ -161,7 +165,8 @@ class Receiver {
   std::vector<EntryList> lists() && {
     std::vector<EntryList> lists;
     for (Bin& bin : bins_)
-      lists.emplace_back(element_bytes_, std::move(bin.runs), std::move(bin.columns), std::move(bin.values));
+      lists.emplace_back(element_bytes_, std::move(bin.runs), std::move(bin.columns),
+                         std::move(bin.values));
     return lists;
   }
 
@@ -187,7 +192,8 @@ std::vector<EntryList> ship(Team& team, std::size_t element_bytes, std::vector<E
                             Bins bins, int bins_per_tile) {
   const std::int64_t most = collectives::max_of_all(team, std::ssize(bins));
   const Sender sender(team, element_bytes, std::move(lists), std::move(bins), bins_per_tile);
-  Receiver receiver(team, element_bytes, bins_per_tile, collectives::all_to_all(team, sender.notices()));
+  Receiver receiver(team, element_bytes, bins_per_tile,
+                    collectives::all_to_all(team, sender.notices()));
   for (std::int64_t first = 0; first < most; first += kWaveEntries)
     for (Parcel& parcel : collectives::all_to_all(team, sender.pack(first, first + kWaveEntries)))
       receiver.store(parcel);

@@ -13,8 +13,7 @@ namespace tessel::sparse {
 /// `bins_per_tile` consecutive bins. Returns this worker's bins. Within a bin, entries keep the
 /// order of their senders' ranks and then of the lists, so the number of workers does not show.
 std::vector<EntryList> ship(collectives::Team& team, std::size_t element_bytes,
-                            std::vector<EntryList> lists, Bins bins,
-                            int bins_per_tile = 1);
+                            std::vector<EntryList> lists, Bins bins, int bins_per_tile = 1);
 
 /// Bytes from one tile to another.
 struct Letter {

@@ -154,7 +154,8 @@ void for_each_piece(const EntryList& list, std::span<const Summary> earlier, std
     const std::int64_t begin = run.begin, end = run.end;
     const std::int64_t skipped = begin == 0 ? held_before(earlier, run.row) % length : 0;
     for (std::int64_t first = begin - skipped; first < end; first += length)
-      visit(Run{run.row, std::size_t(std::max(first, begin)), std::size_t(std::min(first + length, end))},
+      visit(Run{run.row, std::size_t(std::max(first, begin)),
+                std::size_t(std::min(first + length, end))},
             int((before + first) * tiles / count));
   }
 }
@@ -184,7 +185,8 @@ void deal(Team& team, EntryList list, Sorted& sorted) {
   Bins bins;
   std::size_t stay_begin = 0, stay_end = 0;  // For this worker's first tile.
   for_each_piece(list, std::span(summaries).first(team.rank()), sorted.count,
-                 sorted.longest_whole_row(team.tiles()), team.tiles(), [&](const Run& piece, int tile) {
+                 sorted.longest_whole_row(team.tiles()), team.tiles(),
+                 [&](const Run& piece, int tile) {
                    if (tile < team.own_tiles().begin) stay_begin = piece.end;
                    if (tile <= team.own_tiles().begin) stay_end = piece.end;
                    if (tile == team.own_tiles().begin) return;
