@@ -56,8 +56,8 @@ std::string send_file(const net::Security& security, const net::Address& address
 
 }  // namespace
 
-void deliver(const job::Submitter& submitter, const fs::path& keys,
-             const std::string& path, WriteNumber number) {
+void deliver(const job::Submitter& submitter, const fs::path& keys, const std::string& path,
+             WriteNumber number) {
   std::error_code ignored;
   if (submitter.address.empty() || fs::exists(submitter.sign, ignored)) return;
   const net::Security security(net::credentials_in(keys));

@@ -23,8 +23,8 @@ struct WorkerOrder {
   checkpoint::CheckpointId from;
   std::string store, archive;             // Directories. The archive's may be empty.
   std::vector<protocol::Source> sources;  // Other machines that have `from`.
-  TESSEL_FIELDS(job, workers_of_seat, seat, first_rank, interface, first_port, last_port, secret, keys,
-                saves, from, store, archive, sources)
+  TESSEL_FIELDS(job, workers_of_seat, seat, first_rank, interface, first_port, last_port, secret,
+                keys, saves, from, store, archive, sources)
 };
 
 namespace says {

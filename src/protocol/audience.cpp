@@ -8,6 +8,7 @@ namespace tessel::protocol {
 
 void Audience::attach(const Peer& client, const Attach& attach) {
   silences_[client] = 0;
+  post_.send(client, Attached{attach.serial});
   for (Event& event : std::exchange(untold_, {})) post_.send(client, std::move(event));
   if (saved_ > attach.witnessed) post_.send(client, Event{Event::Kind::saved, saved_});
   saved_ = std::max(saved_, attach.witnessed);
@@ -29,8 +30,9 @@ void Audience::tell(Event event) {
   constexpr std::size_t most_untold = 200;
   bool is_save = event.kind == Event::Kind::saved;
   if (is_save) saved_ = std::max(saved_, event.iteration);
+  event.saved = saved_;
   if (!empty()) return broadcast(event);
-  if (is_save && !untold_.empty() && untold_.back().kind == event.kind) untold_.pop_back();
+  if (is_save || event.kind == Event::Kind::paused) return;  // The state at attaching says these.
   untold_.push_back(std::move(event));
   if (untold_.size() > most_untold) untold_.pop_front();
 }

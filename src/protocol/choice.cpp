@@ -54,6 +54,13 @@ std::string quorum_lacking(const Council& council, Candidates fit, const Circums
       counted, council.size(), now.watched ? "" : ", or attach with the same `tessel run`");
 }
 
+std::string quorum_lacking(const Record& record, Candidates fit, const Circumstances& now) {
+  for (const Council& council : record.membership.councils) {
+    if (std::string lack = quorum_lacking(council, fit, now); !lack.empty()) return lack;
+  }
+  return {};
+}
+
 std::vector<Source> sources_of(const CheckpointId& checkpoint, Candidates candidates) {
   std::vector<Source> sources;
   std::vector<Candidate> fit_first(candidates.begin(), candidates.end());
@@ -100,10 +107,7 @@ std::string record_lacking(const JobTerms& job, const std::optional<Record>& rec
   if (!record) return now.watched ? "" : "no client has said whether the job has run before";
   if (std::string lack = tiles_lacking(job, checkpoint, candidates, now); !lack.empty())
     return lack;
-  for (const Council& council : record->membership.councils) {
-    if (std::string lack = quorum_lacking(council, fit, now); !lack.empty()) return lack;
-  }
-  return {};
+  return quorum_lacking(*record, fit, now);
 }
 
 /// Where to start without the consent of the record's machines, if that is allowed: from the
@@ -171,8 +175,8 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
                                       const Circumstances& now) {
   std::string excuse;
   std::vector<Candidate> fit = fit_ones(candidates, excuse);
-  auto shortage = [&](const std::string& lack) {
-    return Shortage{excuse.empty() ? lack : excuse + ", so " + lack};
+  auto shortage = [&](const std::string& lack, bool minority = false) {
+    return Shortage{excuse.empty() ? lack : excuse + ", so " + lack, minority};
   };
 
   Choice choice{.record = {.epoch = now.epoch}};
@@ -185,7 +189,7 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
     if (start) {
       choice.record.checkpoint = *start;
     } else if (!lack.empty()) {
-      return shortage(lack);
+      return shortage(lack, record && !quorum_lacking(*record, fit, now).empty());
     } else if (record) {
       choice.record.checkpoint = record->checkpoint;
       choice.record.membership.councils = std::move(record->membership.councils);

@@ -43,6 +43,7 @@ struct Choice {
 /// A sentence that says what is lacking and what to do.
 struct Shortage {
   std::string reason;
+  bool minority = false;  // So the job may well be running elsewhere.
 };
 
 std::variant<Choice, Shortage> choose(const JobTerms& job, std::span<const Candidate> candidates,

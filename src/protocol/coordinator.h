@@ -99,7 +99,8 @@ class Coordinator {
   bool appointed_, has_worked_ = false, accept_older_ = false;
   std::int64_t last_arrival_ = 0, gathering_since_ = 0, epoch_since_ = 0;
   std::set<CheckpointId> damaged_;
-  std::string shortage_, hold_;  // While `hold_` has a reason, no epoch begins.
+  Shortage shortage_;
+  std::string hold_;  // While `hold_` has a reason, no epoch begins.
   std::string pause_reason_;
   std::int64_t paused_for_ = 0;
 

@@ -70,7 +70,8 @@ void Machine::point_elsewhere(const Peer& asker) {
 void Machine::answer(const Peer& from, const Call& call) {
   if (from == profile_.peer) return;
   if (coordinator_) followed_ = coordinator_->claim();
-  // Its own coordinator calls only if it has given this node up.
+  if (from == followed_.coordinator && joining_) return;
+  // Otherwise its own coordinator calls only if it has given this node up.
   if (from == followed_.coordinator || followed_.coordinator.empty() || call.claim > followed_) {
     return follow(call.claim);
   }
@@ -87,6 +88,7 @@ void Machine::follow(const Claim& claim) {
   silence_ = 0;
   alone_for_ = 0;
   ++vacancy_;
+  joining_ = true;
   world_.post.send(claim.coordinator, Join{profile_, member_.pledge().promised});
 }
 
@@ -106,6 +108,7 @@ void Machine::obey(Message message) {
 
 void Machine::hear(const Beat& beat) {
   followed_ = beat.claim;
+  joining_ = false;
   if (beat.claim.working) last_beat_ = beat;
   Pulse pulse = member_.answer(beat);
   pulse.etcd = world_.etcd.seat();

@@ -55,6 +55,7 @@ class Machine {
 
   Claim followed_;  // Its own, if it coordinates. Nobody's while it has no coordinator.
   Beat last_beat_;
+  bool joining_ = false;  // Until the first beat.
   int silence_ = 0;
   std::int64_t alone_for_ = 0;
   std::set<Peer> hinted_;

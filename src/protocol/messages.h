@@ -216,7 +216,13 @@ struct Attach {
   std::int64_t witnessed = 0;  // The latest iteration that a client heard was saved.
   std::int64_t logged_lines = 0;
   bool accept_older = false;
-  TESSEL_FIELDS(witnessed, logged_lines, accept_older)
+  std::uint64_t serial = 0;
+  TESSEL_FIELDS(witnessed, logged_lines, accept_older, serial)
+};
+/// From here on the client misses no line. It may have missed some while it followed another.
+struct Attached {
+  std::uint64_t serial = 0;
+  TESSEL_FIELDS(serial)
 };
 /// A client's answer to a beat.
 struct Logged {
@@ -237,7 +243,7 @@ struct Ask {
 
 using Message = std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, HostEtcd,
                              Invite, Promise, Order, Report, Fault, Lines, Finished, Halt, End,
-                             Attach, Logged, Event, Farewell, Stop, Ask, Status>;
+                             Attach, Attached, Logged, Event, Farewell, Stop, Ask, Status>;
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.

@@ -43,10 +43,10 @@ void Coordinator::try_to_begin() {
                         .all_have_arrived = (appointed_ && !has_worked_) || quiet >= ticks::recent,
                         .damaged = damaged_});
   if (auto* shortage = std::get_if<Shortage>(&result)) {
-    shortage_ = std::move(shortage->reason);
+    shortage_ = std::move(*shortage);
     for (const auto& [peer, follower] : followers_) {
-      if (!follower.promise && !follower.unfit.empty())
-        shortage_ = follower.unfit + "; " + shortage_;
+      if (follower.promise || follower.unfit.empty()) continue;
+      shortage_.reason.insert(0, follower.unfit + "; ");
     }
     return;
   }
@@ -57,7 +57,7 @@ void Coordinator::try_to_begin() {
   furthest_saved_ = accept_older_ ? iteration_ : std::max(furthest_saved_, iteration_);
   known_ = choice.record;
   known_->settle();
-  shortage_.clear();
+  shortage_ = {};
   expected_ = 0;
   epoch_since_ = now_;
   term_ = epoch_.number + 2;  // Above any that a node of this epoch can be elected with.
@@ -69,10 +69,10 @@ void Coordinator::tick_gathering() {
   try_to_begin();
   if (conductor_) return;
   std::int64_t waited = now_ - std::max(gathering_since_, last_arrival_);
-  bool starting = appointed_ && !has_worked_;
-  if (!shortage_.empty() &&
-      waited >= (starting ? ticks::before_first_pause : ticks::before_pause)) {
-    pause(shortage_);
+  bool unsure = shortage_.minority || (appointed_ && !has_worked_);
+  if (!shortage_.reason.empty() &&
+      waited >= (unsure ? ticks::before_unsure_pause : ticks::before_pause)) {
+    pause(shortage_.reason);
   }
   if (!pause_reason_.empty() && paused_for_ > job_.pause_limit_s * ticks::second) {
     return finish({.status = ExitStatus::try_later,

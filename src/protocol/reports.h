@@ -23,7 +23,8 @@ struct Event {
   std::int64_t iteration = 0;
   std::string text;
   int processes = 0, machines = 0;  // For `started` and `resumed`.
-  TESSEL_FIELDS(kind, iteration, text, processes, machines)
+  std::int64_t saved = 0;  // The latest that was saved by then, in case that news was missed.
+  TESSEL_FIELDS(kind, iteration, text, processes, machines, saved)
 };
 
 struct Outcome {

@@ -44,11 +44,13 @@ void Watcher::introduce(const Peer& seeker, const Seek& seek) {
   if (!seek.wants_job || (has_followed_ && alone_for_ < ticks::silence)) return;
   if (!has_followed_) awaits_start_ = true;
   followed_ = {.coordinator = seeker};
+  attaching_ = false;
   silence_ = 0;
   post_.send(seeker, Appoint{job_});
 }
 
 void Watcher::answer(const Peer& from, const Call& call) {
+  if (from == followed_.coordinator && attaching_) return;
   if (from != followed_.coordinator && !followed_.coordinator.empty() && call.claim < followed_) {
     return post_.send(from, Elsewhere{followed_.coordinator});
   }
@@ -56,11 +58,15 @@ void Watcher::answer(const Peer& from, const Call& call) {
   has_followed_ = true;
   silence_ = 0;
   alone_for_ = 0;
-  post_.send(from, Attach{witnessed_, logged_lines_, accept_older_});
+  attaching_ = true;
+  post_.send(from, Attach{witnessed_, logged_lines_, accept_older_, ++attachments_});
   if (stopping_for_) post_.send(from, Stop{});
 }
 
 void Watcher::hear(Message message) {
+  if (auto* attached = std::get_if<Attached>(&message))
+    attaching_ &= attached->serial != attachments_;
+  if (attaching_) return;
   silence_ = 0;
   match(
       message,
@@ -80,6 +86,7 @@ void Watcher::hear(Message message) {
 
 /// Drops what a new coordinator, or one that was attached to again, repeats.
 void Watcher::pass_on(const Event& event) {
+  if (event.saved > witnessed_) pass_on(Event{Event::Kind::saved, event.saved});
   switch (event.kind) {
     case Event::Kind::started:
       if (std::exchange(accept_older_, false)) witnessed_ = std::min(witnessed_, event.iteration);
@@ -150,7 +157,7 @@ void Watcher::tick_alone() {
                 "the coordinator was lost. Checkpoints are off, so the job must be run again from "
                 "the start"});
   }
-  std::int64_t paused_for = alone_for_ - ticks::before_first_pause;
+  std::int64_t paused_for = alone_for_ - ticks::before_unsure_pause;
   const char* reason = "none of the job's machines answers; start them with `tessel node --join`";
   if (paused_for == 0) pass_on(Event{Event::Kind::paused, 0, reason});
   if (paused_for > job_.pause_limit_s * ticks::second) {

@@ -47,6 +47,8 @@ class Watcher {
   bool accept_older_;
 
   Claim followed_;
+  std::uint64_t attachments_ = 0;
+  bool attaching_ = false;
   int silence_ = 0;
   std::int64_t alone_for_ = 0;
   std::set<Peer> hinted_;

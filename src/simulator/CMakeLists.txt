@@ -1,0 +1,5 @@
+tessel_component(simulator tessel_protocol)
+if(TESSEL_TESTS)
+  add_executable(tessel-simulator main.cpp)
+  target_link_libraries(tessel-simulator tessel_simulator)
+endif()

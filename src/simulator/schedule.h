@@ -1,0 +1,27 @@
+// A seeded simulation of one job on the real protocol, with a fake network, disks, workers, etcd
+// and clock. A seed picks the job's shape and one of three kinds of schedule:
+//
+//   lasting    one fault that is never undone; the job has a spare and must finish without a pause
+//   stormy     many faults, which then stop; the job must finish once they have
+//   reckless   the same, but disks are lost faster than copies are made; it may pause for ever
+//
+// In each, a `Referee` checks the promises at every step.
+#pragma once
+
+#include <cstdint>
+#include <ostream>
+#include <string>
+
+namespace tessel::simulator {
+
+struct Verdict {
+  std::string violation;  // Empty if all went well.
+  bool finished = false;
+  int failures = 0, resumptions = 0, pauses = 0;
+  double simulated_s = 0;
+};
+
+/// What happens is written to `trace`, unless that is null.
+Verdict run_schedule(std::uint64_t seed, std::ostream* trace = nullptr);
+
+}  // namespace tessel::simulator
