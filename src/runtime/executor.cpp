@@ -174,17 +174,22 @@ void Executor::execute(const plan::Scan& scan) {
 }
 
 void Executor::execute(const plan::Gather& gather) {
-  std::unique_ptr<arrays::Gather>& kept = kept_[current_].gather;
-  if (!kept) kept = std::make_unique<arrays::Gather>();
-  const arrays::Array& source = instances_.for_reading(gather.source);
-  const arrays::Array& positions = instances_.for_reading(gather.positions);
-  kept->run(worker_.team, source, positions, instances_.for_writing(gather.target));
+  run_indirect(kept_[current_].gather, gather.source, gather.positions, gather.target);
 }
 
 void Executor::execute(const plan::Scatter& scatter) {
-  const arrays::Array& values = instances_.for_reading(scatter.values);
-  const arrays::Array& positions = instances_.for_reading(scatter.positions);
-  arrays::scatter(worker_.team, values, positions, instances_.for_writing(scatter.target));
+  run_indirect(kept_[current_].scatter, scatter.values, scatter.positions, scatter.target);
+}
+
+template <class Indirect>
+void Executor::run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from,
+                            plan::ArrayId positions, plan::ArrayId to) {
+  if (!kept) kept = std::make_unique<Indirect>();
+  const arrays::Array& source = instances_.for_reading(from);
+  const arrays::Array& places = instances_.for_reading(positions);
+  kept->run(worker_.team, source, places, instances_.for_writing(to));
+  // A plan is larger than its arrays, and many steps run only once.
+  if (!std::exchange(kept_[current_].has_run, true)) kept.reset();
 }
 
 void Executor::execute(const plan::Multiply& multiply) {

@@ -23,6 +23,8 @@ class Executor {
     kernel::ScalarKernel scalars = nullptr;
     std::unique_ptr<Sweeper> sweeper;
     std::unique_ptr<arrays::Gather> gather;
+    std::unique_ptr<arrays::Scatter> scatter;
+    bool has_run = false;
   };
 
   void execute(const plan::Scalars& scalars);
@@ -49,6 +51,9 @@ class Executor {
   void execute(const plan::Read& read);
   void execute(const plan::Write& write);
 
+  template <class Indirect>
+  void run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from, plan::ArrayId positions,
+                    plan::ArrayId to);
   void after_combining(std::span<const plan::ReductionId> reductions);
   [[noreturn]] void fail_here(Diagnostic diagnostic);
 

@@ -69,55 +69,59 @@ TEST_P(Transfers, RedistributingKeepsEveryValue) {
   });
 }
 
-/// Some are negative, and many collide.
-std::int64_t pick(std::int64_t i, std::int64_t size) { return (i * i * 31 + i) % (size + 1) - 1; }
+/// Some are negative, and many collide. From one `turn` to the next, only the first may change.
+std::int64_t pick(std::int64_t i, std::int64_t size, int turn) {
+  return (i * i * 31 + i + (i == 0 ? turn / 2 : 0)) % (size + 1) - 1;
+}
 
-Array picks(Team& team, Dice& dice, std::int64_t size) {
-  Array positions = random_array(team, dice, dice.layout(dice.region(dice(1, 2), 9), team.tiles()));
+void fill_with_picks(Array& positions, std::int64_t size, int turn) {
   number(positions, 0);
   for (const Tile& tile : positions.tiles())
     for_each_position(tile.box, [&](const Point& at) {
-      element(tile.patch, at) = pick(element(tile.patch, at), size);
+      element(tile.patch, at) = pick(element(tile.patch, at), size, turn);
     });
-  return positions;
 }
 
-TEST_P(Transfers, AGatherSeesTheLatestValues) {
+Array small_array(Team& team, Dice& dice, std::int64_t longest) {
+  return random_array(team, dice, dice.layout(dice.region(dice(1, 3), longest), team.tiles()));
+}
+
+TEST_P(Transfers, AGatherSeesTheLatestValuesAndPositions) {
   for_many_seeds([](Team& team, Dice& dice) {
-    Array source = random_array(team, dice, dice.layout(dice.region(dice(1, 3), 5), team.tiles()));
+    Array source = small_array(team, dice, 5), positions = small_array(team, dice, 6);
+    Array target = random_array(team, dice, positions.shared_layout());
     Gather gather;
-    for (int pattern = 0; pattern < 2; ++pattern) {
-      const Array positions = picks(team, dice, source.region().size());
-      Array target = random_array(team, dice, positions.shared_layout());
-      for (std::int64_t start : {1000, 2000}) {
-        number(source, start);
-        gather.run(team, source, positions, target);
-        for (const Tile& tile : target.tiles())
-          for_each_position(tile.box, [&](const Point& at) {
-            const std::int64_t position = element(positions.tile(tile.number).patch, at);
-            ASSERT_TRUE(position < 0 || element(tile.patch, at) == start + position);
-          });
-      }
+    for (int turn = 0; turn < 5; ++turn) {
+      fill_with_picks(positions, source.region().size(), turn);
+      number(source, 1000 * turn);
+      gather.run(team, source, positions, target);
+      for (const Tile& tile : target.tiles())
+        for_each_position(tile.box, [&](const Point& at) {
+          const std::int64_t position = element(positions.tile(tile.number).patch, at);
+          ASSERT_TRUE(position < 0 || element(tile.patch, at) == 1000 * turn + position);
+        });
     }
   });
 }
 
 TEST_P(Transfers, TheLastOfCollidingStoresWins) {
   for_many_seeds([](Team& team, Dice& dice) {
-    Array target = random_array(team, dice, dice.layout(dice.region(dice(1, 3), 4), team.tiles()));
-    const std::int64_t size = target.region().size();
-    const Array positions = picks(team, dice, size);
+    Array target = small_array(team, dice, 4), positions = small_array(team, dice, 6);
     Array values = random_array(team, dice, positions.shared_layout());
-    number(values, 1000);
-    scatter(team, values, positions, target);
-
+    const std::int64_t size = target.region().size();
     std::vector<std::int64_t> expected(size);
-    for (std::int64_t i = 0; i < positions.region().size(); ++i)
-      if (pick(i, size) >= 0) expected[pick(i, size)] = 1000 + i;
-    for (const Tile& tile : target.tiles())
-      for_each_position(tile.box, [&](const Point& at) {
-        ASSERT_EQ(element(tile.patch, at), expected[target.region().box().offset_of(at)]);
-      });
+    Scatter scatter;
+    for (int turn = 0; turn < 5; ++turn) {
+      fill_with_picks(positions, size, turn);
+      number(values, 1000 * turn);
+      scatter.run(team, values, positions, target);
+      for (std::int64_t i = 0; i < positions.region().size(); ++i)
+        if (pick(i, size, turn) >= 0) expected[pick(i, size, turn)] = 1000 * turn + i;
+      for (const Tile& tile : target.tiles())
+        for_each_position(tile.box, [&](const Point& at) {
+          ASSERT_EQ(element(tile.patch, at), expected[target.region().box().offset_of(at)]);
+        });
+    }
   });
 }
 
