@@ -112,7 +112,12 @@ std::string Writer::call(tree::FunctionId id, const std::string& values) {
                   : parameters({parameter});
     head += parameters(globals) + ")";
     declarations_ += head + ";\n";
-    const std::string body = block(function.body, "{}");
+    std::string body = block(function.body, "{}");
+    if (is_recursive(program.source, id)) {
+      const auto message = fmt::format("calls are nested more than {} deep", kernel::kDeepestCalls);
+      body = fmt::format("const tk::Nested nested(k, {});\nif (k.failed()) return {{}};\n{}",
+                         add_check({message, false, function.span}), body);
+    }
     define(fmt::format("// {}\n{} {{\n{}return {{}};\n}}\n", function.name, head, body));
   }
   return fmt::format("f{}(k{}{}{})", id.value, values.empty() ? "" : ", ", values,

@@ -3,15 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
+#include "base/large_stack.h"
 #include "types/values.h"
 
 namespace tessel::interpret {
-namespace {
-
-/// Leaves room on a stack of 8 MiB.
-constexpr std::size_t kDeepestCall = 1000;
-
-}  // namespace
 
 Outcome run(const tree::Program& program, const Settings& settings, const Printer& print) {
   for (const tree::Parameter& parameter : program.parameters) {
@@ -25,7 +20,7 @@ Outcome run(const tree::Program& program, const Settings& settings, const Printe
                   .help = fmt::format("give it one with `--set {}=VALUE`", variable.name)}));
   }
   Machine machine(program, settings, print);
-  machine.execute(program.main);
+  on_large_stack([&] { machine.execute(program.main); });
   return machine.outcome();
 }
 
@@ -41,9 +36,9 @@ Machine::Machine(const tree::Program& program, const Settings& settings, Printer
 }
 
 Machine::Activation::Activation(Machine& machine, Span caller) : machine_(machine) {
-  if (machine.frames_.size() > kDeepestCall)
-    machine.fail(caller, fmt::format("calls are nested more than {} deep", kDeepestCall),
-                 "check that the recursion ends");
+  if (machine.frames_.size() > kernel::kDeepestCalls)
+    machine.fail(caller, fmt::format("calls are nested more than {} deep", kernel::kDeepestCalls),
+                 "make sure that the recursion ends, or write it as a loop");
   machine.frames_.push_back({.caller = caller});
 }
 

@@ -46,7 +46,26 @@ bool is_barrier(const Statement& statement, std::set<Label> inside = {}) {
   });
 }
 
+/// Adds the pure functions that `caller` calls, directly or not.
+void add_callees(const tree::Program& source, tree::FunctionId caller,
+                 std::set<tree::FunctionId>& callees) {
+  walk(source.functions[caller].body, [&](const tree::Stmt& stmt) {
+    for_each_expression(stmt, [&](const Expr& expr) {
+      walk(expr, [&](const Expr& part) {
+        if (part.op == Op::call && callees.emplace(part.id).second)
+          add_callees(source, tree::FunctionId(part.id), callees);
+      });
+    });
+  });
+}
+
 }  // namespace
+
+bool is_recursive(const tree::Program& source, tree::FunctionId function) {
+  std::set<tree::FunctionId> callees;
+  add_callees(source, function, callees);
+  return callees.contains(function);
+}
 
 void Effects::merge(const Effects& other) {
   merge_into(variables, other.variables);
@@ -155,17 +174,17 @@ const Effects& EffectAnalysis::of(tree::FunctionId function) {
   if (const auto known = functions_.find(function); known != functions_.end()) return known->second;
   // Functions may call one another in a cycle, so gather all that this one reaches.
   Effects effects;
-  std::vector reached{function};
-  for (std::size_t i = 0; i < reached.size(); ++i) {
-    const tree::Function& callee = program_.source.functions[reached[i]];
+  std::set<tree::FunctionId> reached{function};
+  add_callees(program_.source, function, reached);
+  for (tree::FunctionId id : reached) {
+    const tree::Function& callee = program_.source.functions[id];
+    effects.can_fail |= is_recursive(program_.source, id);
     walk(callee.body, [&](const tree::Stmt& stmt) {
       if (std::holds_alternative<tree::Fail>(stmt.node)) effects.can_fail = true;
       for_each_expression(stmt, [&](const Expr& expr) {
         walk(expr, [&](const Expr& part) {
           if (part.op == Op::variable) effects.variables.read.emplace(part.id);
           if (part.op == Op::nonzero || part.op == Op::within) effects.can_fail = true;
-          if (part.op == Op::call && !std::ranges::count(reached, tree::FunctionId(part.id)))
-            reached.emplace_back(part.id);
         });
       });
     });

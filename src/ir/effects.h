@@ -60,6 +60,9 @@ class EffectAnalysis {
   std::map<tree::ReductionId, Effects> reductions_;
 };
 
+/// Whether a pure function can come to call itself. If so it can fail, by going too deep.
+bool is_recursive(const tree::Program& source, tree::FunctionId function);
+
 /// Whether reading the element can never be an error.
 bool always_readable(const Program& program, const Expr& element, const Region& region);
 

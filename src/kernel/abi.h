@@ -9,6 +9,8 @@
 namespace tessel::kernel {
 
 constexpr int kMaxRank = 6;
+/// Recursion beyond this depth is an error.
+constexpr int kDeepestCalls = 10000;
 
 /// Reductions keep this many states side by side, whatever the processor's vectors hold.
 constexpr int kLanes = 8;

@@ -66,6 +66,7 @@ inline int64_t word_of(const T value) {
 struct Careful {
   const Context* context;
   int64_t position[kMaxRank] = {};
+  int depth = 0;
 
   void move_to(int dimension, int64_t to) { position[dimension] = to; }
   bool failed() const { return context->fault->check != 0; }
@@ -80,10 +81,21 @@ struct Careful {
 struct Hopeful {
   const Context* context;
   int64_t failures = 0;
+  int depth = 0;
 
   void move_to(int, int64_t) {}
   bool failed() const { return failures != 0; }
   void require(bool holds, int64_t, int64_t, int64_t, int64_t) { failures |= !holds; }
+};
+
+/// Counts a call of a recursive function for as long as it lasts.
+template <class Checker>
+struct Nested {
+  Nested(Checker& checker, int64_t check) : depth(++checker.depth) {
+    checker.require(depth <= kDeepestCalls, check, 0, 0, 0);
+  }
+  ~Nested() { --depth; }
+  int& depth;
 };
 
 template <class Checker, class T>

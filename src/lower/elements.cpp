@@ -68,6 +68,21 @@ Expr has_indices(const Builder& builder, const Region& region) {
   return all;
 }
 
+/// An affine read fetches the box around its indices, which for `table[i * k]` with a border can be
+/// far larger than the table. Going round and round is what `wrap` is for, so it is trusted least.
+bool may_stride_far_outside(const Builder& builder, const Expr& element, const Site& site) {
+  constexpr std::int64_t kLongestStride = 16;
+  const auto border = constant_of(builder.program.arrays[array_of(element)].border);
+  if (border == int(Border::none)) return false;
+  for (const Expr& subscript : element.operands)
+    if (const auto affine = affine_in(subscript, site.space.indices))
+      for (const Term& factor : affine->factors)
+        if (factor.rest ? border == int(Border::wrap)
+                        : factor.constant < -kLongestStride || factor.constant > kLongestStride)
+          return true;
+  return false;
+}
+
 bool at_own_index(const Builder& builder, const Expr& element, const Space& space) {
   return builder.program.arrays[array_of(element)].region.axes == space.region.axes &&
          std::ranges::equal(element.operands, space.indices, is_variable);
@@ -131,7 +146,9 @@ bool normalise_subscripts(Builder& builder, Expr& element, const Site& site) {
 }
 
 Expr lower_element(Builder& builder, Expr element, const Site& site) {
-  if (!normalise_subscripts(builder, element, site)) return lower_gather(builder, element, site);
+  if (may_stride_far_outside(builder, element, site) ||
+      !normalise_subscripts(builder, element, site))
+    return lower_gather(builder, element, site);
   // The runtime checks the box of an unguarded read before the sweep. Under a guard only the kernel
   // knows which indices are really read.
   if (!site.is_guarded() || at_own_index(builder, element, site.space)) return element;

@@ -10,11 +10,8 @@
 #include "runtime/snapshot.h"
 
 namespace tessel::runtime {
-namespace {
 
-constexpr std::size_t kDeepestCalls = 10000;
-
-}  // namespace
+using kernel::kDeepestCalls;
 
 Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instances) {
   kept_.items.resize(worker.plan.steps.size());

@@ -1,7 +1,7 @@
 #include "runtime/run.h"
 
+#include "base/large_stack.h"
 #include "runtime/executor.h"
-#include "runtime/large_stack.h"
 #include "runtime/snapshot.h"
 
 namespace tessel::runtime {

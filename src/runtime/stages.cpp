@@ -197,6 +197,8 @@ void Stages::run_stage(Bench& bench, const Ready& ready, int tile, std::int64_t 
         ready.whole->add(bench.context, tile, elements_of(accumulate.elements, bench, box));
       },
       [&](const plan::Group& group) {
+        // With no key to fall back on, the kernel has recorded a fault for any element there is.
+        if (worker_.instances.name(group.target)->region.box().empty()) return;
         const auto* keys = std::get_if<plan::ColumnId>(&group.key);
         ready.keyed->add(
             bench.context, tile, box, elements_of(group.elements, bench, box),

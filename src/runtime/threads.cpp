@@ -3,7 +3,7 @@
 #include <chrono>
 #include <utility>
 
-#include "runtime/large_stack.h"
+#include "base/large_stack.h"
 
 namespace tessel::runtime {
 namespace {

@@ -5,6 +5,7 @@
     // set: a=1 b=2       its parameters
     // tiles: 5 1000      tile counts to try, besides those that every test gets
     // approximate        its files equal the interpreter's only to rounding
+    // compiled only      the interpreter, which evaluates only what is needed, does not fail
     // plan: 2 rounds     of a trip of its one `iterate` loop
     // error: TEXT        it fails, with this in the message
     // index: (1, 5)      ... which names this index

@@ -43,7 +43,7 @@ def bits(arrays):
 @each(PROGRAMS)
 def test_meaning(tessel, expected):
     assert expected.all("output") or expected.all("error") or expected.all("approximate")
-    meant = run(tessel, expected, "--interpret")
+    meant = {} if expected.all("compiled only") else run(tessel, expected, "--interpret")
 
     def run_compiled(*options):
         arrays = run(tessel, expected, *options)

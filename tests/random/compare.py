@@ -121,7 +121,7 @@ def find_difference(tessel, program, trial, directory):
     if meant.status != 0 and all(trial.sizes.values()):
         return f"failed: {meant.message}"  # Only an empty axis makes a generated program fail.
     got = run(tessel, directory, trial.options + trial.settings())
-    if not all(trial.sizes.values()) and meant.status == 0 and "error[run]" in got.message:
+    if not all(trial.sizes.values()) and got.status == 1 and "error[run]" in got.message:
         return None  # What is the same at every index may be computed although there is no index.
     return differs_from_meaning(meant, got) or differs_in_bits(
         got, run(tessel, directory, trial.other_options + trial.settings())

@@ -1,11 +1,11 @@
-#include "runtime/large_stack.h"
+#include "base/large_stack.h"
 
 #include <sys/mman.h>
 #include <ucontext.h>
 
 #include <exception>
 
-namespace tessel::runtime {
+namespace tessel {
 namespace {
 
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
@@ -56,4 +56,4 @@ void on_large_stack(const std::function<void()>& work) {
   if (call.thrown) std::rethrow_exception(call.thrown);
 }
 
-}  // namespace tessel::runtime
+}  // namespace tessel
