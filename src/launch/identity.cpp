@@ -40,6 +40,8 @@ std::vector<std::string> changes(const Json& before, const Json& now) {
                                 now["program"].get<std::string>()));
   }
   compare("version", "the version of Tessel");
+  compare("input", "the directory of inputs (--input)");
+  compare("bindings", "the list of bound files (--bind)");
   compare("tiles", "the number of tiles (--tiles)");
   compare("checkpoints", "whether it has checkpoints");
   if (found.empty() && differs("plan_hash")) {

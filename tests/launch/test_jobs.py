@@ -111,8 +111,8 @@ def test_a_changed_job_is_refused_and_the_old_one_still_resumes(tessel, persiste
     assert events_in(persistent.events, "resumed")[-1]["processes"] == 3
 
 
-@pytest.mark.parametrize("directory", ["data", "elsewhere"])
-def test_a_changed_input_is_refused(tessel, tmp_path, directory):
+@pytest.mark.parametrize("directory, named", [("data", "b.npy"), ("elsewhere", "--input")])
+def test_a_changed_input_is_refused(tessel, tmp_path, directory, named):
     text = "input b: [0..9] int\nvar a: [0..9] int\niterate k in 0..1000000000 { [0..9] a += b }\noutput a = a\n"
     command = ["run", tessel.write(text), *TWO, "--job", "job", "--events", "events", "--input"]
     for name in "data", "elsewhere":
@@ -122,7 +122,7 @@ def test_a_changed_input_is_refused(tessel, tmp_path, directory):
     run.wait_for_event(tmp_path / "events", "saved", lambda event: event["iteration"] > 0)
     INTERRUPTIONS["stop"](tessel, run)
     np.save(tmp_path / directory / "b.npy", np.arange(9)[::-1])
-    assert "b.npy" in tessel(*command, directory, status=75, timeout=60).stderr
+    assert named in tessel(*command, directory, status=75, timeout=60).stderr
 
 
 def test_nodes_may_be_started_by_anyone_from_a_copy_of_the_keys(tessel, persistent, tmp_path):
