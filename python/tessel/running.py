@@ -52,15 +52,15 @@ def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=Fa
         scratch = Path(temporary)
         folder = Path(workspace or options.get("job") or scratch).resolve()
         (folder / "inputs").mkdir(parents=True, exist_ok=True)
-        (scratch / "params.json").write_text(json.dumps(params or {}, default=_plain))
         output = Path(options.pop("output", folder / "outputs")).resolve()
         bindings = {name: _save(value, folder / "inputs" / name) for name, value in (inputs or {}).items()}
         bindings.update({name: output / f"{name}.npz" for name in ([sparse] if isinstance(sparse, str) else sparse)})
         events = Path(options.pop("events", scratch / "events.jsonl"))
 
-        arguments = ["run", _program_path(program, folder), "--output", output,
-                     "--params", scratch / "params.json", "--events", events]
+        arguments = ["run", _program_path(program, folder), "--output", output, "--events", events]
         arguments += ["-n", processes] if processes else []
+        for name, value in (params or {}).items():
+            arguments += ["--set", f"{name}={_spelling(value)}"]
         for name, path in bindings.items():
             arguments += ["--bind", f"{name}={path}"]
         printed, messages = _call(arguments + _flags(options), echo)
@@ -86,14 +86,15 @@ def _program_path(program, folder):
     return folder / "program.tsl"
 
 
-def _plain(value):
+def _spelling(value):
     if isinstance(value, (np.generic, np.ndarray)):
-        return value.tolist()
+        value = value.tolist()
+    if isinstance(value, (tuple, list)):
+        items = ", ".join(map(_spelling, value))
+        return f"({items})" if isinstance(value, tuple) else f"[{items}]"
     if isinstance(value, complex):
         return f"{value.real}{value.imag:+}i"
-    if isinstance(value, os.PathLike):
-        return os.fspath(value)
-    raise TypeError(f"a parameter cannot be a {type(value).__name__}")
+    return str(value).lower() if isinstance(value, bool) else str(value)
 
 
 def _flags(options):

@@ -11,13 +11,6 @@
 namespace tessel::check {
 namespace {
 
-void require_scalar_elements(const Type& element, Span span) {
-  if (!is_scalar(element))
-    throw Mistake("bad-file-type", span, "a file holds numbers or `bool`s, not `{}`",
-                  to_string(element))
-        .help("use one file for each field");
-}
-
 tree::Text check_path(Context& context, const Syntax& written) {
   tree::Text path = check_text(context, written);
   if (path.empty() ||
@@ -43,7 +36,6 @@ ArrayId array_to_write(Context& context, const Syntax& written) {
         element = element_of(std::move(element), read_variable(context, index));
     whole.entity = std::move(element);
   }
-  require_scalar_elements(element_type(context, whole), written.span);
   return to_array(context, std::move(whole));
 }
 
@@ -92,7 +84,6 @@ void check_input(Context& context, const syntax::Declare& input, Span span) {
   const Region region = check_extent(context, *type.extent);
   box_of(region, type.extent->span);
   const Type element = check_type(context, type.parts[0]);
-  require_scalar_elements(element, type.parts[0].span);
   const ArrayId array = declare_array(context, name, element, region,
                                       check_border(context, type, element), storage_of(type));
   offer_sizes(context, region, array, file);
@@ -115,7 +106,6 @@ void check_transfer(Context& context, const syntax::Transfer& transfer, Span spa
   const ArrayView view =
       as_array(context, check_entity(context, transfer.array), transfer.array.span);
   require_writable(context, view.id, transfer.array.span);
-  require_scalar_elements(element_type(context, view), transfer.array.span);
   if (view.shape)
     throw Mistake("bad-file-type", transfer.array.span,
                   "a file cannot be read into a reshaped array")

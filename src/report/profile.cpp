@@ -6,7 +6,6 @@
 #include <filesystem>
 #include <map>
 #include <numeric>
-#include <set>
 #include <span>
 #include <utility>
 
@@ -33,20 +32,20 @@ std::string shortened(std::string text, std::size_t width) {
 
 void add_row(std::string& table, const job::StepProfile& row, double total_s) {
   constexpr std::size_t kMostLines = 8;
-  table += fmt::format("{:9.4f} {:5.1f} {:8.2f} {:6.0f}% {:>6} {:>8} {:>6}", row.mean_s,
+  table += fmt::format("{:9.4f} {:5.1f} {:8.2f} {:6.0f}% {:>6} {:>8} {:>6} {:8}", row.mean_s,
                        100 * row.mean_s / total_s, row.mean_s > 0 ? row.max_s / row.mean_s : 1,
                        row.mean_s > 0 ? 100 * row.waiting_s / row.mean_s : 0, brief(row.calls),
-                       brief(row.messages), brief(row.sent_bytes));
-  if (row.lines.empty()) table += fmt::format("       ({})\n", row.kind);
+                       brief(row.messages), brief(row.sent_bytes), row.kind);
+  if (row.lines.empty()) table += "\n";
   for (std::size_t i = 0; i < row.lines.size(); ++i) {
-    if (i > 0) table += std::string(55, ' ');
+    if (i > 0) table += std::string(64, ' ');
     if (i == kMostLines) {
       table +=
           fmt::format("       and {}\n", line_ranges({row.lines.begin() + i, row.lines.end()}));
       break;
     }
     table += fmt::format("{:5} {}{}\n", row.lines[i], i > 0 ? '+' : ' ',
-                         shortened(i < row.source.size() ? row.source[i] : "", 58));
+                         shortened(i < row.source.size() ? row.source[i] : "", 48));
   }
 }
 
@@ -68,9 +67,7 @@ std::vector<job::StepProfile> by_source_line(const job::Summary& summary) {
   std::vector<job::StepProfile> rows;
   for (const auto& [place, steps] : groups) {
     job::StepProfile& row = rows.emplace_back(*steps[0]);
-    std::set<std::string> kinds{row.kind};
     for (const job::StepProfile* step : std::span(steps).subspan(1)) {
-      kinds.insert(step->kind);
       row.calls = std::max(row.calls, step->calls);
       row.mean_s += step->mean_s;
       row.max_s += step->max_s;
@@ -78,7 +75,7 @@ std::vector<job::StepProfile> by_source_line(const job::Summary& summary) {
       row.messages += step->messages;
       row.sent_bytes += step->sent_bytes;
     }
-    row.kind = fmt::format("{}", fmt::join(kinds, ", "));
+    row.kind = std::ranges::max(steps, {}, &job::StepProfile::mean_s)->kind;
   }
   return rows;
 }
@@ -101,8 +98,8 @@ std::string profile_table(const job::Summary& summary) {
 
   std::string table = fmt::format(
       "Profile: {} iterations, {} rounds, {:.3g} s of set-up and {:.3g} s of solving\n"
-      "  seconds     % max/mean waiting  calls messages  bytes line  source (+ fused with the "
-      "above)\n",
+      "  seconds     % max/mean waiting  calls messages  bytes mostly    line  source (+ fused "
+      "with the above)\n",
       summary.iterations, summary.rounds, summary.setup_s, summary.solve_s);
   std::string file;
   for (const auto& row : rows) {
@@ -111,12 +108,12 @@ std::string profile_table(const job::Summary& summary) {
       continue;
     }
     if (row.file != std::exchange(file, row.file))
-      table += fmt::format("{:62}{}:\n", "", std::filesystem::path(file).filename().string());
+      table += fmt::format("{:71}{}:\n", "", std::filesystem::path(file).filename().string());
     add_row(table, row, total_s);
   }
   if (rest_s > 0)
     table +=
-        fmt::format("{:9.4f} {:5.1f}{:47}(all other lines)\n", rest_s, 100 * rest_s / total_s, "");
+        fmt::format("{:9.4f} {:5.1f}{:56}(all other lines)\n", rest_s, 100 * rest_s / total_s, "");
   return table + "Seconds are a mean over processes; messages and bytes are totals.\n" +
          balance(summary.busy_s);
 }

@@ -50,7 +50,7 @@ function profileRow(row, allSeconds, mostSeconds) {
   const bar = seconds => html("span", {style: `width: ${100 * seconds / mostSeconds}%`});
   const line = (number, i) => html("code", {title: `${row.file}:${number} (${row.kind})`},
                                    html("i", {}, number), (row.source[i] ?? "").trim());
-  const cells = [duration(row.mean_s), `${(100 * row.mean_s / allSeconds).toFixed(1)}%`,
+  const cells = [row.kind, duration(row.mean_s), `${(100 * row.mean_s / allSeconds).toFixed(1)}%`,
                  (row.max_s / row.mean_s).toFixed(2), counted(row.messages), bytes(row.sent_bytes)];
   return html("tr", {},
     html("td", {class: "source"}, baseName(row.file) !== baseName(facts.job.program) && note(baseName(row.file) || row.kind),
@@ -63,7 +63,7 @@ function profile() {
   const seconds = facts.profile.map(row => row.mean_s), allSeconds = total(seconds);
   const rows = facts.profile.filter(row => row.mean_s > 0.002 * allSeconds).sort((a, b) => b.mean_s - a.mean_s);
   const headings = [html("th", {}, "lines (fused ones share a row)"), html("th", {}, "working, waiting"),
-                    ...["time", "share", "max/mean", "messages", "sent"].map(text => html("th", {class: "number"}, text))];
+                    ...["mostly", "time", "share", "max/mean", "messages", "sent"].map(text => html("th", {class: "number"}, text))];
   return section("profile", "Time by source line", rows.length === 0
     ? note("Run with --profile to see this, and the balance across processes.")
     : html("div", {class: "card"}, table(headings, rows.map(row => profileRow(row, allSeconds, rows[0].mean_s)))));

@@ -1,0 +1,86 @@
+"""Files as whole programs use them, on several processes."""
+import os
+import signal
+
+import h5py
+import numpy as np
+import pytest
+import scipy.io
+import scipy.sparse as sp
+import segyio
+
+from support import events_in, files_in
+
+
+def save_hdf5(path, array):
+    with h5py.File(path, "w") as file:
+        file.create_dataset("a", data=array, compression="gzip")
+
+
+def load_hdf5(path):
+    with h5py.File(path) as file:
+        return file["b"][:]
+
+
+FORMATS = {
+    "npy": (lambda path, array: np.save(path, np.asfortranarray(array)), np.load),
+    "npz": (lambda path, array: sp.save_npz(path, sp.csc_matrix(array)), lambda path: sp.load_npz(path).toarray()),
+    "mtx": (lambda path, array: scipy.io.mmwrite(path, sp.coo_matrix(array)), lambda path: scipy.io.mmread(path).toarray()),
+    "h5": (save_hdf5, load_hdf5),
+    "sgy": (segyio.tools.from_array, lambda path: segyio.tools.cube(path).squeeze()),
+}
+
+
+@pytest.mark.parametrize("density", [0.05, 1])
+@pytest.mark.parametrize("ending", FORMATS)
+def test_each_format_in_and_out(tessel, ending, density):
+    save, load = FORMATS[ending]
+    array = np.round(100 * sp.random(90, 70, density, random_state=1).toarray()).astype("f4")
+    save(f"{tessel.directory}/a.{ending}", array)
+    program = tessel.write("region R = [0..?, 0..?]\ninput a: [R] f64\noutput b = 2 * a")
+    for layout in (["--interpret"], ["-n", 3, "--tiles", 14]):
+        tessel("run", program, *layout, "--bind", f"b=b.{ending}")
+        np.testing.assert_array_equal(load(f"{tessel.directory}/b.{ending}"), 2 * array)
+        os.remove(f"{tessel.directory}/b.{ending}")
+
+
+@pytest.mark.parametrize("damage, message", [
+    (lambda path: path.unlink(), "is missing"),
+    (lambda path: path.write_bytes(path.read_bytes()[:-8]), "truncated"),
+    (lambda path: np.save(path, np.ones(99)), "expected the shape (100,), but found (99,)")])
+def test_a_bad_input_gets_one_message(tessel, damage, message):
+    np.save(tessel.directory / "a.npy", np.ones(100))
+    damage(tessel.directory / "a.npy")
+    said = tessel("run", tessel.write("input a: [0..100] f64\noutput b = a"), "-n", 5, status=1).stderr
+    assert said.count(message) == 1 and f"{tessel.directory}/a." in said
+    assert not (tessel.directory / "b.npy").exists()
+
+
+# Each trip reads what an earlier trip wrote, and soon overwrites it. Any stale read changes the answer.
+READS_BACK = """
+param name: string, trips = 300
+region R = [0..1000]
+var x, y: [R] int
+[i in R] x = i
+write x to "{name}"
+iterate k in 0..trips {
+  read y from "{name}"
+  [R] x = (31 * x + y + k) % 1000003
+  if k % 2 == 1 { write x to "{name}" }
+}
+output x
+"""
+
+
+@pytest.mark.parametrize("name", ["scratch.npy", "scratch.h5:a"])
+def test_a_file_that_the_job_wrote_is_read_as_it_was_after_a_recovery(tessel, name):
+    run = ["run", tessel.write(READS_BACK), "--set", f"name={name}"]
+    tessel(*run, "--interpret", "--output", "expected")
+    job = tessel.start(*run, "-n", 4, "--simulate-machines", 2, "--job", "job", "--output", "found", "--events", "events")
+    for iteration in (20, 130):
+        job.wait_for_event(tessel.directory / "events", "saved", lambda event: event["iteration"] >= iteration)
+        os.kill(tessel.status("job")["machines"][0]["workers"][0]["pid"], signal.SIGKILL)
+    job.wait()
+    assert len(events_in(tessel.directory / "events", "resumed")) == 2
+    assert sorted(os.listdir(tessel.directory / "found")) == [name.split(":")[0], "x.npy"]
+    assert files_in(tessel.directory / "found") == files_in(tessel.directory / "expected")
