@@ -19,6 +19,7 @@ from pathlib import Path
 
 import numpy as np
 
+from solvers import generate_solver
 from statements import FEATURES, generate
 
 DTYPES = {"int": "i8", "i32": "i4", "f64": "f8", "f32": "f4", "bool": "?", "c128": "c16"}
@@ -44,14 +45,16 @@ class Outcome:
     files: dict
 
 
-def draw_trials(seed, text):
+def draw_trials(seed, program):
     random = randomness.Random(f"trials {seed}")
     for trial in range(3):
         sizes = {name: random.choice([1, 2, 3, 4, 5, 7, 9]) for name in ("nx", "ny", "nz")}
         if trial == 1:  # Long enough for several blocks, if the interpreter can afford it.
-            nested = re.search(r"in \W*\[[^\]]*X.*in \W*\[[^\]]*X", text)
+            nested = re.search(r"in \W*\[[^\]]*X.*in \W*\[[^\]]*X", program.text)
             sizes = {name: min(size, 3) for name, size in sizes.items()}
             sizes["nx"] = random.randint(10, 40) if nested else random.choice([33, 130, 1100, 5000])
+            if program.wide and random.random() < 0.7:
+                sizes = {name: random.randint(8, 40 if name == "nx" else 14) for name in sizes}
         if trial == 2 and random.random() < 0.3:
             sizes[random.choice(list(sizes))] = 0
         tiles = random.choice([1, 2, 3, 4, 5, 6, 7, 8, 12, 16, 30, 97])
@@ -158,8 +161,8 @@ def shrink(tessel, program, trial, directory, difference):
 
 def try_seed(tessel, seed, directory, without=(), shrinking=False):
     """Gives None if all is well, and otherwise what went wrong."""
-    program = generate(seed, without)
-    for trial in draw_trials(seed, program.text):
+    program = generate_solver(seed) if seed % 3 == 2 else generate(seed, without)
+    for trial in draw_trials(seed, program):
         if difference := find_difference(tessel, program, trial, directory):
             if shrinking and not difference.startswith("refused"):
                 difference = shrink(tessel, program, trial, directory, difference)

@@ -82,3 +82,4 @@ class Program:
     text: str
     axes: list
     inputs: list = field(default_factory=list)  # Of Arrays.
+    wide: bool = False  # Whether the interpreter can afford several long axes.
