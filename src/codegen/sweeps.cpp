@@ -156,7 +156,8 @@ plan::Lead write_lead(Writer& writer, const Sweep& sweep, const Operands& operan
           {used.begin(), used.end()},
           ghosts.below,
           ghosts.above,
-          ahead};
+          ahead,
+          {written.begin(), written.end()}};
 }
 
 }  // namespace

@@ -37,7 +37,7 @@ TESSEL_MEMBERS(Accumulate, reduction, elements)
 TESSEL_MEMBERS(Group, reduction, elements, target, key)
 TESSEL_MEMBERS(Feed, product, column)
 TESSEL_MEMBERS(Emit, product, column)
-TESSEL_MEMBERS(Lead, kernel, operands, below, above, ahead)
+TESSEL_MEMBERS(Lead, kernel, operands, below, above, ahead, written)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, ordered, operands, columns, in_lanes, lead, stages,
                can_fail)
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,

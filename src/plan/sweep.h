@@ -116,6 +116,7 @@ struct Lead {
   std::vector<std::uint32_t> operands;
   std::vector<std::int64_t> below, above;  // How far it runs beyond the tile, within the region.
   std::vector<std::int64_t> ahead;         // How far it runs beyond each block.
+  std::vector<ArrayId> written;            // The stages may write others of its operands.
 };
 
 struct Sweep {

@@ -11,6 +11,11 @@ bool leads(const plan::Sweep& sweep, std::uint32_t operand) {
   return sweep.lead && std::ranges::count(sweep.lead->operands, operand) > 0;
 }
 
+bool lead_writes(const plan::Sweep& sweep, std::uint32_t operand) {
+  return sweep.lead &&
+         std::ranges::count(sweep.lead->written, sweep.operands[operand].access.array) > 0;
+}
+
 }  // namespace
 
 Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* const> arrays)
@@ -130,7 +135,7 @@ bool Binding::is_written(const Instance* array, std::span<Instance* const> array
 
 bool Binding::is_computed_ahead(const Instance* array, std::span<Instance* const> arrays) const {
   return std::ranges::any_of(
-      written_, [&](std::uint32_t i) { return arrays[i] == array && leads(sweep_, i); });
+      written_, [&](std::uint32_t i) { return arrays[i] == array && lead_writes(sweep_, i); });
 }
 
 void Binding::bind_operands(std::span<Instance* const> arrays) {
@@ -180,7 +185,7 @@ void Binding::close(std::span<Instance* const> arrays) {
     if (operands_[i].fetches()) operands_[i].put_back(array);
     array.mark_partly_written();
     for (const Share& share : shares_) array.mark_tile_written(share.tile);
-    if (leads(sweep_, i)) array.mark_ghosts_fresh();
+    if (lead_writes(sweep_, i)) array.mark_ghosts_fresh();
   }
   for (std::uint32_t i : fetched_) operands_[i].drop_copies();
 }
