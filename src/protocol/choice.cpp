@@ -33,21 +33,18 @@ std::optional<Record> latest_record(Candidates candidates, const Circumstances& 
 ///
 /// A node that has been restarted may have an old disk and not know it. It counts only beside a
 /// client, which knows what was announced, or when the whole council is there. An even split is
-/// decided by the client, or between two machines by the one that replaces the other.
+/// decided by the client, which follows one side at a time.
 std::string quorum_lacking(const Council& council, Candidates fit, const Circumstances& now) {
   std::set<StoreId> voters(council.begin(), council.end());
   std::size_t present = 0, current = 0;
-  bool newcomer = false;
   for (const auto& [profile, promise, unfit] : fit) {
     bool votes = voters.contains(profile->store);
     present += votes;
     current += votes && promise->current;
-    newcomer |= !votes && !promise->record;
   }
   if (present == council.size()) return {};
   std::size_t counted = now.watched && now.all_have_arrived ? present : current;
-  bool breaks_tie = now.watched || (council.size() == 2 && newcomer);
-  if (2 * counted + breaks_tie > council.size()) return {};
+  if (2 * counted + now.watched > council.size()) return {};
   return fmt::format(
       "only {} of the {} machines that hold the job's record can vote, and a majority is needed; "
       "bring the others back{}",
@@ -137,7 +134,9 @@ std::optional<CheckpointId> fallback(const JobTerms& job, const std::optional<Re
 /// Two nodes on one kernel, or with copies of one store, are one machine.
 std::vector<Candidate> fit_ones(Candidates candidates, std::string& excuse) {
   std::vector<Candidate> fit(candidates.begin(), candidates.end());
-  std::ranges::stable_partition(fit, [](auto& one) { return one.promise->current; });
+  std::ranges::stable_sort(fit, std::greater{}, [](const Candidate& one) {
+    return one.promise->record ? one.promise->record->epoch : Epoch{};
+  });
   std::set<std::string> kernels;
   std::set<StoreId> stores;
   std::erase_if(fit, [&](const Candidate& one) {

@@ -90,10 +90,7 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
   match(
       message,
       [&](Pulse& pulse) {
-        if (conductor_ && pulse.epoch == epoch_ && pulse.iteration > iteration_) {
-          iteration_ = pulse.iteration;
-          stalled_for_ = 0;
-        }
+        if (conductor_ && pulse.epoch == epoch_) note_iteration(pulse.iteration);
         follower.pulse = std::move(pulse);
       },
       [&](Promise& promise) {
@@ -191,7 +188,9 @@ void Coordinator::tend_etcd() {
 }
 
 Status Coordinator::status() const {
-  Status status{.reason = pause_reason_, .iteration = iteration_, .saved = audience_.saved()};
+  Status status{.reason = pause_reason_,
+                .iteration = std::max(iteration_, audience_.saved()),
+                .saved = audience_.saved()};
   status.state = ending_                                 ? "ending"
                  : !pause_reason_.empty()                ? "paused"
                  : conductor_ && conductor_->computing() ? "running"

@@ -74,6 +74,7 @@ class Coordinator {
   void try_to_begin();
   void tick_gathering();
   void pause(const std::string& reason);
+  void note_iteration(std::int64_t reached);
   void note_progress();
   void watch_for_stall();
   void handle(Follower& follower, const Fault& fault);

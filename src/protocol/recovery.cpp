@@ -52,9 +52,10 @@ void Coordinator::try_to_begin() {
   }
 
   Choice& choice = std::get<Choice>(result);
-  iteration_ = choice.record.checkpoint.iteration;
-  if (accept_older_) audience_.rewind(iteration_);
-  furthest_saved_ = accept_older_ ? iteration_ : std::max(furthest_saved_, iteration_);
+  const std::int64_t from = choice.record.checkpoint.iteration;
+  iteration_ = std::min(iteration_, from);
+  if (accept_older_) audience_.rewind(from);
+  furthest_saved_ = accept_older_ ? from : std::max(furthest_saved_, from);
   known_ = choice.record;
   known_->settle();
   shortage_ = {};
@@ -92,6 +93,12 @@ void Coordinator::pause(const std::string& reason) {
   if (std::exchange(pause_reason_, reason) != reason) {
     audience_.tell({Event::Kind::paused, iteration_, reason});
   }
+}
+
+void Coordinator::note_iteration(std::int64_t reached) {
+  if (reached <= std::max(iteration_, conductor_->origin().iteration)) return;
+  iteration_ = reached;
+  stalled_for_ = 0;
 }
 
 void Coordinator::note_progress() {
@@ -137,7 +144,7 @@ void Coordinator::handle(Follower& follower, const Fault& fault) {
     return;
   }
   if (!conductor_->has_seat(follower.profile.peer)) return;
-  iteration_ = std::max(iteration_, fault.iteration);
+  note_iteration(fault.iteration);
 
   if (fault.kind == Fault::Kind::mistake || fault.kind == Fault::Kind::refusal) {
     bool mistake = fault.kind == Fault::Kind::mistake;

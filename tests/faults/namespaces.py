@@ -1,0 +1,71 @@
+"""Machines with networks and disks of their own, which need no privilege outside."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from support import wait_until
+
+AS_ROOT = os.geteuid() == 0
+UNSHARE = ["unshare", *([] if AS_ROOT else ["--user", "--map-root-user"])]
+SYSTEM_PATH = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
+
+
+class Namespaces:
+    """A bridge, on which the client is, and a network namespace for each machine."""
+
+    SUBNET = "10.77.0.0/24"
+
+    def __init__(self, tessel):
+        self.tessel, self.machines, self.addresses = tessel, {}, {}
+        self.hub = self._hold(UNSHARE)
+        self._run(self.hub, "ip link add hub type bridge; ip addr add 10.77.0.1/24 dev hub; ip link set hub up")
+
+    @staticmethod
+    def allowed():
+        return subprocess.run([*UNSHARE, "--net", "--mount", "true"], capture_output=True).returncode == 0
+
+    @staticmethod
+    def enter(pid):
+        """Words that run a command in the namespaces of this process."""
+        user = [] if AS_ROOT else ["--user", "--preserve-credentials"]
+        return ["nsenter", "--target", str(pid), *user, "--net", "--mount", "--wd"]
+
+    def _hold(self, unshare):
+        pid = self.tessel.start_other(*unshare, "--net", "--mount", "sleep", "infinity").pid
+        wait_until(lambda: Path(f"/proc/{pid}/comm").read_text() == "sleep\n", "a namespace")
+        self._run(pid, "ip link set lo up")
+        return pid
+
+    def _run(self, pid, script):
+        subprocess.run([*self.enter(pid), "sh", "-ec", script], check=True, env=SYSTEM_PATH)
+
+    def machine(self, name):
+        """Returns the process that holds its namespaces."""
+        if name not in self.machines:
+            pid = self.machines[name] = self._hold([*self.enter(self.hub), "unshare"])
+            address = self.addresses[name] = f"10.77.0.{len(self.machines) + 1}"
+            self._run(self.hub, f"ip link add to-{name} type veth peer name wire netns {pid}")
+            self._run(self.hub, f"ip link set to-{name} master hub up")
+            self._run(pid, f"ip addr add {address}/24 dev wire; ip link set wire up")
+            self._run(pid, "nft 'add table ip cuts; add chain ip cuts in { type filter hook input priority 0; }'")
+        return self.machines[name]
+
+    def deafen(self, name, to=None):
+        """Drops what reaches a machine from another, or from anywhere."""
+        source = f"ip saddr {self.addresses[to]}" if to else "iifname wire"
+        self._run(self.machines[name], f"nft add rule ip cuts in {source} drop")
+
+    def isolate(self, name):
+        self._run(self.hub, f"ip link set to-{name} nomaster")
+
+    def mend(self):
+        for name, pid in self.machines.items():
+            self._run(pid, "nft flush chain ip cuts in")
+            self._run(self.hub, f"ip link set to-{name} master hub")
+
+    def small_disk(self, name, directory, megabytes):
+        """Mounts one for this machine alone, and returns the path by which the test reaches it."""
+        directory.mkdir(parents=True)
+        self._run(self.machine(name), f"mount -t tmpfs -o size={megabytes}m none {directory}")
+        return Path(f"/proc/{self.machines[name]}/root{directory}")

@@ -1,0 +1,128 @@
+"""Disks that come back old, damaged or full."""
+
+import errno
+import shutil
+
+import pytest
+
+from support import wait_until
+
+
+def back_up(job, *names):
+    with job.standing_still():
+        for name in names:
+            shutil.copytree(job.scratch(name), job.directory / "old" / name, ignore=shutil.ignore_patterns("etcd"))
+
+
+def roll_back(job, name):
+    shutil.rmtree(job.scratch(name))
+    shutil.copytree(job.directory / "old" / name, job.scratch(name))
+
+
+def get_further(job):
+    job.seen = len(job.events())
+    for _ in range(3):
+        job.wait_for("saved")
+
+
+def flip_bytes(job, name):
+    """One in every few pages of each copy, but not in the roots, so that it still looks whole."""
+    for path in job.scratch(name).glob("*/*.copy"):
+        data = bytearray(path.read_bytes())
+        for place in range(8192 + 777, len(data), 16384):
+            data[place] ^= 0x10
+        with path.open("r+b") as file:
+            file.write(data)
+    assert any(held["recorded"] and held["damaged"] for held in job.verify(name)["checkpoints"])
+
+
+def test_a_machine_that_returns_with_an_old_disk(job):
+    victim = job.start(spares=0).working()[0]
+    back_up(job, victim)
+    get_further(job)
+    job.kill(victim)
+    roll_back(job, victim)
+    job.start_node(victim)
+    job.wait_for("resumed")
+    job.assert_two_copies()
+    job.finish(may_pause=True)
+
+
+def test_a_majority_of_old_disks_does_not_outvote_what_was_announced(job):
+    current, *others = job.start(machines=3, spares=0, processes=6).working()
+    back_up(job, *others)
+    get_further(job)
+    job.kill_everything()
+    shutil.copytree(job.scratch(others[0]), job.directory / "kept")
+    for name in others:
+        roll_back(job, name)
+    job.submit()
+    for name in [*others, "new"]:
+        job.start_node(name)
+    assert "was saved" in job.wait_for("paused")["reason"]
+
+    job.kill(others[0], erase=True)
+    shutil.copytree(job.directory / "kept", job.scratch(others[0]))
+    for name in current, others[0]:
+        job.start_node(name)
+    job.wait_for_recovery()
+    job.finish(may_pause=True)
+
+
+@pytest.mark.parametrize("holder", [0, 1])
+def test_flipped_bytes_in_one_copy(job, holder):
+    victim = job.start(spares=0).working()[holder]
+    job.kill_everything()
+    flip_bytes(job, victim)
+    job.restart()
+    job.wait_for("resumed")
+    job.assert_two_copies()
+    job.finish()
+
+
+def test_flipped_bytes_in_both_copies_pause_the_job_until_one_is_mended(job):
+    first, second = job.start(spares=0).working()
+    job.kill_everything()
+    shutil.copytree(job.scratch(first), job.directory / "good")
+    for name in first, second:
+        flip_bytes(job, name)
+    job.restart()
+    assert "damaged" in job.wait_for("paused")["reason"]
+    for path in (job.directory / "good").glob("*/*.copy"):
+        shutil.copy(path, job.scratch(first) / path.parent.name)
+    job.wait_for_recovery()
+    job.finish(may_pause=True)
+
+
+def test_a_scratch_directory_erased_under_a_running_node(integer_job):
+    job = integer_job.start()
+    with job.standing_still():
+        shutil.rmtree(job.scratch("m0"))
+    job.wait_for_recovery()
+    job.assert_two_copies()
+    job.finish()
+
+
+def fill(disk):
+    with pytest.raises(OSError) as caught, open(disk / "filler", "ab", buffering=0) as file:
+        while True:
+            file.write(bytes(1 << 20))
+    assert caught.value.errno == errno.ENOSPC
+
+
+@pytest.mark.parametrize("spares", [0, 1])
+def test_a_full_disk(job, namespaces, spares):
+    disk = namespaces.small_disk("m0", job.scratch("m0"), megabytes=48)
+    worker = job.start(spares=spares, namespaces=namespaces).worker(3)
+    with job.standing_still():
+        fill(disk)
+        job.kill_process(worker)  # A new epoch needs new files.
+    if spares == 0:
+        assert "No space left" in job.wait_for("paused")["reason"]
+        saved = job.events("saved")[-1]["iteration"]
+        held = job.verify("m0")["checkpoints"]
+        assert any(one["iteration"] >= saved and len(one["tiles"]) == 12 for one in held)
+        (disk / "filler").unlink()
+    job.wait_for_recovery()
+    wait_until(lambda: ("m0" in job.working()) == (spares == 0), "the right machines to work")
+    job.finish(may_pause=spares == 0)

@@ -1,0 +1,47 @@
+"""Cuts between network namespaces. Those that are not mended last until the job has finished."""
+
+import pytest
+
+from support import wait_until
+
+
+@pytest.mark.parametrize("role", ["coordinator", "follower"])
+def test_a_machine_cut_off_both_ways_and_joined_again(job, namespaces, role):
+    job.start(namespaces=namespaces)
+    namespaces.isolate(job.coordinator() if role == "coordinator" else job.followers()[0])
+    job.wait_for_recovery()
+    namespaces.mend()
+    wait_until(lambda: len(job.machines()) == 3, "the machine to come back as a spare")
+    job.finish()
+
+
+@pytest.mark.parametrize("role", ["coordinator", "follower"])
+def test_a_machine_that_can_send_but_not_hear(job, namespaces, role):
+    job.start(namespaces=namespaces)
+    namespaces.deafen(job.coordinator() if role == "coordinator" else job.followers()[0])
+    job.wait_for_recovery()
+    job.finish()
+
+
+@pytest.mark.parametrize("ends", ["coordinator", "followers"])
+def test_a_cut_between_just_two_machines(job, namespaces, ends):
+    job.start(machines=3, processes=6, namespaces=namespaces)
+    one, other = job.followers()[:2]
+    if ends == "coordinator":
+        other = job.coordinator()
+    namespaces.deafen(one, to=other)
+    namespaces.deafen(other, to=one)
+    job.wait_for_recovery()
+    assert not {one, other} <= set(job.working())
+    job.finish()
+
+
+def test_no_side_has_a_majority_until_the_network_is_mended(job, namespaces):
+    job.start(namespaces=namespaces)
+    names = list(job.nodes)
+    for one, other in zip(names, names[1:] + names[:1]):
+        namespaces.deafen(one, to=other)
+    job.wait_for("paused")
+    namespaces.mend()
+    job.wait_for_recovery()
+    job.finish(may_pause=True)

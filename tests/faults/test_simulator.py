@@ -1,0 +1,90 @@
+"""The seeded simulator finds nothing in the protocol, and does find bugs that are planted in it."""
+
+import json
+import shlex
+import subprocess
+
+import pytest
+
+from support import ROOT, TESSEL
+
+BUILD = TESSEL.parents[1]
+SIMULATOR = BUILD / "bin" / "tessel-simulator"
+
+# The file, its right text, the wrong text, and what the referee must say.
+PLANTED = {
+    "announcing after one copy": (
+        "member.cpp",
+        "awaited_copies_ = {roster_.tiles_of(seat_), roster_.guarded_by(seat_)};",
+        "awaited_copies_ = {roster_.tiles_of(seat_)};",
+        "before it was on two machines",
+    ),
+    "both copies on one machine": (
+        "choice.cpp",
+        "kernels.insert(one.profile->kernel).second && ",
+        "",
+        "before it was on two machines",
+    ),
+    "no epoch fence": (
+        "member.cpp",
+        "if (order.epoch != pledge_.promised) return;",
+        "",
+        "before it was on two machines",
+    ),
+    "no 50-iteration wait": (
+        "pacing.cpp",
+        "return iteration >= saved + max_unsaved_iterations;",
+        "return iteration < 0;",
+        "ran with only",
+    ),
+    "announcing before the record is synced": (
+        "conductor.cpp",
+        "if (!last_commit_) commit(all->iteration);",
+        "commit(all->iteration), release(*all);",
+        "had its record",
+    ),
+    "going on without a majority": (
+        "choice.cpp",
+        "2 * counted + now.watched > council.size()",
+        "counted > 0",
+        "although",
+    ),
+}
+
+
+def simulate(program, first, count):
+    return subprocess.run([program, str(first), str(count)], capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("first", range(0, 10_000, 2_500))
+def test_no_schedule_breaks_a_promise(first):
+    done = simulate(SIMULATOR, first, 2_500)
+    assert done.returncode == 0, f"{done.stdout}{done.stderr}Replay one with: {SIMULATOR} SEED"
+
+
+def test_a_seed_replays_exactly():
+    first, second = (subprocess.run([SIMULATOR, "42"], capture_output=True, check=True) for _ in range(2))
+    assert b"FAULT" in first.stdout and first.stdout == second.stdout
+
+
+def build_with(directory, name, text):
+    """The simulator with one file of the protocol replaced. Its object goes before the library's."""
+    commands = json.loads((BUILD / "compile_commands.json").read_text())
+    compiler, *flags = shlex.split(next(one for one in commands if one["file"].endswith(f"protocol/{name}"))["command"])
+    flags = [flag for flag in flags[: flags.index("-o")] if flag != "-Werror"]
+    (directory / name).write_text(text)
+    main = BUILD / "src/simulator/CMakeFiles/tessel-simulator.dir/main.cpp.o"
+    components = "simulator", "protocol", "checkpoint", "collectives", "base"
+    libraries = [BUILD / "src" / one / f"libtessel_{one}.a" for one in components]
+    words = [compiler, *flags, "-O1", directory / name, main, *libraries, "-lfmt", "-lxxhash"]
+    subprocess.run([*words, "-o", directory / "planted"], check=True, cwd=BUILD)
+    return directory / "planted"
+
+
+@pytest.mark.parametrize("bug", PLANTED)
+def test_a_planted_bug_is_caught(tmp_path, bug):
+    name, right, wrong, complaint = PLANTED[bug]
+    text = (ROOT / "src" / "protocol" / name).read_text()
+    assert text.count(right) == 1
+    planted = build_with(tmp_path, name, text.replace(right, wrong))
+    assert any(complaint in simulate(planted, first, 500).stdout for first in range(0, 10_000, 500))
