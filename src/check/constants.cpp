@@ -12,9 +12,10 @@ using Constant = std::optional<std::int64_t>;
 /// For a parameter that has no value yet. Large enough that `n / 4` is still a valid length.
 constexpr std::int64_t kPlaceholder = 16;
 
-Constant setting_of(const Context& context, VariableId variable) {
+Constant setting_of(Context& context, VariableId variable) {
   const tree::Variable& declared = context.program.variables[variable];
   if (!context.settings || !context.settings->contains(declared.name)) return std::nullopt;
+  context.program.fixed_settings[declared.name] = context.settings->at(declared.name);
   return from_bytes<std::int64_t>(
       parse_value(declared.name, Type::integer(), context.settings->at(declared.name)).data());
 }

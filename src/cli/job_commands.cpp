@@ -3,7 +3,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <fstream>
 #include "base/file.h"
+
+#include "base/version.h"
 #include "checkpoint/verify.h"
 #include "cli/program.h"
 #include "launch/status.h"
@@ -32,10 +35,19 @@ std::string node_name(const NodeOptions& options) {
   return slurm_name ? slurm_name : net::host_name();
 }
 
+void require_same_build(const std::string& job_directory, const std::string& name) {
+  std::string wanted;
+  std::getline(std::ifstream(job_directory + "/keys/version"), wanted);
+  if (wanted.empty() || wanted == version()) return;
+  throw UserError(fmt::format("the job is run by Tessel {}, but {} has {}; install the same build",
+                              wanted, name, version()));
+}
+
 }  // namespace
 
 ExitStatus run_node(const NodeOptions& options) {
   const std::string name = node_name(options);
+  require_same_build(options.job_directory, name);
   std::string scratch = options.scratch.empty() ? default_scratch() : options.scratch;
   if (const auto mark = scratch.rfind("%n"); mark != std::string::npos)
     scratch.replace(mark, 2, name);

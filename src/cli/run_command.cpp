@@ -109,9 +109,9 @@ launch::Ending compile_and_run(RunOptions& options, const tree::Program& program
   launch::Request& request = options.request;
   const Launcher launcher = request.machines.launcher;
   const bool here = launcher == Launcher::none || launcher == Launcher::simulated;
-  request.job.executable =
-      compiler::build(compiler::compile(program, {.fuse = !options.program.no_fusion}),
-                      here ? compiler::Processors::this_machine : compiler::Processors::any);
+  request.job.executable = compiler::compile_and_build(
+      program, {.fuse = !options.program.no_fusion},
+      here ? compiler::Processors::this_machine : compiler::Processors::any);
   return launch::run(request);
 }
 

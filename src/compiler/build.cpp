@@ -8,10 +8,12 @@
 #include <future>
 
 #include "base/embedded.h"
+#include "base/encoding.h"
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/hash.h"
 #include "base/process.h"
+#include "base/version.h"
 #include "compiler/compiler.h"
 
 namespace tessel {
@@ -88,6 +90,34 @@ void write_cached(const fs::path& path, const std::string& object) try {
   write_file_atomically(path, object + checksum(object), Durability::cached);
 } catch (const std::runtime_error&) {
   // A cache that cannot be written only costs time.
+}
+
+/// A cached plan. Its kernels are cached apart, since many builds of Tessel may share them.
+struct CachedPlan {
+  std::string plan;
+  std::map<std::string, std::string> kernel_files;  // By level.
+  TESSEL_FIELDS(plan, kernel_files)
+};
+
+std::string plan_name(const tree::Program& program, Options options, const Words& levels) {
+  Words parts = levels;
+  parts.insert(parts.end(),
+               {version(), encoding::encode(options), encoding::encode(program.fixed_settings)});
+  for (const SourceFile& file : program.sources) parts.insert(parts.end(), {file.name, file.text});
+  const std::string all = encoding::encode(parts);
+  return fmt::format("{:016x}{:016x}.plan", hash_text(all, 0), hash_text(all, 1));
+}
+
+std::optional<job::Executable> read_cached_plan(const fs::path& path) {
+  const auto cached = encoding::decode<CachedPlan>(read_cached(path).value_or(""));
+  if (!cached) return std::nullopt;
+  job::Executable executable{cached->plan};
+  for (const auto& [level, file] : cached->kernel_files) {
+    auto object = read_cached(path.parent_path() / file);
+    if (!object) return std::nullopt;
+    executable.kernels[level] = std::move(*object);
+  }
+  return executable;
 }
 
 std::size_t usable_cores() {
@@ -195,6 +225,23 @@ job::Executable build(const Compiled& compiled, Processors processors) {
     const std::string& object = executable.kernels[level] = built.get();
     if (!cache.empty()) write_cached(cache / cache_name(compiled.source, level), object);
   }
+  return executable;
+}
+
+job::Executable compile_and_build(const tree::Program& program, Options options,
+                                  Processors processors) {
+  const fs::path cache = cache_folder();
+  if (cache.empty()) return build(compile(program, options), processors);
+  const Words levels = levels_for(processors);
+  const fs::path path = cache / plan_name(program, options, levels);
+  if (auto cached = read_cached_plan(path)) return std::move(*cached);
+
+  const Compiled compiled = compile(program, options);
+  job::Executable executable = build(compiled, processors);
+  CachedPlan entry{executable.plan};
+  for (const std::string& level : levels)
+    entry.kernel_files[level] = cache_name(compiled.source, level);
+  write_cached(path, encoding::encode(entry));
   return executable;
 }
 

@@ -10,6 +10,7 @@ namespace tessel::compiler {
 
 struct Options {
   bool fuse = true;  // Changes the speed, and no bit of any result.
+  TESSEL_FIELDS(fuse)
 };
 
 struct Compiled {
@@ -25,6 +26,10 @@ enum class Processors { this_machine, any };
 /// Builds the kernels with the system's C++ compiler, or finds them in the cache: the folder
 /// $TESSEL_CACHE, by default ~/.cache/tessel.
 job::Executable build(const Compiled& compiled, Processors processors);
+
+/// Does both, or finds the plan in the cache too, which spares a short job the passes' time.
+job::Executable compile_and_build(const tree::Program& program, Options options,
+                                  Processors processors);
 
 /// What was fused, what is stored how, and what communicates, by source line.
 std::string explain(const Compiled& compiled);

@@ -70,6 +70,7 @@ class Keeper {
     } else {
       fleet_.start(node_commands(request_));
     }
+    if (request_.saves()) record_.sync();  // While the nodes start. They get no job before it ends.
     timers_ = {loop_.every(100ms, [this] { obey(); }), loop_.every(1s, [this] { sync_log(); }),
                loop_.every(500ms, [this] { leave_if_useless(); })};
   }
@@ -138,7 +139,8 @@ class Keeper {
     background_.run([this]() -> net::Callback {
       return [this, alive = node::ask_status(record_.directory()).has_value()] {
         asking_ = false;
-        if (!alive) end({ExitStatus::try_later, "every machine was lost; the same command resumes"});
+        if (!alive)
+          end({ExitStatus::try_later, "every machine was lost; the same command resumes"});
       };
     });
   }
@@ -196,7 +198,8 @@ void leave_terminal(const Record& record, std::initializer_list<int> kept) {
   ::prctl(PR_SET_NAME, "tessel-keeper");
   for (const int number : {SIGINT, SIGHUP, SIGPIPE, SIGUSR1}) std::signal(number, SIG_IGN);
   std::filesystem::create_directories(record.node_logs());
-  const int log = ::open((record.node_logs() / "keeper.log").c_str(), O_RDWR | O_CREAT | O_APPEND, 0600);
+  const int log =
+      ::open((record.node_logs() / "keeper.log").c_str(), O_RDWR | O_CREAT | O_APPEND, 0600);
   for (int fd = 0; fd <= STDERR_FILENO; ++fd) ::dup2(log, fd);
   for (int fd = STDERR_FILENO + 1; fd < std::max(kept); ++fd) {
     if (std::ranges::count(kept, fd) == 0) ::close(fd);

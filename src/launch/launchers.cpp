@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstdlib>
 
-
 #include "base/file.h"
 
 namespace tessel::launch {
@@ -15,7 +14,8 @@ namespace fs = std::filesystem;
 using Words = std::vector<std::string>;
 
 std::string for_shell(const std::string& word) {
-  constexpr char plain[] = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789%+,-./:=_";
+  constexpr char plain[] =
+      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789%+,-./:=_";
   if (!word.empty() && word.find_first_not_of(plain) == std::string::npos) return word;
   std::string text = "'";
   for (const char letter : word) text += letter == '\'' ? "'\\''" : std::string(1, letter);
@@ -64,11 +64,12 @@ std::string remote_script(const Request& request, const std::string& name) {
       "trap 'rm -rf \"$job\"' EXIT\n",
       for_shell(directory), for_shell(read_file(directory / "keys" / "job.pem")));
   for (const char* file : {"keys/authority.pem", "keys/authority.key", "keys/job.pem",
-                           "keys/job.key", "addresses/client"}) {
-    script += fmt::format("printf %s {} > \"$job/{}\"\n", for_shell(read_file(directory / file)), file);
+                           "keys/job.key", "keys/version", "addresses/client"}) {
+    script +=
+        fmt::format("printf %s {} > \"$job/{}\"\n", for_shell(read_file(directory / file)), file);
   }
-  return script + fmt::format("fi\n{} node --join \"$job\" {} < /dev/null\n", for_shell(own_program()),
-                              shell_line(node_options(request, name)));
+  return script + fmt::format("fi\n{} node --join \"$job\" {} < /dev/null\n",
+                              for_shell(own_program()), shell_line(node_options(request, name)));
 }
 
 NodeCommand ssh_command(const Request& request, std::size_t index) {

@@ -6,8 +6,11 @@
 
 namespace tessel::job {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepProfile, kind, file, lines, source, calls, mean_s, max_s, waiting_s, messages, sent_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, iterations, rounds, setup_s, solve_s, sent_bytes, max_received_bytes, peak_memory_bytes, nonzero_imbalance, steps, busy_s, outputs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepProfile, kind, file, lines, source, calls, mean_s, max_s,
+                                   waiting_s, messages, sent_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, iterations, rounds, setup_s, solve_s, sent_bytes,
+                                   max_received_bytes, peak_memory_bytes, nonzero_imbalance, steps,
+                                   busy_s, outputs)
 
 }  // namespace tessel::job
 
@@ -62,13 +65,28 @@ std::optional<Json> Record::description() const {
   return description;
 }
 
-void Record::describe(const Json& description, Durability durability) const {
+void Record::sync() const {
+  for (const auto& key : fs::directory_iterator(directory_ / "keys")) {
+    FileDescriptor::open(key.path(), O_RDONLY).sync();
+  }
+  FileDescriptor::open(directory_ / "job.json", O_RDONLY).sync();
+  for (const fs::path& folder : {directory_ / "keys", directory_, directory_.parent_path()}) {
+    if (::access(folder.c_str(), R_OK) == 0) sync_directory(folder);
+  }
+}
+
+void Record::describe(const Json& description) const {
+  // A new one waits for `sync`, but replacing an old one must never leave an empty file.
+  const auto durability =
+      fs::exists(directory_ / "job.json") ? Durability::synced : Durability::cached;
   write_file_atomically(directory_ / "job.json",
                         description.dump(2, ' ', false, Json::error_handler_t::replace) + "\n",
                         durability);
 }
 
-std::optional<RunState> Record::state() const { return read_json<RunState>(directory_ / "state.json"); }
+std::optional<RunState> Record::state() const {
+  return read_json<RunState>(directory_ / "state.json");
+}
 
 void Record::set_state(const RunState& state) const {
   write_file_atomically(directory_ / "state.json", to_line(nlohmann::json(state)),
@@ -80,12 +98,13 @@ std::optional<job::Summary> Record::summary() const {
 }
 
 void Record::set_summary(const job::Summary& summary) const {
-  write_file_atomically(directory_ / "summary.json", to_line(nlohmann::json(summary)), Durability::cached);
+  write_file_atomically(directory_ / "summary.json", to_line(nlohmann::json(summary)),
+                        Durability::cached);
 }
 
 void Record::clear() const {
-  for (const fs::path& path :
-       {log(), log_length(), events(), directory_ / "state.json", directory_ / "summary.json"}) {
+  for (const fs::path& path : {log(), log_length(), events(), directory_ / "state.json",
+                               directory_ / "summary.json", directory_ / "job.json"}) {
     fs::remove(path);
   }
 }

@@ -1,6 +1,7 @@
 // What `tessel run` keeps in a job's directory, beside the files of node/job_directory.h:
 //
 //   job.json       what the job is, so that a changed one is refused
+//   keys/version   the build of Tessel that every node must be
 //   program.tsl    a copy of the program, for the report
 //   log            every printed line, once
 //   log.length     how many of its lines, and bytes, are synced
@@ -49,13 +50,15 @@ class Record {
   std::filesystem::path node_logs() const { return directory_ / "nodes"; }
 
   std::optional<Json> description() const;
-  void describe(const Json& description, Durability durability) const;
+  void describe(const Json& description) const;
+  /// Makes the description and the keys survive a power cut. No checkpoint may be saved before.
+  void sync() const;
   std::optional<RunState> state() const;
   void set_state(const RunState& state) const;
   std::optional<job::Summary> summary() const;
   void set_summary(const job::Summary& summary) const;
 
-  /// Forgets what earlier runs printed and did.
+  /// Forgets the job, and what its runs printed and did.
   void clear() const;
 
   /// A lock lasts while any process has its descriptor. It is empty if there is a keeper already.

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/version.h"
 #include "launch/follower.h"
 #include "launch/identity.h"
 #include "launch/keeper.h"
@@ -46,9 +47,14 @@ void prepare(Request& request, const Record& record) {
   // Whatever is left of a finished job will do, since running it again cannot lose anything.
   if (const auto state = record.state()) request.accept_older |= state->state == "finished";
   record.take_order();
-  if (request.machines.launcher != Launcher::none) net::make_keys(record.directory() / "keys");
-  record.describe(describe(request), request.saves() ? Durability::synced : Durability::cached);
-  write_file_atomically(record.directory() / "program.tsl", request.program_text, Durability::cached);
+  if (request.machines.launcher != Launcher::none) {
+    const fs::path keys = record.directory() / "keys";
+    net::make_keys(keys);
+    write_file_atomically(keys / "version", version(), Durability::cached);
+  }
+  record.describe(describe(request));
+  write_file_atomically(record.directory() / "program.tsl", request.program_text,
+                        Durability::cached);
 }
 
 /// Returns the keeper's lock, or nothing if there is a keeper at work.
@@ -66,8 +72,9 @@ FileDescriptor lock_unless_running(const Record& record) {
 void check_attachment(Request& request, const Json& running) {
   settle(request, running);
   if (running.at("processes") == request.job.processes) return;
-  throw Refusal(fmt::format("the job is running on {} processes; to resize it, first: tessel stop {}",
-                            running.at("processes").dump(), request.job_directory.string()));
+  throw Refusal(
+      fmt::format("the job is running on {} processes; to resize it, first: tessel stop {}",
+                  running.at("processes").dump(), request.job_directory.string()));
 }
 
 Ending run_in_directory(Request& request) {
@@ -78,7 +85,8 @@ Ending run_in_directory(Request& request) {
   for (int keepers = 0; keepers < most_keepers; ++keepers) {
     FileDescriptor lock = lock_unless_running(record), keeper;
     if (lock && follower && request.machines.launcher == Launcher::none) {
-      return {ExitStatus::try_later, "the command that ran the job was killed, and the job with it"};
+      return {ExitStatus::try_later,
+              "the command that ran the job was killed, and the job with it"};
     }
     lock ? prepare(request, record) : check_attachment(request, record.description().value());
     if (lock && request.machines.launcher == Launcher::none) return run_locally(request);

@@ -4,6 +4,8 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
+
 #include "base/file.h"
 #include "net/openssl.h"
 
@@ -15,6 +17,8 @@ using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
 using Certificate = Owned<X509, X509_free>;
 using Bio = Owned<BIO, BIO_free>;
 using Extensions = std::vector<std::pair<int, std::string>>;
+
+constexpr const char* key_files[] = {"authority.pem", "authority.key", "job.pem", "job.key"};
 
 struct Identity {
   Key key;
@@ -64,20 +68,19 @@ Identity make_member(const Identity& authority, const std::vector<std::string>& 
   return make_identity("Tessel member", extensions, &authority);
 }
 
-void write_pem(const fs::path& path, Durability durability, auto write) {
+void write_pem(const fs::path& path, auto write) {
   const Bio memory(BIO_new(BIO_s_mem()));
   require(memory && write(memory.get()), "encode " + path.string());
   char* text = nullptr;
   const long size = BIO_get_mem_data(memory.get(), &text);
-  write_file_atomically(path, std::string_view(text, size), durability, 0600);
+  write_file_atomically(path, std::string_view(text, size), Durability::cached, 0600);
 }
 
-void save(const Identity& identity, const fs::path& certificate, const fs::path& key,
-          Durability durability) {
-  write_pem(key, durability, [&](BIO* out) {
+void save(const Identity& identity, const fs::path& certificate, const fs::path& key) {
+  write_pem(key, [&](BIO* out) {
     return PEM_write_bio_PrivateKey(out, identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
-  write_pem(certificate, durability,
+  write_pem(certificate,
             [&](BIO* out) { return PEM_write_bio_X509(out, identity.certificate.get()); });
 }
 
@@ -101,15 +104,17 @@ void make_private_directory(const fs::path& directory) {
 }  // namespace
 
 void make_keys(const fs::path& directory) {
-  if (fs::exists(directory / "job.pem")) return;  // It is written last.
+  const auto is_there = [&](const char* name) {  // A power cut may have left it empty.
+    return fs::exists(directory / name) && !fs::is_empty(directory / name);
+  };
+  if (std::ranges::all_of(key_files, is_there)) return;
   make_private_directory(directory);
   const Identity authority = make_identity(
       "Tessel job " + unique_suffix(),
       {{NID_basic_constraints, "critical,CA:TRUE"}, {NID_key_usage, "critical,keyCertSign"}},
       nullptr);
-  save(authority, directory / "authority.pem", directory / "authority.key", Durability::synced);
-  save(make_member(authority, {}), directory / "job.pem", directory / "job.key",
-       Durability::synced);
+  save(authority, directory / "authority.pem", directory / "authority.key");
+  save(make_member(authority, {}), directory / "job.pem", directory / "job.key");
 }
 
 Credentials credentials_in(const fs::path& directory) {
@@ -117,7 +122,7 @@ Credentials credentials_in(const fs::path& directory) {
     constexpr auto others = fs::perms::group_all | fs::perms::others_all;
     return (fs::status(path).permissions() & others) != fs::perms::none;
   };
-  for (const char* name : {"authority.pem", "authority.key", "job.pem", "job.key"}) {
+  for (const char* name : key_files) {
     const fs::path file = directory / name;
     std::error_code error;
     if (!fs::exists(file, error)) {
@@ -136,8 +141,7 @@ Credentials issue_credentials(const fs::path& keys, const std::vector<std::strin
                               const fs::path& directory) {
   make_private_directory(directory);
   Credentials issued{keys / "authority.pem", directory / "member.pem", directory / "member.key"};
-  save(make_member(load_authority(keys), hosts), issued.certificate, issued.key,
-       Durability::cached);
+  save(make_member(load_authority(keys), hosts), issued.certificate, issued.key);
   return issued;
 }
 

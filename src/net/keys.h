@@ -13,7 +13,7 @@ struct Credentials {
 };
 
 /// Makes a new certificate authority and a certificate signed by it, in a directory that only this
-/// user can read. Keys that are already there are kept.
+/// user can read. Keys that are already there are kept. They are not yet synced.
 void make_keys(const std::filesystem::path& directory);
 
 /// The credentials that `make_keys` left. Throws a UserError if they are missing or others can

@@ -41,9 +41,14 @@ std::vector<std::vector<int>> read_cores() {
   return cores;
 }
 
+const std::vector<std::vector<int>>& host_cores() {
+  static const std::vector<std::vector<int>> cores = read_cores();
+  return cores;
+}
+
 /// Hardware threads in the order in which `wanted` of them are best taken.
 std::vector<int> candidates(int wanted) {
-  static const std::vector<std::vector<int>> cores = read_cores();
+  const std::vector<std::vector<int>>& cores = host_cores();
   const int depth = cores.empty() ? 0 : (wanted - 1) / std::ssize(cores) + 1;
   std::vector<int> best, rest;
   for (const std::vector<int>& core : cores) {
@@ -83,6 +88,8 @@ CoreClaim claim_cores(const CoreRequest& request) {
   }
   return claim;
 }
+
+void survey_cores() { host_cores(); }
 
 int usable_cores() {
   const cpu_set_t allowed = allowed_threads();

@@ -24,6 +24,9 @@ struct CoreClaim {
 /// Drop an earlier claim before asking again.
 CoreClaim claim_cores(const CoreRequest& request);
 
+/// Spares the first claim a few milliseconds. Any thread may call it.
+void survey_cores();
+
 /// How many hardware threads this process may run on.
 int usable_cores();
 

@@ -178,6 +178,7 @@ ExitStatus run(const NodeOptions& given) {
   allow_many_descriptors();
   for (int ignored : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(ignored, SIG_IGN);
   Zygote zygote(run_worker);
+  const std::jthread survey(survey_cores);
   return Node(options, zygote).run();
 }
 

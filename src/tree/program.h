@@ -1,6 +1,7 @@
 // A checked program: what the checker makes, the interpreter runs and the compiler lowers.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <variant>
 
@@ -199,6 +200,8 @@ struct Program {
   std::vector<Extern> externs;
   std::vector<Parameter> parameters;
   Block main;
+  /// The launch settings that the checker looked at. With `sources` they decide all the rest.
+  std::map<std::string, std::string> fixed_settings;
 };
 
 }  // namespace tessel::tree

@@ -68,3 +68,10 @@ def test_a_directory_without_a_job_is_a_mistake(tessel, command):
 def test_help_has_examples(tessel):
     assert "tessel run solver.tsl" in tessel("--help").stdout
     assert tessel("--version").stdout.startswith("tessel ")
+
+
+def test_a_cached_plan_follows_the_parameters_that_size_small_arrays(tessel):
+    program = tessel.write('param k = 1\nvar a: [0..5] int\n[i in 0..5] a = i\nprint "{top_k(k)(a)}"\n')
+    printed = [tessel("run", program, "--set", f"k={k}").stdout for k in (2, 3, 2)]
+    assert printed == [tessel("run", program, "--set", f"k={k}", "--interpret").stdout for k in (2, 3, 2)]
+    assert printed[0] != printed[1]

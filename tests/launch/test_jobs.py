@@ -153,3 +153,9 @@ def test_scratch_that_is_only_memory_needs_consent(tessel, persistent, tmp_path)
         shutil.rmtree(scratch, ignore_errors=True)
     assert "power" in result.stderr
     persistent.check(result)
+
+
+def test_a_node_of_another_build_is_refused(tessel, persistent):
+    tessel(*persistent.command(*TWO, pause=0))
+    tessel.write("0.0.1 (build 0)", "job/keys/version")
+    assert "same build" in tessel("node", "--join", "job", "--scratch", "scratch", status=1).stderr
