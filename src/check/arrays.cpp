@@ -30,6 +30,14 @@ Region lasting_region(const Context& context, const Region& region, ArrayId arra
   return lasting;
 }
 
+/// Whether a read's subscripts may have been translated from another shape's.
+bool is_reshaped(const Context& context, const Syntax& read) {
+  if (read.kind == Kind::subscript || read.is(Kind::binary, "@")) return is_reshaped(context, read.operands[0]);
+  const Symbol* symbol = read.kind == Kind::name ? find_symbol(context, read.text, Wanted::anything) : nullptr;
+  const ArrayView* view = symbol ? std::get_if<ArrayView>(&symbol->entity) : nullptr;
+  return !symbol || (view && view->shape);
+}
+
 BorderRule border_like(Context& context, const Syntax& model, const Type& element) {
   const ArrayView array = as_array(context, check_entity(context, model), model.span);
   BorderRule border = context.arrays[array.id].border;
@@ -151,7 +159,7 @@ Expr check_shift(Context& context, const Syntax& written) {
   const Syntax& shifted = written.operands[0];
   const Entity entity = check_entity(context, shifted);
   const Expr* earlier = std::get_if<Expr>(&entity);
-  const bool again = earlier && earlier->op == Op::element;
+  const bool again = earlier && earlier->op == Op::element && !is_reshaped(context, shifted);
   const ArrayView array =
       again ? ArrayView{ArrayId(earlier->id)} : as_array(context, entity, shifted.span);
   std::vector<Expr> subscripts =

@@ -12,9 +12,9 @@ constexpr std::array<std::string_view, 21> kKeywords = {
     "and",   "assert", "break", "continue", "else", "false", "fn",
     "for",   "if",     "in",    "iterate",  "let",  "not",   "or",
     "print", "return", "then",  "true",     "var",  "where", "while"};
-constexpr std::array<std::string_view, 17> kPairs = {
+constexpr std::array<std::string_view, 18> kPairs = {
     "..", "->", "==", "!=", "<=", ">=", "<<", ">>", "+=",
-    "-=", "*=", "/=", "%=", "&&", "||", "**", ":="};
+    "-=", "*=", "/=", "%=", "&&", "||", "**", ":=", "/*"};
 constexpr std::string_view kSingles = "()[]{},;:.=<>+-*/%^@?&|!";
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
