@@ -32,8 +32,10 @@ Region lasting_region(const Context& context, const Region& region, ArrayId arra
 
 /// Whether a read's subscripts may have been translated from another shape's.
 bool is_reshaped(const Context& context, const Syntax& read) {
-  if (read.kind == Kind::subscript || read.is(Kind::binary, "@")) return is_reshaped(context, read.operands[0]);
-  const Symbol* symbol = read.kind == Kind::name ? find_symbol(context, read.text, Wanted::anything) : nullptr;
+  if (read.kind == Kind::subscript || read.is(Kind::binary, "@"))
+    return is_reshaped(context, read.operands[0]);
+  const Symbol* symbol =
+      read.kind == Kind::name ? find_symbol(context, read.text, Wanted::anything) : nullptr;
   const ArrayView* view = symbol ? std::get_if<ArrayView>(&symbol->entity) : nullptr;
   return !symbol || (view && view->shape);
 }

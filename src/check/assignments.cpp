@@ -159,17 +159,21 @@ void collect_targets(Context& context, const Syntax& written, std::vector<Expr>&
 
 /// All values are read before any target is written. A value is copied only if that requires it,
 /// so `(previous, current) = (current, next)` on arrays costs two sweeps and no more.
-Expr hold_where_needed(Context& context, const Syntax& written, const std::vector<Expr>& targets, Expr value) {
-  auto is_plain = [](const Syntax& target) { return target.kind == Kind::name && target.text != "_"; };
+Expr hold_where_needed(Context& context, const Syntax& written, const std::vector<Expr>& targets,
+                       Expr value) {
+  auto is_plain = [](const Syntax& target) {
+    return target.kind == Kind::name && target.text != "_";
+  };
   auto is_element = [](const Expr& target) { return target.op == Op::element; };
-  if (value.op != Op::make_tuple || value.operands.size() != targets.size() || !std::ranges::all_of(written.operands, is_plain) ||
-      !std::ranges::all_of(targets, is_element))
+  if (value.op != Op::make_tuple || value.operands.size() != targets.size() ||
+      !std::ranges::all_of(written.operands, is_plain) || !std::ranges::all_of(targets, is_element))
     return hold(context, std::move(value));
   for (std::size_t i = 1; i < targets.size(); ++i) {
     std::set<ArrayId> read;
     add_arrays_read(value.operands[i], read);
     auto overwrites = [&](const Expr& earlier) { return read.contains(ArrayId(earlier.id)); };
-    if (std::any_of(targets.begin(), targets.begin() + i, overwrites)) value.operands[i] = hold(context, std::move(value.operands[i]));
+    if (std::any_of(targets.begin(), targets.begin() + i, overwrites))
+      value.operands[i] = hold(context, std::move(value.operands[i]));
   }
   return value;
 }
@@ -207,7 +211,8 @@ void check_assign(Context& context, const syntax::Assign& statement, Span span) 
   collect_targets(context, statement.target, targets);
   if (frame && !(*frame)->region) frame.reset();
   Expr value = check_value(context, statement.value);
-  if (statement.target.kind == Kind::tuple) value = hold_where_needed(context, statement.target, targets, std::move(value));
+  if (statement.target.kind == Kind::tuple)
+    value = hold_where_needed(context, statement.target, targets, std::move(value));
   std::span<Expr> rest = targets;
   assign_parts(context, statement.target, rest, statement.operation, std::move(value), span);
 }

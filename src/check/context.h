@@ -105,6 +105,7 @@ struct Routine {
   std::optional<Result> result;  // Unknown until the first `return`, if it was not declared.
   std::optional<Region> result_region;
   ArrayId first_array;  // Earlier arrays are not its own.
+  bool is_step = false;
   int loops = 0;
   bool under_mask = false;  // Inside an `if` that differs from element to element.
 };

@@ -106,14 +106,12 @@ void check_call(const Context& context, const tree::Call& call, const Footprint&
 std::optional<Effect> find_effect(const Context& context, const tree::Block& block,
                                   VariableId first_own) {
   std::optional<Effect> first;
-  auto distributed = [](const Expr& expr) {
-    return expr.op == Op::element || expr.op == Op::reduce || expr.op == Op::region_of;
-  };
+
   for_each_statement(block, [&](const tree::Stmt& statement) {
     if (std::string doing = effect_of(context, statement, first_own); !first && !doing.empty())
       first = {statement.span, std::move(doing)};
     for_each_expr(statement, [&](const Expr& expr) {
-      if (const Expr* found = first ? nullptr : find_expr(expr, distributed))
+      if (const Expr* found = first ? nullptr : find_expr(expr, is_distributed))
         first = {found->op == Op::region_of ? statement.span : found->span,
                  found->op == Op::reduce ? "reduces over a region" : "uses a distributed array"};
     });

@@ -15,6 +15,10 @@ struct Effect {
 std::optional<Effect> find_effect(const Context& context, const tree::Block& block,
                                   VariableId first_own);
 
+inline bool is_distributed(const Expr& expr) {
+  return expr.op == Op::element || expr.op == Op::reduce || expr.op == Op::region_of;
+}
+
 void add_arrays_read(const Expr& expr, std::set<ArrayId>& arrays);
 
 /// The variable or element under any number of fields and subscripts.

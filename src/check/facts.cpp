@@ -63,7 +63,8 @@ VariableId new_variable(Context& context, const syntax::Name& name, Type type, O
       facts.numbers = numbers_of(context, *value);
       facts.bounds = bounds_of(context, *value);
     }
-    if ((type.is_integer() || type.kind == Type::Kind::region) && (origin == Origin::launch || node_count(*value) <= kLongestDefinition))
+    if ((type.is_integer() || type.kind == Type::Kind::region) &&
+        (origin == Origin::launch || node_count(*value) <= kLongestDefinition))
       facts.definition = *value;
   }
   context.variables.add(std::move(facts));

@@ -19,9 +19,11 @@ bool is_plain_let(const syntax::Stmt& statement) {
 
 /// A value that was passed or named has its type, even if it was written as a plain number.
 Expr fixed(Expr value) {
-  constexpr std::size_t kMostNodes = 2000;  // Also bounds its height, which later stages recurse on.
+  constexpr std::size_t kMostNodes =
+      2000;  // Also bounds its height, which later stages recurse on.
   if (node_count(value) > kMostNodes)
-    throw Mistake("too-complex", value.span, "this formula is too long to write out for each element")
+    throw Mistake("too-complex", value.span,
+                  "this formula is too long to write out for each element")
         .help("store some of its parts in arrays first");
   const Type type = value.type;
   return is_adaptable(value) && !integer_literal(value)

@@ -236,6 +236,11 @@ tree::Domain domain_of(const Frame& frame) {
   return {frame.indices, frame.region->box, frame.mask};
 }
 
+Expr index_seen(Context& context, const Frame& frame) {
+  std::vector<Expr> index = read_variables(context, frame.indices);
+  return index.size() == 1 ? index[0] : flatten(context, frame.region->box, std::move(index));
+}
+
 void add_mask(Frame& frame, Expr condition) {
   frame.mask = list(frame.mask.empty() ? std::move(condition)
                                        : both(std::move(frame.mask[0]), std::move(condition)));

@@ -18,6 +18,8 @@ bool declares_indices_or_mask(const Context& context, const Syntax& bracket);
 Region check_masked_region(Context& context, const Syntax& bracket);
 
 tree::Domain domain_of(const Frame& frame);
+/// What `accumulate` sees as `index`.
+Expr index_seen(Context& context, const Frame& frame);
 void add_mask(Frame& frame, Expr condition);
 
 /// The subscripts at which `array` is read when it has none.

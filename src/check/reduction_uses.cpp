@@ -3,13 +3,14 @@
 #include <algorithm>
 
 #include "check/builtins.h"
-#include "check/conversions.h"
+
 #include "check/expressions.h"
 #include "check/facts.h"
 #include "check/frames.h"
 #include "check/names.h"
 #include "check/reductions.h"
 #include "check/regions.h"
+#include "check/serial.h"
 
 namespace tessel::check {
 namespace {
@@ -36,10 +37,8 @@ Use take_apart(const Syntax& call) {
   return use;
 }
 
-Expr fold(Context& context, ReductionName reduction, const Frame& frame, Arguments arguments,
+Expr fold(Context& context, ReductionName reduction, const Frame& frame, const Binding& binding,
           Span span) {
-  const Binding binding =
-      bind_arguments(context, signature_of(reduction), std::move(arguments), span);
   tree::Reduce use{.reduction = instantiate(context, reduction, binding, span),
                    .domain = domain_of(frame)};
   const tree::Reduction& checked = context.program.reductions[use.reduction];
@@ -48,37 +47,43 @@ Expr fold(Context& context, ReductionName reduction, const Frame& frame, Argumen
         .push_back(std::move(value));
   for (const Expr& parameter : use.parameters)
     require_uniform(context, parameter, "a reduction's parameter");
-  if (checked.sees_index) {
-    std::vector<Expr> index = read_variables(context, frame.indices);
-    use.inputs.push_back(index.size() == 1 ? index[0]
-                                           : flatten(context, frame.region->box, std::move(index)));
-  }
+  if (checked.sees_index) use.inputs.push_back(index_seen(context, frame));
   return {.op = Op::reduce, .type = checked.result, .span = span, .reduce = {std::move(use)}};
 }
 
-/// `norm(v)` of a small array is a plain call, so it may be made for each element or in a step.
-std::optional<Expr> fold_small(Context& context, ReductionName reduction, Arguments arguments,
-                               Span span) {
-  std::vector<Expr> smalls;
+/// Without brackets or a distributed array, a reduction runs over the elements of small arrays.
+Expr fold_small(Context& context, ReductionName reduction, Frame& frame, Arguments arguments,
+                Span span) {
+  const std::string& name = reduction.syntax->name.text;
+  auto refuse = [&] {
+    throw Mistake("no-region", span, "`{}` has no region to run over", name)
+        .note(
+            "without brackets it runs over the first array that its inputs read without subscripts")
+        .help(fmt::format("name one, as in `{}[i in 0..n](...)`", name));
+  };
+  std::map<VariableId, Expr> smalls;  // Each is passed whole, so it is computed once.
   for (auto& input : std::span(arguments).subspan(reduction.syntax->parameters.size())) {
-    Expr* value = input ? std::get_if<Expr>(&input->entity) : nullptr;
-    if (!value || value->type.kind != Type::Kind::small ||
-        (!smalls.empty() && value->type.length != smalls[0].type.length))
-      return std::nullopt;
-    const VariableId element =
-        new_variable(context, {"", value->span}, value->type.fields[0], Origin::variable);
-    smalls.push_back(std::exchange(*value, read_variable(context, element)));
+    Expr* small = input ? std::get_if<Expr>(&input->entity) : nullptr;
+    if (!small || small->type.kind != Type::Kind::small) refuse();
+    const Expr length = integer(small->type.length);
+    if (!frame.region) close_frame(context, frame, Region::whole(range(integer(0), length)), span);
+    if (frame.region->box.operands[1].value != length.value)
+      throw Mistake("operand-types", span, "these small arrays have different lengths");
+    const VariableId stand_in =
+        new_variable(context, {"", small->span}, small->type, Origin::variable);
+    smalls[stand_in] = std::exchange(*small, element_of(read_variable(context, stand_in),
+                                                        read_variable(context, frame.indices[0])));
   }
-  if (smalls.empty()) return std::nullopt;
+  if (!frame.region) refuse();
   const Binding binding =
       bind_arguments(context, signature_of(reduction), std::move(arguments), span);
-  const tree::FunctionId id =
-      instantiate_serial(context, reduction, binding, smalls[0].type.length, span);
-  std::vector<Expr> values = values_of(binding);
-  const std::span inputs = std::span(values).last(smalls.size());
-  for (std::size_t i = 0; i < smalls.size(); ++i)
-    inputs[i] = convert(context, smalls[i], Type::small(inputs[i].type, smalls[i].type.length));
-  return make(Op::call, context.program.functions[id].result, std::move(values), id.value);
+  std::optional<Expr> call = fold_serially(context, reduction, frame, binding, span);
+  if (!call) refuse();
+  for (Expr& argument : call->operands)
+    if (auto small = smalls.find(VariableId(argument.id));
+        argument.op == Op::variable && small != smalls.end())
+      argument = std::move(small->second);
+  return std::move(*call);
 }
 
 /// A use, checked as if it were a fold.
@@ -88,7 +93,7 @@ struct Checked {
   std::optional<std::vector<Expr>> keys;
 };
 
-Checked check_use(Context& context, const Syntax& call) {
+Checked check_use(Context& context, const Syntax& call, Form form) {
   const Use use = take_apart(call);
   const Entity named = look_up(context, name_of(*use.name), Wanted::callable).entity;
   const ReductionName* reduction = std::get_if<ReductionName>(&named);
@@ -105,15 +110,14 @@ Checked check_use(Context& context, const Syntax& call) {
   for (auto& input :
        check_arguments(context, written.name, written.inputs, use.inputs, call.span, "input"))
     arguments.push_back(std::move(input));
-  if (auto call_on_small =
-          frame->region ? std::nullopt : fold_small(context, *reduction, arguments, call.span))
-    return {std::move(*call_on_small)};
   if (!frame->region)
-    throw Mistake("no-region", call.span, "`{}` has no region to run over", use.name->text)
-        .note(
-            "without brackets it runs over the first array that its inputs read without subscripts")
-        .help(fmt::format("name one, as in `{}[i in 0..n](...)`", use.name->text));
-  Checked checked{fold(context, *reduction, *frame, std::move(arguments), call.span)};
+    return {fold_small(context, *reduction, *frame, std::move(arguments), call.span)};
+  const Binding binding =
+      bind_arguments(context, signature_of(*reduction), std::move(arguments), call.span);
+  if (form == Form::fold && !key && is_serial(context, *frame, binding))
+    if (auto loop = fold_serially(context, *reduction, *frame, binding, call.span))
+      return {std::move(*loop)};
+  Checked checked{fold(context, *reduction, *frame, binding, call.span)};
   if (key) checked.keys = to_integers(context, check_value(context, *key), "a key");
   if (frame->doubtful_read && find_free_index(context, checked.fold))
     throw Mistake("ambiguous-index", *frame->doubtful_read,
@@ -181,7 +185,7 @@ bool is_reduction_use(const Context& context, const Syntax& call) {
 }
 
 Expr check_fold(Context& context, const Syntax& call) {
-  Checked checked = check_use(context, call);
+  Checked checked = check_use(context, call, Form::fold);
   return checked.keys ? check_keyed(context, std::move(checked), call.span)
                       : std::move(checked.fold);
 }
@@ -191,7 +195,7 @@ Expr check_scan(Context& context, const Syntax& scan) {
   if (call.kind != Kind::call || !is_reduction_use(context, call))
     throw Mistake("wrong-kind", call.span, "`scan` must be followed by a reduction")
         .help("as in `scan sum[Rays](e)`");
-  Checked checked = check_use(context, call);
+  Checked checked = check_use(context, call, Form::scan);
   if (checked.keys || !checked.frame.region)
     throw Mistake("misplaced", scan.span, "a scan runs over a region, without a key");
   if (context.frames.empty())
@@ -220,8 +224,11 @@ Expr check_scan(Context& context, const Syntax& scan) {
 
 Expr fold_with_library(Context& context, std::string_view name, const Frame& frame, Expr input,
                        Span span) {
-  return fold(context, std::get<ReductionName>(context.prelude->scope.find(name)->second.entity),
-              frame, {Whole{std::move(input), {}, span}}, span);
+  const auto reduction = std::get<ReductionName>(context.prelude->scope.find(name)->second.entity);
+  return fold(
+      context, reduction, frame,
+      bind_arguments(context, signature_of(reduction), {Whole{std::move(input), {}, span}}, span),
+      span);
 }
 
 void make_keyed(const Context& context, Expr& fold, std::vector<Expr> keys, const Frame& outer) {

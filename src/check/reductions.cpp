@@ -1,7 +1,5 @@
 #include "check/reductions.h"
 
-#include <algorithm>
-
 #include "check/effects.h"
 #include "check/facts.h"
 #include "check/functions.h"
@@ -104,7 +102,8 @@ class Steps {
   tree::Block check_step(const Step& step, std::optional<Result> result, VariableId first_own,
                          std::optional<VariableId> argument = std::nullopt) {
     Pushed scope(context_.names.scopes, context_.names.scopes.back());
-    Temporarily routine(context_.routine, {step.name.text, std::move(result)});
+    Temporarily routine(context_.routine,
+                        {.name = step.name.text, .result = std::move(result), .is_step = true});
     if (argument) declare_in_step(*step.argument, *argument);
     tree::Block block = check_body(context_, step.body, step.name.span);
     if (const auto effect = find_effect(context_, block, first_own))
@@ -159,23 +158,6 @@ class Steps {
   tree::Reduction checked_;
 };
 
-tree::Reduction check_steps(Context& context, ReductionName reduction, const Binding& binding,
-                            Span use) {
-  const syntax::Reduction& written = *reduction.syntax;
-  const auto depth = deeper(context, use, kLevelsPerInstance);
-  Pushed in_use(context.uses, {use, !written.generics.empty()});
-  Temporarily names(context.names, {reduction.module, {binding.generics}});
-  Temporarily frames(context.frames, {});
-  Temporarily sizes(context.sizes_may_be_unknown, false);
-  try {
-    require_complete(written);
-    return Steps(context, written).check(binding);
-  } catch (Mistake& mistake) {
-    report(context, std::move(mistake), use);
-    throw Mistake();
-  }
-}
-
 bool try_instance(Context& context, ReductionName reduction, std::int64_t trial) {
   const std::size_t failures = context.failures;
   const Span span = reduction.syntax->name.span;
@@ -193,6 +175,23 @@ bool try_instance(Context& context, ReductionName reduction, std::int64_t trial)
 
 }  // namespace
 
+tree::Reduction check_steps(Context& context, ReductionName reduction, const Binding& binding,
+                            Span use) {
+  const syntax::Reduction& written = *reduction.syntax;
+  const auto depth = deeper(context, use, kLevelsPerInstance);
+  Pushed in_use(context.uses, {use, !written.generics.empty()});
+  Temporarily names(context.names, {reduction.module, {binding.generics}});
+  Temporarily frames(context.frames, {});
+  Temporarily sizes(context.sizes_may_be_unknown, false);
+  try {
+    require_complete(written);
+    return Steps(context, written).check(binding);
+  } catch (Mistake& mistake) {
+    report(context, std::move(mistake), use);
+    throw Mistake();
+  }
+}
+
 tree::ReductionId instantiate(Context& context, ReductionName reduction, const Binding& binding,
                               Span use) {
   const syntax::Reduction& written = *reduction.syntax;
@@ -206,37 +205,6 @@ tree::ReductionId instantiate(Context& context, ReductionName reduction, const B
   Instance instance{0, checked.parameters};
   instance.id = context.program.reductions.add(std::move(checked)).value;
   return tree::ReductionId(context.reductions.emplace(key, std::move(instance))->second.id);
-}
-
-tree::FunctionId instantiate_serial(Context& context, ReductionName reduction,
-                                    const Binding& binding, std::int64_t length, Span use) {
-  tree::Reduction steps = check_steps(context, reduction, binding, use);
-  for (const tree::Block* step : {&steps.identity, &steps.accumulate})
-    for_each_statement(*step, [&](const tree::Stmt& statement) {
-      if (std::holds_alternative<tree::Return>(statement.node))
-        throw Mistake("no-region", use, "`{}` cannot run over a small array", steps.name)
-            .see(statement.span, "because it leaves a step early")
-            .help("name a region, as in `sum[j in 0..n](v[j])`");
-    });
-  tree::Function function{steps.name, steps.span, true, steps.parameters, {}, steps.result};
-  const VariableId counter = new_variable(context, {"", use}, Type::integer(), Origin::counter);
-  tree::Loop loop{tree::Loop::Counter{counter, range(integer(0), integer(length))}};
-  for (const VariableId& input : steps.inputs) {
-    Expr value = read_variable(context, counter);
-    if (!steps.sees_index || &input != &steps.inputs.back()) {
-      const Type small = Type::small(context.program.variables[input].type, length);
-      require_storable(context, small, use);
-      function.parameters.push_back(new_variable(context, {"", use}, small, Origin::argument));
-      value = element_of(read_variable(context, function.parameters.back()), std::move(value));
-    }
-    loop.body.push_back({tree::Declare{input, std::move(value)}, use});
-  }
-  std::ranges::move(steps.accumulate, std::back_inserter(loop.body));
-  function.body.push_back({tree::Declare{steps.state}, use});
-  std::ranges::move(steps.identity, std::back_inserter(function.body));
-  function.body.push_back({std::move(loop), use});
-  std::ranges::move(steps.finalize, std::back_inserter(function.body));
-  return context.program.functions.add(std::move(function));
 }
 
 void check_unused(Context& context, ReductionName reduction) {

@@ -15,7 +15,8 @@ std::string cure_for(std::string_view token) {
   static const std::map<std::string_view, std::string> kCures = {
       {"**", "a power is written `x^2`"},
       {":=", "an assignment is written `x = value`"},
-      {"/*", "a comment starts with `//`"}, {"#", "a comment starts with `//`"},
+      {"/*", "a comment starts with `//`"},
+      {"#", "a comment starts with `//`"},
       {"'", "text goes in double quotes"},
       {"&&", "write `and`"},
       {"||", "write `or`"},

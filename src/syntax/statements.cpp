@@ -48,7 +48,8 @@ Prefixed parse_prefixed(Cursor& in, Diagnostics& diagnostics) {
 
 /// A tuple cannot hold text, so in `print("n is", n)` the parentheses can only be a habit.
 bool is_argument_list(const Expr& expr) {
-  return expr.kind == Expr::Kind::tuple && std::ranges::count(expr.operands, Expr::Kind::string, &Expr::kind) > 0;
+  return expr.kind == Expr::Kind::tuple &&
+         std::ranges::count(expr.operands, Expr::Kind::string, &Expr::kind) > 0;
 }
 
 Print parse_print(Cursor& in) {
@@ -57,14 +58,16 @@ Print parse_print(Cursor& in) {
   do {
     print.values.push_back(parse_expr(in));
   } while (in.accept(","));
-  if (print.values.size() == 1 && is_argument_list(print.values[0])) return {std::move(print.values[0].operands)};
+  if (print.values.size() == 1 && is_argument_list(print.values[0]))
+    return {std::move(print.values[0].operands)};
   return print;
 }
 
 Assert parse_assert(Cursor& in) {
   Assert statement{parse_expr(in)};
-  if (const Expr& list = statement.condition; is_argument_list(list) && list.operands.size() == 2) return {list.operands[0], list.operands[1]};
-if (in.accept(",")) statement.message = parse_expr(in);
+  if (const Expr& list = statement.condition; is_argument_list(list) && list.operands.size() == 2)
+    return {list.operands[0], list.operands[1]};
+  if (in.accept(",")) statement.message = parse_expr(in);
   return statement;
 }
 

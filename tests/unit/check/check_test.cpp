@@ -13,7 +13,8 @@ namespace {
 
 using tree::Op;
 
-tree::Program checked(const std::string& text, const std::optional<Settings>& settings = std::nullopt) {
+tree::Program checked(const std::string& text,
+                      const std::optional<Settings>& settings = std::nullopt) {
   tree::Program program = check_program("test.tsl", text, settings);
   tree::Contract(program).verify();
   return program;
@@ -31,14 +32,18 @@ std::string mistake_in(const std::string& text) {
 template <class Node>
 int count_statements(const tree::Block& block) {
   int count = 0;
-  for_each_statement(block, [&](const tree::Stmt& statement) { count += std::holds_alternative<Node>(statement.node); });
+  for_each_statement(block, [&](const tree::Stmt& statement) {
+    count += std::holds_alternative<Node>(statement.node);
+  });
   return count;
 }
 
 bool uses(const tree::Block& block, Op op) {
   bool found = false;
   for_each_statement(block, [&](const tree::Stmt& statement) {
-    for_each_expr(statement, [&](const tree::Expr& whole) { found |= !!find_expr(whole, [&](const tree::Expr& expr) { return expr.op == op; }); });
+    for_each_expr(statement, [&](const tree::Expr& whole) {
+      found |= !!find_expr(whole, [&](const tree::Expr& expr) { return expr.op == op; });
+    });
   });
   return found;
 }
@@ -55,7 +60,8 @@ TEST(Check, LengthsFollowSettingsThenDefaults) {
 }
 
 TEST(Check, OtherParametersAreNeverReliedOn) {
-  EXPECT_TRUE(uses(checked("param j = 1\nvar v: f64[3]\nprint v[j]", {{{"j", "2"}}}).main, Op::within));
+  EXPECT_TRUE(
+      uses(checked("param j = 1\nvar v: f64[3]\nprint v[j]", {{{"j", "2"}}}).main, Op::within));
 }
 
 TEST(Check, AnInstanceIsSharedUnlessALengthDiffers) {
@@ -66,21 +72,33 @@ TEST(Check, AnInstanceIsSharedUnlessALengthDiffers) {
 }
 
 TEST(Check, SubscriptsThatAreEvidentlyInRangeAreNotChecked) {
-  EXPECT_FALSE(uses(checked("var v: f64[8]\nfor j in 1..8 { v[j] = v[j - 1] + v[(3 * j) % 8] }").main, Op::within));
+  EXPECT_FALSE(
+      uses(checked("var v: f64[8]\nfor j in 1..8 { v[j] = v[j - 1] + v[(3 * j) % 8] }").main,
+           Op::within));
   EXPECT_TRUE(uses(checked("var v: f64[8]\nfor j in 0..8 { v[j] = v[j - 1] }").main, Op::within));
-  EXPECT_TRUE(uses(checked("var v: f64[8]\nvar n = 8\nfor j in 0..n { v[j] = 1 }").main, Op::within));
-  EXPECT_FALSE(uses(checked("var a: [0..9] f64\nprint histogram(4, 0, 1)(a)").reductions.items[0].accumulate, Op::within));
+  EXPECT_TRUE(
+      uses(checked("var v: f64[8]\nvar n = 8\nfor j in 0..n { v[j] = 1 }").main, Op::within));
+  EXPECT_FALSE(
+      uses(checked("var a: [0..9] f64\nprint histogram(4, 0, 1)(a)").reductions.items[0].accumulate,
+           Op::within));
 }
 
 TEST(Check, RegionsThatAreEvidentlyEqualAreNotCompared) {
   const std::string start = "param n = 4\nregion R = [0..n]\nfn f(x: [R] f64) -> [R] f64 = 2 * x\n";
-  EXPECT_EQ(count_statements<tree::Fail>(checked(start + "var a: [0..n] f64\na = f(f(a))").main), 0);
+  EXPECT_EQ(count_statements<tree::Fail>(checked(start + "var a: [0..n] f64\na = f(f(a))").main),
+            0);
   EXPECT_EQ(count_statements<tree::Fail>(checked(start + "var a: [0..4] f64\na = f(a)").main), 1);
-  EXPECT_EQ(count_statements<tree::Fail>(checked(start + "var m = n\nvar a: [0..m] f64\na = f(a)").main), 1);
+  EXPECT_EQ(
+      count_statements<tree::Fail>(checked(start + "var m = n\nvar a: [0..m] f64\na = f(a)").main),
+      1);
 }
 
 TEST(Check, ArraysAreCopiedOnlyWhereOrderRequiresIt) {
-  auto hidden = [](const std::string& statement) { return count_statements<tree::DeclareArray>(checked("region R = [0..4]\nvar a, b, c: [R] f64\n" + statement).main) - 3; };
+  auto hidden = [](const std::string& statement) {
+    return count_statements<tree::DeclareArray>(
+               checked("region R = [0..4]\nvar a, b, c: [R] f64\n" + statement).main) -
+           3;
+  };
   EXPECT_EQ(hidden("(a, b) = (b, c)"), 0);
   EXPECT_EQ(hidden("(a, b) = (b, a)"), 1);
   EXPECT_EQ(hidden("[R where a > 0] { b = 1; a = 0 }"), 0);
@@ -97,13 +115,17 @@ TEST(Check, OnlyUpdatesThatCanCollideBecomeReductions) {
 TEST(Check, ProgramsThatGrowExponentiallyAreRefused) {
   std::string tuples = "let t0 = (1, 1)\n", regions = "region R = [0..4, 0..4]";
   for (int i = 1; i < 60; ++i) {
-    tuples += "let t" + std::to_string(i) + " = (t" + std::to_string(i - 1) + ", t" + std::to_string(i - 1) + ")\n";
+    tuples += "let t" + std::to_string(i) + " = (t" + std::to_string(i - 1) + ", t" +
+              std::to_string(i - 1) + ")\n";
     regions = "region R = grow(" + regions.substr(11) + " by 2, 1)";
   }
   EXPECT_THAT(mistake_in(tuples), testing::HasSubstr("value-too-large"));
   EXPECT_THAT(mistake_in(regions), testing::HasSubstr("too-complex"));
-  EXPECT_THAT(mistake_in("fn f<T>(x: T) { f([x; 1]); f([x; 2]); f([x; 3]); f((x, 1)); f((1, x)) }\nf(1)"), testing::HasSubstr("error["));
-  EXPECT_THAT(mistake_in("fn f(n: int) { var v: int[n]; f(n + 1) }\nf(1)"), testing::HasSubstr("too-complex"));
+  EXPECT_THAT(
+      mistake_in("fn f<T>(x: T) { f([x; 1]); f([x; 2]); f([x; 3]); f((x, 1)); f((1, x)) }\nf(1)"),
+      testing::HasSubstr("error["));
+  EXPECT_THAT(mistake_in("fn f(n: int) { var v: int[n]; f(n + 1) }\nf(1)"),
+              testing::HasSubstr("too-complex"));
 }
 
 }  // namespace

@@ -44,7 +44,8 @@ TEST(Parse, LineGoesOnNextToAnOperatorButNotBeforeABracket) {
 }
 
 TEST(Parse, WordsOfTheGrammarCanBeNames) {
-  const Parsed parsed("var input, region, of: int\ninput = 1; region += of; output = scan; read[0] = 1");
+  const Parsed parsed(
+      "var input, region, of: int\ninput = 1; region += of; output = scan; read[0] = 1");
   EXPECT_TRUE(parsed.diagnostics.empty());
   EXPECT_EQ(parsed.block.size(), 7u);
 }
@@ -57,7 +58,8 @@ TEST(Parse, KeepsTheStatementsAroundAMistake) {
 }
 
 TEST(Parse, RefusesNestingThatWouldOverflowTheStack) {
-  for (const std::string piece : {"(", "[", "-", "a + ", "a^", "f(", "if a then 1 else ", "a[0]."}) {
+  for (const std::string piece :
+       {"(", "[", "-", "a + ", "a^", "f(", "if a then 1 else ", "a[0]."}) {
     std::string text = "let x = ";
     for (int i = 0; i < 100'000; ++i) text += piece;
     const Parsed parsed(text + "a");
