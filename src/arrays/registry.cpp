@@ -35,11 +35,12 @@ SharedLayout Registry::find(const Region& region) const {
   return nullptr;
 }
 
-SharedLayout Registry::layout_of(const Region& region) {
+SharedLayout Registry::layout_of(const Region& region, bool prefer_order) {
   if (SharedLayout known = find(region)) return known;
   if (const Layout* near = nearest(region))
     return add({.layout = std::make_shared<Layout>(near->carried_to(region)), .derived = true});
-  return add({.layout = std::make_shared<Layout>(Layout::balanced(region, tiles_))});
+  const auto make = prefer_order ? Layout::in_order : Layout::balanced;
+  return add({.layout = std::make_shared<Layout>(make(region, tiles_))});
 }
 
 SharedLayout Registry::offer(Layout layout) {

@@ -26,7 +26,7 @@ class Registry {
   /// Null if the region has no layout yet.
   SharedLayout find(const Region& region) const;
   /// Makes one if there is none.
-  SharedLayout layout_of(const Region& region);
+  SharedLayout layout_of(const Region& region, bool prefer_order = false);
   /// Gives its region this layout for good, unless it has one. Returns the region's layout.
   SharedLayout offer(Layout layout);
 

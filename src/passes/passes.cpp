@@ -10,6 +10,7 @@ void optimise(ir::Program& program, bool fuse) {
     ir::verify(program, name);
   };
   ir::verify(program, "lowering");
+  run(choose_layouts, "choose_layouts");
   if (fuse) {
     // Temporaries go first, or the scheduler would compute them early and have to store them.
     run(substitute_arrays, "substitute_arrays");
@@ -18,6 +19,8 @@ void optimise(ir::Program& program, bool fuse) {
     run(find_round_trips, "find_round_trips");
     run(schedule, "schedule");
     run(drop_dead_stores, "drop_dead_stores");
+  } else {
+    run(schedule_without_fusing, "schedule_without_fusing");
   }
   run(size_ghosts, "size_ghosts");
   if (fuse) run(start_halos_early, "start_halos_early");

@@ -16,7 +16,8 @@ using namespace ir;
 
 class Scheduler {
  public:
-  Scheduler(const Program& program, Block block) : program_(program), effects_(program) {
+  Scheduler(const Program& program, Block block, bool fuse)
+      : program_(program), effects_(program), fuse_(fuse) {
     for (Statement& statement : block)
       nodes_.push_back({effects_.of(statement), std::move(statement)});
     for (std::size_t i = 0; i < nodes_.size(); ++i)
@@ -34,7 +35,9 @@ class Scheduler {
   Block run() && {
     while (const auto next = choose()) {
       const Statement& statement = nodes_[*next].statement;
-      if (statement.as<Sweep>())
+      if (!fuse_)
+        emit(*next);
+      else if (statement.as<Sweep>())
         emit_sweep(*next);
       else if (statement.as<Round>())
         emit_together<Round>(*next);
@@ -90,6 +93,7 @@ class Scheduler {
       if (const auto* read = statement.as<Read>())
         if (program_.arrays[read->array].info.is_operator) return 1;
       if (statement.as<Measure>()) return 1;
+      if (!fuse_) return 2;
       if (statement.as<Deliver>()) return 3;
       if (statement.as<Round>()) return 4;
       // No round waits for this sweep yet, so it may still join a later one.
@@ -171,6 +175,7 @@ class Scheduler {
 
   const Program& program_;
   EffectAnalysis effects_;
+  bool fuse_;
   std::vector<Node> nodes_;
   Block scheduled_;
 };
@@ -179,7 +184,11 @@ class Scheduler {
 
 void schedule(Program& program) {
   // The block stays in place meanwhile, because a call's effects are those of its procedure.
-  for_each_block(program, [&](Block& block) { block = Scheduler(program, block).run(); });
+  for_each_block(program, [&](Block& block) { block = Scheduler(program, block, true).run(); });
+}
+
+void schedule_without_fusing(Program& program) {
+  for_each_block(program, [&](Block& block) { block = Scheduler(program, block, false).run(); });
 }
 
 }  // namespace tessel::passes

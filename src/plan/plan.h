@@ -25,6 +25,8 @@ struct Array {
   std::vector<std::int64_t> below, above;
   bool corners = false;  // Whether some shift moves along two dimensions at once.
   Span span;
+  /// If its region has no layout yet, one whose tiles follow row-major order will serve best.
+  bool prefers_order = false;
 };
 
 /// One use of a declared reduction. Its kernel::Reducer finds its parameters in the frame.

@@ -101,7 +101,8 @@ void Instances::retire(Instance* instance) {
 
 const arrays::SharedLayout& Instances::layout_of(Instance& instance) {
   if (!instance.layout) {
-    instance.layout = registry_.layout_of(instance.region);
+    instance.layout =
+        registry_.layout_of(instance.region, plan_.arrays[instance.declared_as].prefers_order);
     registry_.hold(*instance.layout);
   }
   return instance.layout;
