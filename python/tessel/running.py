@@ -1,4 +1,5 @@
 """Saves the inputs, runs the `tessel` command and loads the outputs."""
+import filecmp
 import json
 import os
 import shutil
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from .errors import Error, error_for
+from .errors import Error, Mistake, error_for
 
 
 class Result(dict):
@@ -44,15 +45,17 @@ def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=Fa
     params     by name: numbers, booleans, strings or tuples
     sparse     names of outputs to return as SciPy CSR matrices
     echo       whether to show what the program prints as it runs
-    workspace  where to keep inputs and outputs, in place of a temporary directory. Every machine
-               of the job must see it. With `job=`, it defaults to that directory.
+    workspace  a directory in which to make the temporary one for inputs and outputs. Every machine
+               of the job must see it. With `job=`, they are kept in the job's directory instead.
     options    any other options of `tessel run`, such as tiles=64, interpret=True or job="run1"
     """
-    with tempfile.TemporaryDirectory(prefix="tessel-") as temporary:
+    if "output" in options:
+        raise TypeError("outputs are returned; to keep their files too, give job=DIRECTORY")
+    with tempfile.TemporaryDirectory(prefix="tessel-", dir=workspace) as temporary:
         scratch = Path(temporary)
-        folder = Path(workspace or options.get("job") or scratch).resolve()
+        folder = Path(options.get("job") or scratch).resolve()
         (folder / "inputs").mkdir(parents=True, exist_ok=True)
-        output = Path(options.pop("output", folder / "outputs")).resolve()
+        output = folder / "outputs"
         bindings = {name: _save(value, folder / "inputs" / name) for name, value in (inputs or {}).items()}
         bindings.update({name: output / f"{name}.npz" for name in ([sparse] if isinstance(sparse, str) else sparse)})
         events = Path(options.pop("events", scratch / "events.jsonl"))
@@ -108,13 +111,18 @@ def _flags(options):
 def _save(value, stem):
     if isinstance(value, (str, os.PathLike)):
         return os.path.abspath(value)
+    path = Path(f"{stem}.npz" if hasattr(value, "tocsr") else f"{stem}.npy")
+    draft = path.with_name("." + path.name)  # A job that is running, or will resume, needs `path` as it is.
     if hasattr(value, "tocsr"):
         import scipy.sparse
 
-        scipy.sparse.save_npz(f"{stem}.npz", value.tocsr(), compressed=False)
-        return f"{stem}.npz"
-    np.save(f"{stem}.npy", value, allow_pickle=False)
-    return f"{stem}.npy"
+        scipy.sparse.save_npz(draft, value.tocsr(), compressed=False)
+    else:
+        np.save(draft, value, allow_pickle=False)
+    if path.exists() and not filecmp.cmp(path, draft, shallow=False):
+        draft.unlink()
+        raise Mistake(f"the input `{stem.name}` differs from the job's {path}; choose another job directory")
+    return draft.replace(path)
 
 
 def _load_all(folder):

@@ -7,7 +7,7 @@
 
 #include "base/file.h"
 #include "check/check.h"
-#include "check/walk.h"
+#include "cli/file_checks.h"
 #include "types/values.h"
 
 namespace tessel::cli {
@@ -60,25 +60,6 @@ void require_declared(const Assignments& settings, const tree::Program& program)
   }
 }
 
-/// A misspelt binding would quietly leave the real input or output at its usual path.
-void require_named(const Assignments& bindings, const tree::Program& program) {
-  std::set<std::string> names;
-  const auto note = [&](const tree::Stmt& statement) {
-    if (const auto* read = std::get_if<tree::Read>(&statement.node)) names.insert(read->file.name);
-    if (const auto* write = std::get_if<tree::Write>(&statement.node))
-      names.insert(write->file.name);
-  };
-  check::for_each_statement(program.main, note);
-  for (const auto& function : program.functions) check::for_each_statement(function.body, note);
-  names.erase("");
-  for (const auto& [name, path] : bindings) {
-    if (names.contains(name)) continue;
-    throw UserError(
-        fmt::format("--bind {}={}: the program has no input or output `{}`; it has {}", name, path,
-                    name, names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", "))));
-  }
-}
-
 /// Values are tried here, so that a bad one is reported before anything is compiled or started.
 Assignments declared_values(const Assignments& given, const tree::Program& program,
                             Purpose purpose) {
@@ -116,7 +97,7 @@ LoadedProgram load(const ProgramOptions& options, Purpose purpose) {
       .input_directory =
           full_path(options.input_directory.empty() ? "." : options.input_directory)};
   require_declared(settings, loaded.tree);
-  require_named(loaded.bindings, loaded.tree);
+  require_bound_names(loaded.tree, loaded.bindings);
   loaded.parameters = declared_values(given, loaded.tree, purpose);
   for (auto& [name, path] : loaded.bindings) {
     if (!path.starts_with('/')) path = full_path(".") + "/" + path;

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/hash.h"
+#include "cli/file_checks.h"
 #include "cli/forecast.h"
 #include "cli/program.h"
 #include "compiler/compiler.h"
@@ -120,6 +121,7 @@ launch::Ending compile_and_run(RunOptions& options, const tree::Program& program
 ExitStatus run_program(RunOptions options) {
   const LoadedProgram program = load(options.program, Purpose::run);
   complete_request(options, program);
+  require_writable_outputs(program.tree, options.request.job.output_directory, program.bindings);
   const launch::Ending ending = options.interpret ? interpret_program(options.request, program.tree)
                                                   : compile_and_run(options, program.tree);
   if (ending.status != ExitStatus::done) complain(ending.status, ending.message);

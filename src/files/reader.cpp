@@ -27,9 +27,12 @@ auto naming(const Location& location, const Declared& array, Action action) {
   try {
     return action();
   } catch (const Malformed& problem) {
+    std::string what = problem.what();  // It may quote damaged bytes.
+    std::ranges::replace_if(
+        what, [](unsigned char letter) { return letter < ' '; }, '?');
     const std::string& name = location.name.empty() ? array.name : location.name;
     throw UserError(fmt::format("cannot read {}{}: {}", name.empty() ? "" : "`" + name + "` from ",
-                                to_string(location), problem.what()));
+                                to_string(location), what));
   }
 }
 

@@ -15,7 +15,7 @@ def _run(source, target, shape, element, factors, by, parts):
     request = {"from": str(source), "to": str(target), "element": element, "shape": list(shape),
                "factors": list(factors), "by": by, "parts": parts}
     return subprocess.run([BUILD / "tests/copy_array", json.dumps(request)],
-                          capture_output=True, text=True, timeout=60)
+                          capture_output=True, errors="replace", timeout=60)
 
 
 def copy(source, target, shape, element="f64", factors=(), by="boxes", parts=2):

@@ -56,6 +56,32 @@ def test_a_bad_input_gets_one_message(tessel, damage, message):
     assert not (tessel.directory / "b.npy").exists()
 
 
+@pytest.mark.parametrize("options, message", [
+    (["--bind", "y=y.npy"], "no input or output `y`; it has x"),
+    (["--bind", "x=x.csv"], "ends in one of .npy"),
+    (["--output", "program.tsl/out"], "Not a directory")])
+def test_a_bad_output_is_refused_before_the_work_is_done(tessel, options, message):
+    done = tessel("run", tessel.write('var x: [0..3] f64\nprint "working"\noutput x'), *options, status=1)
+    assert message in done.stderr and not done.stdout
+
+
+def test_records_and_small_arrays(tessel):
+    picks = np.array([(i % 2, 0.5 * i, "name") for i in range(9)], [("used", "?"), ("time", "f4"), ("station", "U4")])
+    np.save(tessel.directory / "picks.npy", picks)
+    np.save(tessel.directory / "places.npy", np.arange(27).reshape(9, 3))
+    program = tessel.write("""record Pick { used: bool, time: f64 }
+        region R = [0..?]
+        input picks: [R] Pick
+        input places: [R] f64[3]
+        fn last(v: f64[3]) -> f64 = v[2]
+        [R where picks.used] picks = Pick(true, picks.time + last(places))
+        output moved = picks, same = places""")
+    for layout in (["--interpret"], ["-n", 4]):
+        tessel("run", program, *layout)
+        assert np.load(tessel.directory / "moved.npy").tolist() == [(i % 2, 0.5 * i + i % 2 * (3 * i + 2)) for i in range(9)]
+        assert (np.load(tessel.directory / "same.npy") == np.arange(27).reshape(9, 3)).all()
+
+
 # Each trip reads what an earlier trip wrote, and soon overwrites it. Any stale read changes the answer.
 READS_BACK = """
 param name: string, trips = 300

@@ -38,6 +38,14 @@ def test_a_file_of_a_program_and_of_an_input_and_a_sparse_output(tmp_path):
     assert result["B"].format == "csr" and (result["B"] != sp.eye(5, 6)).nnz == 0
 
 
+def test_a_job_keeps_its_inputs_so_that_the_same_call_can_resume_it(tmp_path):
+    options = dict(job=tmp_path / "job", processes=2, simulate_machines=2)
+    for _ in range(2):
+        assert package.run(SCALE, {"A": sp.eye(3)}, **options)["B"].sum() == 3
+    with pytest.raises(package.Mistake, match="`A` differs"):
+        package.run(SCALE, {"A": 2 * sp.eye(3)}, **options)
+
+
 def test_a_mistake_carries_its_diagnostic():
     with pytest.raises(package.Mistake) as caught:
         package.check("let depth = 1\nprint \"{detph}\"")
