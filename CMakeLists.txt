@@ -22,8 +22,8 @@ include(cmake/components.cmake)
 # In the order of a program's journey. A component may depend only on those before it.
 tessel_components(
   base kernel types files syntax tree check interpret
-  plan ir lower passes codegen compiler
-  transport collectives job arrays reductions sparse runtime
+  plan job ir lower passes codegen compiler
+  transport collectives arrays reductions sparse runtime
   net etcd checkpoint protocol simulator node launch report cli)
 
 if(TESSEL_FUZZ)

@@ -42,7 +42,7 @@ class Client::Gateway {
       const Http::Response response = http.post(urls[0] + "/v3/" + path, request.dump());
       if (response.status == ok || response.status == tolerated) return parse_reply(response.body);
       why = fmt::format("{}: {:.200}", urls[0], response.body);
-      std::ranges::rotate(urls, urls.begin() + 1);
+      std::rotate(urls.begin(), urls.begin() + 1, urls.end());
     }
     throw Unavailable(fmt::format("etcd did not do {} ({})", path, why));
   }
@@ -59,7 +59,7 @@ Client::~Client() = default;
 void Client::set_urls(std::vector<std::string> urls) {
   if (!gateway_->urls.empty()) {
     const auto answering = std::ranges::find(urls, gateway_->urls[0]);
-    if (answering != urls.end()) std::ranges::rotate(urls, answering);
+    if (answering != urls.end()) std::rotate(urls.begin(), answering, urls.end());
   }
   gateway_->urls = std::move(urls);
 }

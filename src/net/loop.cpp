@@ -17,6 +17,9 @@ namespace {
 /// An Asio object, and what to call each time that it is ready.
 template <class Source>
 struct Waiter {
+  Waiter(Source source, Callback callback)
+      : source(std::move(source)), callback(std::move(callback)) {}
+
   Source source;
   Callback callback;
 };

@@ -36,8 +36,7 @@ class Client::Implementation {
       : directory_(options.job_directory),
         handlers_(std::move(handlers)),
         mesh_(loop, directory_, net::own_host(options.interface), options.ports,
-              {.on_message = [this](auto& from,
-                                    auto message) { watcher.receive(from, std::move(message)); },
+              {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
                .on_lost = [this](auto& peer) { watcher.lost(peer); }}),
         ticks_(loop.every(protocol::tick_length, [this] { watcher.tick(); })),
         watcher(mesh_, terms_of(submission, directory_),
@@ -57,6 +56,19 @@ class Client::Implementation {
   ~Implementation() { directory_.withdraw(JobDirectory::client_name, mesh_.self()); }
 
  private:
+  /// Nodes that have only a copy of the directory cannot leave their addresses in it, so some are
+  /// left for them. The next client finds the job by those.
+  void hear(const protocol::Peer& from, protocol::Message message) {
+    constexpr std::size_t most_noted = 8;
+    const bool wanted =
+        std::holds_alternative<protocol::Call>(message) ||
+        (std::holds_alternative<protocol::Seek>(message) && noted_.size() < most_noted);
+    if (wanted && noted_.insert(from).second) {
+      directory_.publish("heard." + std::to_string(noted_.size()), from);
+    }
+    watcher.receive(from, std::move(message));
+  }
+
   void pass_on(const protocol::Event& event) {
     using Kind = protocol::Event::Kind;
     if (event.kind == Kind::saved || event.kind == Kind::resumed) {
@@ -73,6 +85,7 @@ class Client::Implementation {
 
   JobDirectory directory_;
   Handlers handlers_;
+  std::set<protocol::Peer> noted_;
   Mesh mesh_;
   net::Wait ticks_;
 
