@@ -175,7 +175,10 @@ void Crew::ended(const WorkerEnd& end) {
               : end.kind == End::trouble ? Kind::trouble
                                          : Kind::bug;
   fail(kind, fmt::format("worker {} (process {}){} {}", rank_of(end.index), end.pid,
-                         kind == Kind::killed ? "" : " failed:", end.message));
+                         kind == Kind::killed    ? ""
+                         : kind == Kind::trouble ? " failed:"
+                                                 : " crashed:",
+                         end.message));
 }
 
 void Crew::fail(Kind kind, std::string text) {

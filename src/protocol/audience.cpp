@@ -9,7 +9,10 @@ namespace tessel::protocol {
 void Audience::attach(const Peer& client, const Attach& attach) {
   silences_[client] = 0;
   post_.send(client, Attached{attach.serial});
-  for (Event& event : std::exchange(untold_, {})) post_.send(client, std::move(event));
+  for (Event& event : std::exchange(untold_, {})) {
+    bool overtaken = event.kind == Event::Kind::resumed && event.iteration < attach.witnessed;
+    if (!overtaken) post_.send(client, std::move(event));
+  }
   if (saved_ > attach.witnessed) post_.send(client, Event{Event::Kind::saved, saved_});
   saved_ = std::max(saved_, attach.witnessed);
   forget_lines(attach.logged_lines);

@@ -51,7 +51,8 @@ class Coordinator {
     std::optional<Promise> promise;  // Of `epoch_`.
     bool answered = false;           // By a promise or by a fault.
     std::string unfit;
-    int blame = 0;  // How many broken links it has been an end of.
+    int troubles = 0;  // That it has reported since the job last got further.
+    int blame = 0;     // How many broken links it has been an end of.
   };
 
   // coordinator.cpp: followers and clients.

@@ -213,7 +213,9 @@ void Member::tick() {
   for (auto& [peer, age] : pings_) {
     if (++age >= ticks::probe) return send_fault(Fault::Kind::unreachable, {}, peer);
   }
-  if (doubt_ && ++doubt_->age > ticks::doubt) send_fault(Fault::Kind::trouble, doubt_->text);
+  if (doubt_ && ++doubt_->age > ticks::doubt && pings_.empty()) {
+    send_fault(Fault::Kind::trouble, doubt_->text);
+  }
 }
 
 /// Tests the links that are likeliest to matter, and a few others in turn. To test all at once

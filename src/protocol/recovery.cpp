@@ -113,6 +113,9 @@ void Coordinator::note_progress() {
   if (saved > furthest_saved_) {
     furthest_saved_ = saved;
     paused_for_ = 0;
+    if (!setbacks_.empty()) {
+      for (auto& [peer, follower] : followers_) follower.troubles = 0;
+    }
     setbacks_.clear();
   }
   if (conductor_->stopped()) stop();
@@ -150,6 +153,10 @@ void Coordinator::handle(Follower& follower, const Fault& fault) {
     bool mistake = fault.kind == Fault::Kind::mistake;
     return finish({mistake ? ExitStatus::mistake : ExitStatus::try_later, false, fault.text});
   }
+  // Perhaps it is the machine that is broken, and a spare would do better.
+  constexpr int most_troubles = 3;
+  if (fault.kind == Fault::Kind::trouble && ++follower.troubles == most_troubles)
+    follower.unfit = what;
   if (fault.kind == Fault::Kind::unreadable) damaged_.insert(conductor_->origin());
   if (fault.kind == Fault::Kind::unreachable && conductor_->has_seat(fault.other)) {
     Follower& accused = followers_.at(fault.other);
@@ -175,7 +182,9 @@ void Coordinator::fail(Fault::Kind kind, const std::string& what) {
                              : Outcome{ExitStatus::bug, false, what});
   }
   end_epoch(what);
-  if (verdict == Setbacks::Verdict::pause && !ending_) pause(hold_ = what);
+  if (verdict != Setbacks::Verdict::pause || ending_) return;
+  hold_ = what;
+  if (pause_reason_.empty()) pause(what);
 }
 
 void Coordinator::end_epoch(const std::string& what) {

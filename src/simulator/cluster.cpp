@@ -112,14 +112,18 @@ int Cluster::add_host() {
 }
 
 void Cluster::start_node(int host) {
-  if (hosts[host].up()) return;
-  hosts[host].node = &nodes_.emplace_back(*this, host, hosts[host].drive);
-  note(fmt::format("{} starts on host {}", nodes_.back().peer(), host));
+  auto start = [&](Host& place) {
+    if (place.up()) return;
+    place.node = &nodes_.emplace_back(*this, host, place.drive);
+    note(fmt::format("{} starts on host {}", place.node->peer(), host));
+  };
+  start(hosts[host]);
+  for (auto [twin, end] = twins_.equal_range(host); twin != end; ++twin) start(twin->second);
 }
 
 void Cluster::start_twin(int host) {
-  nodes_.emplace_back(*this, host, twin_drives_.emplace_back(Drive{.latency = shape.disk_latency}));
-  note(fmt::format("{} starts beside the node of host {}", nodes_.back().peer(), host));
+  twins_.emplace(host, Host{{.latency = shape.disk_latency}});
+  start_node(host);
 }
 
 void Cluster::start_client() {

@@ -95,7 +95,7 @@ class Cluster {
   void observe(const Process& from, const Peer& to, const Message& message);
 
   std::ostream* trace_;
-  std::list<Drive> twin_drives_;
+  std::multimap<int, Host> twins_;
   std::list<Node> nodes_;
   std::list<Client> clients_;
 };

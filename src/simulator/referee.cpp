@@ -50,6 +50,12 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::vector<int> host
     auto seated = [&](auto store) { return std::ranges::count(councils.back(), store) > 0; };
     if (2 * std::ranges::count_if(council, seated) == std::ssize(council)) forgetful_ = true;
   }
+  // So it is if no machine that has heard of the job is there.
+  if (first_council_.empty()) first_council_ = councils.back();
+  if (councils.size() == 1 && adopt.record.checkpoint.iteration == 0) {
+    auto knows = [&](auto store) { return std::ranges::count(first_council_, store) > 0; };
+    forgetful_ |= !std::ranges::all_of(councils.back(), knows);
+  }
   epochs_.try_emplace(adopt.roster.epoch, std::move(host_of_seat), -1,
                       adopt.record.checkpoint.iteration);
 }

@@ -70,6 +70,7 @@ class Referee {
   std::map<Epoch, EpochFacts> epochs_;
   std::map<CheckpointId, std::vector<std::set<int>>> holders_;  // By tile.
   std::map<CheckpointId, std::set<int>> recorders_;
+  std::vector<checkpoint::StoreId> first_council_;
   CheckpointId latest_saved_;
   Epoch saving_epoch_;
   std::int64_t told_saved_ = 0;

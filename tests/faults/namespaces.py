@@ -34,7 +34,7 @@ class Namespaces:
     def _hold(self, unshare):
         pid = self.tessel.start_other(*unshare, "--net", "--mount", "sleep", "infinity").pid
         wait_until(lambda: Path(f"/proc/{pid}/comm").read_text() == "sleep\n", "a namespace")
-        self._run(pid, "ip link set lo up")
+        self._run(pid, "ip link set lo up; mount -t sysfs none /sys")  # UCX looks for devices there.
         return pid
 
     def _run(self, pid, script):

@@ -1,0 +1,176 @@
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+
+#include <random>
+
+#include "checkpoint/archive.h"
+#include "checkpoint/planner.h"
+#include "checkpoint/stager.h"
+#include "checkpoint/store.h"
+#include "checkpoint/verify.h"
+#include "temporary_directory.h"
+
+namespace tessel::checkpoint {
+namespace {
+
+constexpr Epoch epoch{3, 0xabc};
+constexpr std::uint64_t region = std::uint64_t{1} << 32;
+
+struct Value {
+  std::uint64_t version = 0;
+  std::string bytes;
+};
+using State = std::map<int, std::map<std::uint64_t, Value>>;  // By tile and key.
+
+/// Two workers with two tiles each, and two holders of their copy.
+class Copies : public testing::Test {
+ protected:
+  Copies() {
+    memory_.resize(3 * region);
+    for (int holder : {0, 1}) {
+      std::filesystem::create_directories(store(holder));
+      writers_.emplace_back(file(holder));
+    }
+  }
+
+  std::filesystem::path store(int holder) const {
+    return Store::directory_of(directory_.path / std::to_string(holder), "x");
+  }
+  std::filesystem::path file(int holder) const { return store(holder) / name_.file_name(); }
+
+  void set(int tile, std::uint64_t key, std::size_t bytes) {
+    Value& value = state_[tile][key];
+    ++value.version;
+    value.bytes.resize(bytes);
+    for (std::size_t i = 0; i < bytes; i += 7) value.bytes[i] = static_cast<char>(random_());
+  }
+
+  std::vector<Write> plan(std::int64_t iteration) {
+    std::vector<Write> writes;
+    for (int worker : {1, 0}) {
+      job::Snapshot snapshot;
+      for (int tile : {2 * worker, 2 * worker + 1}) {
+        auto& pieces = snapshot.images.emplace_back(tile).pieces;
+        for (const auto& [key, value] : state_[tile]) {
+          pieces.push_back({key, value.version, value.bytes.size(), [&value](auto into) {
+                              std::ranges::copy(std::as_bytes(std::span(value.bytes)),
+                                                into.begin());
+                            }});
+        }
+      }
+      Parcel parcel = stagers_[worker].stage(iteration, snapshot);
+      auto pages = std::make_shared<Pages>(memory_.get(), worker * region, parcel.bytes);
+      std::ranges::move(planner_.add(parcel, pages->bytes(), pages), std::back_inserter(writes));
+    }
+    std::ranges::shuffle(writes, random_);
+    return writes;
+  }
+
+  /// Returns the bytes written to each holder.
+  std::uint64_t save(std::int64_t iteration) {
+    std::vector<Write> writes = plan(iteration);
+    std::uint64_t bytes = 0;
+    for (const Write& write : writes) {
+      EXPECT_LE(write.bytes(), Write::max_bytes);
+      for (CopyWriter& writer : writers_) EXPECT_EQ(writer.write(write), &write == &writes.back());
+      bytes += write.bytes();
+    }
+    return bytes;
+  }
+
+  void expect_to_load(std::int64_t iteration, const State& expected,
+                      const std::vector<std::filesystem::path>& files) {
+    std::vector<Origin> origins;
+    for (const auto& path : files)
+      origins.push_back({name_.tiles, [=] { return read_copy(path); }});
+    Stager loader(memory_.get(), 2 * region);
+    for (const auto& image :
+         loader.images(loader.load({epoch, iteration}, {0, 4}, origins), {0, 4})) {
+      ASSERT_EQ(image.pieces.size(), expected.at(image.tile).size());
+      for (const auto& [key, bytes] : image.pieces) {
+        std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+        ASSERT_TRUE(text == expected.at(image.tile).at(key).bytes) << image.tile << " " << key;
+      }
+    }
+  }
+
+  void flip_byte(int holder, int tile, int part) {
+    auto manifest = read_copy(file(holder))->manifest({epoch, 1});
+    auto opened = FileDescriptor::open(file(holder), O_RDWR);
+    std::byte byte;
+    std::uint64_t offset = manifest->parts_of(tile)[part].offset + 5;
+    opened.read_at(offset, {&byte, 1});
+    byte ^= std::byte{1};
+    opened.write_at(offset, {&byte, 1});
+  }
+
+  TemporaryDirectory directory_;
+  CopyName name_{epoch, {0, 4}};
+  FileDescriptor memory_{::memfd_create("staging", 0)};
+  Stager stagers_[2] = {{memory_.get(), 0}, {memory_.get(), region}};
+  Planner planner_{name_, 2};
+  std::deque<CopyWriter> writers_;
+  State state_;
+  std::mt19937 random_{1};
+};
+
+TEST_F(Copies, TheSavedCheckpointSurvivesAnyPartOfTheNext) {
+  const std::size_t sizes[] = {0, 1, 63, 4096, 5000, 70'000, 1 << 20, (1 << 20) + 1, 2'500'000};
+  for (std::int64_t iteration = 1; iteration <= 25; ++iteration) {
+    State saved = state_;
+    for (int change = 0; change < 8; ++change) {
+      set(random_() % 4, random_() % 5, sizes[random_() % std::size(sizes)]);
+    }
+    state_[random_() % 4].erase(5 + random_() % 2);
+    set(random_() % 4, 5 + iteration % 2, 100);
+    for (const Write& write : plan(iteration)) {
+      writers_[0].write(write);
+      if (iteration > 1 && random_() % 3 == 0) expect_to_load(iteration - 1, saved, {file(0)});
+    }
+    if (iteration > 1) expect_to_load(iteration - 1, saved, {file(0)});
+    expect_to_load(iteration, state_, {file(0)});
+  }
+}
+
+TEST_F(Copies, UnchangedPiecesAreNotWrittenAgainAndTheFileStopsGrowing) {
+  for (int tile = 0; tile < 4; ++tile) set(tile, 0, 3'000'000);
+  save(1);
+  std::uintmax_t size = 0;
+  for (std::int64_t iteration = 2; iteration < 30; ++iteration) {
+    for (int tile = 0; tile < 4; ++tile) set(tile, 1, 100'000);
+    EXPECT_LT(save(iteration), 450'000);
+    if (iteration == 5) size = std::filesystem::file_size(file(1));
+  }
+  EXPECT_EQ(std::filesystem::file_size(file(1)), size);
+  expect_to_load(29, state_, {file(1)});
+}
+
+TEST_F(Copies, EachPartComesFromWhicheverCopyHasItIntact) {
+  for (int tile = 0; tile < 4; ++tile) set(tile, 0, 1'500'000);
+  save(1);
+  flip_byte(0, 2, 0);
+  flip_byte(1, 2, 1);
+  expect_to_load(1, state_, {file(0), file(1)});
+  EXPECT_THROW(expect_to_load(1, state_, {file(0), store(1) / "missing"}), Damaged);
+
+  nlohmann::json held = verify(directory_.path / "0")["checkpoints"].at(0);
+  EXPECT_EQ(held["tiles"], nlohmann::json({0, 1, 3}));
+  EXPECT_EQ(held["damaged"], nlohmann::json({2}));
+}
+
+TEST_F(Copies, TheArchiveKeepsTheLatestWholeCheckpoints) {
+  Archive archive(directory_.path / "archive", 4);
+  for (std::int64_t iteration = 1; iteration <= 3; ++iteration) {
+    for (int tile = 0; tile < 4; ++tile) set(tile, iteration % 2, 50'000);
+    save(iteration);
+    archive.add({epoch, iteration}, file(0), [] {});
+  }
+  EXPECT_EQ(archive.latest().iteration, 3);
+  EXPECT_FALSE(exists(archive.directory_of({epoch, 1})));
+  expect_to_load(3, state_, {archive.directory_of({epoch, 3}) / name_.file_name()});
+  EXPECT_EQ(Archive(directory_.path / "archive", 5).latest().iteration, 0);
+}
+
+}  // namespace
+}  // namespace tessel::checkpoint

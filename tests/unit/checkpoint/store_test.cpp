@@ -1,0 +1,51 @@
+#include "checkpoint/store.h"
+
+#include <gtest/gtest.h>
+
+#include "temporary_directory.h"
+
+namespace tessel::checkpoint {
+namespace {
+
+TEST(SlotPair, AWriteTornAtAnyByteLeavesTheValueBefore) {
+  TemporaryDirectory directory;
+  const std::string stem = directory.path / "value", newest = stem + ".1";
+  SlotPair slots(stem);
+  slots.write("first");
+  slots.write("second");
+  const std::string before = read_file(newest);
+  slots.write("the third value");
+  const std::string after = read_file(newest);
+
+  for (std::size_t cut = 0; cut < 60; ++cut) {
+    std::string torn = after.substr(0, cut) + before.substr(cut);
+    write_file_atomically(newest, torn, Durability::cached);
+    EXPECT_EQ(SlotPair(stem).value(), torn == after ? "the third value" : "second") << cut;
+  }
+}
+
+TEST(Store, RemembersItsPromiseAndItsLatestCommit) {
+  TemporaryDirectory directory;
+  Store store(directory.path / "job-x");
+  const Epoch first{1, 7}, second{2, 9};
+  store.write({first, Record{first}});
+  store.commit({first, 50});
+  EXPECT_EQ(Store(store.directory()).id(), store.id());
+  EXPECT_EQ(Store(store.directory()).pledge().record->checkpoint.iteration, 50);
+
+  // A commit of an earlier epoch, which its successor passed over, does not come back.
+  store.write({second, Record{second, false, {first, 25}}});
+  EXPECT_EQ(Store(store.directory()).pledge().promised, second);
+  EXPECT_EQ(Store(store.directory()).pledge().record->checkpoint.iteration, 25);
+}
+
+TEST(Store, OneThatHasLostItsPledgeIsAnotherMachine) {
+  TemporaryDirectory directory;
+  Store store(directory.path / "job-x");
+  store.write({{1, 7}});
+  write_file_atomically(store.directory() / "pledge.1", "garbage, and more than a header of it");
+  EXPECT_NE(Store(store.directory()).id(), store.id());
+}
+
+}  // namespace
+}  // namespace tessel::checkpoint

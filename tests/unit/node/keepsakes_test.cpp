@@ -1,0 +1,50 @@
+#include "node/keepsakes.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace tessel::node {
+namespace {
+
+/// Saves `from` and restores `into`, and returns the numbers of the lines that come back.
+std::vector<std::int64_t> carry(Keepsakes& from, std::int64_t logged, Keepsakes& into) {
+  job::Snapshot::Image image;
+  from.add_to(image, logged);
+  std::deque<std::vector<std::byte>> memory;
+  job::SavedImage saved{0, {{.key = 4}}};
+  for (const auto& piece : image.pieces) {
+    piece.copy_to(memory.emplace_back(piece.bytes));
+    saved.pieces.push_back({piece.key, memory.back()});
+  }
+  std::vector<std::int64_t> numbers;
+  for (const says::Line& line : into.take_from(saved)) numbers.push_back(line.number);
+  EXPECT_EQ(saved.pieces.size(), 1);
+  return numbers;
+}
+
+TEST(Keepsakes, EveryLineThatIsNotLoggedComesBackInOrder) {
+  Keepsakes first, second;
+  for (std::int64_t number = 0; number < 3000; ++number) {
+    first.note_line({number, std::string(50, 'x')});
+    if (number % 100 != 99) continue;
+    std::vector<std::int64_t> back = carry(first, number / 3, second);
+    ASSERT_LE(back.front(), number / 3);
+    ASSERT_EQ(back.back(), number);
+    ASSERT_EQ(std::ssize(back), back.back() - back.front() + 1);
+    ASSERT_TRUE(std::ranges::is_sorted(back));
+  }
+  EXPECT_TRUE(carry(first, 3000, second).empty());
+}
+
+TEST(Keepsakes, AnInputMustNotChangeAcrossCheckpoints) {
+  Keepsakes first, second, third;
+  EXPECT_TRUE(first.note_input("A.npz", 1));
+  carry(first, 0, second);
+  carry(second, 0, third);
+  EXPECT_FALSE(third.note_input("A.npz", 2));
+  EXPECT_TRUE(third.note_input("A.npz", 1));
+}
+
+}  // namespace
+}  // namespace tessel::node

@@ -1,0 +1,126 @@
+#include "protocol/choice.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+namespace tessel::protocol {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Epoch old_epoch{4, 1};
+constexpr CheckpointId saved{old_epoch, 100};
+
+class Choosing : public testing::Test {
+ protected:
+  /// A machine of the council 1 to `voters`, or a newcomer if its number is higher.
+  Promise& add(StoreId store, bool current = true) {
+    std::string name = "m" + std::to_string(store);
+    profiles_.push_back({.peer = name, .store = store, .name = name, .kernel = name});
+    Promise& promise = promises_.emplace_back();
+    if (store <= voters) {
+      promise = {.record = Record{old_epoch, true, saved, {{{}}}}, .current = current};
+      for (StoreId voter = 1; voter <= voters; ++voter) {
+        promise.record->membership.councils[0].push_back(voter);
+      }
+      if (store <= 2) promise.holdings = {{saved, {0, 2}}, {saved, {2, 4}}};
+    }
+    candidates_.push_back({&profiles_.back(), &promise});
+    return promise;
+  }
+
+  std::string shortage() {
+    auto result = choose(job, candidates_, now);
+    return result.index() == 0 ? "" : std::get<Shortage>(result).reason;
+  }
+  Choice choice() { return std::get<Choice>(choose(job, candidates_, now)); }
+
+  JobTerms job{.processes = 4, .tiles = 4};
+  StoreId voters = 3;
+  Circumstances now{.epoch = {5, 1}, .all_have_arrived = true};
+
+ private:
+  std::deque<Profile> profiles_;
+  std::deque<Promise> promises_;
+  std::vector<Candidate> candidates_;
+};
+
+TEST_F(Choosing, NewcomersDoNotVote) {
+  add(1), add(7), add(8);
+  EXPECT_THAT(shortage(), HasSubstr("only 1 of the 3"));
+  add(3);
+  EXPECT_EQ(choice().record.checkpoint, saved);
+  EXPECT_EQ(choice().record.membership.councils.size(), 2);
+}
+
+TEST_F(Choosing, ARestartedNodeVotesOnlyBesideAClient) {
+  add(1), add(3, false);
+  EXPECT_THAT(shortage(), HasSubstr("majority"));
+  now.watched = true;
+  EXPECT_EQ(shortage(), "");
+}
+
+TEST_F(Choosing, AClientBreaksATie) {
+  voters = 2;
+  add(1), add(7);
+  EXPECT_THAT(shortage(), HasSubstr("majority"));
+  now.watched = true;
+  EXPECT_EQ(shortage(), "");
+}
+
+TEST_F(Choosing, NeverGoesBackUnasked) {
+  add(1), add(2), add(3);
+  now.watched = true;
+  now.witnessed = 150;
+  EXPECT_THAT(shortage(), HasSubstr("iteration 150 was saved"));
+  now.accept_older = true;
+  EXPECT_EQ(choice().record.checkpoint, saved);
+}
+
+TEST_F(Choosing, RanksGoToTheMachinesThatHoldTheirTiles) {
+  add(3), add(7);
+  add(2).holdings = {{saved, {0, 2}}};
+  add(1).holdings = {{saved, {2, 4}}};
+  Roster roster = choice().roster;
+  EXPECT_EQ(roster.seats[0].name, "m2");
+  EXPECT_EQ(roster.seats[1].name, "m1");
+  EXPECT_EQ(roster.seats[2].workers(), 0);
+}
+
+TEST(Roster, TheTreeReachesTwoThousandMachinesInThreeSteps) {
+  Roster roster{.seats = std::vector<Seat>(2000)};
+  std::vector<int> depth(2000);
+  for (int seat = root_seat; seat < roster.size(); ++seat) {
+    collectives::Run children = roster.children_of(seat);
+    EXPECT_LE(children.size(), 32);
+    for (int child = children.begin; child < children.end; ++child) {
+      EXPECT_EQ(roster.parent_of(child), seat);
+      depth[child] = 1 + (seat == root_seat ? 0 : depth[seat]);
+    }
+  }
+  EXPECT_EQ(std::ranges::min(depth), 1);
+  EXPECT_EQ(std::ranges::max(depth), 3);
+}
+
+TEST(Pacing, AnyTwoIntervalsSpanTheLimitAndNoneExceedsIt) {
+  for (double save_s : {0.0, 1e-9, 3.0, 20.0, 39.0, 50.0, 1e9, double(NAN)}) {
+    for (double iteration_s : {0.0, 1.0}) {
+      EXPECT_THAT(choose_interval({iteration_s, save_s}),
+                  testing::AllOf(testing::Ge(25), testing::Le(50)));
+    }
+  }
+  EXPECT_EQ(choose_interval({1, 5}), 44);
+  EXPECT_EQ(choose_interval({1, 200}), 50);
+}
+
+TEST(Messages, NoPrefixOfAMessageIsOne) {
+  std::string bytes = encode(Order{{1, 2}, Introduce{{"a", "bc"}}});
+  EXPECT_TRUE(decode(bytes));
+  for (std::size_t length = 0; length < bytes.size(); ++length) {
+    EXPECT_FALSE(decode(bytes.substr(0, length)));
+  }
+}
+
+}  // namespace
+}  // namespace tessel::protocol
