@@ -141,7 +141,8 @@ std::string Operator::describe() const {
       {formats.dense, "dense lines"},
       {formats.banded, "bands"},
       {formats.single, "long lines"},
-      {formats.grouped, "short lines, 8 abreast"}};
+      {formats.grouped, "short lines, 8 abreast"},
+      {formats.points, "single points"}};
   for (const char* joint = ": "; const auto& [count, name] : shares)
     if (count > 0)
       text +=

@@ -15,6 +15,9 @@ namespace {
 constexpr std::size_t kLongLine = 24;
 static_assert(kLongLine <= 128, "the loops rely on the top bit of a group's lengths");
 
+/// Lines shorter than this cost more to start and finish than their second indices do to read.
+constexpr std::size_t kShortLine = 5;
+
 using Line = std::span<const Nonzero>;
 
 bool is_dense(Line line) {
@@ -43,6 +46,16 @@ std::vector<Line> longest_first(const std::vector<Line>& lines) {
   return sorted;
 }
 
+/// Neighbours often share a major or a minor. This puts them 8 apart, so that one's sum is ready
+/// when the next wants it.
+std::vector<Nonzero> dealt(const std::vector<Nonzero>& points) {
+  std::vector<Nonzero> apart = points;
+  const std::size_t steps = points.size() / kLanes;
+  for (std::size_t step = 0; step < steps; ++step)
+    for (std::size_t k = 0; k < kLanes; ++k) apart[step * kLanes + k] = points[k * steps + step];
+  return apart;
+}
+
 /// One panel's lines, sorted into formats.
 struct Sorting {
   Sorting(std::span<const Nonzero> nonzeros, Panels::Order order) {
@@ -55,12 +68,17 @@ struct Sorting {
     for (std::size_t i = 0; i < lines.size();) {
       if (is_band(std::span(lines).subspan(i))) {
         for (int k = 0; k < kLanes; ++k) banded.push_back(lines[i++]);
+      } else if (lines[i].size() < kShortLine) {
+        points.insert(points.end(), lines[i].begin(), lines[i].end());
+        ++i;
       } else {
         (lines[i].size() < kLongLine ? grouped : singles).push_back(lines[i]);
         ++i;
       }
     }
+    line_count = lines.size();
     grouped = longest_first(grouped);
+    points = dealt(points);
     if (order == Panels::Order::by_length)
       std::ranges::stable_sort(singles, {}, [](Line line) { return (line.size() - 1) / kLanes; });
 
@@ -68,6 +86,7 @@ struct Sorting {
     panel = {.bands = std::uint32_t(banded.size() / kLanes),
              .groups = std::uint32_t((grouped.size() + kLanes - 1) / kLanes),
              .singles = std::uint32_t(singles.size()),
+             .points = std::uint32_t(points.size()),
              .first_major =
                  std::ranges::min(lines, {}, [](Line line) { return line[0].major; })[0].major,
              .first_minor = low.minor,
@@ -75,6 +94,8 @@ struct Sorting {
   }
 
   std::vector<Line> banded, grouped, singles;
+  std::vector<Nonzero> points;
+  std::size_t line_count = 0;
   Panel panel;
 };
 
@@ -99,8 +120,10 @@ class Writer {
     for (std::size_t i = 0; i < lines.grouped.size(); i += kLanes)
       write_group(group_at(lines.grouped, i));
     for (Line line : lines.singles) write_single(line);
+    for (const Nonzero& point : lines.points) put_minor(point), put_value(point);
+    counts_.points += lines.points.size();
     while (structure().size() % 8 != 0) put(char{0});
-    counts_.lines += lines.banded.size() + lines.grouped.size() + lines.singles.size();
+    counts_.lines += lines.line_count;
   }
 
  private:
@@ -142,6 +165,8 @@ class Writer {
     }
     for (Line line : lines.singles)
       put(Single{std::uint32_t(line.size()), major_of(line), is_dense(line)});
+    for (const Nonzero& point : lines.points) put(major_of({&point, 1}));
+    if (lines.points.size() % 2 != 0) put(std::uint16_t{0});
   }
 
   void write_band(const Line* lines) {
@@ -189,7 +214,8 @@ Value take(const char*& stream) {
 
 FormatCounts FormatCounts::operator+(const FormatCounts& other) const {
   return {banded + other.banded, grouped + other.grouped, single + other.single,
-          dense + other.dense,   lines + other.lines,     bytes + other.bytes};
+          dense + other.dense,   points + other.points,   lines + other.lines,
+          bytes + other.bytes};
 }
 
 Panels::Panels(std::span<const Nonzero> nonzeros, std::span<const std::size_t> starts,
@@ -217,7 +243,8 @@ Panels::Panels(std::span<const Nonzero> nonzeros, std::span<const std::size_t> s
 void Panels::for_each(const Panel& panel, const std::function<void(const Nonzero&)>& visit) const {
   const char *heads = panel.structure, *values = panel.values;
   const char* minors = heads + panel.bands * sizeof(Band) + panel.groups * sizeof(Group) +
-                       panel.singles * sizeof(Single);
+                       panel.singles * sizeof(Single) +
+                       (panel.points + panel.points % 2) * sizeof(std::uint16_t);
   const auto next_minor = [&]() -> std::uint32_t {
     return panel.wide ? take<std::uint32_t>(minors) : take<std::uint16_t>(minors);
   };
@@ -245,6 +272,8 @@ void Panels::for_each(const Panel& panel, const std::function<void(const Nonzero
       visit_next(single.major, minor);
     }
   }
+  for (std::uint32_t i = 0; i < panel.points; ++i)
+    visit_next(take<std::uint16_t>(heads), next_minor());
 }
 
 }  // namespace tessel::sparse

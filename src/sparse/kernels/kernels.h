@@ -3,12 +3,13 @@
 // A line is the part of one row, or of one column, that a tile holds. Its `major` index says which
 // row or column that is, and each of its nonzeros has a `minor` index along it. Both count elements
 // of the short local vectors that the loops are given. A panel is some lines with majors near one
-// another, in three formats, in this order:
+// another, in four formats, in this order:
 //
 //   bands    8 lines with consecutive majors, each the last one shifted by one: stencils and banded
 //            matrices. They are stored a step (one nonzero of each line) at a time, with one index.
 //   groups   up to 8 short lines, longest first, stored a step at a time without padding.
 //   singles  a long line. If its minors are consecutive, it is dense and only the first is stored.
+//   points   the nonzeros of the shortest lines, each with both of its indices.
 //
 // The arithmetic is fixed, whatever the instructions: a line of a band or group is summed from left
 // to right; a single is summed in 8 interleaved lanes, which are then folded in halves; and updates
@@ -39,22 +40,22 @@ struct Single {
 };
 
 struct Panel {
-  /// The bands, groups and singles, followed by the minors.
+  /// The bands, groups and singles, the points' majors (16 bits, an even number), and the minors.
   const char* structure = nullptr;
   const char* values = nullptr;
-  uint32_t bands = 0, groups = 0, singles = 0;
+  uint32_t bands = 0, groups = 0, singles = 0, points = 0;
   uint32_t first_major = 0, first_minor = 0;  // Added to every index.
   bool wide = false;                          // Minors have 32 bits rather than 16.
 };
 
 /// For one element type and one kind of processor. All kinds give the same bits.
 struct Kernels {
-  /// majors[i] = line i . minors, or += if `add`. Elements without a line are left alone.
+  /// majors[i] += line i . minors. Unless `add` is set, the majors must be zeros.
   void (*dot)(const Panel&, const char* minors, char* majors, bool add);
   /// minors += majors[i] * line i, for each i.
   void (*update)(const Panel&, const char* majors, char* minors);
-  /// `dot` into `majors`, then `update` of `back` by weights[i] * majors[i], in one reading.
-  /// Null `weights` are ones.
+  /// `dot` into `majors`, which are zeros, then `update` of `back` by weights[i] * majors[i], in
+  /// one reading. Null `weights` are ones.
   void (*round_trip)(const Panel&, const char* minors, const char* weights, char* majors,
                      char* back);
 

@@ -9,6 +9,11 @@
 namespace tessel::sparse {
 namespace {
 
+/// The hardware's own prefetching falls behind among so many gathers.
+[[gnu::always_inline]] inline void prefetch_ahead(const void* stream) {
+  __builtin_prefetch(static_cast<const char*>(stream) + 4096, 0, 2);
+}
+
 /// Walks one panel from start to end. `Lanes` is as in portable_lanes.h.
 template <class Lanes, class Index>
 class Walk {
@@ -20,7 +25,8 @@ class Walk {
         bands_(reinterpret_cast<const Band*>(panel.structure)),
         groups_(reinterpret_cast<const Group*>(bands_ + panel.bands)),
         singles_(reinterpret_cast<const Single*>(groups_ + panel.groups)),
-        at_{reinterpret_cast<const Index*>(singles_ + panel.singles),
+        points_(reinterpret_cast<const uint16_t*>(singles_ + panel.singles)),
+        at_{reinterpret_cast<const Index*>(points_ + panel.points + panel.points % 2),
             reinterpret_cast<const Real*>(panel.values)} {}
 
   void dot(const Real* minors, Real* majors, bool add) {
@@ -30,6 +36,7 @@ class Walk {
       (add ? Lanes::load(majors + band->major) + sums : sums).store(majors + band->major);
     }
     for (const Group *group = groups_, *end = group + panel_.groups; group != end; ++group) {
+      prefetch_ahead(group);
       const int lines = lines_longer_than(*group, 0);
       Lanes sums = dot(*group, at_, minors);
       if (add) sums = Lanes::gather(majors, group->majors, lines) + sums;
@@ -39,6 +46,7 @@ class Walk {
       const Real sum = dot(*single, at_, minors);
       majors[single->major] = add ? majors[single->major] + sum : sum;
     }
+    add_points(majors, points_, at_.minors, [=](size_t minor) { return minors[minor]; });
   }
 
   void update(const Real* majors, Real* minors) {
@@ -46,6 +54,7 @@ class Walk {
     for (const Band *band = bands_, *end = band + panel_.bands; band != end; ++band)
       update<true>(*band, at_, Lanes::load(majors + band->major), minors);
     for (const Group *group = groups_, *end = group + panel_.groups; group != end; ++group) {
+      prefetch_ahead(group);
       Real factors[kLanes];
 #pragma GCC unroll 8
       for (int k = 0; k < kLanes; ++k) factors[k] = majors[group->majors[k]];
@@ -53,6 +62,7 @@ class Walk {
     }
     for (const Single *single = singles_, *end = single + panel_.singles; single != end; ++single)
       update<true>(*single, at_, majors[single->major], minors);
+    add_points(minors, at_.minors, points_, [=](size_t major) { return majors[major]; });
   }
 
   void round_trip(const Real* minors, const Real* weights, Real* majors, Real* back) {
@@ -78,6 +88,10 @@ class Walk {
       const Real sum = majors[single->major] = dot(*single, at_, minors);
       update<false>(*single, again, weights ? weights[single->major] * sum : sum, back);
     }
+    add_points(majors, points_, at_.minors, [=](size_t minor) { return minors[minor]; });
+    add_points(back, at_.minors, points_, [=](size_t major) {
+      return weights ? weights[major] * majors[major] : majors[major];
+    });
   }
 
  private:
@@ -86,12 +100,9 @@ class Walk {
     const Real* values;
 
     void advance(size_t count) { minors += count, values += count; }
-    /// The hardware's own prefetching falls behind among so many gathers.
     template <bool kWanted = true>
-    void prefetch() const {
-      constexpr int kAhead = 256;
-      if constexpr (kWanted)
-        __builtin_prefetch(values + kAhead), __builtin_prefetch(minors + kAhead);
+    [[gnu::always_inline]] void prefetch() const {
+      if constexpr (kWanted) prefetch_ahead(values), prefetch_ahead(minors);
     }
   };
 
@@ -205,10 +216,29 @@ class Walk {
     at.advance(left);
   }
 
+  /// result[to[i]] += value i * element(from[i]). It loads before it stores, as for a group.
+  template <class To, class From>
+  void add_points(Real* result, const To* to, const From* from, auto element) const {
+    const Real* values = at_.values;
+    size_t left = panel_.points;
+    for (; left >= kLanes; left -= kLanes, to += kLanes, from += kLanes, values += kLanes) {
+      prefetch_ahead(values), prefetch_ahead(to), prefetch_ahead(from);
+      size_t places[kLanes];
+      Real terms[kLanes];
+#pragma GCC unroll 8
+      for (int k = 0; k < kLanes; ++k) places[k] = to[k], terms[k] = values[k] * element(from[k]);
+      asm volatile("" ::: "memory");
+#pragma GCC unroll 8
+      for (int k = 0; k < kLanes; ++k) result[places[k]] += terms[k];
+    }
+    for (size_t k = 0; k < left; ++k) result[to[k]] += values[k] * element(from[k]);
+  }
+
   const Panel panel_;
   const Band* bands_;
   const Group* groups_;
   const Single* singles_;
+  const uint16_t* points_;
   Cursor at_;
 };
 

@@ -46,7 +46,8 @@ void expect_agreement(std::uint32_t minors) {
   const std::size_t starts[] = {0, nonzeros.size()};
   const Panels panels(nonzeros, starts, sizeof(Real), Panels::Order::by_length);
   const FormatCounts& counts = panels.counts();
-  ASSERT_TRUE(counts.banded > 0 && counts.grouped > 0 && counts.single > 0 && counts.dense > 0);
+  ASSERT_TRUE(counts.banded > 0 && counts.grouped > 0 && counts.single > 0 && counts.dense > 0 &&
+              counts.points > 0);
   ASSERT_EQ(panels[0].wide, minors > 65536);
 
   const std::vector<Real> expected = run_all<Real>(panels[0], minors, Instructions::baseline);
