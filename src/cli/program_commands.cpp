@@ -4,6 +4,7 @@
 #include "cli/program.h"
 #include "compiler/compiler.h"
 #include "interpret/laws.h"
+#include "launch/run.h"
 
 namespace tessel::cli {
 namespace {
@@ -20,6 +21,27 @@ ExitStatus check_program(const CheckOptions& options) {
   return ExitStatus::done;
 }
 
+namespace {
+
+/// Storage is chosen from the inputs, so this runs the program's beginning.
+ExitStatus survey(const ExplainOptions& options, const compiler::Compiled& compiled) {
+  const LoadedProgram program = load(options.program, Purpose::run);
+  const launch::Ending ending = launch::run(
+      {.job = {.executable = compiler::build(compiled, compiler::Processors::this_machine),
+               .parameters = program.parameters,
+               .input_directory = program.input_directory,
+               .bindings = program.bindings,
+               .processes = options.processes,
+               .tiles = options.tiles,
+               .survey = true},
+       .program = options.program.path,
+       .quiet = true});
+  if (ending.status != ExitStatus::done) complain(ending.status, ending.message);
+  return ending.status;
+}
+
+}  // namespace
+
 ExitStatus explain_program(const ExplainOptions& options) {
   const LoadedProgram program = load(options.program, Purpose::look);
   const compiler::Compiled compiled =
@@ -27,6 +49,8 @@ ExitStatus explain_program(const ExplainOptions& options) {
   if (options.kernels) show(compiler::dump_kernels(compiled));
   if (options.kernels) return ExitStatus::done;
   show(options.json ? compiler::explain_json(compiled) : compiler::explain(compiled));
+  const bool has_inputs = !program.input_directory.empty() || !program.bindings.empty();
+  if (has_inputs && !options.json) return survey(options, compiled);
   return ExitStatus::done;
 }
 

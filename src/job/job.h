@@ -31,9 +31,12 @@ struct Job {
   std::map<std::string, std::string> bindings;  // Paths that overrule those of named files.
   int processes = 1, tiles = 1, threads = 1;
   bool profile = false;
+  /// For `tessel explain`: stop after one iteration, having written and printed nothing but how the
+  /// arrays are stored.
+  bool survey = false;
   Submitter submitter;
   TESSEL_FIELDS(executable, parameters, input_directory, output_directory, bindings, processes,
-                tiles, threads, profile, submitter)
+                tiles, threads, profile, survey, submitter)
 };
 
 /// The cost of one step of the plan.

@@ -8,6 +8,7 @@
 #include "reductions/scan.h"
 #include "runtime/file_steps.h"
 #include "runtime/snapshot.h"
+#include "runtime/survey.h"
 
 namespace tessel::runtime {
 
@@ -19,9 +20,11 @@ Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instance
 
 void Executor::run(Meter& meter) {
   Progress& progress = worker_.progress;
-  while (progress.next.value < worker_.plan.steps.size()) {
+  while (progress.next.value < worker_.plan.steps.size() &&
+         !(worker_.job.survey && progress.iterations > 0)) {
     current_ = progress.next;
     ++progress.next.value, ++progress.moment;
+    if (worker_.job.survey && is_left_out_of_survey(worker_.plan.steps[current_])) continue;
     const bool timed = meter.times(current_);
     if (timed) meter.start_step();
     std::visit([this](const auto& action) { execute(action); },

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/errors.h"
+#include "runtime/survey.h"
 #include "sparse/array_files.h"
 
 namespace tessel::runtime {
@@ -96,6 +97,8 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
   std::optional<sparse::Sorted> entries;
   if (may_be_sparse(array, location))
     entries = sparse::read_entries(worker.team, location, declared, instance.region, array.storage);
+  if (may_be_sparse(array, location) || array.storage != Storage::automatic)
+    worker.storage_reasons[instance.declared_as] = storage_reason(array, entries);
   if (entries) {
     worker.files.note_input(location);
     worker.instances.make_sparse(instance, std::move(*entries), can_be_read_again);

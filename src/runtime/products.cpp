@@ -38,6 +38,7 @@ Products::Prepared& Products::prepared_for(Instance& matrix) {
   std::shared_ptr<const sparse::Operator> made = make_operator(matrix);
   if (const std::int64_t nonzeros = made->counts().formats.nonzeros(); nonzeros > most_nonzeros_)
     most_nonzeros_ = nonzeros, imbalance_ = made->imbalance();
+  descriptions_[matrix.declared_as] = made->describe();
   return prepared_[matrix.serial] = {matrix.version(), registry.forgotten(), std::move(made)};
 }
 

@@ -26,6 +26,8 @@ class Products {
   sparse::Product& begin_emit(plan::ProductId id, const arrays::Layout& layout);
   void multiply(plan::ProductId id);
 
+  /// Of the latest operator made from each array.
+  const std::map<plan::ArrayId, std::string>& descriptions() const { return descriptions_; }
   /// Of the operator with the most nonzeros so far.
   double nonzero_imbalance() const { return imbalance_; }
 
@@ -52,6 +54,7 @@ class Products {
   sparse::ForEachTile for_each_tile_;
   std::map<std::uint64_t, Prepared> prepared_;  // By the array's serial.
   IdVector<plan::ProductId, Current> current_;
+  std::map<plan::ArrayId, std::string> descriptions_;
   std::int64_t most_nonzeros_ = 0;
   double imbalance_ = 1;
 };

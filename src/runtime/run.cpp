@@ -3,6 +3,7 @@
 #include "base/large_stack.h"
 #include "runtime/executor.h"
 #include "runtime/snapshot.h"
+#include "runtime/survey.h"
 
 namespace tessel::runtime {
 
@@ -15,6 +16,7 @@ void run(const job::Job& job, transport::Endpoint& endpoint, job::Host& host) {
 
     Meter meter(worker, start);
     Executor(worker).run(meter);
+    if (job.survey && endpoint.rank() == 0) print_survey(worker);
     const job::Summary summary = meter.summary();
     if (endpoint.rank() == 0) host.finished(summary);
   });

@@ -77,6 +77,8 @@ struct Worker {
   arrays::WrittenFiles written;
 
   Products products;
+  /// For a survey: why each array that was read is sparse, or is not.
+  std::map<plan::ArrayId, std::string> storage_reasons;
 
   /// For each keyed reduction, the sweep's Group stage that began it.
   struct Grouping {

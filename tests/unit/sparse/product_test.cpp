@@ -127,6 +127,24 @@ std::uint64_t hash_of_products(const Crew& crew, const Matrix& matrix,
   return hash[0];
 }
 
+/// Counts the distinct pairs of a row or column and a tile that touches it but does not own it.
+std::int64_t values_needed(Team& team, const Sorted& matrix, const Placement& placement) {
+  std::vector<std::array<std::int64_t, 3>> needs;
+  const std::uint32_t* bin = placement.bins.data();
+  for (const EntryList& list : matrix.tiles)
+    list.for_each([&](Key key, const std::byte*) {
+      const int tile = int(*bin++ / kBinsPerTile);
+      const auto owns = [&](const arrays::Layout& layout, std::int64_t position) {
+        return layout.box(tile).contains(layout.region().box().position_at(position));
+      };
+      if (!owns(*placement.rows, key.row)) needs.push_back({0, key.row, tile});
+      if (!owns(*placement.columns, key.column)) needs.push_back({1, key.column, tile});
+    });
+  needs = collectives::concatenate(team, needs);
+  std::ranges::sort(needs);
+  return std::unique(needs.begin(), needs.end()) - needs.begin();
+}
+
 TEST(Product, IsRightUnderEveryPolicyAndItsBitsDependOnlyOnTheTiles) {
   const std::optional<Policy> policies[] = {std::nullopt, Policy::with_rows, Policy::with_columns,
                                             Policy::clustered};
@@ -166,6 +184,31 @@ TEST(Placement, CutsARowOrColumnThatHasHalfOfAllNonzeros) {
                                 registry);
         EXPECT_LE(prepared.imbalance(), 1.25) << prepared.describe();
       });
+}
+
+TEST(Product, SendsOnlyWhatThePlacementNeeds) {
+  testing::run_workers({.workers = 6}, [](Team& team) {
+    for (const Matrix& matrix : assorted_matrices())
+      for (const Policy policy : {Policy::with_rows, Policy::with_columns, Policy::clustered}) {
+        arrays::Registry registry(team.tiles());
+        const Sorted sorted = matrix.distribute(team);
+        const Placement placement = place(team, sorted, registry, policy);
+        if (placement.rows->is_replicated() || placement.columns->is_replicated()) continue;
+        Product product(team, std::make_shared<Operator>(team, sorted, registry, policy), false);
+        const std::int64_t before = team.endpoint().counters().sent_bytes;
+        product.begin_feed();
+        const std::vector<double> zeros(arrays::Blocks::kMostElements);
+        for_each_block(product.matrix()->link(Side::columns), false,
+                       [&](int tile, auto block, auto&) {
+                         product.feed(tile, block, reinterpret_cast<const char*>(zeros.data()));
+                       });
+        product.multiply(in_turn, {});
+        product.begin_emit(in_turn);
+        const std::int64_t sent = team.endpoint().counters().sent_bytes - before;
+        EXPECT_EQ(collectives::sum_of_all(team, sent), 8 * values_needed(team, sorted, placement))
+            << matrix.name << ", " << to_string(policy);
+      }
+  });
 }
 
 TEST(Placement, StoresNothingForEmptyRows) {

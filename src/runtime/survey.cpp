@@ -1,0 +1,36 @@
+#include "runtime/survey.h"
+
+#include <fmt/core.h>
+
+#include <sstream>
+
+namespace tessel::runtime {
+
+std::string storage_reason(const plan::Array& array, const std::optional<sparse::Sorted>& entries) {
+  const bool annotated = array.storage != Storage::automatic;
+  if (!entries)
+    return annotated ? "dense, as annotated" : "dense, since over a third of it is nonzero";
+  return fmt::format("sparse, {}: {} of {:.0f} elements are nonzero",
+                     annotated ? "as annotated" : "since it is mostly zeros", entries->count,
+                     entries->shape.size());
+}
+
+void print_survey(Worker& worker) {
+  const auto print = [&](const std::string& line) {
+    worker.host.print(worker.progress.lines++, line);
+  };
+  std::map<plan::ArrayId, std::string> reasons = worker.storage_reasons;
+  const auto& operators = worker.products.descriptions();
+  for (const auto& [id, description] : operators) reasons.try_emplace(id, "computed");
+
+  print("");
+  print(fmt::format("Storage of these inputs, in {} tiles", worker.team.tiles()));
+  if (reasons.empty()) print("  all are dense");
+  for (const auto& [id, reason] : reasons) {
+    print(fmt::format("  `{}` is {}", worker.plan.arrays[id].name, reason));
+    std::istringstream lines(operators.contains(id) ? operators.at(id) : "");
+    for (std::string line; std::getline(lines, line);) print("    " + line);
+  }
+}
+
+}  // namespace tessel::runtime
