@@ -18,12 +18,14 @@ class NestWriter {
         nest_(nest),
         last_(region.rank() - 1) {}
 
-  std::string write() const {
+  enum class Checks { as_they_come, by_row };
+
+  std::string write(Checks checks) const {
     std::string code = writer_.load(nest_.effects.variables.read) + set_up();
     for (int d = 0; d < last_; ++d)
       code += fmt::format("for (int64_t p{0} = low{0}; p{0} < high{0}; ++p{0}) {{\n{1}", d,
                           index(d, fmt::format("p{}", d)));
-    code += "{\n" + start_row() + row();
+    code += "{\n" + start_row() + row(checks);
     for (std::size_t i = 0; i < nest_.columns.size(); ++i)
       code += fmt::format("c{} += length;\n", i);
     for (int d = 0; d <= last_; ++d) code += "}\n";
@@ -92,8 +94,16 @@ class NestWriter {
 
   /// The IR guarantees that no index depends on another, which is what `ivdep` says. `unroll 1`
   /// keeps the loop over lanes whole until the vectoriser has seen it.
-  std::string row() const {
+  std::string row(Checks checks) const {
     const std::string body = index(last_, fmt::format("low{} + x", last_)) + nest_.body;
+    if (checks == Checks::as_they_come) return row(body);
+    // GCC vectorises the noting of failures only if it is done once for each index.
+    return "int64_t failures = 0;\n" +
+           row("tk::Hopeful k{context};\n" + body + "failures |= k.failures;\n") +
+           "k.failures |= failures;\n";
+  }
+
+  std::string row(const std::string& body) const {
     if (nest_.lanes.empty())
       return fmt::format("#pragma GCC ivdep\nfor (int64_t x = 0; x < length; ++x) {{\n{}}}\n",
                          body);
@@ -118,7 +128,8 @@ class NestWriter {
 plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Operands& operands,
                                const LoopNest& nest) {
   const std::string parameters = "const tk::Context* context, const tk::Block* block";
-  const std::string loops = NestWriter(writer, region, operands, nest).write();
+  const NestWriter nest_writer(writer, region, operands, nest);
+  const std::string loops = nest_writer.write(NestWriter::Checks::as_they_come);
   const auto& arrays = nest.effects.arrays;
   const bool repeatable = std::ranges::none_of(
       arrays.written, [&](ArrayId array) { return arrays.read.contains(array); });
@@ -128,8 +139,8 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
   const std::string again = fmt::format("find_fault{}", writer.next_kernel().value);
   return writer.add_kernel(
       parameters,
-      fmt::format("tk::Hopeful k{{context}};\n{}if (k.failed()) {}(context, block);\n", loops,
-                  again),
+      fmt::format("tk::Hopeful k{{context}};\n{}if (k.failed()) {}(context, block);\n",
+                  nest_writer.write(NestWriter::Checks::by_row), again),
       fmt::format(
           "[[gnu::cold, gnu::noinline]] static void {}({}) {{\ntk::Careful k{{context}};\n{}}}\n",
           again, parameters, loops));
