@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 
+#include <deque>
 #include <random>
 
 #include "checkpoint/archive.h"
