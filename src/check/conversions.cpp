@@ -204,11 +204,23 @@ Expr convert(Context& context, Expr value, const Type& to) {
   return value;
 }
 
+void require_unrounded(const Expr& value, const Type& to) {
+  if (!value.type.is_integer() || to.is_integer()) return;
+  if (value.op == Op::divide)
+    throw Mistake("integer-division", value.span,
+                  "this divides integers, which rounds down, but is used as a fraction")
+        .help("to keep the fraction write `f64(a) / b` or `1.0 / b`; to round down, `f64(a / b)`");
+  if (value.op == Op::add || value.op == Op::subtract || value.op == Op::multiply ||
+      value.op == Op::negate)
+    for (const Expr& operand : value.operands) require_unrounded(operand, to);
+}
+
 Expr coerce(Context& context, Expr value, const Type& to, std::string_view what) {
   if (!converts_implicitly(value.type, to))
     throw Mistake("type-mismatch", value.span, "{} must be {}", what, a_value_of(to))
         .label("this is " + a_value_of(value.type))
         .help(cure_for_mismatch(value.type, to));
+  require_unrounded(value, to);
   if (to.kind == Kind::i32 && !fits_i32(value))
     throw Mistake("type-mismatch", value.span, "this number does not fit in an `i32`")
         .help("use `int`");

@@ -46,6 +46,8 @@ std::optional<Bounds> bounds_of_pair(const Context& context, const Expr& value) 
   if (value.op == Op::subtract) return moderate({x->least - y->most, x->most - y->least});
   if (value.op == Op::multiply && x->least >= 0 && y->least >= 0)
     return moderate({x->least * y->least, x->most * y->most});
+  if (value.op == Op::divide && x->least >= 0 && y->least > 0)
+    return Bounds{x->least / y->most, x->most / y->least};
   if (value.name == "min") return Bounds{std::min(x->least, y->least), std::min(x->most, y->most)};
   if (value.name == "max") return Bounds{std::max(x->least, y->least), std::max(x->most, y->most)};
   return std::nullopt;

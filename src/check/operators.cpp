@@ -48,9 +48,17 @@ Expr checked_divisor(Expr divisor, Span span) {
   return with_span(std::move(check), span);
 }
 
+/// Such a division is not folded, so that `require_unrounded` can see it.
+bool may_round(const Expr& dividend, const Expr& divisor) {
+  const auto x = integer_literal(dividend), y = integer_literal(divisor);
+  return x && y && kernel::remainder(*x, *y) != 0;
+}
+
 Expr arithmetic(Op op, Expr left, Expr right, Span span) {
   const Type type = left.type;
   if (op == Op::divide) right = checked_divisor(std::move(right), span);
+  if (op == Op::divide && type.is_integer() && may_round(left, right))
+    return make(op, type, list(std::move(left), std::move(right)));
   if (type == Type::integer()) return on_integers(op, std::move(left), std::move(right));
   if (left.op == Op::literal && right.op == Op::literal && is_adaptable(left))
     return type.is_complex() ? fold<kernel::c128>(op, left, right) : fold<double>(op, left, right);
@@ -86,6 +94,7 @@ Expr on_scalars(Context& context, Operation operation, Expr left, Expr right, Sp
   const bool equality = operation == "==" || operation == "!=";
   const auto type = common_type(left, right);
   if (!type || !(equality || type->is_number())) refuse(operation, left, right, span);
+  for (const Expr* operand : {&left, &right}) require_unrounded(*operand, *type);
   if (operation == "^") return power(context, std::move(left), std::move(right), span);
   const bool on_bits =
       operation == "&" || operation == "|" || operation == "<<" || operation == ">>";

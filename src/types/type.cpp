@@ -67,7 +67,9 @@ std::string to_string(const Type& type) {
     case Kind::tuple: {
       if (!type.name.empty()) return type.name;
       std::vector<std::string> fields;
-      for (const Type& field : type.fields) fields.push_back(to_string(field));
+      for (std::size_t i = 0; i < type.fields.size(); ++i)
+        fields.push_back((type.field_names.empty() ? "" : type.field_names[i] + ": ") +
+                         to_string(type.fields[i]));
       return fmt::format("({})", fmt::join(fields, ", "));
     }
     case Kind::small:
