@@ -29,6 +29,11 @@ class NestWriter {
     for (std::size_t i = 0; i < nest_.columns.size(); ++i)
       code += fmt::format("c{} += length;\n", i);
     for (int d = 0; d <= last_; ++d) code += "}\n";
+    return code;
+  }
+
+  std::string store_lanes() const {
+    std::string code;
     for (std::size_t i = 0; i < nest_.lanes.size(); ++i)
       code += fmt::format("tk::at<decltype(lanes{0})>(block->lanes[{0}]) = lanes{0};\n", i);
     return code;
@@ -104,16 +109,31 @@ class NestWriter {
   }
 
   std::string row(const std::string& body) const {
-    if (nest_.lanes.empty())
+    if (nest_.lanes.empty() && !nest_.feeds_reductions)
       return fmt::format("#pragma GCC ivdep\nfor (int64_t x = 0; x < length; ++x) {{\n{}}}\n",
                          body);
+    std::string before;
+    for (const Sifter& sifter : nest_.sifters) before += sifter.before;
     return fmt::format(
         "int64_t start = 0;\nfor (; start + tk::kLanes <= length; start += tk::kLanes) "
-        "{{\n{prefetches}"
+        "{{\n{prefetches}{before}"
         "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < tk::kLanes; ++l) {{\n"
-        "const int64_t x = start + l;\n{body}}}\n}}\n"
-        "#pragma GCC unroll 1\nfor (int64_t l = 0, x = start; x < length; ++l, ++x) {{\n{body}}}\n",
-        "prefetches"_a = prefetches(), "body"_a = body);
+        "const int64_t x = start + l;\n{body}}}\n{sift}}}\n{before}"
+        "#pragma GCC unroll 1\nfor (int64_t l = 0, x = start; x < length; ++l, ++x) "
+        "{{\n{body}}}\n{sift_rest}",
+        "prefetches"_a = prefetches(), "body"_a = body, "before"_a = before,
+        "sift"_a = sift("tk::kLanes"), "sift_rest"_a = sift("length - start"));
+  }
+
+  std::string sift(const char* count) const {
+    std::string code;
+    for (const Sifter& sifter : nest_.sifters)
+      code += fmt::format(
+          "if (__builtin_expect({0}, false))\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < {1}; "
+          "++l) {{\n"
+          "k.move_to({2}, low{2} + start + l);\n{3}}}\n",
+          sifter.any, count, last_, sifter.take);
+    return code;
   }
 
   Writer& writer_;
@@ -129,7 +149,8 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
                                const LoopNest& nest) {
   const std::string parameters = "const tk::Context* context, const tk::Block* block";
   const NestWriter nest_writer(writer, region, operands, nest);
-  const std::string loops = nest_writer.write(NestWriter::Checks::as_they_come);
+  const std::string store = nest_writer.store_lanes();
+  const std::string loops = nest_writer.write(NestWriter::Checks::as_they_come) + store;
   const auto& arrays = nest.effects.arrays;
   const bool repeatable = std::ranges::none_of(
       arrays.written, [&](ArrayId array) { return arrays.read.contains(array); });
@@ -139,8 +160,9 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
   const std::string again = fmt::format("find_fault{}", writer.next_kernel().value);
   return writer.add_kernel(
       parameters,
-      fmt::format("tk::Hopeful k{{context}};\n{}if (k.failed()) {}(context, block);\n",
-                  nest_writer.write(NestWriter::Checks::by_row), again),
+      // The second run must find the lanes as the first did.
+      fmt::format("tk::Hopeful k{{context}};\n{}if (k.failed()) return {}(context, block);\n{}",
+                  nest_writer.write(NestWriter::Checks::by_row), again, store),
       fmt::format(
           "[[gnu::cold, gnu::noinline]] static void {}({}) {{\ntk::Careful k{{context}};\n{}}}\n",
           again, parameters, loops));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "codegen/operands.h"
+#include "codegen/reducers.h"
 
 namespace tessel::codegen {
 
@@ -11,6 +12,8 @@ struct LoopNest {
   std::set<std::uint32_t> operands;  // The row starts at aN, and goes on by stepN.
   std::vector<Type> columns;         // The row starts at cN.
   std::vector<Type> lanes;           // Named lanesN.
+  std::vector<Sifter> sifters;       // Their states are among the lanes.
+  bool feeds_reductions = false;     // Through columns.
   bool checks = false;
 };
 

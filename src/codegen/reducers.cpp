@@ -2,8 +2,8 @@
 // elements reaches `accumulateN` depends on what the steps do:
 //
 //   a few scalars, commutative   element i goes to lane i % 8
-//   a few scalars, ordered       each lane takes an eighth of the column, and they combine in order
 //   one test guards the step     the test runs on whole vectors, and most are skipped
+//   a few scalars, ordered       each lane takes an eighth of the column, and they combine in order
 //   anything else                one by one
 
 #include "codegen/reducers.h"
@@ -91,6 +91,7 @@ class ReducerWriter {
         each(finalize("((const State*)states)[i]")));
     add("accumulate", "char* states, Inputs inputs, int64_t count", columns() + accumulate());
     if (Lanes::is_inline(writer_.program, id_)) add_lanes(info);
+    if (Sifter::is_inline(writer_.program, id_)) add_single_lane(info);
     add_parts(info);
     if (use_.form != Reduction::Form::whole) add_grouped();
     if (use_.form == Reduction::Form::scan || use_.form == Reduction::Form::exclusive_scan)
@@ -166,19 +167,44 @@ class ReducerWriter {
 
   std::string accumulate() const {
     const std::string rest = "for (; i < count; ++i) " + step("accumulate", "total" + inputs("i"));
-    if (!flat_) return "State& total = *(State*)states;\nint64_t i = 0;\n" + sift() + rest;
+    if (!flat_ || (!reduction_.commutative && sifting_test(reduction_)))
+      return "State& total = *(State*)states;\nint64_t i = 0;\n" + sift() + rest;
     const Lanes lanes(writer_, id_);
     return fmt::format(
         "State total = *(State*)states;\nint64_t i = 0;\n"
-        "if (count >= 8 * tk::kLanes) {{\n"
-        "const int64_t share = count / tk::kLanes;\n{type} lanes;\n{{\n{open}}}\n"
-        "for (int64_t j = 0; j < share; ++j)\n#pragma GCC ivdep\n#pragma GCC unroll 1\n"
-        "for (int l = 0; l < tk::kLanes; ++l) {step}"
-        "{close}i = share * tk::kLanes;\n}}\n{rest}*(State*)states = total;\n",
+        "if (count >= 8 * tk::kLanes) {{\n{type} lanes;\n{{\n{open}}}\n{fill}{close}}}\n"
+        "{rest}*(State*)states = total;\n",
         "type"_a = writer_.type(lanes.type()), "open"_a = open(lanes), "close"_a = close(lanes, 0),
-        "step"_a = lanes.accumulate(
-            "lanes", inputs(reduction_.commutative ? "j * tk::kLanes + l" : "l * share + j")),
+        "fill"_a = reduction_.commutative ? interleave(lanes) : deal_shares(lanes),
         "rest"_a = rest);
+  }
+
+  static std::string each_lane(const std::string& body) {
+    return "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int l = 0; l < tk::kLanes; ++l) " + body;
+  }
+
+  std::string interleave(const Lanes& lanes) const {
+    return "for (; i + tk::kLanes <= count; i += tk::kLanes)\n" +
+           each_lane(lanes.accumulate("lanes", inputs("i + l")));
+  }
+
+  /// Elements come to the lanes in square tiles, since a transpose is far cheaper than gathers.
+  std::string deal_shares(const Lanes& lanes) const {
+    std::string tiles, dealt;
+    for (std::size_t i = 0; i < reduction_.inputs.size(); ++i) {
+      tiles += fmt::format(
+          "alignas(64) {1} tile{0}[tk::kLanes][tk::kLanes];\ntk::deal(tile{0}, in{0} + j, "
+          "share);\n",
+          i, writer_.type(column_type(writer_.type_of(reduction_.inputs[i]))));
+      dealt += fmt::format(", tile{}[t][l]", i);
+    }
+    return fmt::format(
+        "const int64_t share = count / tk::kLanes;\nint64_t j = 0;\n"
+        "for (; j + tk::kLanes <= share; j += tk::kLanes) {{\n{}"
+        "#pragma GCC unroll 1\nfor (int t = 0; t < tk::kLanes; ++t)\n{}}}\n"
+        "for (; j < share; ++j)\n{}i = share * tk::kLanes;\n",
+        tiles, each_lane(lanes.accumulate("lanes", dealt)),
+        each_lane(lanes.accumulate("lanes", inputs("l * share + j"))));
   }
 
   /// If no element of a chunk passes the test then none changes the state, so all can be skipped.
@@ -203,6 +229,14 @@ class ReducerWriter {
         fmt::format("{}State total;\n{{\nconst int l = 0;\n{}total = state;\n}}\n{}"
                     "*(State*)states = total;\n",
                     named, lanes.get("lanes"), close(lanes, 1)));
+  }
+
+  /// The runtime keeps a sifted state as it would keep lanes.
+  void add_single_lane(plan::Reduction& info) {
+    info.lanes_bytes = info.state_bytes;
+    add("open_lanes", "char* memory", step("identity", "*(State*)memory"));
+    add("close_lanes", "const char* memory, char* states",
+        "*(State*)states = *(const State*)memory;\n");
   }
 
   /// The body names only state.array[counter], so it can be given any stretch of the array.
@@ -291,6 +325,36 @@ std::string Lanes::put(const std::string& lanes) const {
 std::string Lanes::accumulate(const std::string& lanes, const std::string& inputs) const {
   return fmt::format("{{\n{}{};\n{}}}\n", get(lanes),
                      call_step(writer_, id_, "accumulate", "state" + inputs), put(lanes));
+}
+
+bool Sifter::is_inline(const Program& program, ReductionId id) {
+  constexpr std::size_t kMostStateBytes = 2048;  // It is copied for each block.
+  const tree::Reduction& reduction = declaration_of(program, id);
+  const std::size_t bytes = size_of(program.source.variables[reduction.state].type);
+  return program.reductions[id].form == Reduction::Form::whole && sifting_test(reduction) &&
+         bytes > 0 && bytes <= kMostStateBytes && !Lanes::is_inline(program, id);
+}
+
+Sifter::Sifter(Writer& writer, ReductionId id, const std::string& state,
+               const std::vector<std::string>& inputs) {
+  const tree::Reduction& reduction = declaration_of(writer.program, id);
+  type = writer.type_of(reduction.state);
+  std::string arguments = state, held = state;
+  before = fmt::format("alignas(64) int64_t {}_wanted[tk::kLanes] = {{}};\n", state);
+  for (std::size_t i = 0; i < inputs.size(); ++i) {
+    const std::string name = fmt::format("{}_held{}", state, i);
+    before += fmt::format("alignas(64) {} {}[tk::kLanes];\n",
+                          writer.type(column_type(writer.type_of(reduction.inputs[i]))), name);
+    test += fmt::format("{}[l] = {};\n", name, inputs[i]);
+    arguments += ", " + inputs[i];
+    held += fmt::format(", {}[l]", name);
+  }
+  test += fmt::format(
+      "{{\ntk::Hopeful k{{context}};\nconst bool wanted = {};\n{}_wanted[l] = -int64_t(wanted) | "
+      "k.failures;\n}}\n",
+      call_step(writer, id, "wanted", arguments), state);
+  any = fmt::format("tk::any_lane({}_wanted)", state);
+  take = call_step(writer, id, "accumulate", held) + ";\n";
 }
 
 }  // namespace tessel::codegen

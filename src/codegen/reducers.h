@@ -34,4 +34,21 @@ class Lanes {
   std::vector<std::string> paths_;  // From the state to each of its scalars.
 };
 
+/// A use of a reduction whose `accumulate` does nothing unless one test holds, as when it keeps the
+/// best few. The loop that computes its inputs makes the test on kernel::kLanes elements at once.
+/// Only if one passes are they all taken, one by one, so the order is kept.
+struct Sifter {
+  static bool is_inline(const Program& program, ReductionId id);
+
+  /// `state` and `inputs` are C++ variables.
+  Sifter(Writer& writer, ReductionId id, const std::string& state,
+         const std::vector<std::string>& inputs);
+
+  Type type;           // Of the state.
+  std::string before;  // Goes before the loop over lanes,
+  std::string test;    // and this inside it.
+  std::string any;     // If this is then true,
+  std::string take;    // this must run for each lane `l`.
+};
+
 }  // namespace tessel::codegen

@@ -29,6 +29,7 @@ class BodyWriter {
     const std::string mask = masked_ ? local(*task.mask) : "";
     std::optional<plan::ColumnId> mask_column;
     auto elements = [&](const std::vector<Expr>& inputs) {
+      nest_.feeds_reductions = true;
       plan::Elements columns;
       for (const Expr& input : inputs) columns.inputs.push_back(column(as_column(input)));
       if (masked_) columns.mask = mask_column = add_column(Type::boolean());
@@ -40,6 +41,8 @@ class BodyWriter {
         task.work, [&](const Store& store) { add(store); },
         [&](const Fold& fold) {
           if (Lanes::is_inline(writer_.program, fold.reduction)) return add_in_lanes(fold);
+          if (!masked_ && Sifter::is_inline(writer_.program, fold.reduction))
+            return add_sifted(fold);
           later_.push_back(plan::Accumulate{fold.reduction, elements(fold.inputs)});
         },
         [&](const Group& group) {
@@ -121,9 +124,22 @@ class BodyWriter {
     std::string inputs;
     for (const Expr& input : fold.inputs) inputs += ", " + local(input);
     nest_.body += lanes.accumulate(fmt::format("lanes{}", nest_.lanes.size()), inputs);
-    nest_.lanes.push_back(lanes.type());
-    nest_.checks |= writer_.plan.reductions[fold.reduction].can_fail;
-    out_.in_lanes.push_back(fold.reduction);
+    keep_state(fold.reduction, lanes.type());
+  }
+
+  void add_sifted(const Fold& fold) {
+    std::vector<std::string> inputs;
+    for (const Expr& input : fold.inputs) inputs.push_back(local(input));
+    const Sifter& sifter = nest_.sifters.emplace_back(
+        writer_, fold.reduction, fmt::format("lanes{}", nest_.lanes.size()), inputs);
+    nest_.body += sifter.test;
+    keep_state(fold.reduction, sifter.type);
+  }
+
+  void keep_state(ReductionId reduction, const Type& lanes) {
+    nest_.lanes.push_back(lanes);
+    nest_.checks |= writer_.plan.reductions[reduction].can_fail;
+    out_.in_lanes.push_back(reduction);
   }
 
   Writer& writer_;

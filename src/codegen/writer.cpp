@@ -72,7 +72,9 @@ std::string Writer::arguments(const std::vector<VariableId>& variables) {
 
 plan::KernelId Writer::add_kernel(const std::string& parameters, const std::string& body,
                                   const std::string& helpers) {
-  add_piece(fmt::format("{}extern \"C\" void tessel_kernel_{}({}) {{\n{}}}\n", helpers,
+  // A call that is left in a block's loop keeps all of it from vectorising.
+  const char* inlining = parameters.ends_with("block") ? "[[gnu::flatten]] " : "";
+  add_piece(fmt::format("{}extern \"C\" {}void tessel_kernel_{}({}) {{\n{}}}\n", helpers, inlining,
                         plan.kernel_count, parameters, body));
   return plan::KernelId(plan.kernel_count++);
 }

@@ -55,6 +55,43 @@ inline void prefetch_ahead(const T* address) {
   __builtin_prefetch((const char*)address + kBytesAhead, 0, 2);
 }
 
+using LaneWords = int64_t __attribute__((vector_size(8 * kLanes), aligned(8), may_alias));
+
+inline bool any_lane(const int64_t (&flags)[kLanes]) {
+#ifdef __AVX512F__
+  using Native = long long __attribute__((vector_size(64), aligned(8), may_alias));
+  return __builtin_ia32_ptestmq512(*(const Native*)flags, *(const Native*)flags, 0xff);
+#else
+  int64_t any = 0;
+  for (const int64_t flag : flags) any |= flag;
+  return any;
+#endif
+}
+
+/// tile[j][l] = from[l * share + j]: the next few elements of each lane's share of a column.
+template <class T>
+[[gnu::always_inline]] inline void deal(T (&tile)[kLanes][kLanes], const T* from, int64_t share) {
+#ifdef __AVX512F__
+  if constexpr (sizeof(T) == 8) {
+    static_assert(kLanes == 8);
+    LaneWords rows[kLanes], next[kLanes];
+    for (int l = 0; l < kLanes; ++l) rows[l] = *(const LaneWords*)(from + l * share);
+    // Three perfect shuffles make a transpose.
+    for (int pass = 0; pass < 3; ++pass) {
+      for (int l = 0; l < 4; ++l) {
+        next[2 * l] = __builtin_shufflevector(rows[l], rows[l + 4], 0, 8, 1, 9, 2, 10, 3, 11);
+        next[2 * l + 1] = __builtin_shufflevector(rows[l], rows[l + 4], 4, 12, 5, 13, 6, 14, 7, 15);
+      }
+      for (int l = 0; l < kLanes; ++l) rows[l] = next[l];
+    }
+    for (int j = 0; j < kLanes; ++j) *(LaneWords*)tile[j] = rows[j];
+    return;
+  }
+#endif
+  for (int j = 0; j < kLanes; ++j)
+    for (int l = 0; l < kLanes; ++l) tile[j][l] = from[l * share + j];
+}
+
 template <class T>
 inline int64_t word_of(const T value) {
   int64_t word = 0;
@@ -106,7 +143,8 @@ inline T nonzero(Checker& checker, int64_t check, T x) {
 
 template <class Checker>
 inline int64_t within(Checker& checker, int64_t check, int64_t x, int64_t low, int64_t high) {
-  const bool holds = (low <= x) & (x < high);
+  // With two comparisons, GCC 12 does not vectorise the loop around this.
+  const bool holds = uint64_t(x) - uint64_t(low) < uint64_t(max(low, high)) - uint64_t(low);
   checker.require(holds, check, x, low, high);
   return holds ? x : low;
 }
