@@ -1,5 +1,5 @@
 #include <algorithm>
-#include <bit>
+#include <cstring>
 
 #include "reductions/copying.h"
 #include "reductions/table.h"
@@ -7,32 +7,29 @@
 namespace tessel::reductions {
 namespace {
 
-/// Has a place for every key, and a bit that says whether it occurred. The 64 states that share a
-/// word of bits are set up when the first is touched, so untouched stretches cost nothing.
+/// Has a place for every key. A group of states is set up when one of them is first touched, so
+/// untouched stretches cost nothing.
 class DirectTable : public Table {
  public:
   Kind kind() const override { return Kind::direct; }
 
   void begin(const Operation& operation, const Shape& shape) override {
     bins_ = shape.bins;
-    touched_.assign(arrays::divide_up(bins_->keys(), kWord), 0);
+    untouched_ = arrays::divide_up(bins_->keys(), kGroup);
+    touched_.assign(untouched_, false);
     states_.reserve(bins_->keys() * operation.state_bytes());
+    identity_.resize(operation.state_bytes());
+    operation.identity(identity_.data());
   }
 
   void add(const Operation& operation, const arrays::Box&, const Elements& elements,
            const std::int64_t* keys) override {
     thread_local KeyedSieve sieve;
     const Elements kept = sieve.keep(*operation.plan, elements, keys);
-    std::uint64_t* touched = touched_.data();
-    for (const std::uint64_t key : std::span(keys, kept.count)) {
-      const std::uint64_t word = touched[key / kWord], bit = std::uint64_t{1} << key % kWord;
-      if (word == 0) [[unlikely]]
-        set_up(operation, key / kWord);
-      touched[key / kWord] = word | bit;
-    }
-    if (kept.count > 0)
-      operation.reducer->accumulate_at(operation.context, states_.data(), keys, kept.inputs,
-                                       kept.count);
+    if (kept.count == 0) return;
+    if (untouched_ > 0) touch(operation, std::span(keys, kept.count));
+    operation.reducer->accumulate_at(operation.context, states_.data(), keys, kept.inputs,
+                                     kept.count);
   }
 
   void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
@@ -49,56 +46,69 @@ class DirectTable : public Table {
   }
 
  private:
-  static constexpr std::int64_t kWord = 64;
+  static constexpr std::int64_t kGroup = 64;
   /// Listing a key costs about as much time as sending and combining this many bytes.
   static constexpr std::size_t kListingBytes = 32;
 
-  void set_up(const Operation& operation, std::int64_t word) {
-    operation.identity(states_.data() + word * kWord * operation.state_bytes(),
-                       std::min(kWord, bins_->keys() - word * kWord));
+  void touch(const Operation& operation, std::span<const std::int64_t> keys) {
+    const char* touched = touched_.data();
+#pragma GCC unroll 4
+    for (const std::uint64_t key : keys)
+      if (!touched[key / kGroup]) [[unlikely]]
+        set_up(operation, key / kGroup);
   }
 
-  /// Calls `visit(word, its bits for the keys begin <= key < end)`.
-  void for_each_word(std::int64_t begin, std::int64_t end, auto visit) const {
-    for (std::int64_t word = begin / kWord; word * kWord < end; ++word) {
-      std::uint64_t bits = touched_[word];
-      if (word * kWord < begin) bits &= ~std::uint64_t{0} << begin % kWord;
-      if ((word + 1) * kWord > end) bits &= ~(~std::uint64_t{0} << end % kWord);
-      visit(word, bits);
-    }
+  void set_up(const Operation& operation, std::int64_t group) {
+    operation.identity(states_.data() + group * kGroup * operation.state_bytes(),
+                       std::min(kGroup, bins_->keys() - group * kGroup));
+    touched_[group] = true;
+    --untouched_;
   }
 
-  void for_each_touched(std::int64_t begin, std::int64_t end, auto visit) const {
-    for_each_word(begin, end, [&](std::int64_t word, std::uint64_t bits) {
-      for (; bits != 0; bits &= bits - 1) visit(word * kWord + std::countr_zero(bits));
+  /// Lists, counting from `begin`, the keys before `end` whose states are not the identity. Stops
+  /// soon after it has `enough`.
+  template <class Offset>
+  void list_changed(std::int64_t begin, std::int64_t end, std::size_t enough,
+                    std::vector<Offset>& offsets) const {
+    offsets.clear();
+    with_size(identity_.size(), [&](auto bytes) {
+      const char *states = states_.data(), *identity = identity_.data();
+      for (std::int64_t group = begin / kGroup; group * kGroup < end && offsets.size() < enough;
+           ++group) {
+        if (!touched_[group]) continue;
+        Offset found[kGroup], *next = found;
+        const std::int64_t last = std::min(end, (group + 1) * kGroup);
+        for (std::int64_t key = std::max(begin, group * kGroup); key < last; ++key) {
+          *next = static_cast<Offset>(key - begin);
+          next += std::memcmp(states + key * bytes, identity, bytes) != 0;
+        }
+        offsets.insert(offsets.end(), found, next);
+      }
     });
   }
 
   Piece cut_bin(const Operation& operation, std::int64_t begin, std::int64_t end, Arena& arena) {
-    std::int32_t count = 0;
-    for_each_word(begin, end, [&](std::int64_t, std::uint64_t bits) {
-      count += bits ? std::popcount(bits) : 0;
-    });
-    if (count == 0) return {};
     const std::size_t bytes = operation.state_bytes();
+    const std::size_t enough = 1 + (end - begin) * bytes / (bytes + kListingBytes);
+    list_changed(begin, end, enough, changed_);
     const char* first = states_.data() + begin * bytes;
-    if (count * (bytes + kListingBytes) >= (end - begin) * bytes) {
-      for_each_word(begin, end, [&](std::int64_t word, std::uint64_t) {
-        if (touched_[word] == 0) set_up(operation, word);
-      });
+    if (changed_.size() >= enough) {
+      for (std::int64_t group = begin / kGroup; group * kGroup < end; ++group)
+        if (!touched_[group]) set_up(operation, group);
       return {{.first = 0, .count = static_cast<std::int32_t>(end - begin)}, nullptr, first};
     }
-    std::uint16_t *offsets = arena.make<std::uint16_t>(count), *next = offsets;
-    for_each_touched(begin, end, [&](std::int64_t key) { *next++ = key - begin; });
-    char* states = arena.make<char>(count * bytes);
-    gather(states, first, offsets, count, bytes);
-    return {{.count = count}, offsets, states};
+    if (changed_.empty()) return {};
+    auto* offsets = arena.make<std::uint16_t>(changed_.size());
+    std::ranges::copy(changed_, offsets);
+    char* states = arena.make<char>(changed_.size() * bytes);
+    gather(states, first, offsets, std::ssize(changed_), bytes);
+    return {{.count = static_cast<std::int32_t>(changed_.size())}, offsets, states};
   }
 
   /// For a target whose tiles are not runs of keys.
   void cut_scattered(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) const {
     std::vector<std::int64_t> keys;
-    for_each_touched(0, bins_->keys(), [&](std::int64_t key) { keys.push_back(key); });
+    list_changed(0, bins_->keys(), bins_->keys(), keys);
     std::vector<std::int64_t> located = keys;
     bins_->locate(located.data(), std::ssize(located));
     cut_listed(*bins_, located, states_.data(), keys.data(), operation.state_bytes(), arena,
@@ -106,7 +116,10 @@ class DirectTable : public Table {
   }
 
   const Bins* bins_ = nullptr;
-  std::vector<std::uint64_t> touched_;
+  std::vector<char> touched_;  // For each group.
+  std::int64_t untouched_ = 0;
+  std::vector<char> identity_;
+  std::vector<std::uint16_t> changed_;
   arrays::Buffer states_;
 };
 
