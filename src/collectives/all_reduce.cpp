@@ -5,8 +5,8 @@
 namespace tessel::collectives {
 namespace {
 
-/// From here on, swapping whole forests between many machines costs more than twice the steps do.
-constexpr std::size_t kScatterFromBytes = 4096;
+/// Sending this much takes about as long as one more dependent step between machines.
+constexpr std::size_t kStepBytes = 48 << 10;
 /// From here on, a field is too much for one leader to carry for its whole machine.
 constexpr std::size_t kLongBytes = 512 << 10;
 
@@ -16,6 +16,19 @@ Forest forest_of_machines(const transport::Placement& placement, const Ownership
   for (int machine = machines.begin; machine < machines.end; ++machine)
     for (const int rank : placement.ranks_on(machine)) runs.push_back(ownership.tiles_of(rank));
   return cover(std::move(runs), ownership.tiles());
+}
+
+/// The largest state for which swapping whole forests beats a scatter and gather, which has twice
+/// the steps. All must agree, so all judge by one typical machine.
+std::size_t most_bytes_to_swap(const transport::Placement& placement, const Ownership& ownership) {
+  if (placement.machines() <= 2) return SIZE_MAX;
+  const Routes routes = Routes::between_machines(placement, placement.machines() / 2);
+  std::size_t nodes = 0;
+  for (const Stage& stage : routes.stages())
+    for (const Run subgroup : stage.subgroups)
+      if (!subgroup.contains(stage.member))
+        nodes += forest_of_machines(placement, ownership, subgroup).size();
+  return kStepBytes * routes.stages().size() / nodes;
 }
 
 /// Where each field of each node of a packed forest is.
@@ -36,6 +49,7 @@ int own_machine(const transport::Endpoint& endpoint) {
 
 AllReduce::AllReduce(transport::Endpoint& endpoint, const Ownership& ownership)
     : endpoint_(endpoint),
+      most_bytes_to_swap_(most_bytes_to_swap(endpoint.placement(), ownership)),
       has_one_tile_(ownership.tiles_of(endpoint.rank()).size() == 1),
       own_fold_(Fold::of_tiles(ownership.tiles_of(endpoint.rank()), ownership.tiles())),
       meeting_(endpoint, ownership, own_fold_),
@@ -69,7 +83,7 @@ void AllReduce::finish_short_fields() {
   if (!meeting_.is_leader()) return short_.unpack_results(meeting_.result(short_));
 
   const std::byte* forest = meeting_.forest(short_);
-  if (short_.bytes() < kScatterFromBytes || endpoint_.placement().machines() == 2) {
+  if (short_.bytes() <= most_bytes_to_swap_) {
     short_.unpack_results(machines_.swap_forests(short_, forest));
   } else {
     machines_.scatter_and_gather(short_, states_in(short_, forest, meeting_.nodes()));

@@ -23,6 +23,7 @@ class AllReduce {
   void combine_long_fields();
 
   transport::Endpoint& endpoint_;
+  std::size_t most_bytes_to_swap_;
   bool has_one_tile_;
   Fold own_fold_;
   Meeting meeting_;

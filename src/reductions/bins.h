@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "arrays/layout.h"
@@ -22,14 +23,22 @@ class Bins {
   std::int64_t first_bin(int tile) const { return first_bin_[tile]; }
   int tile_of(std::int64_t bin) const;
   std::int64_t keys_in(int tile) const { return first_key_[tile + 1] - first_key_[tile]; }
-  /// How many keys all earlier tiles have. In an ordered layout that is the tile's first key.
-  std::int64_t first_key(int tile) const { return first_key_[tile]; }
+
+  /// Keys that are consecutive both in the target's row-major order and in their bin.
+  struct Stretch {
+    std::int64_t first_key, count, offset;
+  };
+  /// Replaces `stretches` with those that make up a bin, in order.
+  void find_stretches(std::int64_t bin, std::vector<Stretch>& stretches) const;
 
   /// Replaces row-major positions in the target by bin * kKeys + offset.
-  void locate(std::int64_t* keys, std::int64_t count) const;
+  void locate(std::span<std::int64_t> keys) const;
 
  private:
+  void locate_in_boxes(std::span<std::int64_t> keys) const;
+
   arrays::SharedLayout layout_;
+  std::vector<arrays::Box> boxes_;  // Only if the tiles are not runs of keys.
   std::vector<std::int64_t> first_key_, first_bin_;
 };
 

@@ -33,15 +33,16 @@ class DirectTable : public Table {
   }
 
   void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
-    if (!bins_->layout().is_ordered()) return cut_scattered(operation, arena, pieces);
-    for (int tile = 0; tile < bins_->layout().tiles(); ++tile) {
-      std::int64_t bin = bins_->first_bin(tile);
-      const std::int64_t end = bins_->first_key(tile + 1);
-      for (std::int64_t begin = bins_->first_key(tile); begin < end; begin += Bins::kKeys, ++bin) {
-        Piece piece = cut_bin(operation, begin, std::min(end, begin + Bins::kKeys), arena);
-        piece.label.bin = bin;
-        if (piece.label.count > 0) pieces.push_back(piece);
-      }
+    for (std::int64_t bin = 0; bin < bins_->count(); ++bin) {
+      bins_->find_stretches(bin, stretches_);
+      const std::size_t keys = stretches_.back().offset + stretches_.back().count,
+                        bytes = identity_.size();
+      const std::size_t enough = 1 + keys * bytes / (bytes + kListingBytes);
+      list_changed(enough);
+      if (changed_.empty()) continue;
+      pieces.push_back(changed_.size() < enough ? listed_piece(arena)
+                                                : dense_piece(operation, keys, arena));
+      pieces.back().label.bin = bin;
     }
   }
 
@@ -65,61 +66,61 @@ class DirectTable : public Table {
     --untouched_;
   }
 
-  /// Lists, counting from `begin`, the keys before `end` whose states are not the identity. Stops
-  /// soon after it has `enough`.
-  template <class Offset>
-  void list_changed(std::int64_t begin, std::int64_t end, std::size_t enough,
-                    std::vector<Offset>& offsets) const {
-    offsets.clear();
+  /// Lists the keys of the stretches whose states are not the identity, but stops soon after it
+  /// has `enough`.
+  void list_changed(std::size_t enough) {
+    changed_.clear();
     with_size(identity_.size(), [&](auto bytes) {
       const char *states = states_.data(), *identity = identity_.data();
-      for (std::int64_t group = begin / kGroup; group * kGroup < end && offsets.size() < enough;
-           ++group) {
-        if (!touched_[group]) continue;
-        Offset found[kGroup], *next = found;
-        const std::int64_t last = std::min(end, (group + 1) * kGroup);
-        for (std::int64_t key = std::max(begin, group * kGroup); key < last; ++key) {
-          *next = static_cast<Offset>(key - begin);
-          next += std::memcmp(states + key * bytes, identity, bytes) != 0;
+      for (const auto [first, count, offset] : stretches_) {
+        for (std::int64_t group = first / kGroup; group * kGroup < first + count; ++group) {
+          if (!touched_[group]) continue;
+          std::int64_t found[kGroup], *next = found;
+          const std::int64_t end = std::min(first + count, (group + 1) * kGroup);
+          for (std::int64_t key = std::max(first, group * kGroup); key < end; ++key) {
+            *next = key;
+            next += std::memcmp(states + key * bytes, identity, bytes) != 0;
+          }
+          changed_.insert(changed_.end(), found, next);
+          if (changed_.size() >= enough) return;
         }
-        offsets.insert(offsets.end(), found, next);
       }
     });
   }
 
-  Piece cut_bin(const Operation& operation, std::int64_t begin, std::int64_t end, Arena& arena) {
-    const std::size_t bytes = operation.state_bytes();
-    const std::size_t enough = 1 + (end - begin) * bytes / (bytes + kListingBytes);
-    list_changed(begin, end, enough, changed_);
-    const char* first = states_.data() + begin * bytes;
-    if (changed_.size() >= enough) {
-      for (std::int64_t group = begin / kGroup; group * kGroup < end; ++group)
-        if (!touched_[group]) set_up(operation, group);
-      return {{.first = 0, .count = static_cast<std::int32_t>(end - begin)}, nullptr, first};
+  Piece listed_piece(Arena& arena) const {
+    const std::size_t count = changed_.size();
+    auto* offsets = arena.make<std::uint16_t>(count);
+    const Bins::Stretch* stretch = stretches_.data();
+    for (std::size_t i = 0; i < count; ++i) {
+      while (changed_[i] >= stretch->first_key + stretch->count) ++stretch;
+      offsets[i] = static_cast<std::uint16_t>(changed_[i] - stretch->first_key + stretch->offset);
     }
-    if (changed_.empty()) return {};
-    auto* offsets = arena.make<std::uint16_t>(changed_.size());
-    std::ranges::copy(changed_, offsets);
-    char* states = arena.make<char>(changed_.size() * bytes);
-    gather(states, first, offsets, std::ssize(changed_), bytes);
-    return {{.count = static_cast<std::int32_t>(changed_.size())}, offsets, states};
+    char* states = arena.make<char>(count * identity_.size());
+    gather(states, states_.data(), changed_.data(), count, identity_.size());
+    return {{.count = static_cast<std::int32_t>(count)}, offsets, states};
   }
 
-  /// For a target whose tiles are not runs of keys.
-  void cut_scattered(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) const {
-    std::vector<std::int64_t> keys;
-    list_changed(0, bins_->keys(), bins_->keys(), keys);
-    std::vector<std::int64_t> located = keys;
-    bins_->locate(located.data(), std::ssize(located));
-    cut_listed(*bins_, located, states_.data(), keys.data(), operation.state_bytes(), arena,
-               pieces);
+  Piece dense_piece(const Operation& operation, std::size_t keys, Arena& arena) {
+    const std::size_t bytes = identity_.size();
+    char* packed = stretches_.size() > 1 ? arena.make<char>(keys * bytes) : nullptr;
+    for (const auto [first, count, offset] : stretches_) {
+      for (std::int64_t group = first / kGroup; group * kGroup < first + count; ++group)
+        if (!touched_[group]) set_up(operation, group);
+      if (packed)
+        std::memcpy(packed + offset * bytes, states_.data() + first * bytes, count * bytes);
+    }
+    return {{.first = 0, .count = static_cast<std::int32_t>(keys)},
+            nullptr,
+            packed ? packed : states_.data() + stretches_.front().first_key * bytes};
   }
 
   const Bins* bins_ = nullptr;
   std::vector<char> touched_;  // For each group.
   std::int64_t untouched_ = 0;
   std::vector<char> identity_;
-  std::vector<std::uint16_t> changed_;
+  std::vector<Bins::Stretch> stretches_;  // Of the bin being cut,
+  std::vector<std::int64_t> changed_;     // and its keys that matter.
   arrays::Buffer states_;
 };
 

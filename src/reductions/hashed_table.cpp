@@ -1,11 +1,30 @@
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "base/errors.h"
+#include "reductions/copying.h"
 #include "reductions/table.h"
 
 namespace tessel::reductions {
 namespace {
+
+/// The numbers of `located`, in order of bin.
+std::vector<std::int64_t> order_by_bin(const Bins& bins, std::span<const std::int64_t> located) {
+  const auto bin_of = [&](std::int64_t i) { return std::uint64_t(located[i]) / Bins::kKeys; };
+  const std::int64_t count = std::ssize(located);
+  std::vector<std::int64_t> order(count);
+  if (bins.count() > 16 * count) {
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::sort(order, {}, bin_of);
+    return order;
+  }
+  std::vector<std::int64_t> next(bins.count() + 1);
+  for (std::int64_t i = 0; i < count; ++i) ++next[bin_of(i) + 1];
+  std::partial_sum(next.begin(), next.end(), next.begin());
+  for (std::int64_t i = 0; i < count; ++i) order[next[bin_of(i)]++] = i;
+  return order;
+}
 
 /// States lie in the order in which their keys first occurred, and an open-addressed index finds
 /// them.
@@ -36,9 +55,21 @@ class HashedTable : public Table {
   }
 
   void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
-    bins_->locate(keys_.data(), count_);
-    cut_listed(*bins_, std::span(keys_).first(count_), states_.data(), nullptr,
-               operation.state_bytes(), arena, pieces);
+    const std::span located = std::span(keys_).first(count_);
+    bins_->locate(located);
+    const std::vector<std::int64_t> order = order_by_bin(*bins_, located);
+    const std::size_t bytes = operation.state_bytes();
+    auto* offsets = arena.make<std::uint16_t>(count_);
+    char* states = arena.make<char>(count_ * bytes);
+    gather(states, states_.data(), order.data(), count_, bytes);
+    for (std::size_t begin = 0, end = 0; begin < count_; begin = end) {
+      const std::int64_t bin = located[order[begin]] / Bins::kKeys;
+      for (; end < count_ && located[order[end]] < (bin + 1) * Bins::kKeys; ++end)
+        offsets[end] = static_cast<std::uint16_t>(located[order[end]]);
+      pieces.push_back({{.bin = bin, .count = static_cast<std::int32_t>(end - begin)},
+                        offsets + begin,
+                        states + begin * bytes});
+    }
   }
 
  private:

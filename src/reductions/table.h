@@ -41,12 +41,6 @@ std::unique_ptr<Table> make_box_table();
 std::unique_ptr<Table> make_direct_table();
 std::unique_ptr<Table> make_hashed_table();
 
-/// Appends pieces for distinct keys as `Bins::locate` gives them, in any order. The state of
-/// `located[i]` is `states[slots[i]]`, or `states[i]` if `slots` is null.
-void cut_listed(const Bins& bins, std::span<const std::int64_t> located, const char* states,
-                const std::int64_t* slots, std::size_t state_bytes, Arena& arena,
-                std::vector<Piece>& pieces);
-
 /// Leaves out what the mask does, of both the elements and their keys.
 class KeyedSieve {
  public:
