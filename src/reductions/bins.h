@@ -35,11 +35,19 @@ class Bins {
   void locate(std::span<std::int64_t> keys) const;
 
  private:
-  void locate_in_boxes(std::span<std::int64_t> keys) const;
+  /// The keys before `end`, and after the last segment's, are located by adding `shift`.
+  struct Segment {
+    std::int64_t end, shift;
+  };
+
+  void index_segments();
+  void locate_by_layout(std::span<std::int64_t> keys) const;
 
   arrays::SharedLayout layout_;
-  std::vector<arrays::Box> boxes_;  // Only if the tiles are not runs of keys.
   std::vector<std::int64_t> first_key_, first_bin_;
+  std::vector<Segment> segments_;           // None if there would be too many.
+  std::vector<std::uint32_t> cell_starts_;  // The segment of each key that is a multiple of
+  int cell_bits_ = 0;                       // 2 to this power.
 };
 
 }  // namespace tessel::reductions

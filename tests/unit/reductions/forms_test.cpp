@@ -209,6 +209,7 @@ TEST(Keyed, TakesEachKeysElementsOnceAndInOrder) {
                          true,
                          true},
                         {line, Region::of({300, 301}), even, ragged, {}, spread(300 * 301)},
+                        {line, Region::of({20'000, 3}), even, ragged, {}, spread(60'000)},
                         {line, Region::of({1}), even, copies, {}, spread(1)},
                         {Region::of({500}), Region::of({40}), copies, copies, {}, spread(40)},
                         {Region::of({500}), Region::of({90}), copies, even, {}, spread(40)},
