@@ -49,7 +49,7 @@ struct Seat {
 /// Followed by the seats, and then by the heap.
 struct Commons {
   std::int32_t seats;
-  bool crowded;
+  std::int32_t threads_per_core;  // On the whole host, rounded up.
   alignas(kApart) std::atomic<std::uint64_t> heap_end;
   alignas(kApart) std::atomic<std::int32_t> sleepers;
 

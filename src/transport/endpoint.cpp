@@ -11,18 +11,16 @@
 #include "base/errors.h"
 #include "transport/heap.h"
 #include "transport/network.h"
+#include "transport/patience.h"
 #include "transport/sleep.h"
 
 namespace tessel::transport {
 namespace {
 
 using Channel = std::pair<Tag, int>;
-using Clock = std::chrono::steady_clock;
 using namespace std::chrono_literals;
 
-// Waking a sleeper costs hundreds of microseconds, and spinning on a shared core far more.
-constexpr auto kSpinFor = 10us;
-constexpr auto kYieldFor = 20ms, kNap = 100ms, kTrimEvery = 250ms;
+constexpr auto kNap = 100ms, kTrimEvery = 250ms;
 constexpr int kSpinsBetweenPolls = 16;
 
 void relax() {
@@ -55,7 +53,8 @@ struct Endpoint::Parts {
       : commons(*reinterpret_cast<Commons*>(memory.data())),
         seat(seat),
         options(std::move(options)),
-        heap(commons, memory.size(), seat) {}
+        heap(commons, memory.size(), seat),
+        patience(commons.threads_per_core) {}
 
   void file(Buffer message) {
     const BufferHeader::Envelope& envelope = message.header()->envelope;
@@ -96,6 +95,7 @@ struct Endpoint::Parts {
   int seat;
   Options options;
   Heap heap;
+  Patience patience;
   std::multimap<Channel, Buffer> inbox;  // Equal keys stay in order of arrival.
   std::multiset<Channel> unwanted;
   std::vector<Buffer> arrived;
@@ -122,7 +122,7 @@ void Endpoint::connect(std::function<std::string(int rank)> address_of) {
   if (parts_->network) parts_->network->set_addresses(std::move(address_of));
 }
 
-bool Endpoint::is_crowded() const { return parts_->commons.crowded; }
+bool Endpoint::is_crowded() const { return parts_->commons.threads_per_core > 1; }
 
 Buffer Endpoint::allocate(int to, std::size_t bytes) {
   return is_near(to) ? parts_->heap.allocate_shared(bytes) : parts_->heap.allocate_private(bytes);
@@ -195,21 +195,29 @@ void Endpoint::wait(Condition done, int rank) {
 }
 
 bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
-  for (Clock::duration waited{}; waited < kYieldFor; waited = Clock::now() - start) {
+  for (Clock::time_point now = start;;) {
     const bool moved = parts_->poll();
     if (done()) return true;
     if (moved) continue;
-    if (waited >= kSpinFor || is_crowded()) {
-      sched_yield();
-      if (done()) return true;
-      continue;
-    }
-    for (int spin = 0; spin < kSpinsBetweenPolls; ++spin) {
-      relax();
-      if (done()) return true;
+    switch (parts_->patience.way(start, now)) {
+      case Patience::Way::spin:
+        for (int spin = 0; spin < kSpinsBetweenPolls; ++spin) {
+          relax();
+          if (done()) return true;
+        }
+        now = Clock::now();
+        break;
+      case Patience::Way::yield: {
+        const Clock::time_point before = Clock::now();
+        sched_yield();
+        parts_->patience.note_yield(before, now = Clock::now());
+        if (done()) return true;
+        break;
+      }
+      case Patience::Way::sleep:
+        return false;
     }
   }
-  return false;
 }
 
 void Endpoint::wait_asleep(Condition done, int rank, Clock::time_point start) {

@@ -54,7 +54,7 @@ SharedMemory SharedMemory::create(int workers, int busy_threads) {
     throw_errno("cannot make the workers' shared memory");
   auto* commons = reinterpret_cast<Commons*>(map(file.get(), size));
   commons->seats = workers;
-  commons->crowded = std::max(workers, busy_threads) > usable_cores();
+  commons->threads_per_core = 1 + (std::max(workers, busy_threads) - 1) / usable_cores();
   commons->heap_end = heap_start;
   return {file.release(), commons->base(), size};
 }

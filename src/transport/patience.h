@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+
+namespace tessel::transport {
+
+using Clock = std::chrono::steady_clock;
+
+/// Decides how a worker waits: it spins, then yields, then sleeps.
+///
+/// Yielding is best among our own workers, who soon yield back. But a stranger that computes keeps
+/// the core for a whole time slice, and a few strangers would then add milliseconds to every round,
+/// whereas a sleeper that is woken gets its core back at once. So after a yield that took long, a
+/// worker sleeps instead for a while, and for longer if the stranger is then still there.
+class Patience {
+ public:
+  enum class Way { spin, yield, sleep };
+
+  /// `threads_per_core` is rounded up.
+  explicit Patience(int threads_per_core)
+      : spins_(threads_per_core <= 1), long_yield_(kLongYield * (1 + threads_per_core) / 2) {}
+
+  Way way(Clock::time_point start, Clock::time_point now) const {
+    if (spins_ && now - start < kSpin) return Way::spin;
+    return now - start < kYield && now >= wary_until_ ? Way::yield : Way::sleep;
+  }
+
+  void note_yield(Clock::time_point before, Clock::time_point after) {
+    if (after - before < long_yield_) {
+      yielded_ += after - before;
+      return;
+    }
+    wariness_ = yielded_ < long_yield_ ? std::min(kMostWariness, 4 * wariness_) : kLeastWariness;
+    wary_until_ = after + wariness_;
+    yielded_ = {};
+  }
+
+ private:
+  using Microseconds = std::chrono::microseconds;
+  static constexpr Microseconds kSpin{30}, kYield{20'000}, kLongYield{1000};
+  static constexpr Microseconds kLeastWariness{10'000}, kMostWariness{2'000'000};
+
+  bool spins_;
+  Microseconds long_yield_, wariness_ = kLeastWariness;
+  Clock::duration yielded_{};  // In short yields, since the last long one.
+  Clock::time_point wary_until_;
+};
+
+}  // namespace tessel::transport
