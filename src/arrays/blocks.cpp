@@ -1,5 +1,7 @@
 #include "arrays/blocks.h"
 
+#include <utility>
+
 namespace tessel::arrays {
 namespace {
 
@@ -35,23 +37,29 @@ Blocks::Blocks(const Box& box, bool ordered) : box_(box) {
 std::int64_t Blocks::most_elements() const { return Box{box_.rank, {}, shape_}.size(); }
 
 Box Blocks::operator[](std::int64_t block) const {
-  if (count_ == 1) return box_;
+  Box piece{box_.rank};
+  get_bounds(block, piece.low.data(), piece.high.data());
+  return piece;
+}
+
+void Blocks::get_bounds(std::int64_t block, std::int64_t* low, std::int64_t* high) const {
   const int last = box_.rank - 1;
-  Point counts = counts_, first{};
+  std::int64_t strip_start = 0;
   if (strip_ > 0) {
     const std::int64_t per_strip = strip_ * planes_ * counts_[last];
-    first[last - 1] = block / per_strip * strip_;
-    counts[last - 1] = std::min(strip_, counts_[last - 1] - first[last - 1]);
+    strip_start = block / per_strip * strip_;
     block %= per_strip;
   }
-  Box piece = box_;
   for (int d = last; d >= 0; --d) {
-    if (counts_[d] == 1) continue;
-    piece.low[d] += (first[d] + block % counts[d]) * shape_[d];
-    piece.high[d] = std::min(box_.high[d], piece.low[d] + shape_[d]);
-    block /= counts[d];
+    std::int64_t step = 0, count = counts_[d];
+    if (strip_ > 0 && d == last - 1) step = strip_start, count = std::min(strip_, count - step);
+    if (block < count)
+      step += std::exchange(block, 0);
+    else if (count > 1)
+      step += block % count, block /= count;
+    low[d] = box_.low[d] + step * shape_[d];
+    high[d] = std::min(box_.high[d], low[d] + shape_[d]);
   }
-  return piece;
 }
 
 Blocks::Place Blocks::locate(const Point& position) const {

@@ -23,6 +23,9 @@ class Blocks {
   /// The size of the largest block.
   std::int64_t most_elements() const;
   Box operator[](std::int64_t block) const;
+  /// The same, a word at a time. Copying a Box that was just built would stall the processor until
+  /// all earlier stores, those of the last block's kernels too, had reached the cache.
+  void get_bounds(std::int64_t block, std::int64_t* low, std::int64_t* high) const;
 
   /// Slab s is the blocks first_of_slab(s) <= b < first_of_slab(s + 1).
   std::int64_t slabs() const { return divide_up(count_, kSlabBlocks); }

@@ -15,9 +15,10 @@ constexpr std::int64_t kLeastForThreads = 8192;
 
 std::size_t whole_lines(std::size_t bytes) { return (bytes + 63) / 64 * 64; }
 
-void set_box(kernel::Block& block, const Box& box) {
-  std::ranges::copy(box.low, block.low);
-  std::ranges::copy(box.high, block.high);
+Box box_of(const kernel::Block& block, int rank) {
+  Box box{rank};
+  for (int d = 0; d < rank; ++d) box.low[d] = block.low[d], box.high[d] = block.high[d];
+  return box;
 }
 
 reductions::Elements elements_of(const plan::Elements& elements, Bench& bench, const Box& box) {
@@ -152,15 +153,14 @@ void Stages::run_slab(Bench& bench, const Binding& binding, const Binding::Share
       .operands = share.views, .columns = bench.columns.data(), .lanes = bench.lanes.data()};
   const std::int64_t end = share.blocks.first_of_slab(slab + 1);
   for (std::int64_t number = share.blocks.first_of_slab(slab); number < end; ++number) {
-    const Box box = share.blocks[number];
-    if (lead_) run_lead(bench, binding, share, box);
-    set_box(block, box);
+    share.blocks.get_bounds(number, block.low, block.high);
+    if (lead_) run_lead(bench, binding, share, block);
     for (const Ready& ready : stages_) {
       if (ready.kernel)
         ready.kernel(&bench.context, &block);
       else
-        run_stage(bench, ready, share.tile, number, box);
-      if (bench.fault.check != 0) catch_fault(bench, binding, ready, box);
+        run_stage(bench, ready, share.tile, number, block);
+      if (bench.fault.check != 0) catch_fault(bench, binding, ready, block);
     }
   }
 
@@ -172,33 +172,35 @@ void Stages::run_slab(Bench& bench, const Binding& binding, const Binding::Share
 
 /// The blocks' boxes, moved ahead and stretched at the tile's edges, cover the tile and its ghosts.
 void Stages::run_lead(Bench& bench, const Binding& binding, const Binding::Share& share,
-                      const Box& box) const {
+                      const kernel::Block& behind) const {
   const plan::Lead& lead = *sweep_.lead;
   const Box& tile = share.blocks.box();
   kernel::Block block{.operands = share.views};
-  for (int d = 0; d < box.rank; ++d) {
+  for (int d = 0; d < tile.rank; ++d) {
     const std::int64_t low = std::max<std::int64_t>(0, tile.low[d] - lead.below[d]);
     const std::int64_t high =
         std::min(binding.region().ranges[d].count, tile.high[d] + lead.above[d]);
-    block.low[d] = box.low[d] == tile.low[d] ? low : box.low[d] + lead.ahead[d];
+    block.low[d] = behind.low[d] == tile.low[d] ? low : behind.low[d] + lead.ahead[d];
     block.high[d] =
-        box.high[d] == tile.high[d] ? high : std::min(high, box.high[d] + lead.ahead[d]);
+        behind.high[d] == tile.high[d] ? high : std::min(high, behind.high[d] + lead.ahead[d]);
     if (block.high[d] <= block.low[d]) return;
   }
   lead_(&bench.context, &block);
 }
 
 void Stages::run_stage(Bench& bench, const Ready& ready, int tile, std::int64_t number,
-                       const Box& box) const {
+                       const kernel::Block& block) const {
   const int own_tile = tile - worker_.team.own_tiles().begin;
   match(
       *ready.stage, [](const plan::Compute&) {},
       [&](const plan::Accumulate& accumulate) {
-        ready.whole->add(bench.context, tile, elements_of(accumulate.elements, bench, box));
+        ready.whole->add(bench.context, tile,
+                         elements_of(accumulate.elements, bench, box_of(block, sweep_.rank)));
       },
       [&](const plan::Group& group) {
         // With no key to fall back on, the kernel has recorded a fault for any element there is.
         if (worker_.instances.name(group.target)->region.box().empty()) return;
+        const Box box = box_of(block, sweep_.rank);
         const auto* keys = std::get_if<plan::ColumnId>(&group.key);
         ready.keyed->add(
             bench.context, tile, box, elements_of(group.elements, bench, box),
@@ -213,12 +215,12 @@ void Stages::run_stage(Bench& bench, const Ready& ready, int tile, std::int64_t 
 }
 
 void Stages::catch_fault(Bench& bench, const Binding& binding, const Ready& ready,
-                         const Box& box) const {
+                         const kernel::Block& block) const {
   Fault fault{worker_.progress.moment, &ready - stages_.data(), std::exchange(bench.fault, {}),
               binding.region()};
   if (!ready.kernel) {  // A reduction's steps do not know where they are.
     fault.region = {};
-    std::ranges::copy(box.low, fault.details.position);
+    std::ranges::copy(block.low, fault.details.position);
   }
   bench.first_fault.keep_first(fault);
 }

@@ -41,11 +41,11 @@ class Stages {
   void run_slab(Bench& bench, const Binding& binding, const Binding::Share& share,
                 std::int64_t slab) const;
   void run_lead(Bench& bench, const Binding& binding, const Binding::Share& share,
-                const arrays::Box& box) const;
+                const kernel::Block& behind) const;
   void run_stage(Bench& bench, const Ready& ready, int tile, std::int64_t number,
-                 const arrays::Box& box) const;
+                 const kernel::Block& block) const;
   void catch_fault(Bench& bench, const Binding& binding, const Ready& ready,
-                   const arrays::Box& box) const;
+                   const kernel::Block& block) const;
   void end(const Binding& binding);
 
   Worker& worker_;
