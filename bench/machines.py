@@ -6,6 +6,7 @@ goes through the same list of runs. Machine 0 submits the jobs and prints a JSON
 The others ask it only for the address that a run meets at, which is also the signal to start.
 
 A run is SIDE:SHAPE:OUTER:INNER, where SIDE is `tessel` or `mpi`; or SIDE:reductions:VALUES:REPEATS.
+Reductions are timed by printed lines, which arrive up to 0.1 s late, so repeat them for seconds.
 Add :off for no checkpoints. Tessel's outputs are hashed, to compare with a checked run on one
 machine with as many tiles. The rivals must be built for MPICH; see yardstick/README.md.
 """
@@ -69,7 +70,8 @@ class Run:
 
     def tessel_program(self):
         if self.shape == "reductions":
-            settings = [f"n={int(self.first) * self.processes}", f"repeats={self.second}", "histogram_repeats=1", "batches=4"]
+            settings = [f"n={int(self.first) * self.processes}", f"repeats={self.second}", "batches=3"]
+            settings.append(f"histogram_repeats={self.second}")
             return [HERE / "reductions.tsl", *(f"--set={setting}" for setting in settings)]
         files = ["--input", self.inputs, "--params", self.inputs / "params.json"]
         counts = ["--set", f"outer={self.first}", "--set", f"inner={self.second}"]
@@ -111,8 +113,7 @@ class Run:
         times = {}
         for name, lines in arrivals.items():
             gap = statistics.median(after[0] - before[0] for before, after in zip(lines, lines[1:]))
-            calls = 1 if name.startswith("histogram") else int(self.second)
-            times[name] = {"microseconds": round(1e6 * gap / calls), "result": lines[-1][1][:100]}
+            times[name] = {"microseconds": round(1e6 * gap / int(self.second)), "result": lines[-1][1][:100]}
         return times
 
     def mpi(self, meeting):

@@ -14,12 +14,12 @@ SYSTEM_PATH = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
 class Namespaces:
     """A bridge, on which the client is, and a network namespace for each machine."""
 
-    SUBNET = "10.77.0.0/24"
+    SUBNET = "10.201.0.0/24"
 
     def __init__(self, tessel):
         self.tessel, self.machines, self.addresses = tessel, {}, {}
         self.hub = self._hold(UNSHARE)
-        self._run(self.hub, "ip link add hub type bridge; ip addr add 10.77.0.1/24 dev hub; ip link set hub up")
+        self._run(self.hub, "ip link add hub type bridge; ip addr add 10.201.0.1/24 dev hub; ip link set hub up")
 
     @staticmethod
     def allowed():
@@ -44,7 +44,7 @@ class Namespaces:
         """Returns the process that holds its namespaces."""
         if name not in self.machines:
             pid = self.machines[name] = self._hold([*self.enter(self.hub), "unshare"])
-            address = self.addresses[name] = f"10.77.0.{len(self.machines) + 1}"
+            address = self.addresses[name] = f"10.201.0.{len(self.machines) + 1}"
             self._run(self.hub, f"ip link add to-{name} type veth peer name wire netns {pid}")
             self._run(self.hub, f"ip link set to-{name} master hub up")
             self._run(pid, f"ip addr add {address}/24 dev wire; ip link set wire up")
