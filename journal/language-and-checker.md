@@ -36,7 +36,7 @@ It sees only one expression: `let q = a / b` and then `q * x` gets through.
 
 ## Wrong guesses
 
-- We thought a function either takes values, and runs for each element, or touches arrays, and runs once. The first programs wanted both:
+- We thought a function either takes values, and runs for each element, or touches arrays, and runs once. Natural programs want both:
   `sum[k in 0..4](v[k])` in a function of values, and interpolation in a distributed table. Now a small reduction that reads no array
   becomes a loop, and a function of only `let`s and a `return` is written out where it is called, so the compiler still sees every read.
 - `axpy(y, 2, y)` was an error, since the function would know `y` by two names. The first test that someone else wrote did exactly that.
@@ -57,8 +57,8 @@ A plain `sum` took 0.21-0.25.
 We expected `min_at`'s extra comparison to cost time. But being commutative lets it run in vector lanes, which is worth far more.
 The pivot costs `moments` no accuracy where it matters: on 1e9 + N(0, 1) it agrees with NumPy's variance to 1e-11 (`tests/library`).
 
-`histogram(64, 0, 1)` takes 3.0-3.4, against 1.1 for a reduction that is given the bin number, because the binning then runs in the
-vectorised sweep. That is an open miss; a reduction by key with `bin_of` avoids it.
+`histogram(64, 0, 1)` takes 3.0-3.4, against 1.1 for a reduction that is given the bin number, presumably because the binning then runs in the
+vectorised sweep. That is an open miss.
 
 ## Fuzzing
 

@@ -39,15 +39,8 @@ Expr check_string(const Syntax& string) {
 
 Entity check_name(Context& context, const Syntax& name) {
   const Symbol& symbol = look_up(context, name_of(name), Wanted::anything);
-  const bool in_unnamed_reduction = !context.frames.empty() && context.frames.back().is_reduction &&
-                                    !context.frames.back().names_indices;
-  if (symbol.role == Symbol::Role::per_element && in_unnamed_reduction)
-    throw Mistake("element-in-reduction", name.span,
-                  "`{}` is one element's value, so there is nothing to reduce", name.text)
-        .see(symbol.span, "declared for each index of the block")
-        .help(
-            "declare it as an array before the block; or if it should stay fixed, name the "
-            "reduction's indices");
+  if (symbol.role == Symbol::Role::per_element && !context.frames.empty())
+    context.frames.back().element_read = {name.span, symbol.span};
   if (const Expr* value = std::get_if<Expr>(&symbol.entity))
     spend(context, node_count(*value), name.span);
   if (const Region* region = std::get_if<Region>(&symbol.entity))

@@ -86,6 +86,23 @@ Expr fold_small(Context& context, ReductionName reduction, Frame& frame, Argumen
   return std::move(*call);
 }
 
+/// Both of these would mean something, but hardly ever what was meant.
+void refuse_likely_slips(const Context& context, const Frame& frame, const Expr& fold) {
+  if (frame.element_read && !frame.names_indices)
+    throw Mistake("element-in-reduction", frame.element_read->first,
+                  "{} is one element's value, so there is nothing to reduce",
+                  quote(context, frame.element_read->first))
+        .see(frame.element_read->second, "declared for each index of the block")
+        .help(
+            "declare it as an array before the block; or if it should stay fixed, name the "
+            "reduction's indices");
+  if (frame.doubtful_read && find_free_index(context, fold))
+    throw Mistake("ambiguous-index", *frame.doubtful_read,
+                  "{} could be read at the reduction's index or at the statement's",
+                  quote(context, *frame.doubtful_read))
+        .help("name the indices, and give it a subscript");
+}
+
 /// A use, checked as if it were a fold.
 struct Checked {
   Expr fold;
@@ -119,11 +136,7 @@ Checked check_use(Context& context, const Syntax& call, Form form) {
       return {std::move(*loop)};
   Checked checked{fold(context, *reduction, *frame, binding, call.span)};
   if (key) checked.keys = to_integers(context, check_value(context, *key), "a key");
-  if (frame->doubtful_read && find_free_index(context, checked.fold))
-    throw Mistake("ambiguous-index", *frame->doubtful_read,
-                  "{} could be read at the reduction's index or at the statement's",
-                  quote(context, *frame->doubtful_read))
-        .help("name the indices, and give it a subscript");
+  refuse_likely_slips(context, *frame, checked.fold);
   checked.frame = *frame;
   return checked;
 }
