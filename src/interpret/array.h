@@ -31,9 +31,8 @@ struct Array {
   Storage storage = Storage::automatic;
   Border border = Border::none;
   Bytes border_value;
-  /// Annotated so, or else read from a file in which at most a third of it is nonzero, and not
-  /// written since. All that this changes is that its zeros times a NaN or an infinity are zero.
-  bool sparse = false;
+  /// Read from a file in which at most a third of it is nonzero, and not written since.
+  bool mostly_zeros = false;
 
   /// The element at `index`, or what the border gives there, if anything.
   std::optional<Bytes> read(Index index) const;

@@ -136,9 +136,14 @@ Bytes Machine::arithmetic(const Expr& expr) {
   return apply_scalar(expr, operands);
 }
 
-/// Whether `expr` is an element of a sparse array, or a product with one.
+/// Whether `expr` is an element of a sparse array, or a product with one. An array that was not
+/// declared sparse counts as such only as the matrix inside a reduction.
 bool Machine::is_sparse(const Expr& expr) {
-  if (expr.op == Op::element) return array(tree::ArrayId(expr.id))->sparse;
+  if (expr.op == Op::element) {
+    const Array& named = *array(tree::ArrayId(expr.id));
+    return named.storage == Storage::sparse ||
+           (named.mostly_zeros && named.region.size() > 1 && frame().folds > 0);
+  }
   return (expr.op == Op::multiply || expr.op == Op::negate || expr.op == Op::convert) &&
          std::ranges::any_of(expr.operands, [&](const Expr& x) { return is_sparse(x); });
 }

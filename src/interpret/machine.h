@@ -55,6 +55,7 @@ class Machine {
 
     /// The indices of the domains being visited, outermost first.
     std::vector<tree::VariableId> indices;
+    int folds = 0;  // How many of those domains are reductions'.
     /// A statement writes nothing until it has read everything, so until then a reduction gives
     /// the same states whenever the outer indices that it uses are the same.
     std::map<std::pair<const tree::Reduce*, Index>, States> reduced;

@@ -69,6 +69,7 @@ Bytes Machine::reduce(const Expr& expr) {
 Machine::States Machine::fold(const Reducer& reducer, const tree::Reduce& use) {
   const bool is_scan = use.form == Form::scan || use.form == Form::exclusive_scan;
   States states;
+  ++frame().folds;
   for_each_index(use.domain, [&](const Index& index) {
     const Index key = is_scan ? index : key_of(use);
     if (!states.contains(key))
@@ -76,6 +77,7 @@ Machine::States Machine::fold(const Reducer& reducer, const tree::Reduce& use) {
     const std::vector<Bytes> inputs = evaluate_all(use.inputs);
     states[key] = accumulate(reducer, std::move(states[key]), inputs);
   });
+  --frame().folds;
   return states;
 }
 

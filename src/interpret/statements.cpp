@@ -51,7 +51,6 @@ Flow Machine::run(const tree::DeclareArray& stmt, Span span) {
     fail(span,
          fmt::format("`{}` does not fit in memory: it needs {:.3g} GB", declared.name, bytes / 1e9),
          "the interpreter stores every element, so use a smaller input, or leave out --interpret");
-  made.sparse = made.storage == Storage::sparse;
   made.elements.resize(std::size_t(bytes));
   frame().arrays[stmt.array] = std::make_shared<Array>(std::move(made));
   return Flow::next;
@@ -71,7 +70,7 @@ Flow Machine::run(const tree::Parallel& stmt, Span span) {
   });
   for (std::size_t i = 0; i < positions.size(); ++i)
     std::copy_n(&values[i * target.element_bytes], target.element_bytes, target.at(positions[i]));
-  target.sparse = target.storage == Storage::sparse;
+  target.mostly_zeros = false;
   return Flow::next;
 }
 
@@ -164,11 +163,11 @@ Flow Machine::run(const tree::Read& stmt, Span) {
   files::Reader(input_location(stmt.file), describe(stmt.array, shape))
       .read_run(0, files::volume(shape), target.elements.data());
   const Type& element = program_.arrays[stmt.array].element;
-  if (target.storage == Storage::automatic && element.is_number()) {
+  if (target.storage == Storage::automatic && element.is_float()) {
     std::int64_t nonzeros = 0;
     for (std::int64_t i = 0; i < files::volume(shape); ++i)
       nonzeros += !is_zero(element, Bytes(target.at(i), target.at(i + 1)));
-    target.sparse = 3 * nonzeros <= files::volume(shape);
+    target.mostly_zeros = 3 * nonzeros <= files::volume(shape);
   }
   return Flow::next;
 }

@@ -103,6 +103,10 @@ std::optional<Expr> lower_product(Builder& builder, const Expr& expr, const Site
     (varies ? inside : outside).push_back(factor);
   }
   if (!match) return std::nullopt;
+  // A mask becomes zeros in the vector, which would not keep out the NaNs of a table with gaps.
+  if (!reduce.domain.mask.empty() &&
+      builder.program.arrays[match->matrix].info.storage != Storage::sparse)
+    return std::nullopt;
 
   const Site feeding = masked(builder, {summed}, reduce.domain);
   Expr vector = lower_value(builder, product_of(inside, expr.type), feeding);

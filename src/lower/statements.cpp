@@ -62,9 +62,13 @@ ArrayId StatementLowering::array(tree::ArrayId source) {
   plan::Array info{declared.name.empty() ? "a temporary array" : declared.name, declared.element,
                    declared.rank, declared.factors, declared.storage};
   info.span = declared.span;
+  // [0..rows, 0..columns] is as good a way to declare a matrix as [Rows, Columns].
+  if (declared.rank == 2 &&
+      (declared.storage == Storage::sparse || survey_.is_read_from_file(source)))
+    info.factors = {1, 1};
   // Preparing an operator costs tens of products, which one that keeps changing would not repay.
   const bool lasts = loop_depth_ == 0 && !survey_.changes_in_loop(source);
-  info.is_operator = declared.factors.size() > 1 && declared.element.is_float() &&
+  info.is_operator = info.factors.size() > 1 && declared.element.is_float() &&
                      (lasts || declared.storage == Storage::sparse);
   return current_->arrays[source] = builder_.new_array({std::move(info)});
 }

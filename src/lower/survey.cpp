@@ -36,6 +36,7 @@ Survey::Survey(const tree::Program& program) : program_(program) {
   auto note = [&](const tree::Stmt& stmt) {
     if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
       assigned_.insert(ir::root_of(assign->target));
+    if (const auto* read = std::get_if<tree::Read>(&stmt.node)) read_.insert(read->array);
     if (std::holds_alternative<tree::Loop>(stmt.node))
       ir::walk(stmt, [&](const tree::Stmt& inner) {
         if (const auto* store = std::get_if<tree::Parallel>(&inner.node))

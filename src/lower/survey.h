@@ -15,6 +15,8 @@ class Survey {
   bool is_recursive(tree::FunctionId function) const { return recursive_.contains(function); }
   bool changes_in_loop(tree::ArrayId array) const { return changed_in_loop_.contains(array); }
 
+  bool is_read_from_file(tree::ArrayId array) const { return read_.contains(array); }
+
   /// These look into the functions that the statement calls.
   bool holds_iterate(const tree::Stmt& stmt) const;
   bool has_parallel_work(const tree::Stmt& stmt) const;
@@ -26,7 +28,7 @@ class Survey {
   const tree::Program& program_;
   std::set<tree::VariableId> assigned_;
   std::set<tree::FunctionId> recursive_;
-  std::set<tree::ArrayId> changed_in_loop_;
+  std::set<tree::ArrayId> changed_in_loop_, read_;
 };
 
 /// Whether the statement can be scalar code: it names no array, has no effect but on variables,

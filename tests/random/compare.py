@@ -18,6 +18,7 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
+import scipy.sparse
 
 from solvers import generate_solver
 from statements import FEATURES, generate
@@ -71,6 +72,14 @@ def write_inputs(program, trial, directory):
         values = generator.integers(-20, 20, shape) / (4 if array.type[0] in "fc" else 1)
         if array.sparse:
             values = np.where(generator.random(shape) < 0.2, values, 0)
+        for stale in directory.glob(f"{array.name}.*"):
+            stale.unlink()
+        if array.sparse and len(shape) == 2 and all(shape) and sum(shape) % 2:
+            matrix = scipy.sparse.coo_matrix(values.astype(DTYPES[array.type]))
+            scipy.sparse.save_npz(
+                directory / array.name, matrix.asformat(["csr", "csc", "coo"][shape[0] % 3])
+            )
+            continue
         np.save(directory / f"{array.name}.npy", values.astype(DTYPES[array.type]))
 
 

@@ -124,6 +124,8 @@ class Expressions:
         return f"{array.name}[{self.subscripts(array, scope, depth, reading=True)}]"
 
     def shift(self, axis):
+        if self.chance(0.1):
+            return self.pick(1, -1)  # Between the indices of a strided axis.
         return axis.stride * self.pick(0, 0, 1, -1, 1, -1, 2, -3, self.random.randint(-20, 20))
 
     def subscripts(self, array, scope, depth, reading):

@@ -43,7 +43,7 @@ class Statements(Expressions):
         return lines, scope
 
     def target(self, scope, types=None):
-        arrays = [a for a in scope.arrays if a.writable and not a.sparse]
+        arrays = [a for a in scope.arrays if a.writable and (a.type == "int" or not a.sparse)]
         arrays = [a for a in arrays if not types or a.type in types]
         return self.pick(*arrays) if arrays else None
 
@@ -178,11 +178,14 @@ class Statements(Expressions):
         cut = self.random.randint(1, len(axes))
         factors = ", ".join(region_text(part) for part in (axes[:cut], axes[cut:]) if part)
         if self.chance(0.5, "inputs") and nesting == 0:
+            array = replace(array, writable=False)
             self.inputs.append(array)
             return [f"input {array.name}: [{factors}] {array.type}"], scope.with_array(array)
+        array = replace(array, border=self.pick("", "", "0", "wrap"))
+        border = f" border {array.border}" * bool(array.border)
         scope = scope.with_array(array)
         return [
-            f"var {array.name}: sparse [{factors}] {array.type}",
+            f"var {array.name}: sparse [{factors}] {array.type}{border}",
             *self.assign_sparse(scope, nesting, array)[0],
         ], scope
 
@@ -191,7 +194,7 @@ class Statements(Expressions):
         return f"quarters({value})" if type == "f64" else value
 
     def assign_sparse(self, scope, _, array=None):
-        own = [a for a in scope.arrays if a.sparse and a not in self.inputs]
+        own = [a for a in scope.arrays if a.sparse and a.writable]
         if not own:
             return None
         array = array or self.pick(*own)
@@ -239,6 +242,18 @@ class Statements(Expressions):
                 text.replace(": ", ": dense ", 1) if array.type in ("f64", "f32", "c128") else text
             )
             return [f"input {text}"], scope.with_array(replace(array, writable=False))
+
+    def write_and_read(self, scope, _):
+        if source := self.target(scope, FILE_TYPES):
+            alike = [a for a in scope.arrays if (a.type, a.axes) == (source.type, source.axes)]
+            target = self.target(replace(scope, arrays=tuple(alike)))
+            path = self.fresh("file") + ".npy"
+            change = self.assign_array(scope, 0)[0]
+            return [
+                f'write {source.name} to "{path}"',
+                *change,
+                f'read {target.name} from "{path}"',
+            ], scope
 
     def show(self, scope, _):
         return [
@@ -352,6 +367,7 @@ MAKERS = [  # The feature that it needs, its weight, and the method.
     ("sparse", 1, Statements.assign_sparse),
     ("sparse", 4, Statements.sparse_product),
     ("inputs", 1, Statements.declare_input),
+    ("inputs", 1, Statements.write_and_read),
     ("control", 4, Statements.control),
     ("control", 1, Statements.leave_loop),
     ("calls", 2, Statements.call),
