@@ -105,7 +105,12 @@ std::optional<std::int64_t> Operands::known_step(std::uint32_t operand) const {
   if (factor.slot) return std::nullopt;
   if (factor.constant == 0) return 0;
   if (along.unit_stride && sweep_.region.axes.back().unit_stride) return factor.constant;
-  if (along == sweep_.region.axes.back() && factor.constant == 1) return 1;
+  // If any subscript falls between strides, the runtime spreads the elements out in a copy.
+  const bool on_strides =
+      !operands_[operand].guarded &&
+      (operands_[operand].writes ||
+       constant_of(writer_.program.arrays[access.array].border) == int(Border::none));
+  if (on_strides && along == sweep_.region.axes.back() && factor.constant == 1) return 1;
   return std::nullopt;
 }
 
