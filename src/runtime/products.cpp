@@ -70,10 +70,11 @@ const Products::SharedProduct& Products::product_for(plan::ProductId id) {
   return product;
 }
 
-sparse::Product& Products::begin_feed(plan::ProductId id, const arrays::Layout& layout) {
+sparse::Product& Products::begin_feed(plan::ProductId id, const arrays::Layout& layout,
+                                      sparse::Last last) {
   sparse::Product& product = *(current_[id].fed = product_for(id));
   check_layout(product, plan_.products[id].transposed, layout);
-  product.begin_feed();
+  product.begin_feed(last);
   return product;
 }
 

@@ -22,7 +22,7 @@ class Products {
   void prepare(Instance& matrix) { prepared_for(matrix); }
 
   /// Before a sweep that has such a stage. Its tiles must be those of `layout`.
-  sparse::Product& begin_feed(plan::ProductId id, const arrays::Layout& layout);
+  sparse::Product& begin_feed(plan::ProductId id, const arrays::Layout& layout, sparse::Last last);
   sparse::Product& begin_emit(plan::ProductId id, const arrays::Layout& layout);
   void multiply(plan::ProductId id);
 

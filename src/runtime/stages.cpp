@@ -28,6 +28,13 @@ reductions::Elements elements_of(const plan::Elements& elements, Bench& bench, c
   return {bench.inputs.data(), reinterpret_cast<const bool*>(mask), box.size()};
 }
 
+bool emits(const plan::Sweep& sweep, plan::ProductId product) {
+  return std::ranges::any_of(sweep.stages, [&](const plan::Stage& stage) {
+    const auto* emit = std::get_if<plan::Emit>(&stage);
+    return emit && emit->product == product;
+  });
+}
+
 }  // namespace
 
 Stages::Stages(Worker& worker, const plan::Sweep& sweep) : worker_(worker), sweep_(sweep) {
@@ -90,7 +97,9 @@ void Stages::begin_products(const Binding& binding) {
       ready.product = &worker_.products.begin_emit(emit->product, binding.layout());
   for (Ready& ready : stages_)
     if (const auto* feed = std::get_if<plan::Feed>(ready.stage))
-      ready.product = &worker_.products.begin_feed(feed->product, binding.layout());
+      ready.product = &worker_.products.begin_feed(
+          feed->product, binding.layout(),
+          emits(sweep_, feed->product) ? sparse::Last::still_wanted : sparse::Last::finished_with);
 }
 
 void Stages::lay_out(Bench& bench, const Binding& binding) const {

@@ -10,7 +10,7 @@ namespace tessel::sparse {
 namespace {
 
 constexpr std::uint32_t kBlock = arrays::Blocks::kMostElements;
-static_assert(kBlock <= 65536, "offsets in a block have 16 bits");
+static_assert(kBlock < 65536, "offsets in a block have 16 bits");
 
 /// Lays out messages: one for each worker, filled in the order of the calls.
 class Messages {
@@ -108,7 +108,24 @@ void plan_owner(std::vector<Request>& requests, Link::Owner& owner) {
   owner.starts.resize(owner.blocks.count() + 1, owner.stretches.size());
 }
 
+std::optional<Link::Shortcut> find_shortcut(const Link& link, int rank) {
+  const auto place_in = [&](const std::vector<Link::Peer>& peers) {
+    return std::uint32_t(std::ranges::find(peers, rank, &Link::Peer::rank) - peers.begin());
+  };
+  const std::uint32_t self = place_in(link.owning_peers);
+  if (link.holders.size() > 1) return std::nullopt;
+  for (const Link::Stretch& stretch : link.holders[0].stretches)
+    if (stretch.peer == self && !stretch.listed && stretch.count == link.owning_peers[self].count)
+      return Link::Shortcut{self, place_in(link.holding_peers), stretch.first};
+  return std::nullopt;
+}
+
 }  // namespace
+
+Link::Owner::Owner(const arrays::Box& tile) : blocks(addressable_blocks(tile)) {
+  for (std::int64_t block = 0; block < blocks.count(); ++block)
+    sizes.push_back(blocks[block].size());
+}
 
 Link::Link(collectives::Team& team, arrays::SharedLayout shared_layout,
            const std::vector<std::vector<std::int64_t>>& positions)
@@ -116,10 +133,10 @@ Link::Link(collectives::Team& team, arrays::SharedLayout shared_layout,
   const collectives::Run own = team.own_tiles();
   owners.resize(own.size());
   if (layout->is_replicated()) {
-    const arrays::Blocks& blocks = owners[0].blocks = addressable_blocks(layout->region().box());
-    const std::int64_t last = blocks.count() - 1;
+    owners[0] = Owner(layout->region().box());
+    const std::vector<std::uint16_t>& sizes = owners[0].sizes;
     holders.resize(own.size(),
-                   {.slots = last < 0 ? 0 : std::size_t(last * kBlock + blocks[last].size())});
+                   {.slots = sizes.empty() ? 0 : (sizes.size() - 1) * kBlock + sizes.back()});
     return;
   }
 
@@ -140,9 +157,10 @@ Link::Link(collectives::Team& team, arrays::SharedLayout shared_layout,
                    with_holders.reserve(team.owner_of(letter.from), letter.as<Address>().size()),
                    requests[letter.to - own.begin]);
   for (int i = 0; i < own.size(); ++i) {
-    owners[i].blocks = addressable_blocks(layout->box(own.begin + i));
+    owners[i] = Owner(layout->box(own.begin + i));
     plan_owner(requests[i], owners[i]);
   }
+  shortcut = find_shortcut(*this, team.rank());
 }
 
 }  // namespace tessel::sparse

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -42,7 +43,11 @@ struct Link {
 
   /// A tile as an owner of blocks.
   struct Owner {
+    Owner() = default;
+    explicit Owner(const arrays::Box& tile);
+
     arrays::Blocks blocks;
+    std::vector<std::uint16_t> sizes;   // Of the blocks.
     std::vector<std::uint32_t> starts;  // Of each block's stretches. Empty if there are none.
     std::vector<Stretch> stretches;     // Within a block, in the order of their holders' tiles.
     std::vector<std::uint16_t> list;
@@ -63,6 +68,12 @@ struct Link {
   std::vector<Holder> holders;  // By this worker's tiles, from 0.
   std::vector<Owner> owners;    // Likewise. The first has all of a replicated vector.
   std::vector<Peer> owning_peers, holding_peers;
+  /// If the message from this worker to itself is just a run of one tile's slots, it need not be
+  /// copied to them or from them.
+  struct Shortcut {
+    std::uint32_t owning_peer = 0, holding_peer = 0, first_slot = 0;
+  };
+  std::optional<Shortcut> shortcut;
   /// Slots whose position another tile owns, on this worker.
   std::int64_t remote_slots = 0;
 };

@@ -23,10 +23,10 @@ Product::Product(collectives::Team& team, std::shared_ptr<const Operator> matrix
     collect_.emplace(team, matrix_->link(to_), matrix_->element_bytes());
 }
 
-void Product::begin_feed() {
-  if (spreads()) spread_->begin();
+void Product::begin_feed(Last last) {
+  if (spreads()) spread_->begin(last);
   if (!feeds_home_) return;
-  collect_->begin();
+  collect_->begin(last);
   for (int tile = 0; tile < tiles_; ++tile) {
     collect_->clear(tile);
     turns_[tile] = {};
@@ -42,7 +42,7 @@ void Product::feed_home(int tile, std::int64_t block, const char* column) {
   const Panels& panels = matrix_->shards()[tile].home;
   Turn& turn = turns_[tile];
   if (block != turn.next) {
-    const std::int64_t count = matrix_->link(from_).owners[tile].blocks[block].size();
+    const std::int64_t count = matrix_->link(from_).owners[tile].sizes[block];
     turn.early[block].assign(column, column + count * matrix_->element_bytes());
     return;
   }
@@ -62,7 +62,7 @@ void Product::multiply(const ForEachTile& for_each_tile, RoundTrip round_trip) {
 
   if (matrix_->counts().guests > 0 || (collect_ && !feeds_home_)) {
     if (!can_round_trip()) round_trip = {};
-    if (round_trip.back) round_trip.back->collect_->begin();
+    if (round_trip.back) round_trip.back->collect_->begin(Last::still_wanted);
     if (round_trip.weights) fetch_weights(*round_trip.weights);
     collect_->begin();
     if (spreading) spread_->wait();
@@ -131,7 +131,7 @@ void Product::begin_emit(const ForEachTile& for_each_tile) {
 }
 
 void Product::emit(int tile, std::int64_t block, char* column) const {
-  const std::int64_t count = matrix_->link(to_).owners[tile].blocks[block].size();
+  const std::int64_t count = matrix_->link(to_).owners[tile].sizes[block];
   std::memset(column, 0, count * matrix_->element_bytes());
   if (const Panels& panels = matrix_->shards()[tile].home; emits_home_ && !panels.empty())
     kernels_.dot(panels[block], spread_->slots(tile), column, false);

@@ -28,7 +28,8 @@ class Product {
 
   const std::shared_ptr<const Operator>& matrix() const { return matrix_; }
 
-  void begin_feed();
+  /// `last` says whether the sweep that feeds it will also emit its last result.
+  void begin_feed(Last last = Last::finished_with);
   /// Fastest in rising order of blocks. Any that comes early is copied, and waits its turn.
   void feed(int tile, std::int64_t block, const char* column);
 

@@ -49,18 +49,22 @@ Spread::Spread(collectives::Team& team, const Link& link, std::size_t element_by
   }
 }
 
-void Spread::begin() {
+void Spread::begin(Last last) {
   if (!exchange_) return;
   exchange_->start();
   for (std::size_t i = 0; i < outgoing_.size(); ++i)
     outgoing_[i] = reinterpret_cast<char*>(exchange_->outgoing(i).data());
+  takes_shortcut_ = link_.shortcut && last == Last::finished_with;
+  if (takes_shortcut_)
+    outgoing_[link_.shortcut->holding_peer] =
+        slots_.data() + link_.shortcut->first_slot * element_bytes_;
 }
 
 void Spread::pack(int tile, std::int64_t block, const char* column) {
   const Link::Owner& owner = link_.owners[tile];
   if (!exchange_) {
     std::memcpy(slots_.data() + block * kBlock * element_bytes_, column,
-                owner.blocks[block].size() * element_bytes_);
+                owner.sizes[block] * element_bytes_);
     return;
   }
   for (const Link::Stretch& stretch : owner.in_block(block)) {
@@ -84,6 +88,7 @@ void Spread::unpack(int tile) {
   const Link::Holder& holder = link_.holders[tile];
   char* slots = slots_.data() + offsets_[tile];
   for (const Link::Stretch& stretch : holder.stretches) {
+    if (takes_shortcut_ && stretch.peer == link_.shortcut->owning_peer) continue;
     const char* message = incoming_[stretch.peer] + stretch.at * element_bytes_;
     if (stretch.listed)
       kernels_.put32(message, &holder.list[stretch.first], stretch.count, slots);
@@ -108,13 +113,18 @@ Collect::Collect(collectives::Team& team, const Link& link, std::size_t element_
   by_peer_.resize(link.owning_peers.size());
   for (int tile = 0; const Link::Holder& holder : link.holders) {
     for (const Link::Stretch& stretch : holder.stretches)
-      by_peer_[stretch.peer].emplace_back(tile, &stretch);
+      if (!link.shortcut || stretch.peer != link.shortcut->owning_peer)
+        by_peer_[stretch.peer].emplace_back(tile, &stretch);
     ++tile;
   }
 }
 
-void Collect::begin() {
+void Collect::begin(Last last) {
   if (!team_.has_result(ticket_)) team_.await(ticket_);
+  if (last == Last::finished_with || !own_sums_ || own_sums_ == copy_.data()) return;
+  copy_.reserve(link_.owning_peers[link_.shortcut->owning_peer].count * element_bytes_);
+  std::memcpy(copy_.data(), own_sums_, copy_.size());
+  own_sums_ = copy_.data();
 }
 
 void Collect::clear(int tile) {
@@ -136,6 +146,7 @@ void Collect::send() {
                              .combine = add});
     return;
   }
+  if (link_.shortcut) own_sums_ = slots(0) + link_.shortcut->first_slot * element_bytes_;
   exchange_->start();
   for (std::size_t peer = 0; peer < by_peer_.size(); ++peer) {
     char* whole = reinterpret_cast<char*>(exchange_->outgoing(peer).data());
@@ -157,10 +168,11 @@ void Collect::wait() { exchange_ ? wait_for_all(*exchange_, incoming_) : begin()
 void Collect::add_to(int tile, std::int64_t block, char* column) const {
   const Link::Owner& owner = link_.owners[tile];
   if (!exchange_)
-    return kernels_.add(sums_.data() + block * kBlock * element_bytes_, owner.blocks[block].size(),
-                        column);
+    return kernels_.add(sums_.data() + block * kBlock * element_bytes_, owner.sizes[block], column);
   for (const Link::Stretch& stretch : owner.in_block(block)) {
-    const char* message = incoming_[stretch.peer] + stretch.at * element_bytes_;
+    const bool is_own = own_sums_ && stretch.peer == link_.shortcut->holding_peer;
+    const char* message =
+        (is_own ? own_sums_ : incoming_[stretch.peer]) + stretch.at * element_bytes_;
     if (stretch.listed)
       kernels_.add16(message, &owner.list[stretch.first], stretch.count, column);
     else

@@ -12,13 +12,16 @@
 
 namespace tessel::sparse {
 
+/// Whether what the last use gave will still be read while the next is being filled.
+enum class Last { finished_with, still_wanted };
+
 /// Carries a vector's elements to their slots: `begin`, `pack` each block, `send`, `wait`, and
 /// `unpack` each tile.
 class Spread {
  public:
   Spread(collectives::Team& team, const Link& link, std::size_t element_bytes);
 
-  void begin();
+  void begin(Last last = Last::finished_with);
   void pack(int tile, std::int64_t block, const char* column);
   void send();
   void wait();
@@ -33,6 +36,7 @@ class Spread {
   std::vector<std::size_t> offsets_;
   arrays::Buffer slots_;
   std::optional<collectives::Exchange> exchange_;  // None if the vector is replicated.
+  bool takes_shortcut_ = false;
   std::vector<char*> outgoing_;
   std::vector<const char*> incoming_;
 };
@@ -47,7 +51,7 @@ class Collect {
   Collect(const Collect&) = delete;
 
   /// Comes before the slots are changed, and before destruction unless the job is over.
-  void begin();
+  void begin(Last last = Last::finished_with);
   void clear(int tile);
   char* slots(int tile) { return slots_.data() + offsets_[tile]; }
 
@@ -66,6 +70,8 @@ class Collect {
   std::optional<collectives::Exchange> exchange_;
   std::vector<std::vector<std::pair<int, const Link::Stretch*>>> by_peer_;  // With their tiles.
   std::vector<const char*> incoming_;
+  const char* own_sums_ = nullptr;  // With a shortcut: in the slots, or in a copy of them.
+  arrays::Buffer copy_;
 
   arrays::Buffer sums_;  // Of a replicated vector.
   collectives::Team::Ticket ticket_ = 0;

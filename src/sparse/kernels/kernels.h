@@ -13,7 +13,7 @@
 //
 // The arithmetic is fixed, whatever the instructions: a line of a band or group is summed from left
 // to right; a single is summed in 8 interleaved lanes, which are then folded in halves; and updates
-// of one element happen in the order of storage.
+// of one element happen in one order, which for all but bands is that of storage.
 #pragma once
 
 #include <stddef.h>

@@ -51,8 +51,7 @@ class Walk {
 
   void update(const Real* majors, Real* minors) {
     minors += panel_.first_minor, majors += panel_.first_major;
-    for (const Band *band = bands_, *end = band + panel_.bands; band != end; ++band)
-      update<true>(*band, at_, Lanes::load(majors + band->major), minors);
+    update_bands<true>(at_, minors, [=](uint32_t major) { return Lanes::load(majors + major); });
     for (const Group *group = groups_, *end = group + panel_.groups; group != end; ++group) {
       prefetch_ahead(group);
       Real factors[kLanes];
@@ -68,12 +67,13 @@ class Walk {
   void round_trip(const Real* minors, const Real* weights, Real* majors, Real* back) {
     minors += panel_.first_minor, back += panel_.first_minor, majors += panel_.first_major;
     if (weights) weights += panel_.first_major;
-    for (const Band *band = bands_, *end = band + panel_.bands; band != end; ++band) {
-      Cursor again = at_;
-      const Lanes sums = dot(*band, at_, minors);
-      sums.store(majors + band->major);
-      update<false>(*band, again, weights ? Lanes::load(weights + band->major) * sums : sums, back);
-    }
+    Cursor first_band = at_;
+    for (const Band *band = bands_, *end = band + panel_.bands; band != end; ++band)
+      dot(*band, at_, minors).store(majors + band->major);
+    update_bands<false>(first_band, back, [=](uint32_t major) {
+      const Lanes sums = Lanes::load(majors + major);
+      return weights ? Lanes::load(weights + major) * sums : sums;
+    });
     for (const Group *group = groups_, *end = group + panel_.groups; group != end; ++group) {
       Cursor again = at_;
       const int lines = lines_longer_than(*group, 0);
@@ -123,13 +123,24 @@ class Walk {
     return sums;
   }
 
+  /// A band's steps often overlap, and a load of part of a recent store stalls. So this takes a
+  /// step of each of several equally long bands before their next steps.
   template <bool kPrefetch>
-  [[gnu::always_inline]] static void update(const Band& band, Cursor& at, Lanes factors,
-                                            Real* minors) {
-    for (uint32_t step = band.length; step > 0; --step, ++at.minors, at.values += kLanes) {
-      at.template prefetch<kPrefetch>();
-      Real* target = minors + *at.minors;
-      (Lanes::load(target) + Lanes::load(at.values) * factors).store(target);
+  void update_bands(Cursor& at, Real* minors, auto factors_from) const {
+    constexpr size_t kMostAbreast = 16;
+    for (const Band *first = bands_, *end = first + panel_.bands; first != end;) {
+      const size_t length = first->length;
+      size_t count = 1;
+      while (count < kMostAbreast && first + count != end && first[count].length == length) ++count;
+      for (size_t step = 0; step < length; ++step)
+        for (size_t band = 0; band < count; ++band) {
+          const size_t i = band * length + step;
+          if (kPrefetch) __builtin_prefetch(at.values + (count * (length + step) + band) * kLanes);
+          Real* target = minors + at.minors[i];
+          const Lanes terms = Lanes::load(at.values + i * kLanes) * factors_from(first[band].major);
+          (Lanes::load(target) + terms).store(target);
+        }
+      first += count, at.minors += count * length, at.values += count * length * kLanes;
     }
   }
 

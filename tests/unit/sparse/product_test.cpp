@@ -165,6 +165,29 @@ TEST(Product, WorksInSinglePrecisionAndWithMoreTilesThanRows) {
   }
 }
 
+TEST(Product, CanBeEmittedByTheSweepThatFeedsItAgain) {
+  testing::run_workers({.workers = 2}, [](Team& team) {
+    const Matrix matrix =
+        random_matrix("", {arrays::Region::of({9000, 9000})}, 18000, [](auto&, int i) {
+          return Key{i / 2, (i / 2 + i % 2 * 8997) % 9000};
+        });
+    for (const bool transposed : {false, true}) {
+      arrays::Registry registry(team.tiles());
+      Product product(team, std::make_shared<Operator>(team, matrix.distribute(team), registry),
+                      transposed);
+      const std::vector<double> y = multiply(team, product, transposed, wave<double>(9000));
+      std::vector<double> column(arrays::Blocks::kMostElements);
+      product.begin_feed(Last::still_wanted);
+      for_each_block(
+          product.matrix()->link(Side::rows), false, [&](int tile, auto block, auto& positions) {
+            product.emit(tile, block, reinterpret_cast<char*>(column.data()));
+            EXPECT_TRUE(std::equal(&y[positions.front()], &y[positions.back()], column.begin()));
+            product.feed(tile, block, reinterpret_cast<char*>(column.data()));
+          });
+    }
+  });
+}
+
 TEST(Product, LeavesOutZerosEvenAgainstNaN) {
   testing::run_workers({.workers = 2}, [](Team& team) {
     const Matrix matrix{"", {arrays::Region::of({2, 3})}, {{{0, 0}, 2}, {{0, 1}, 0}, {{1, 2}, 3}}};
