@@ -18,16 +18,16 @@ def test_a_crash_during_a_save(job, call, part):
     job.finish()
 
 
-@pytest.mark.parametrize("call, part", [("sync", "/pledge."), ("read", ".copy"), ("write", "epoch-2-")])
+@pytest.mark.parametrize("call, part", [("sync", "/pledge."), ("read", ".copy"), ("write", "epoch-{next}-")])
 def test_a_crash_during_a_recovery(job, call, part):
     victim = job.start(spares=2).worker(1)
     with job.standing_still():
-        job.set_trap("kill-machine", call, part)
+        job.set_trap("kill-machine", call, part.format(next=job.verify("m0")["records"][0]["epoch"] + 1))
         job.kill_process(victim)
     job.wait_for_trap()
     job.wait_for_recovery()
     job.finish()
-    assert sum(node.process.returncode < 0 for node in job.nodes.values()) == 1
+    assert sum(node.process.wait() < 0 for node in job.nodes.values()) == 1
 
 
 @pytest.mark.parametrize("deed, call", [("kill", "write"), ("kill-machine", "write"), ("kill-machine", "rename")])

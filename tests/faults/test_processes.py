@@ -107,7 +107,7 @@ def test_every_process_killed_at_once(job):
 
 def test_a_stopped_job_resumes_on_other_process_counts(job):
     job.start()
-    for processes in 7, 1:
+    for processes in 7, 2:
         job.tessel("stop", "job")
         job.client.wait(status=75)
         job.wait_until_gone()
