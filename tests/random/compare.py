@@ -20,8 +20,8 @@ from pathlib import Path
 import numpy as np
 import scipy.sparse
 
+from programs import FEATURES, generate
 from solvers import generate_solver
-from statements import FEATURES, generate
 
 DTYPES = {"int": "i8", "i32": "i4", "f64": "f8", "f32": "f4", "bool": "?", "c128": "c16"}
 

@@ -255,9 +255,14 @@ REDUCTIONS = {
         "(@min_at[](quarters(`<f64>`))).1",
         "(@top_k(3)[](quarters(`<f64>`)))[1].index",
         "int(@sum[](`<i32>`))",
+        "item(@sum[](`<int[3]>`), 1)",
+        "(@histogram(4, -8, 8)[](`<f64>`))[2]",
+        "(@max_at[](`<int>` % 4)).index",
     ],
     "f64": 2 * ["(@sum[](quarters(`<f64>`)))", "(@sum[](quarters(`<f64>`) * quarters(`<f64>`)))"]
     + [
+        "f64(@sum[](f32(int(quarters(`<f64>`)))))",
+        "imag(@sum[](complex(1.0, quarters(`<f64>`))))",
         "clamp(@min[](quarters(`<f64>`)), -99, 99)",
         "(@dot[](quarters(`<f64>`), quarters(`<f64>`)))",
     ],

@@ -150,7 +150,12 @@ class Solver:
                 start = f"random_int({ord(name)}, flatten(p, {region}), 7) - 3"
                 lines += [f"var {name}: [{region}] f64 border {self.border()}"]
                 lines += [f"[p in {region}] {name} = {start}"]
-        loop = ["iterate k in 0..3 {", *self.block(self.random.randint(3, 9), 2), "}"]
+        loop = [
+            "param trips = 3",
+            "iterate k in 0..trips {",
+            *self.block(self.random.randint(3, 9), 2),
+            "}",
+        ]
         kept = [name for names in self.arrays.values() for name in names if self.pick(0, 1, 1)]
         ending = ['print "{s + 0.5} {t + 0.5}"'] + [f"output {name}" for name in kept]
         return lines + self.functions + loop + ending

@@ -1,14 +1,10 @@
-"""Random well-typed programs. A seed fixes the text; sizes are launch parameters."""
+"""Random well-typed statements."""
 
-import random as randomness
 from dataclasses import replace
 
-from expressions import PRELUDE, Expressions
-from scope import Array, Axis, Function, Program, Scalar, Scope, region_text
+from expressions import Expressions
+from scope import Array, Scalar, region_text
 
-# Each program uses a random subset, since a bug often hides behind the features that it lacks.
-FEATURES = """along blocks calls control elements folds gathers inputs keyed masks parts reshape
-    rounding scans scatters shifts sparse strides structures""".split()
 BORDERS = ["", "constant", "constant", "clamp", "wrap", "reflect"]
 FILE_TYPES = ["int", "i32", "f64", "f32", "bool", "c128"]
 
@@ -20,8 +16,9 @@ def indented(lines):
 class Statements(Expressions):
     """Each statement method gives its lines and the scope after them, or None if it cannot be."""
 
-    def __init__(self, random, axes, features):
+    def __init__(self, random, axes, features, makers):
         super().__init__(random, axes, features)
+        self.makers = makers
         self.declarations = []  # Of functions, which go before main's statements.
         self.inputs = []
 
@@ -35,7 +32,7 @@ class Statements(Expressions):
 
     def block(self, scope, count, nesting):
         lines = []
-        makers = [m for m in MAKERS if m[0] is None or m[0] in self.features]
+        makers = [m for m in self.makers if m[0] is None or m[0] in self.features]
         while count > 0:
             _, _, maker = self.random.choices(makers, [m[1] for m in makers])[0]
             if made := maker(self, scope, nesting):
@@ -105,13 +102,39 @@ class Statements(Expressions):
         if self.chance(0.5):
             test = self.make("bool", inner, 1)
             stores[1:] = [f"if {test} {{ {stores[1]} }} else {{ {stores[2]} }}"]
+        if self.chance(0.3):
+            step = f"{each.name} = {self.make(each.type, inner, 1)}"
+            lines = [lines[0].replace("let", "var", 1), f"for k in 0..2 {{ {step}; {stores[0]} }}"]
         return [f"[{domain}] {{", *indented(lines + stores), "}"], scope
+
+    def named_mask(self, scope, _):
+        """The mask is fixed when it is named, although the first store may change what it read."""
+        if array := self.target(scope):
+            name = self.fresh("M")
+            names = [self.fresh("i") for _ in array.axes]
+            indexed = scope.inside(names, array.axes)
+            pattern = names[0] if len(names) == 1 else f"({', '.join(names)})"
+            over = f"{pattern} in {region_text(array.axes)}"
+            lines = [f"region {name} = [{over} where {self.make('bool', indexed, 2)}]"]
+            return (
+                lines + [f"[{pattern} in {name}] {self.store(array, indexed)}" for _ in "12"],
+                scope,
+            )
+
+    def assign_part(self, scope, _):
+        if array := self.target(scope, ("Pair", "int[3]")):
+            domain, inner = self.domain(array.axes, scope, 1)
+            place = f"{array.name}[{self.subscripts(array, inner, 1, reading=False)}]"
+            part, type = (".value", "f64") if array.type == "Pair" else ("[1]", "int")
+            return [f"[{domain}] {place}{part} = {self.make(type, inner, 2)}"], scope
 
     def scatter(self, scope, _):
         if array := self.target(scope):
             domain, inner = self.domain(self.pick(*scope.arrays).axes, scope, 1)
             subscripts = self.subscripts(array, inner, 2, reading=False)
-            operator = self.pick("=", "+=") if array.type in ("int", "i32") else "="
+            operator = (
+                self.pick("=", "=", "+=", "-=", "*=") if array.type in ("int", "i32") else "="
+            )
             value = self.make(array.type, inner, self.depth())
             return [f"[{domain}] {array.name}[{subscripts}] {operator} {value}"], scope
 
@@ -167,72 +190,12 @@ class Statements(Expressions):
     def reshape(self, scope, _):
         source = self.pick(*scope.arrays)
         axes = tuple(self.random.sample(source.axes, len(source.axes)))
-        view = Array(self.fresh("v"), source.type, axes, writable=False)
+        view = Array(self.fresh("v"), source.type, axes, writable=self.chance(0.5))
+        if view.writable and (source.sparse or not source.writable):
+            return None
         return [f"let {view.name} = reshape({source.name}, {region_text(axes)})"], scope.with_array(
             view
         )
-
-    def declare_sparse(self, scope, nesting):
-        axes = self.some_axes(3)
-        array = Array(self.fresh("S"), self.pick("f64", "f64", "int"), axes, sparse=True)
-        cut = self.random.randint(1, len(axes))
-        factors = ", ".join(region_text(part) for part in (axes[:cut], axes[cut:]) if part)
-        if self.chance(0.5, "inputs") and nesting == 0:
-            array = replace(array, writable=False)
-            self.inputs.append(array)
-            return [f"input {array.name}: [{factors}] {array.type}"], scope.with_array(array)
-        array = replace(array, border=self.pick("", "", "0", "wrap"))
-        border = f" border {array.border}" * bool(array.border)
-        scope = scope.with_array(array)
-        return [
-            f"var {array.name}: sparse [{factors}] {array.type}{border}",
-            *self.assign_sparse(scope, nesting, array)[0],
-        ], scope
-
-    def finite(self, type, scope):
-        value = self.make(type, scope, 1)
-        return f"quarters({value})" if type == "f64" else value
-
-    def assign_sparse(self, scope, _, array=None):
-        own = [a for a in scope.arrays if a.sparse and a.writable]
-        if not own:
-            return None
-        array = array or self.pick(*own)
-        domain, inner = self.domain(array.axes, scope, 1, whole=True)
-        index = " + 31 * ".join(name for name, _ in inner.indices)
-        test = f"random({self.names_made}, {index}) < 0.2"
-        value = f"if {test} then {self.finite(array.type, inner)} else 0"
-        alike = [
-            a for a in scope.arrays if a.sparse and (a.axes, a.type) == (array.axes, array.type)
-        ]
-        if self.chance(0.4) and len(alike) > 1:
-            one, other = self.pick(*alike).name, self.pick(*alike).name
-            value = self.pick(f"{one} + {other}", f"{one} * {self.pick(2, -1)}", f"{one} - {other}")
-        return [f"[{domain}] {array.name} = {value}"], scope
-
-    def sparse_product(self, scope, _):
-        if not (sparse := [a for a in scope.arrays if a.sparse and len(a.axes) > 1]):
-            return None
-        matrix = self.pick(*sparse)
-        names = [self.fresh("i") for _ in matrix.axes]
-        cut = self.random.randrange(1, len(names))
-        sides = [(names[:cut], matrix.axes[:cut]), (names[cut:], matrix.axes[cut:])]
-        self.random.shuffle(sides)
-        kept, summed = (", ".join(f"{n} in {a.name}" for n, a in zip(*side)) for side in sides)
-        dense = replace(scope, folds=2, arrays=tuple(a for a in scope.arrays if not a.sparse))
-        vector = Array(self.fresh("a"), matrix.type, sides[1][1])
-        result = Array(self.fresh("a"), matrix.type, sides[0][1])
-        term = f"{matrix.name}[{', '.join(names)}] * {vector.name}[{', '.join(sides[1][0])}]"
-        lines = [f"var {a.name}: {region_text(a.axes)} {a.type}" for a in (vector, result)]
-        lines.append(
-            f"[{summed}] {vector.name} = {self.finite(matrix.type, dense.inside(*sides[1]))}"
-        )
-        lines.append(
-            f"[{kept}] {result.name} = {self.pick('sum', 'sum', 'sum', 'max')}[{summed}]({term})"
-        )
-        if matrix.type == "f64":
-            lines.append(f"{region_text(result.axes)} {result.name} = quarters({result.name})")
-        return lines, scope.with_array(vector).with_array(result)
 
     def declare_input(self, scope, nesting):
         if nesting == 0:
@@ -290,52 +253,6 @@ class Statements(Expressions):
                 f"if {self.make('bool', scope, 2)} {{ {self.pick('break', 'continue')} }}"
             ], scope
 
-    def declare_pure_function(self):
-        function = Function(self.fresh("f"), (self.some_type(), self.some_type()), self.some_type())
-        parameters = [Scalar(self.fresh("x"), type) for type in function.parameters]
-        scope = Scope(scalars=tuple(parameters), pure=True)
-        first = self.make(function.result, scope, 2)
-        scope = scope.with_scalar(Scalar("y", function.result)).with_scalar(Scalar("k", "int"))
-        self.declarations += [
-            f"fn {function.name}({', '.join(f'{p.name}: {p.type}' for p in parameters)}) -> {function.result} {{",
-            f"  var y = {first}",
-            f"  for k in 0..{self.pick(0, 1, 3)} {{",
-            f"    if {self.make('bool', scope, 1)} {{ {self.pick('return y', 'break', 'continue')} }}",
-            f"    y = {self.make(function.result, scope, 2)}",
-            "  }",
-            "  return y",
-            "}",
-        ]
-        self.functions.append(function)
-
-    def call(self, scope, nesting):
-        """Declares a function of arrays, and calls it once or twice."""
-        changed = self.target(scope)
-        if nesting >= 2 or not changed:
-            return None
-        given = self.pick(*scope.arrays)
-        name, inout = self.fresh("g"), given != changed and self.chance(0.5)
-        own = [replace(given, name=self.fresh("x"), writable=False, sparse=False)]
-        own += [replace(changed, name=self.fresh("y"))] * inout
-        inner = Scope(arrays=tuple(own), scalars=(Scalar("amount", "int"),))
-        body, inner = self.block(inner, self.random.randint(1, 3), nesting + 1)
-        result = replace(changed, name=self.fresh("r"), border="")
-        domain, each = self.domain(result.axes, inner, 1)
-        body += [f"var {result.name}: {region_text(result.axes)} {result.type}"]
-        body += [f"[{domain}] {self.store(result, each)}", f"return {result.name}"]
-        parameters = [
-            f"{'inout ' * a.writable}{a.name}: {region_text(a.axes)} {a.type}" for a in own
-        ]
-        head = f"fn {name}({', '.join(parameters)}, amount: int) -> {region_text(result.axes)} {result.type} {{"
-        self.declarations += [head, *indented(body), "}"]
-        lines = []
-        for _ in range(self.pick(1, 2)):
-            made = replace(result, name=self.fresh("a"), writable=False)
-            arguments = [given.name] + [changed.name] * inout + [self.make("int", scope, 1)]
-            lines.append(f"let {made.name} = {name}({', '.join(arguments)})")
-            scope = scope.with_array(made)
-        return lines, scope
-
     def results(self, scope):
         """Some arrays are left dead, so that the compiler may leave them unstored."""
         lines = [f'print "{s.name} {{{s.name}}}"' for s in scope.scalars if self.chance(0.7)]
@@ -348,49 +265,3 @@ class Statements(Expressions):
                     f'print "{{checksum[c in {region_text(array.axes)}](int(4 * {array.name}[c]{part}))}}"'
                 )
         return lines
-
-
-MAKERS = [  # The feature that it needs, its weight, and the method.
-    (None, 3, Statements.declare_array),
-    (None, 3, Statements.declare_scalar),
-    (None, 2, Statements.assign_scalar),
-    (None, 8, Statements.assign_array),
-    (None, 1, Statements.show),
-    ("blocks", 2, Statements.parallel_block),
-    ("scatters", 2, Statements.scatter),
-    ("elements", 1, Statements.assign_element),
-    ("keyed", 2, Statements.keyed),
-    ("scans", 2, Statements.scan),
-    ("rounding", 2, Statements.rounding_sum),
-    ("reshape", 1, Statements.reshape),
-    ("sparse", 2, Statements.declare_sparse),
-    ("sparse", 1, Statements.assign_sparse),
-    ("sparse", 4, Statements.sparse_product),
-    ("inputs", 1, Statements.declare_input),
-    ("inputs", 1, Statements.write_and_read),
-    ("control", 4, Statements.control),
-    ("control", 1, Statements.leave_loop),
-    ("calls", 2, Statements.call),
-]
-
-
-def generate(seed, without=()):
-    random = randomness.Random(seed)
-    share = random.choice([0.3, 0.6, 0.9])
-    features = {f for f in FEATURES if random.random() < share} - set(without)
-    axes = [
-        Axis(name, f"n{name.lower()}", random.choice([0, 0, 0, 1, -3]), stride)
-        for name in "XYZ"
-        for stride in [random.choice([1, 1, 2, 3]) if "strides" in features else 1]
-    ]
-    maker = Statements(random, axes, features)
-    for _ in range(random.randint(0, 2) * ("calls" in features)):
-        maker.declare_pure_function()
-    lines, scope = [], Scope()
-    for _ in range(3):
-        made, scope = maker.declare_array(scope, 0)
-        lines += made
-    made, scope = maker.block(scope, random.randint(3, 8), 0)
-    head = ["param nx, ny, nz: int"] + [axis.declaration() for axis in axes]
-    body = maker.declarations + lines + made + maker.results(scope)
-    return Program(PRELUDE + "\n".join(head + body) + "\n", axes, maker.inputs)
