@@ -49,7 +49,7 @@ ExitStatus explain_program(const ExplainOptions& options) {
   if (options.kernels) show(compiler::dump_kernels(compiled));
   if (options.kernels) return ExitStatus::done;
   show(options.json ? compiler::explain_json(compiled) : compiler::explain(compiled));
-  const bool has_inputs = !program.input_directory.empty() || !program.bindings.empty();
+  const bool has_inputs = !options.program.input_directory.empty() || !program.bindings.empty();
   if (has_inputs && !options.json) return survey(options, compiled);
   return ExitStatus::done;
 }

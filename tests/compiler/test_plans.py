@@ -1,0 +1,124 @@
+"""What the passes achieve, as `tessel explain` tells it. tests/language checks what programs mean."""
+
+import json
+
+import pytest
+
+from support import ROOT
+
+GRID = """
+param n = 20
+region Grid = [0..n, 0..n]
+var a, b, c: [Grid] f64 border 0
+var total = 0.0
+"""
+OPERATOR = """
+region Rows = [0..?]
+region Columns = [0..?]
+input A: [Rows, Columns] f64
+var x: [Columns] f64
+var u, w: [Rows] f64
+"""
+
+
+def in_loop(body, declarations=GRID, results="a, b, c"):
+    return f"{declarations}\niterate k in 0..10 {{\n{body}\n}}\noutput {results}\n"
+
+
+def trip(tessel, program, *options):
+    """Gives the rounds and passes of an iteration."""
+    (loop,) = json.loads(tessel("explain", program, "--json", *options).stdout)["loops"]
+    return loop["rounds"], loop["passes"]
+
+
+def explained(tessel, text):
+    return tessel("explain", tessel.write(text)).stdout
+
+
+def test_the_main_job_takes_two_rounds_and_two_passes_over_the_grid(tessel):
+    program = ROOT / "examples/tomography.tsl"
+    assert trip(tessel, program)[0] == 2
+    assert trip(tessel, program, "--no-fusion")[0] == 9
+    iteration = tessel("explain", program).stdout.split("iterate:")[1].split(" if\n")[0]
+    assert iteration.count("one pass over Grid") == 2
+    assert "in one reading" in iteration
+
+
+def test_the_textbook_form_never_stores_q(tessel):
+    text = tessel("explain", ROOT / "bench/tomography_textbook.tsl").stdout
+    assert "2 rounds" in text and "`q`" not in text
+
+
+@pytest.mark.parametrize(
+    "body, rounds, passes",
+    [
+        ("a = b + 1; c = a * 2; total += sum(c)", 1, 1),
+        ("let s = sum(a); b = b + 1; let t = max(b); total += s + t", 1, 1),
+        ("let s = sum(a); total += sum(a - s)", 2, 2),
+        ("let s = sum(a); let t = sum[i in 0..n](i); total += s + t", 1, 2),
+        ("a = a + b; c = a@(1, 0) + a@(-1, 0)", 0, 1),
+        ("c = a@(1, 0) + c; a = a + b", 0, 2),
+        ("a = a@(1, 0) + a@(-1, 0)", 0, 1),
+        ("c = a@(1, 0) - b; b = a; a = c; c = 0", 0, 2),
+        ("total += a[1, 2] + b[3, 4] + sum(c)", 1, 3),
+    ],
+    ids=[
+        "a producer and its reduction",
+        "past an unrelated statement",
+        "a dependent reduction",
+        "two regions",
+        "through a stencil",
+        "not over a stencil's input",
+        "a stencil in place",
+        "time levels",
+        "single elements",
+    ],
+)
+def test_rounds_and_passes(tessel, body, rounds, passes):
+    assert trip(tessel, tessel.write(in_loop(body) + 'print "{total}"')) == (rounds, passes)
+
+
+def test_reductions_in_different_functions_share_a_round(tessel):
+    functions = """
+fn energy(x: [Grid] f64) -> f64 { let squares = x * x; return sum(squares) }
+fn peak(x: [Grid] f64) -> f64 = max(abs(x))
+"""
+    program = in_loop("total += energy(a) + peak(b)", GRID + functions) + 'print "{total}"'
+    assert trip(tessel, tessel.write(program)) == (1, 1)
+    assert "squares" not in explained(tessel, program)
+
+
+def test_a_round_says_what_ended_it(tessel):
+    text = explained(tessel, in_loop("let s = sum(a)\ntotal += sum(a - s)") + 'print "{total}"')
+    assert "the reduction at line 9 waits for the result of line 8" in text
+
+
+def test_a_checkpoint_leaves_out_what_the_next_iteration_overwrites(tessel):
+    text = explained(tessel, in_loop("b = exp(a)\na = b@(1, 0) / sum(b)", results="a"))
+    assert "what changed of `a`\n" in text
+
+
+@pytest.mark.parametrize("between, joined", [("", True), ("w = w + 1", False)])
+def test_both_products_share_a_reading_unless_the_weights_change(tessel, between, joined):
+    body = f"""[i in Rows] u = sum[j in Columns](A[i, j] * x[j])
+{between}
+[j in Columns] x = sum[i in Rows](w[i] * A[i, j] * u[i])"""
+    assert ("in one reading" in explained(tessel, in_loop(body, OPERATOR, "x"))) == joined
+
+
+def test_a_damaged_cache_is_built_again(tessel, tmp_path):
+    tessel.environment["TESSEL_CACHE"] = str(tmp_path / "cache")
+    program = tessel.write('print "{sum[i in 0..10](i)}"')
+    assert tessel("run", program).stdout == "45\n"
+    cached = [path for path in (tmp_path / "cache").rglob("*") if path.is_file()]
+    assert cached
+    for path in cached:
+        path.write_bytes(path.read_bytes()[:100] + b"damage" + path.read_bytes()[106:])
+    assert tessel("run", program).stdout == "45\n"
+
+
+def test_changing_a_parameter_needs_no_compiler(tessel):
+    program = tessel.write('param n = 1\nprint "{sum[i in 0..n](i)}"')
+    tessel("run", program)
+    tessel.environment["TESSEL_CXX"] = "no-such-compiler"
+    assert tessel("run", program, "--set", "n=5").stdout == "10\n"
