@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kStepBytes = 48 << 10;
 /// From here on, a field is too much for one leader to carry for its whole machine.
 constexpr std::size_t kLongBytes = 512 << 10;
+/// A long field goes in strips of this size, which bounds the memory that messages take.
+constexpr std::size_t kStripBytes = 2 << 20;
 
 Forest forest_of_machines(const transport::Placement& placement, const Ownership& ownership,
                           Run machines) {
@@ -66,15 +68,18 @@ void AllReduce::start(std::span<const Field> fields) {
   short_.clear();
   long_.clear();
   for (const Field& field : fields) {
-    const bool is_long = field.parts > 1 && field.bytes() >= kLongBytes && endpoint_.size() > 1;
-    if (field.bytes() > 0) (is_long ? long_ : short_).add(field);
+    if (field.parts > 1 && field.bytes() >= kLongBytes && endpoint_.size() > 1) {
+      long_.push_back(&field);
+    } else if (field.bytes() > 0) {
+      short_.add(field);
+    }
   }
   if (short_.count() > 0) meeting_.arrive(short_);
 }
 
 void AllReduce::finish() {
   if (short_.count() > 0) finish_short_fields();
-  if (long_.count() > 0) combine_long_fields();
+  for (const Field* field : long_) combine_long_field(*field);
 }
 
 void AllReduce::finish_short_fields() {
@@ -92,17 +97,27 @@ void AllReduce::finish_short_fields() {
   endpoint_.flush();
 }
 
-void AllReduce::combine_long_fields() {
-  std::vector<const std::byte*> states;
+void AllReduce::combine_long_field(const Field& field) {
+  const std::size_t strips = std::min(field.parts, (field.bytes() + kStripBytes - 1) / kStripBytes);
   std::vector<std::byte> forest;
-  if (has_one_tile_) {
-    for (std::size_t f = 0; f < long_.count(); ++f) states.push_back(long_.field(f).states);
-  } else {
-    forest.resize(own_fold_.registers() * long_.bytes());
-    long_.fold_tiles(own_fold_, forest.data());
-    states = states_in(long_, forest.data(), own_fold_.outputs().size());
+  for (std::size_t number = 0; number < strips; ++number) {
+    const Share parts =
+        share_of({0, static_cast<int>(strips)}, static_cast<int>(number), field.parts);
+    Field strip = field;
+    strip.parts = parts.size();
+    strip.states += parts.begin * field.part_bytes;
+    strip.result += parts.begin * field.part_bytes;
+    Packing packing;
+    packing.add(strip);
+    if (has_one_tile_) {
+      workers_.scatter_and_gather(packing, {strip.states});
+      continue;
+    }
+    forest.resize(own_fold_.registers() * packing.bytes());
+    packing.fold_tiles(own_fold_, forest.data());
+    workers_.scatter_and_gather(packing,
+                                states_in(packing, forest.data(), own_fold_.outputs().size()));
   }
-  workers_.scatter_and_gather(long_, std::move(states));
   endpoint_.flush();
 }
 

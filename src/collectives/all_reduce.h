@@ -20,7 +20,7 @@ class AllReduce {
 
  private:
   void finish_short_fields();
-  void combine_long_fields();
+  void combine_long_field(const Field& field);
 
   transport::Endpoint& endpoint_;
   std::size_t most_bytes_to_swap_;
@@ -28,7 +28,8 @@ class AllReduce {
   Fold own_fold_;
   Meeting meeting_;
   Ladder machines_, workers_;
-  Packing short_, long_;
+  Packing short_;
+  std::vector<const Field*> long_;
 };
 
 }  // namespace tessel::collectives

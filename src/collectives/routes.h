@@ -53,6 +53,8 @@ class Routes {
  public:
   /// Members are ranks. The first stages stay inside a machine, where messages are cheap.
   static Routes between_workers(const transport::Placement& placement, int rank);
+  /// The same with more stages and smaller groups, for loads too heavy to take from many at once.
+  static Routes narrow(const transport::Placement& placement, int rank);
   /// Members are machines, for which their lowest ranks speak.
   static Routes between_machines(const transport::Placement& placement, int machine);
 
@@ -61,6 +63,8 @@ class Routes {
   int rank_of(int member) const { return ranks_.empty() ? member : ranks_[member]; }
 
  private:
+  static Routes over_ranks(const transport::Placement& placement, int rank, int network_radix,
+                           int machine_radix);
   /// Adds the stage of a group, below those added before, and returns the member's subgroup.
   int descend(std::vector<Run> subgroups, int member);
 

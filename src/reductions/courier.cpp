@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
+#include <optional>
 #include <tuple>
 
 #include "collectives/tree.h"
 
 namespace tessel::reductions {
 namespace {
+
+constexpr std::size_t kHeavyStateBytes = 64 << 10;
 
 Piece copy_of(const Piece& piece, std::size_t state_bytes, Arena& arena) {
   const std::size_t count = piece.label.count;
@@ -43,7 +46,12 @@ int Courier::owner_of(const Piece& piece) const {
 }
 
 void Courier::carry(std::vector<Piece>& pieces) {
-  for (const collectives::Stage& stage : team_.routes().stages()) {
+  // One key's states all meet in one worker, who may not hear from a whole machine if they are
+  // large.
+  std::optional<collectives::Routes> narrow;
+  if (std::ranges::max(state_bytes_) >= kHeavyStateBytes)
+    narrow = collectives::Routes::narrow(team_.endpoint().placement(), team_.rank());
+  for (const collectives::Stage& stage : (narrow ? *narrow : team_.routes()).stages()) {
     combine_nodes(stage.subgroups[stage.own], pieces);
     forward(stage, pieces);
   }

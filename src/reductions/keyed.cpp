@@ -21,6 +21,15 @@ std::unique_ptr<Table> make_table(Table::Kind kind) {
   return kind == Table::Kind::direct ? make_direct_table() : make_hashed_table();
 }
 
+/// If a few workers owned all the keys, everyone would serve few owners, and flood them.
+bool is_large_and_spread(const Bins& bins, const Operation& operation, int workers) {
+  if (double(bins.keys()) * operation.state_bytes() < kAskFromBytes * workers) return false;
+  const int tiles = bins.layout().tiles();
+  for (int tile = 0; tile < tiles; ++tile)
+    if (bins.keys_in(tile) > 2.0 * bins.keys() / tiles) return false;
+  return true;
+}
+
 bool all_serve_few(collectives::Team& team, const Courier& courier, std::span<const Piece> pieces) {
   std::set<int> owners;
   for (const Piece& piece : pieces) owners.insert(courier.owner_of(piece));
@@ -76,9 +85,8 @@ void Keyed::deliver(collectives::Team& team, std::span<const Delivery> deliverie
     cargoes.push_back({keyed->operation_, keyed->bins_.get()});
     if (keyed->replicated_) continue;
     travels = true;
-    may_go_directly &= keyed->by_dimensions_ && !target->layout().is_replicated() &&
-                       double(keyed->bins_->keys()) * keyed->operation_.state_bytes() >=
-                           kAskFromBytes * team.size();
+    may_go_directly &=
+        keyed->by_dimensions_ && is_large_and_spread(*keyed->bins_, keyed->operation_, team.size());
   }
 
   Courier courier(team, std::move(cargoes), *deliveries.front().reduction->merger_, arena);

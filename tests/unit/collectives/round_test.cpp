@@ -84,7 +84,7 @@ TEST(Round, FollowsTheFixedTreeWhateverThePlacementAndSize) {
   for (const Crew& crew : assorted_crews()) {
     run_workers(crew, [](Team& team) {
       int salt = 0;
-      for (const std::size_t words : {1, 5, 700, 4099, 66001, 2}) {
+      for (const std::size_t words : {1, 5, 700, 4099, 66001, 270'001, 2}) {
         if (words * team.tiles() > 2'000'000) continue;
         for (const bool divisible : {true, false}) {
           Words first(team, 3, false, ++salt), second(team, words, divisible, ++salt);
