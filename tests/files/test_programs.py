@@ -84,7 +84,7 @@ def test_records_and_small_arrays(tessel):
 
 # Each trip reads what an earlier trip wrote, and soon overwrites it. Any stale read changes the answer.
 READS_BACK = """
-param name: string, trips = 300
+param name: string, trips = 1000
 region R = [0..1000]
 var x, y: [R] int
 [i in R] x = i

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "files/archive.h"
 #include "files/reader.h"
 
 namespace tessel::files {
@@ -31,15 +32,32 @@ void read_all_ways(const Location& location, Declared array) {
   Reader(location, array).read_run(count / 3, count - count / 3, elements.data());
 }
 
+/// A changed archive would seldom get past its checksums, so this makes a sound one of the bytes,
+/// cut into members wherever a .npy file starts.
+void write_members(const std::string& path, std::string_view bytes) {
+  std::vector<Member> members;
+  for (const std::string name : {"format", "shape", "data", "indices", "indptr", "row", "col"}) {
+    const std::string_view text = bytes.substr(0, bytes.find("\x93NUMPY", 1));
+    if (!text.empty()) members.push_back({name + ".npy", std::string(text)});
+    bytes.remove_prefix(text.size());
+  }
+  write_archive(path, members, "");
+}
+
 void fuzz(std::span<const std::uint8_t> bytes) {
-  static const char* const kEndings[] = {".npy", ".npz", ".mtx", ".sgy"};
+  static const char* const kEndings[] = {".npy", ".npz", ".mtx", ".sgy", ".npz"};
   static const Type kTypes[] = {{Type::Kind::c128},
                                 {Type::Kind::i32},
                                 Type::small(Type::real(), 2),
                                 Type::tuple({Type::integer(), {Type::Kind::f32}})};
   const std::string path = std::filesystem::temp_directory_path() /
-                           ("files-fuzz-" + std::to_string(getpid()) + kEndings[bytes[0] % 4]);
-  FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC).write(std::as_bytes(bytes.subspan(2)));
+                           ("files-fuzz-" + std::to_string(getpid()) + kEndings[bytes[0] % 5]);
+  const std::string_view contents(reinterpret_cast<const char*>(bytes.data()) + 2,
+                                  bytes.size() - 2);
+  if (bytes[0] % 5 == 4)
+    write_members(path, contents);
+  else
+    FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC).write(contents);
   try {
     read_all_ways({path}, {"x", kTypes[bytes[1] / 4 % 4], Shape(bytes[1] % 4)});
   } catch (const UserError&) {

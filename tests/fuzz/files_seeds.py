@@ -9,7 +9,7 @@ import scipy.io
 import scipy.sparse as sp
 import segyio
 
-ENDINGS = [".npy", ".npz", ".mtx", ".sgy"]
+ENDINGS = [".npy", ".npz", ".mtx", ".sgy", ".members"]
 
 
 def write_samples(folder):
@@ -21,6 +21,10 @@ def write_samples(folder):
     matrix = sp.coo_matrix(cube[0, :, :3] % 3)
     for format in ("csr", "csc", "coo"):
         sp.save_npz(folder / f"{format}.npz", matrix.asformat(format), compressed=False)
+        with open(folder / f"{format}.members", "wb") as file:
+            lines = matrix.tocsc() if format == "csc" else matrix.tocsr()
+            for member in (format.encode(), matrix.shape, lines.data, lines.indices, lines.indptr, matrix.row, matrix.col):
+                np.save(file, member)
     sp.save_npz(folder / "compressed.npz", matrix.tocsr())
     scipy.io.mmwrite(folder / "sparse.mtx", matrix * 1j)
     scipy.io.mmwrite(folder / "dense.mtx", (matrix - matrix.T).toarray())

@@ -94,7 +94,7 @@ def test_a_job_that_failed(tessel):
 
 @needs_chromium
 def test_a_recovery_is_on_the_timeline_and_a_lost_output_is_noted(tessel):
-    program = tessel.write("var x: [0..9] int\niterate k in 0..3000 { x += 1 }\noutput x")
+    program = tessel.write("var x: [0..9] int\niterate k in 0..20000 { x += 1 }\noutput x")
     job = tessel.start("run", program, "-n", 2, "--simulate-machines", 2, "--job", "job", "--events", "events")
     job.wait_for_event(tessel.directory / "events", "saved")
     os.kill(tessel.status("job")["machines"][0]["workers"][0]["pid"], 9)

@@ -35,6 +35,7 @@ function bytes(count) {
 }
 
 function duration(seconds) {
+  if (seconds > 0 && seconds < 1e-3) return `${brief(seconds * 1e6)} µs`;
   if (seconds < 1) return `${brief(seconds * 1000)} ms`;
   if (seconds < 120) return `${brief(seconds)} s`;
   return seconds < 7200 ? `${brief(seconds / 60)} min` : `${brief(seconds / 3600)} h`;

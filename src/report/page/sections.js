@@ -15,7 +15,9 @@ function heading() {
   const figures = [[counted(facts.iteration), "iterations"]].concat(finished ? [
     [duration(finished.total_s), "in all"],
     [duration(finished.setup_s), "to set up"],
-    finished.iterations > 0 && [duration(finished.solve_s / finished.iterations), "an iteration"],
+    // A resumed job's `solve_s` covers only the iterations since then.
+    finished.iterations > 0 && eventsOf("resumed").length === 0 &&
+      [duration(finished.solve_s / finished.iterations), "an iteration"],
     [counted(finished.rounds), "reduction rounds"],
     [bytes(finished.sent_bytes), "sent"],
     [bytes(finished.peak_memory_bytes), "largest process"]] : []);
@@ -49,7 +51,7 @@ function convergence() {
 function profileRow(row, allSeconds, mostSeconds) {
   const bar = seconds => html("span", {style: `width: ${100 * seconds / mostSeconds}%`});
   const line = (number, i) => html("code", {title: `${row.file}:${number} (${row.kind})`},
-                                   html("i", {}, number), (row.source[i] ?? "").trim());
+                                   html("i", {}, number), (row.source[i] ?? "").trim().replace(/  +\/\/.*/, ""));
   const cells = [row.kind, duration(row.mean_s), `${(100 * row.mean_s / allSeconds).toFixed(1)}%`,
                  (row.max_s / row.mean_s).toFixed(2), counted(row.messages), bytes(row.sent_bytes)];
   return html("tr", {},

@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "files/reader.h"
+#include "files/writer.h"
 #include "temporary_directory.h"
 
 namespace tessel::files {
@@ -37,6 +38,23 @@ TEST(Inputs, TheHashDependsOnEveryByteButNotOnTheShares) {
   for (const int shares : {2, 3, 100}) EXPECT_EQ(hash(zeros, shares), hash(zeros, 1));
   EXPECT_NE(hash(zeros + '\0', 3), hash(zeros, 3));
   EXPECT_NE(hash(zeros + "x" + zeros.substr(1), 3), hash("x" + zeros.substr(1) + zeros, 3));
+}
+
+TEST(Inputs, PositionsPast32BitsAreReadWhereTheyWereWritten) {
+  const TemporaryDirectory directory;
+  const Declared array{"x", Type::integer(), {2000, 2000, 1100}};  // On disk it is one hole.
+  for (const char* name : {"x.npy", "x.h5"}) {
+    const Location location = locate(name, directory.path);
+    std::int64_t values[] = {7, 8};
+    Draft draft(location, array);
+    Writer writer(location, array, draft.address());
+    writer.write_run(volume(array.shape) - 2, 2, reinterpret_cast<std::byte*>(values));
+    writer.finish(Durability::cached);
+    draft.publish(Durability::cached);
+    Reader(location, array)
+        .read_box({{1998, 1999, 1099}, {2, 1, 1}}, reinterpret_cast<std::byte*>(values));
+    EXPECT_THAT(values, testing::ElementsAre(0, 8)) << name;
+  }
 }
 
 }  // namespace
