@@ -1,6 +1,7 @@
 """Runs every program of this folder in the interpreter, and compiled under several layouts."""
 
 import json
+import platform
 from pathlib import Path
 
 import numpy as np
@@ -76,3 +77,16 @@ def test_rounds(tessel, expected):
         tessel(*expected.command(), "-n", 3, "--set", f"trips={trips}", "--events", f"{trips}.json")
     fewer, more = (events_in(tessel.directory / f"{trips}.json", "finished")[0] for trips in (3, 4))
     assert more["rounds"] - fewer["rounds"] == rounds
+
+
+FLOAT_PROGRAMS = "elementary floats no_fused_multiply_add random rounding_follows_the_tiles".split()
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the levels are those of x86")
+@each([path for path in PROGRAMS if path.stem in FLOAT_PROGRAMS])
+def test_an_older_processor_gives_the_same_bits(tessel, expected):
+    native = run(tessel, expected, "-n", 2)
+    compiler = tessel.write('#!/bin/sh\nexec g++ "$@" -march=x86-64-v2\n', "older-g++")
+    compiler.chmod(0o755)
+    tessel.environment |= {"TESSEL_CXX": str(compiler), "TESSEL_CACHE": f"{compiler}.cache"}
+    assert bits(run(tessel, expected, "-n", 2)) == bits(native)

@@ -100,11 +100,17 @@ def without_signed_zeros(text):
     return re.sub(r"-0(?![.\d])", "0", text)
 
 
+def place_of_error(outcome):
+    return re.findall(r"program.tsl:\d+|at index .*", outcome.message)
+
+
 def differs_from_meaning(meant, got):
     if got.status != meant.status:
         return f"status {got.status} for {meant.status}: {got.message[-1500:]}{meant.message}"
     if without_signed_zeros(got.printed) != without_signed_zeros(meant.printed):
         return f"printed:\n{got.printed}instead of\n{meant.printed}"
+    if place_of_error(got) != place_of_error(meant):
+        return f"error: {got.message}instead of\n{meant.message}"
     if got.files.keys() != meant.files.keys():
         return f"wrote: {sorted(got.files)} instead of {sorted(meant.files)}"
     for name, wanted in meant.files.items():
@@ -130,8 +136,8 @@ def find_difference(tessel, program, trial, directory):
     meant = run(tessel, directory, ["--interpret", *trial.settings()])
     if meant.status != 0 and "error[run]" not in meant.message:
         return f"refused: {meant.message[:1500]}"
-    if meant.status != 0 and all(trial.sizes.values()):
-        return f"failed: {meant.message}"  # Only an empty axis makes a generated program fail.
+    if meant.status != 0 and all(trial.sizes.values()) and not program.may_fail:
+        return f"failed: {meant.message}"
     got = run(tessel, directory, trial.options + trial.settings())
     if not all(trial.sizes.values()) and got.status == 1 and "error[run]" in got.message:
         return None  # What is the same at every index may be computed although there is no index.

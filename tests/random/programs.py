@@ -9,7 +9,7 @@ from sparse_statements import SparseStatements
 from statements import Statements, indented
 
 # Each program uses a random subset, since a bug often hides behind the features that it lacks.
-FEATURES = """along blocks calls control elements folds gathers inputs keyed masks parts recursion reshape
+FEATURES = """along blocks calls control elements folds gathers inputs keyed masks mistakes parts recursion reshape
     rounding scans scatters shifts sparse strides structures""".split()
 
 
@@ -38,6 +38,7 @@ MAKERS = [  # The feature that it needs, its weight, and the method.
     ("masks", 1, Maker.named_mask),
     ("structures", 2, Maker.assign_part),
     ("sparse", 2, Maker.over_nonzeros),
+    ("mistakes", 1, Maker.mistake),
     ("control", 4, Maker.control),
     ("control", 1, Maker.leave_loop),
     ("calls", 2, Maker.call),
@@ -70,4 +71,6 @@ def generate(seed, without=(), looped=False):
         made, scope = maker.block(scope, random.randint(3, 8), 0)
     head = ["param nx, ny, nz: int"] + [axis.declaration() for axis in axes]
     body = maker.declarations + lines + made + maker.results(scope)
-    return Program(PRELUDE + "\n".join(head + body) + "\n", axes, maker.inputs)
+    return Program(
+        PRELUDE + "\n".join(head + body) + "\n", axes, maker.inputs, may_fail=maker.may_fail
+    )

@@ -82,4 +82,5 @@ class Program:
     text: str
     axes: list
     inputs: list = field(default_factory=list)  # Of Arrays.
+    may_fail: bool = False  # Even if no axis is empty.
     wide: bool = False  # Whether the interpreter can afford several long axes.

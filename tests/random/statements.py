@@ -21,6 +21,7 @@ class Statements(Expressions):
         self.makers = makers
         self.declarations = []  # Of functions, which go before main's statements.
         self.inputs = []
+        self.may_fail = False
 
     def some_type(self):
         if self.chance(0.2, "structures"):
@@ -207,8 +208,9 @@ class Statements(Expressions):
             return [f"input {text}"], scope.with_array(replace(array, writable=False))
 
     def write_and_read(self, scope, _):
-        if source := self.target(scope, FILE_TYPES):
-            alike = [a for a in scope.arrays if (a.type, a.axes) == (source.type, source.axes)]
+        whole = tuple(a for a in scope.arrays if not a.name.startswith("v_"))  # Not reshaped.
+        if source := self.target(replace(scope, arrays=whole), FILE_TYPES):
+            alike = [a for a in whole if (a.type, a.axes) == (source.type, source.axes)]
             target = self.target(replace(scope, arrays=tuple(alike)))
             path = self.fresh("file") + ".npy"
             change = self.assign_array(scope, 0)[0]
@@ -217,6 +219,23 @@ class Statements(Expressions):
                 *change,
                 f'read {target.name} from "{path}"',
             ], scope
+
+    def mistake(self, scope, _):
+        """The program's one statement that may fail, at some indices and on some trips."""
+        if self.may_fail or not (array := self.target(scope, ("int",))):
+            return None
+        self.may_fail = True
+        domain, inner = self.domain(array.axes, replace(scope, folds=2), 1)
+        index = " + ".join(name for name, _ in inner.indices)
+        number = f"({index} + {self.make('int', inner, 1)})"
+        names = [name for name, _ in inner.indices]
+        stray = ", ".join(names[:-1] + [f"{names[-1]} + int({number} % 5 == 0)"])
+        forms = [
+            f"{array.name} = 100 / ({number} % 5)",
+            f"{array.name} = [1, 2, 3, 4][{number} % 5]",
+        ]
+        forms += [f"{array.name}[{stray}] = 1", f"{array.name} += {array.name}[{stray}]"]
+        return [f"[{domain}] {self.pick(*forms)}"], scope
 
     def show(self, scope, _):
         return [

@@ -40,7 +40,7 @@ def run_and_kill_a_worker(tessel, command, name, draw):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_an_interrupted_program_gives_the_same_bits(tessel, seed):
     draw = random.Random(seed)
-    program = generate_solver(seed) if seed % 2 else generate(seed, looped=True)
+    program = generate_solver(seed) if seed % 2 else generate(seed, ["mistakes"], looped=True)
     trial = Trial({name: draw.randint(2, 7) for name in ("nx", "ny", "nz")}, [], [])
     write_inputs(program, trial, tessel.directory)
     command = ["run", tessel.write(program.text), *trial.settings(), "--tiles", draw.choice([3, 8])]
