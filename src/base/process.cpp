@@ -165,6 +165,10 @@ CommandResult run_command(const Command& command) {
 }
 
 std::optional<std::string> find_program(const std::string& name) {
+  if (name.find('/') != name.npos) {
+    if (::access(name.c_str(), X_OK) != 0) return std::nullopt;
+    return std::filesystem::absolute(name);
+  }
   const std::string home = std::filesystem::path(own_program()).parent_path();
   const char* path = std::getenv("PATH");
   std::istringstream folders(

@@ -19,6 +19,7 @@ struct Command {
   };
 
   std::vector<std::string> words;                  // The first is looked for in PATH.
+/// As in a shell, a name with a slash is itself a path.
   std::map<std::string, std::string> environment;  // Added to this process's own.
   std::string log;    // `Process` appends the output to this file. By default it is dropped.
   std::string input;  // All of its standard input.
