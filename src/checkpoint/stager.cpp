@@ -65,6 +65,9 @@ void Stager::reserve(std::uint64_t bytes) {
 }
 
 Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
+  // A copy that rots on its disk is replaced in the end, even if it never changes.
+  constexpr std::uint64_t renewal_period = 32;
+  const bool renews = ++parcels_ % renewal_period == 0;
   Parcel parcel{iteration};
   std::vector<const job::Snapshot::Piece*> pieces;  // Of each part.
   for (const job::Snapshot::Image& image : snapshot.images) {
@@ -72,7 +75,8 @@ Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
       auto before = known_.find({image.tile, piece.key});
       // A small piece would pin a page that it hardly uses.
       bool kept = piece.bytes >= page_bytes && before != known_.end() &&
-                  before->second.version == piece.version && before->second.bytes == piece.bytes;
+                  before->second.version == piece.version && before->second.bytes == piece.bytes &&
+                  !renews;
       for (std::uint32_t index = 0; index < parts_in(piece.bytes); ++index) {
         parcel.parts.push_back({image.tile, index, piece.key, kept ? Part::kept : 0,
                                 std::min(max_part_bytes, piece.bytes - index * max_part_bytes),

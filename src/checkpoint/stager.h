@@ -46,6 +46,7 @@ class Stager {
   int file_;
   std::uint64_t offset_;
   Pages memory_;
+  std::uint64_t parcels_ = 0;
   std::map<std::pair<int, std::uint64_t>, Known> known_;  // By tile and key.
 };
 

@@ -59,6 +59,7 @@ ExitStatus run_node(const NodeOptions& options) {
                     .slots = options.slots,
                     .simulated = options.simulated,
                     .allow_memory_scratch = options.allow_memory_scratch,
+                    .tidy = options.scratch.empty(),
                     .patience = std::chrono::seconds(options.patience_s)});
 }
 

@@ -70,6 +70,11 @@ class Node {
     loop_.run();
     crew_.close();
     directory_.withdraw(address_name(), mesh_.self());
+    const auto& outcome = machine_.ended();
+    if (options_.tidy && outcome && outcome->status == ExitStatus::done && outcome->heard) {
+      std::error_code ignored;
+      std::filesystem::remove_all(store_.directory(), ignored);
+    }
     return *status_;
   }
 

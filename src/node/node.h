@@ -22,6 +22,8 @@ struct NodeOptions {
   bool simulated = false;
   /// Accepts scratch that is only memory, which a power cut would lose.
   bool allow_memory_scratch = false;
+  /// Removes its store once the job is done and a client knows that.
+  bool tidy = false;
   /// It gives up after so long without hearing of the job.
   std::chrono::seconds patience{600};
 };

@@ -43,7 +43,9 @@ void Coordinator::receive(const Peer& from, Message message) {
         audience_.has(from) ? audience_.hear(from, logged) : post_.send(from, Call{claim()});
       },
       [&](Farewell&) {
-        if (ending_) dismiss();
+        if (!ending_) return;
+        ending_->heard = true;
+        dismiss();
       },
       [&](Stop&) {
         stoppers_.insert(from);

@@ -32,7 +32,8 @@ struct Outcome {
   bool stopped = false;  // On request. The status is then `try_later`.
   std::string message;   // Unless it is done: a whole explanation.
   std::string summary;   // If it is done: an encoded job::Summary.
-  TESSEL_FIELDS(status, stopped, message, summary)
+  bool heard = false;    // For nodes: a client knows of it.
+  TESSEL_FIELDS(status, stopped, message, summary, heard)
 };
 
 struct Status {

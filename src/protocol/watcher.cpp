@@ -8,6 +8,12 @@
 #include "protocol/timing.h"
 
 namespace tessel::protocol {
+namespace {
+
+constexpr char nobody_answers[] =
+    "none of the job's machines answers; start them with `tessel node --join`";
+
+}  // namespace
 
 Watcher::Watcher(Post& post, JobTerms job, Attach memory, Handlers handlers)
     : post_(post),
@@ -73,6 +79,10 @@ void Watcher::hear(Message message) {
       [&](const Beat& beat) {
         followed_ = beat.claim;
         has_worked_ |= beat.claim.working;
+        if (pause_reason_ == nobody_answers && beat.claim.working) {
+          pause_reason_.clear();
+          handlers_.on_event({Event::Kind::notice, 0, "the job's machines answer again"});
+        }
         post_.send(followed_.coordinator, Logged{logged_lines_});
         if (beat.claim.working) handlers_.on_progress(beat.iteration, beat.saved);
       },
@@ -158,11 +168,11 @@ void Watcher::tick_alone() {
                 "the start"});
   }
   std::int64_t paused_for = alone_for_ - ticks::before_unsure_pause;
-  const char* reason = "none of the job's machines answers; start them with `tessel node --join`";
-  if (paused_for == 0) pass_on(Event{Event::Kind::paused, 0, reason});
+  if (paused_for == 0) pass_on(Event{Event::Kind::paused, 0, nobody_answers});
   if (paused_for > job_.pause_limit_s * ticks::second) {
     end({ExitStatus::try_later, false,
-         fmt::format("the job was paused for more than {} s: {}", job_.pause_limit_s, reason)});
+         fmt::format("the job was paused for more than {} s: {}", job_.pause_limit_s,
+                     nobody_answers)});
   }
 }
 

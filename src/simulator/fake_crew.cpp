@@ -119,6 +119,7 @@ void FakeCrew::store(TileRun tiles, const Image& image) {
 
 std::vector<FakeCrew*> FakeCrew::ready_crews() const {
   std::vector<FakeCrew*> crews;
+  std::set<int> hosts;
   for (const protocol::Seat& seat : shift_->roster.seats) {
     if (seat.workers() == 0) continue;
     FakeCrew* crew = workshop_.crews.at(seat.peer);
@@ -126,11 +127,10 @@ std::vector<FakeCrew*> FakeCrew::ready_crews() const {
     const Shift& shift = *crew->shift_;
     bool awaits_first_save = shift.gate.next_save == shift.gate.saved;
     if (!shift.running || awaits_first_save || shift.gate.holds(crew->iteration())) return {};
-    for (const FakeCrew* other : crews) {
-      if (!workshop_.network.connects(other->process_.host(), crew->process_.host())) return {};
-    }
     crews.push_back(crew);
+    hosts.insert(crew->process_.host());
   }
+  if (!workshop_.network.connects_all(hosts)) return {};
   return crews;
 }
 

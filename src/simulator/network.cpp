@@ -1,5 +1,7 @@
 #include "simulator/network.h"
 
+#include <algorithm>
+
 #include "protocol/timing.h"
 
 namespace tessel::simulator {
@@ -57,8 +59,17 @@ Process* Network::find(const Peer& peer) const { return processes_.at(number_of(
 
 std::vector<Peer> Network::directory() const {
   std::vector<Peer> peers;
-  for (const auto& [host, peer] : directory_) peers.push_back(peer);
+  for (const auto& [host, peer] : directory_) {
+    // The client, which comes first, and about eight nodes.
+    if (peers.empty() || clock_.below(directory_.size()) < 9) peers.push_back(peer);
+  }
   return peers;
+}
+
+bool Network::connects_all(const std::set<int>& hosts) const {
+  return std::ranges::none_of(cuts_, [&](const auto& cut) {
+    return hosts.contains(cut.first.first) && hosts.contains(cut.first.second);
+  });
 }
 
 void Network::send(Process& from, const Peer& to, Message message) {

@@ -62,7 +62,7 @@ class Network {
 
   Peer enter(Process& process);
   Process* find(const Peer& peer) const;
-  /// The last process to have started on each host, as in a job's directory.
+  /// Some of the last processes to have started on each host, as from a job's directory.
   std::vector<Peer> directory() const;
 
   void send(Process& from, const Peer& to, Message message);
@@ -73,6 +73,8 @@ class Network {
   void mend(int host, int other) { cuts_.erase(std::minmax(host, other)); }
   void mend_all() { cuts_.clear(); }
   bool connects(int host, int other) const { return !cuts_.contains(std::minmax(host, other)); }
+
+  bool connects_all(const std::set<int>& hosts) const;
 
   /// Sees each message as it is sent.
   std::function<void(const Process&, const Peer&, const Message&)> tap;

@@ -160,6 +160,14 @@ TEST_F(Copies, EachPartComesFromWhicheverCopyHasItIntact) {
   EXPECT_EQ(held["damaged"], nlohmann::json({2}));
 }
 
+TEST_F(Copies, DamageToAPieceThatNeverChangesIsMendedInTheEnd) {
+  for (int tile = 0; tile < 4; ++tile) set(tile, 0, 10'000);
+  save(1);
+  flip_byte(0, 2, 0);
+  for (std::int64_t iteration = 2; iteration <= 33; ++iteration) save(iteration);
+  expect_to_load(33, state_, {file(0)});
+}
+
 TEST_F(Copies, TheArchiveKeepsTheLatestWholeCheckpoints) {
   Archive archive(directory_.path / "archive", 4);
   for (std::int64_t iteration = 1; iteration <= 3; ++iteration) {

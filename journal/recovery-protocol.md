@@ -1,0 +1,50 @@
+# Who may resume a job, and from where
+
+## The problem
+The starting design put elections, epochs and records in etcd. The measurements made before it showed three things that sit badly with that:
+a member restarted from an old disk silently lost 50 acknowledged writes; three members take 0.35 to 2.4 s to start, where a whole run of the
+`latency` shape takes about 3 s; and a write costs 2.5 to 4 ms, where 50 iterations of that shape take about 9. The design also needed a second way
+to go on, by promises among the nodes, for when etcd's quorum is gone or every process was killed.
+
+## The decision: safety from the nodes' own disks, and etcd only to elect
+If the second way must exist and be safe, it may as well be the only one. Then the path that runs after a disaster also runs at every start.
+
+- An epoch begins with promises from a majority of the machines in the latest record. A save is announced once its record is on *all* machines of the epoch.
+- etcd holds one key a ballot. It starts only when the workers are computing, is never on the path of a save, and is replaced instead of repaired.
+  There are no leases: a leader change stretched one from 5 to 11 s, and the nodes have heartbeats anyway.
+- Two coordinators may exist for a while. The one without a majority pauses, and the lesser gives way when they meet.
+
+Changing the set of machines is the delicate part. With voters A, B, C, let a new epoch add X, Y, Z and die with its record on X alone. Then B and C
+can go on from the old record while X, Y, Z go on from the new. So an epoch's first record names both councils, as in Raft's joint consensus, and is *settled* only once it is everywhere.
+That round also makes it safe to delete the files of abandoned epochs.
+
+## Smaller choices
+**Recovery is a save.** A resumed worker reads its tiles into its staging memory and hands them to the ordinary save path. That restores two copies, moves tiles after
+`--allow-resize` and refreshes a returning disk, with no code for any of these. It costs one needless save when only a worker died, most of which overlaps with set-up.
+
+**Two syncs a save, not one.** Writing the record together with the tiles would save a round. But a torn copy could then not be told from one that was
+announced and has rotted, and the job would have to choose between pausing for ever and going back unasked. See [checkpoint-speed.md](checkpoint-speed.md) for what the second sync costs.
+
+**A tree for saves, a star for heartbeats.** A save is two trips through a tree of fan-out 32, and its record has a constant size. With 2,000 simulated machines, no node sent more than 132 messages a save,
+and losing the coordinator left fewer than 30 links a machine (the unit test runs 500). Each machine still receives the list of all machines and workers once an epoch.
+
+**Links are tested only when every worker waits.** Testing all pairs all the time is quadratic, and a watch on the iteration count alone takes a long kernel for a failure.
+
+**Time is counted in ticks,** which a frozen node does not get, so it does not wake up and accuse the rest.
+
+## What the simulator found
+It drives the real state machines; a schedule has up to ten faults and takes about 2 ms. These were all in code that had already run the main job through its saves:
+
+| Found within | Bug | Cure |
+|---|---|---|
+| 4,000 schedules | A client left a coordinator and came back, missed lines in between, and took the next ones: **lines lost from the log** | It ignores a coordinator until its attachment is acknowledged |
+| 4,000 | A coordinator cut off from the rest announced a pause while they were still electing | A minority waits 9 s before it says so |
+| 4,000 | A `failed` event reached a new client without the `saved` before it | Each event carries the latest save |
+| 10,000 | My own idea, that between two machines a newcomer breaks the tie: each side got a newcomer, and **one resumed before an announced save** | Only a client breaks a tie |
+| 10,000 | Of two nodes on one kernel, the one without the record was kept, and the job paused for ever | The later record wins |
+| 100,000 | A cut that rejects packets was blamed on neither end, so the job retried into a pause although it had a spare | Trouble is reported only after its probes are answered |
+
+Three further classes of alarm were mistakes of the simulator itself. One was a limit that no protocol can pass, and is now stated in the guarantees: machines that have never heard of a job,
+with a client that has heard of no save, start it from the beginning.
+
+Planted bugs are real edits to the protocol's source, compiled by the test, so that the product has no switches for them.
