@@ -1,8 +1,10 @@
 #include "base/large_stack.h"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <ucontext.h>
 
+#include <algorithm>
 #include <exception>
 
 namespace tessel {
@@ -23,6 +25,14 @@ struct Call {
 
 thread_local Call* starting = nullptr;
 
+/// As far as the gap below it allows, which is not promised to be far.
+void let_main_stack_grow() {
+  rlimit limit{};
+  getrlimit(RLIMIT_STACK, &limit);
+  limit.rlim_cur = std::clamp<rlim_t>(kStackBytes, limit.rlim_cur, limit.rlim_max);
+  setrlimit(RLIMIT_STACK, &limit);
+}
+
 void enter() {
   Call& call = *starting;
   try {
@@ -35,7 +45,10 @@ void enter() {
 }  // namespace
 
 void on_large_stack(const std::function<void()>& work) {
-  if (!kMaySwitchStacks) return work();
+  if (!kMaySwitchStacks) {
+    let_main_stack_grow();
+    return work();
+  }
   void* const stack = mmap(nullptr, kStackBytes, PROT_READ | PROT_WRITE,
                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
   if (stack == MAP_FAILED) return work();  // Address space is limited; most programs need no more.
