@@ -147,6 +147,9 @@ std::string Operator::describe() const {
     if (count > 0)
       text +=
           fmt::format("{}{:.0f}% in {}", std::exchange(joint, "; "), 100 * count / nonzeros, name);
+  if (formats.without_values > 0)
+    text += fmt::format("\n{:.0f}% share their values with others",
+                        100 * formats.without_values / nonzeros);
   return text + "\n";
 }
 
@@ -159,11 +162,16 @@ EntryList Operator::entries(Team& team) const {
   };
   for (int tile = 0; tile < std::ssize(shards_); ++tile) {
     const Shard& shard = shards_[tile];
+    std::vector<Nonzero> factors(shard.factor_count());
+    for (const Panel& panel : shard.factors)
+      shard.factors.for_each(panel, [&](const Nonzero& factor) { factors[factor.major] = factor; });
     for (std::size_t block = 0; block < shard.home.size(); ++block) {
       const Link& side = link(*home());
       const auto majors =
           positions_in(side.owners[tile].blocks[block], side.layout->region().box());
-      shard.home.for_each(shard.home[block], [&](const Nonzero& nonzero) {
+      shard.home.for_each(shard.home[block], [&](Nonzero nonzero) {
+        if (!factors.empty())
+          nonzero = {nonzero.major, factors[nonzero.minor].minor, factors[nonzero.minor].value};
         add(home() == Side::rows ? Key{majors[nonzero.major], columns.position(tile, nonzero.minor)}
                                  : Key{rows.position(tile, nonzero.minor), majors[nonzero.major]},
             nonzero.value);

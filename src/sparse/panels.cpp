@@ -7,12 +7,15 @@
 
 #include "base/errors.h"
 #include "sparse/large_vector.h"
+#include "sparse/repeats.h"
 
 namespace tessel::sparse {
 namespace {
 
 /// Lines this long fill enough lanes by themselves.
 constexpr std::size_t kLongLine = 24;
+static_assert(kMostCodes + code_room(kLongLine, sizeof(float)) <= kLongLine,
+              "coding never takes more room");
 static_assert(kLongLine <= 128, "the loops rely on the top bit of a group's lengths");
 
 /// Lines shorter than this cost more to start and finish than their second indices do to read.
@@ -139,13 +142,15 @@ class Writer {
     const std::uint32_t minor = nonzero.minor - panel_.first_minor;
     panel_.wide ? put(minor) : put(std::uint16_t(minor));
   }
-  void put_value(const Nonzero& nonzero) {
+  void put_value(double value) {
+    if (!values_) return;
     if (element_bytes_ == sizeof(float))
-      *reinterpret_cast<float*>(values_) = float(nonzero.value);
+      *reinterpret_cast<float*>(values_) = float(value);
     else
-      *reinterpret_cast<double*>(values_) = nonzero.value;
+      *reinterpret_cast<double*>(values_) = value;
     values_ += element_bytes_;
   }
+  void put_value(const Nonzero& nonzero) { put_value(nonzero.value); }
   std::uint16_t major_of(Line line) const {
     TESSEL_CHECK(line[0].major - panel_.first_major <= UINT16_MAX,
                  "a panel's majors are far apart");
@@ -163,8 +168,8 @@ class Writer {
       }
       put(group);
     }
-    for (Line line : lines.singles)
-      put(Single{std::uint32_t(line.size()), major_of(line), is_dense(line)});
+    next_single_ = reinterpret_cast<Single*>(next_);
+    for (Line line : lines.singles) put(Single{std::uint32_t(line.size()), major_of(line)});
     for (const Nonzero& point : lines.points) put(major_of({&point, 1}));
     if (lines.points.size() % 2 != 0) put(std::uint16_t{0});
   }
@@ -188,10 +193,30 @@ class Writer {
   }
 
   void write_single(Line line) {
-    const bool dense = is_dense(line);
-    for (const Nonzero& nonzero : dense ? line.first(1) : line) put_minor(nonzero);
-    for (const Nonzero& nonzero : line) put_value(nonzero);
-    (dense ? counts_.dense : counts_.single) += line.size();
+    Single& head = *next_single_++;
+    head.dense = is_dense(line);
+    for (const Nonzero& nonzero : head.dense ? line.first(1) : line) put_minor(nonzero);
+    (head.dense ? counts_.dense : counts_.single) += line.size();
+    const std::vector<double> dictionary =
+        head.dense || !values_ ? std::vector<double>() : dictionary_of(line);
+    head.dictionary = std::uint8_t(dictionary.size());
+    if (dictionary.empty())
+      for (const Nonzero& nonzero : line) put_value(nonzero);
+    else
+      write_coded(line, dictionary);
+  }
+
+  void write_coded(Line line, const std::vector<double>& dictionary) {
+    for (double value : dictionary) put_value(value);
+    const std::size_t bytes = code_room(line.size(), element_bytes_) * element_bytes_;
+    std::memset(values_, 0, bytes);
+    for (std::size_t i = 0; i < line.size(); ++i) {
+      std::size_t code = 0;
+      while (!same_bits(dictionary[code], line[i].value)) ++code;
+      values_[i / 2] |= char(code << i % 2 * 4);
+    }
+    values_ += bytes;
+    counts_.without_values += line.size();
   }
 
   std::size_t element_bytes_;
@@ -200,6 +225,7 @@ class Writer {
   char* next_ = structure_.data();
   FormatCounts& counts_;
   Panel panel_;
+  Single* next_single_ = nullptr;
 };
 
 /// Takes the next number from a stream.
@@ -213,16 +239,22 @@ Value take(const char*& stream) {
 }  // namespace
 
 FormatCounts FormatCounts::operator+(const FormatCounts& other) const {
-  return {banded + other.banded, grouped + other.grouped, single + other.single,
-          dense + other.dense,   points + other.points,   lines + other.lines,
-          bytes + other.bytes};
+  return {banded + other.banded, grouped + other.grouped,
+          single + other.single, dense + other.dense,
+          points + other.points, lines + other.lines,
+          bytes + other.bytes,   without_values + other.without_values};
 }
 
 Panels::Panels(std::span<const Nonzero> nonzeros, std::span<const std::size_t> starts,
                std::size_t element_bytes, Order order)
     : element_bytes_(element_bytes) {
   if (nonzeros.empty()) return;
-  values_ = arrays::Buffer(nonzeros.size() * element_bytes, arrays::Buffer::Start::anything);
+  // Coding leaves the end of the buffer untouched, and so not in memory.
+  if (!std::ranges::all_of(nonzeros, [](const Nonzero& nonzero) { return nonzero.value == 1; }))
+    values_ = arrays::Buffer(nonzeros.size() * element_bytes + kSlackBytes,
+                             arrays::Buffer::Start::anything);
+  else
+    counts_.without_values = std::ssize(nonzeros);
   Writer writer(element_bytes, nonzeros.size(), starts.size(), values_.data(), counts_);
   std::vector<std::size_t> offsets;
   panels_.reserve(starts.size() - 1);
@@ -236,8 +268,8 @@ Panels::Panels(std::span<const Nonzero> nonzeros, std::span<const std::size_t> s
   std::ranges::copy(writer.structure(), structure_.data());
   for (std::size_t p = 0; p < panels_.size(); ++p)
     panels_[p].structure = structure_.data() + offsets[p];
-  counts_.bytes =
-      nonzeros.size() * element_bytes + writer.structure().size() + panels_.size() * sizeof(Panel);
+  counts_.bytes = (writer.next_value() - values_.data()) + writer.structure().size() +
+                  panels_.size() * sizeof(Panel);
 }
 
 void Panels::for_each(const Panel& panel, const std::function<void(const Nonzero&)>& visit) const {
@@ -248,9 +280,14 @@ void Panels::for_each(const Panel& panel, const std::function<void(const Nonzero
   const auto next_minor = [&]() -> std::uint32_t {
     return panel.wide ? take<std::uint32_t>(minors) : take<std::uint16_t>(minors);
   };
+  const auto take_value = [&](const char*& from) -> double {
+    return !from ? 1 : element_bytes_ == sizeof(float) ? take<float>(from) : take<double>(from);
+  };
+  const auto visit_one = [&](std::uint32_t major, std::uint32_t minor, const char*& value) {
+    visit({panel.first_major + major, panel.first_minor + minor, take_value(value)});
+  };
   const auto visit_next = [&](std::uint32_t major, std::uint32_t minor) {
-    visit({panel.first_major + major, panel.first_minor + minor,
-           element_bytes_ == sizeof(float) ? take<float>(values) : take<double>(values)});
+    visit_one(major, minor, values);
   };
 
   for (std::uint32_t i = 0; i < panel.bands; ++i) {
@@ -267,6 +304,15 @@ void Panels::for_each(const Panel& panel, const std::function<void(const Nonzero
   }
   for (std::uint32_t i = 0; i < panel.singles; ++i) {
     const auto single = take<Single>(heads);
+    if (single.dictionary > 0) {
+      const char* codes = values + single.dictionary * element_bytes_;
+      for (std::uint32_t step = 0; step < single.length; ++step) {
+        const char* value = values + (codes[step / 2] >> step % 2 * 4 & 15) * element_bytes_;
+        visit_one(single.major, next_minor(), value);
+      }
+      values = codes + code_room(single.length, element_bytes_) * element_bytes_;
+      continue;
+    }
     for (std::uint32_t step = 0, minor = 0; step < single.length; ++step) {
       minor = single.dense && step > 0 ? minor + 1 : next_minor();
       visit_next(single.major, minor);

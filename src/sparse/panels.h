@@ -19,6 +19,7 @@ struct Nonzero {
 /// How many nonzeros each format holds, and what they all take.
 struct FormatCounts {
   std::int64_t banded = 0, grouped = 0, single = 0, dense = 0, points = 0, lines = 0, bytes = 0;
+  std::int64_t without_values = 0;  // Of those, the ones that share theirs.
 
   std::int64_t nonzeros() const { return banded + grouped + single + dense + points; }
   FormatCounts operator+(const FormatCounts& other) const;

@@ -21,6 +21,9 @@ Product::Product(collectives::Team& team, std::shared_ptr<const Operator> matrix
     spread_.emplace(team, matrix_->link(from_), matrix_->element_bytes());
   if (!emits_home_ || has_guests)
     collect_.emplace(team, matrix_->link(to_), matrix_->element_bytes());
+  for (const Shard& shard : matrix_->shards())
+    by_factor_.emplace_back(shard.factor_count() * matrix_->element_bytes(),
+                            arrays::Buffer::Start::zeros);
 }
 
 void Product::begin_feed(Last last) {
@@ -40,16 +43,36 @@ void Product::feed(int tile, std::int64_t block, const char* column) {
 
 void Product::feed_home(int tile, std::int64_t block, const char* column) {
   const Panels& panels = matrix_->shards()[tile].home;
+  char* sums = by_factor_[tile].data() ? by_factor_[tile].data() : collect_->slots(tile);
   Turn& turn = turns_[tile];
   if (block != turn.next) {
     const std::int64_t count = matrix_->link(from_).owners[tile].sizes[block];
     turn.early[block].assign(column, column + count * matrix_->element_bytes());
     return;
   }
-  kernels_.update(panels[turn.next++], column, collect_->slots(tile));
+  kernels_.update(panels[turn.next++], column, sums);
   for (auto first = turn.early.begin(); first != turn.early.end() && first->first == turn.next;
        first = turn.early.erase(first))
-    kernels_.update(panels[turn.next++], first->second.data(), collect_->slots(tile));
+    kernels_.update(panels[turn.next++], first->second.data(), sums);
+  if (turn.next == std::ssize(panels)) contract(tile);
+}
+
+/// Takes the sums for a tile's factors to its slots, and leaves zeros for the next time.
+void Product::contract(int tile) {
+  const arrays::Buffer& sums = by_factor_[tile];
+  if (sums.size() == 0) return;
+  for (const Panel& panel : matrix_->shards()[tile].factors)
+    kernels_.update(panel, sums.data(), collect_->slots(tile));
+  std::memset(sums.data(), 0, sums.size());
+}
+
+/// Multiplies a tile's slots by its factors.
+void Product::expand(int tile) {
+  const arrays::Buffer& terms = by_factor_[tile];
+  if (!emits_home_ || terms.size() == 0) return;
+  std::memset(terms.data(), 0, terms.size());
+  for (const Panel& panel : matrix_->shards()[tile].factors)
+    kernels_.dot(panel, spread_->slots(tile), terms.data(), false);
 }
 
 void Product::multiply(const ForEachTile& for_each_tile, RoundTrip round_trip) {
@@ -68,6 +91,7 @@ void Product::multiply(const ForEachTile& for_each_tile, RoundTrip round_trip) {
     if (spreading) spread_->wait();
     for_each_tile(tiles_, [&](int tile) {
       if (spreading) spread_->unpack(tile);
+      expand(tile);
       if (!feeds_home_ && !whole_rows_done_) collect_->clear(tile);
       apply_guests(tile, round_trip);
     });
@@ -125,7 +149,7 @@ void Product::fetch_weights(const arrays::Array& weights) {
 void Product::begin_emit(const ForEachTile& for_each_tile) {
   if (!std::exchange(unpacked_, true)) {
     spread_->wait();
-    for_each_tile(tiles_, [&](int tile) { spread_->unpack(tile); });
+    for_each_tile(tiles_, [&](int tile) { spread_->unpack(tile), expand(tile); });
   }
   if (!std::exchange(collected_, true)) collect_->wait();
 }
@@ -134,7 +158,9 @@ void Product::emit(int tile, std::int64_t block, char* column) const {
   const std::int64_t count = matrix_->link(to_).owners[tile].sizes[block];
   std::memset(column, 0, count * matrix_->element_bytes());
   if (const Panels& panels = matrix_->shards()[tile].home; emits_home_ && !panels.empty())
-    kernels_.dot(panels[block], spread_->slots(tile), column, false);
+    kernels_.dot(panels[block],
+                 by_factor_[tile].data() ? by_factor_[tile].data() : spread_->slots(tile), column,
+                 false);
   if (collect_) collect_->add_to(tile, block, column);
 }
 

@@ -56,6 +56,8 @@ class Product {
   };
 
   void feed_home(int tile, std::int64_t block, const char* column);
+  void contract(int tile);
+  void expand(int tile);
   void apply_guests(int tile, RoundTrip round_trip);
   void fetch_weights(const arrays::Array& weights);
   /// Whether the slots of the vector are needed this time.
@@ -73,6 +75,7 @@ class Product {
   std::optional<Spread> spread_;    // Unless all nonzeros are at home with the vector.
   std::optional<Collect> collect_;  // Unless all are at home with the result.
   std::vector<Turn> turns_;
+  std::vector<arrays::Buffer> by_factor_;  // For each tile, an element for each of its factors.
   bool unpacked_ = true, collected_ = true;
 
   bool whole_rows_done_ = false;  // By a round trip.

@@ -8,6 +8,7 @@
 #include "sparse/clusters.h"
 #include "sparse/locator.h"
 #include "sparse/numbering.h"
+#include "sparse/repeats.h"
 
 namespace tessel::sparse {
 namespace {
@@ -82,9 +83,9 @@ Draft draft_guests(const EntryList& list, const std::vector<Run>& runs, Numberin
   return draft;
 }
 
-/// Cuts guests into panels, once they have their slots.
+/// Once the majors are final.
 void cut_into_panels(Draft& draft) {
-  constexpr std::uint32_t kPanelRows = 256;
+  constexpr std::uint32_t kPanelRows = 1024;
   for (std::size_t i = 1; i < draft.nonzeros.size(); ++i)
     if (draft.nonzeros[i].major / kPanelRows != draft.nonzeros[i - 1].major / kPanelRows)
       draft.starts.push_back(i);
@@ -147,6 +148,9 @@ Shard build_shard(const Placement& placement, int tile, EntryList home_list, Ent
                ? draft_home(std::move(home_list), *side, *placement.rows, tile, columns)
                : draft_home(std::move(home_list), *side, *placement.columns, tile, rows);
 
+  Draft factors{
+      factor_out_values(home.nonzeros, (side == Side::rows ? columns : rows).positions().size())};
+
   std::vector<Run> whole_runs, cut_runs;
   if (side) {
     cut_runs.assign(guests.runs().begin(), guests.runs().end());
@@ -160,19 +164,22 @@ Shard build_shard(const Placement& placement, int tile, EntryList home_list, Ent
 
   std::vector<Indices> row_users{{&whole_rows, &Nonzero::major}, {&cut_rows, &Nonzero::major}};
   std::vector<Indices> column_users{{&whole_rows, &Nonzero::minor}, {&cut_rows, &Nonzero::minor}};
-  (side == Side::rows ? column_users : row_users).push_back({&home, &Nonzero::minor});
+  (side == Side::rows ? column_users : row_users)
+      .push_back({factors.nonzeros.empty() ? &home : &factors, &Nonzero::minor});
   const bool square = placement.rows->region() == placement.columns->region();
-  SlotOrder order = square ? SlotOrder::travel : SlotOrder::first_use;
+  SlotOrder order = square || !factors.nonzeros.empty() ? SlotOrder::travel : SlotOrder::first_use;
   if (std::getenv("TUNE_TRAVEL")) order = SlotOrder::travel;  // TUNING
   slots.rows = assign_slots(rows, *placement.rows, side ? order : SlotOrder::first_use, row_users);
   slots.columns = assign_slots(columns, *placement.columns, order, column_users);
 
+  cut_into_panels(factors);
   cut_into_panels(whole_rows);
   cut_into_panels(cut_rows);
   const auto file = [&](Draft draft, Panels::Order lines) {
     return Panels(draft.nonzeros, draft.starts, element_bytes, lines);
   };
   return {file(std::move(home), Panels::Order::by_length),
+          file(std::move(factors), Panels::Order::as_given),
           file(std::move(whole_rows), Panels::Order::as_given),
           file(std::move(cut_rows), Panels::Order::as_given)};
 }

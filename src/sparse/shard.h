@@ -12,11 +12,18 @@ struct Shard {
   /// A panel for each of the tile's blocks on the home side, or none. Majors are offsets in the
   /// block, and minors are slots of the other side.
   Panels home;
+  /// If there are any, the minors of `home` are instead the majors of these, and its values ones.
+  /// See repeats.h.
+  Panels factors;
   /// Guests, whose majors are row slots and whose minors are column slots: the rows that this tile
   /// has all of, and pieces of other rows.
   Panels whole_rows, cut_rows;
 
-  FormatCounts counts() const { return home.counts() + whole_rows.counts() + cut_rows.counts(); }
+  std::size_t factor_count() const { return factors.counts().nonzeros(); }
+  FormatCounts counts() const {
+    return home.counts() + whole_rows.counts() + cut_rows.counts() +
+           FormatCounts{.bytes = factors.counts().bytes};
+  }
 };
 
 /// The position of each of a tile's slots.

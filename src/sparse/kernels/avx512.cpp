@@ -38,6 +38,17 @@ void scatter_some(float* to, __m256i at, __mmask8 mask, __m256 values) {
   _mm256_mask_i32scatter_ps(to, mask, at, values, 4);
 }
 
+__m512d look_up_some(__m512d low, __m512d high, uint32_t codes, __mmask8 mask) {
+  const __m512i at = _mm512_srlv_epi64(_mm512_set1_epi32(int(codes)),
+                                       _mm512_setr_epi64(0, 4, 8, 12, 16, 20, 24, 28));
+  return _mm512_maskz_permutex2var_pd(mask, low, at, high);
+}
+__m256 look_up_some(__m256 low, __m256 high, uint32_t codes, __mmask8 mask) {
+  const __m256i at = _mm256_srlv_epi32(_mm256_set1_epi32(int(codes)),
+                                       _mm256_setr_epi32(0, 4, 8, 12, 16, 20, 24, 28));
+  return _mm256_maskz_permutex2var_ps(mask, low, at, high);
+}
+
 /// As PortableLanes.
 template <class Number>
 struct WideLanes {
@@ -66,6 +77,16 @@ struct WideLanes {
     const __m256i places = widen(at, mask);
     scatter_some(to, places, mask, gather_some(to, places, mask) + lanes);
   }
+
+  struct Dictionary {
+    decltype(lanes) low, high;
+
+    Dictionary(const Real* values, int)
+        : low(load(values).lanes), high(load(values + kLanes).lanes) {}
+    WideLanes look_up(uint32_t codes, int count) const {
+      return {look_up_some(low, high, codes, first_lanes(count))};
+    }
+  };
 
   WideLanes operator+(WideLanes other) const { return {lanes + other.lanes}; }
   WideLanes operator*(WideLanes other) const { return {lanes * other.lanes}; }

@@ -1,3 +1,4 @@
+#include <stdlib.h>  // TUNING
 #include "sparse/kernels/loops.h"
 #include "sparse/kernels/portable_lanes.h"
 
@@ -8,6 +9,7 @@ const Kernels& baseline_kernels(size_t element_bytes) {
 }
 
 Instructions available_instructions() {
+  if (const char* e = getenv("TUNE_ISA")) return Instructions(atoi(e));  // TUNING
 #ifdef __x86_64__
   if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi2"))
     return Instructions::baseline;

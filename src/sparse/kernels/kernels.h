@@ -11,6 +11,9 @@
 //   singles  a long line. If its minors are consecutive, it is dense and only the first is stored.
 //   points   the nonzeros of the shortest lines, each with both of its indices.
 //
+// A single with few distinct values is coded: it stores those, then 4 bits for each nonzero. A
+// panel whose values are all ones stores none.
+//
 // The arithmetic is fixed, whatever the instructions: a line of a band or group is summed from left
 // to right; a single is summed in 8 interleaved lanes, which are then folded in halves; and updates
 // of one element happen in one order, which for all but bands is that of storage.
@@ -36,13 +39,23 @@ struct Group {
 struct Single {
   uint32_t length;
   uint16_t major;
-  uint16_t dense;
+  uint8_t dense;
+  uint8_t dictionary;  // How many values it has, if it is coded.
 };
+
+constexpr size_t kMostCodes = 16;
+/// Loops may read this far past the last value.
+constexpr size_t kSlackBytes = 128;
+
+/// How many values' room a line's codes take.
+static constexpr size_t code_room(size_t length, size_t element_bytes) {
+  return (length + 2 * element_bytes - 1) / (2 * element_bytes);
+}
 
 struct Panel {
   /// The bands, groups and singles, the points' majors (16 bits, an even number), and the minors.
   const char* structure = nullptr;
-  const char* values = nullptr;
+  const char* values = nullptr;  // Null for ones.
   uint32_t bands = 0, groups = 0, singles = 0, points = 0;
   uint32_t first_major = 0, first_minor = 0;  // Added to every index.
   bool wide = false;                          // Minors have 32 bits rather than 16.

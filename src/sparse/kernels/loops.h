@@ -1,21 +1,16 @@
-// The loops of kernels.h, over any implementation of 8 lanes.
+// The loops of kernels.h, over any implementation of 8 lanes (see portable_lanes.h).
 //
-// This file is compiled once for each kind of processor. So it has internal linkage and calls no
-// inline function from elsewhere, whose copies the linker might mix up.
+// These files are compiled once for each kind of processor. So all in them has internal linkage and
+// calls no inline function from elsewhere, whose copies the linker might mix up.
 #pragma once
 
-#include "sparse/kernels/kernels.h"
+#include "sparse/kernels/lines.h"
 
 namespace tessel::sparse {
 namespace {
 
-/// The hardware's own prefetching falls behind among so many gathers.
-[[gnu::always_inline]] inline void prefetch_ahead(const void* stream) {
-  __builtin_prefetch(static_cast<const char*>(stream) + 4096, 0, 2);
-}
-
-/// Walks one panel from start to end. `Lanes` is as in portable_lanes.h.
-template <class Lanes, class Index>
+/// Walks one panel from start to end.
+template <class Lanes, class Index, class Values>
 class Walk {
  public:
   using Real = typename Lanes::Real;
@@ -27,23 +22,23 @@ class Walk {
         singles_(reinterpret_cast<const Single*>(groups_ + panel.groups)),
         points_(reinterpret_cast<const uint16_t*>(singles_ + panel.singles)),
         at_{reinterpret_cast<const Index*>(points_ + panel.points + panel.points % 2),
-            reinterpret_cast<const Real*>(panel.values)} {}
+            Values(panel.values)} {}
 
   void dot(const Real* minors, Real* majors, bool add) {
     minors += panel_.first_minor, majors += panel_.first_major;
     for (const Band *band = bands_, *end = band + panel_.bands; band != end; ++band) {
-      const Lanes sums = dot(*band, at_, minors);
+      const Lanes sums = at_.dot(*band, minors);
       (add ? Lanes::load(majors + band->major) + sums : sums).store(majors + band->major);
     }
     for (const Group *group = groups_, *end = group + panel_.groups; group != end; ++group) {
       prefetch_ahead(group);
       const int lines = lines_longer_than(*group, 0);
-      Lanes sums = dot(*group, at_, minors);
+      Lanes sums = at_.dot(*group, minors);
       if (add) sums = Lanes::gather(majors, group->majors, lines) + sums;
       sums.scatter(majors, group->majors, lines);
     }
     for (const Single *single = singles_, *end = single + panel_.singles; single != end; ++single) {
-      const Real sum = dot(*single, at_, minors);
+      const Real sum = at_.dot(*single, minors);
       majors[single->major] = add ? majors[single->major] + sum : sum;
     }
     add_points(majors, points_, at_.minors, [=](size_t minor) { return minors[minor]; });
@@ -51,42 +46,43 @@ class Walk {
 
   void update(const Real* majors, Real* minors) {
     minors += panel_.first_minor, majors += panel_.first_major;
-    update_bands<true>(at_, minors, [=](uint32_t major) { return Lanes::load(majors + major); });
+    at_.update(bands_, panel_.bands, minors,
+               [=](size_t major) { return Lanes::load(majors + major); });
     for (const Group *group = groups_, *end = group + panel_.groups; group != end; ++group) {
       prefetch_ahead(group);
       Real factors[kLanes];
 #pragma GCC unroll 8
       for (int k = 0; k < kLanes; ++k) factors[k] = majors[group->majors[k]];
-      update<true>(*group, at_, factors, minors);
+      at_.update(*group, factors, minors);
     }
     for (const Single *single = singles_, *end = single + panel_.singles; single != end; ++single)
-      update<true>(*single, at_, majors[single->major], minors);
+      at_.update(*single, majors[single->major], minors);
     add_points(minors, at_.minors, points_, [=](size_t major) { return majors[major]; });
   }
 
   void round_trip(const Real* minors, const Real* weights, Real* majors, Real* back) {
     minors += panel_.first_minor, back += panel_.first_minor, majors += panel_.first_major;
     if (weights) weights += panel_.first_major;
-    Cursor first_band = at_;
+    auto first_band = at_.again();
     for (const Band *band = bands_, *end = band + panel_.bands; band != end; ++band)
-      dot(*band, at_, minors).store(majors + band->major);
-    update_bands<false>(first_band, back, [=](uint32_t major) {
+      at_.dot(*band, minors).store(majors + band->major);
+    first_band.update(bands_, panel_.bands, back, [=](size_t major) {
       const Lanes sums = Lanes::load(majors + major);
       return weights ? Lanes::load(weights + major) * sums : sums;
     });
     for (const Group *group = groups_, *end = group + panel_.groups; group != end; ++group) {
-      Cursor again = at_;
+      auto again = at_.again();
       const int lines = lines_longer_than(*group, 0);
-      const Lanes sums = dot(*group, at_, minors);
+      const Lanes sums = at_.dot(*group, minors);
       sums.scatter(majors, group->majors, lines);
       Real factors[kLanes];
       (weights ? Lanes::gather(weights, group->majors, lines) * sums : sums).store(factors);
-      update<false>(*group, again, factors, back);
+      again.update(*group, factors, back);
     }
     for (const Single *single = singles_, *end = single + panel_.singles; single != end; ++single) {
-      Cursor again = at_;
-      const Real sum = majors[single->major] = dot(*single, at_, minors);
-      update<false>(*single, again, weights ? weights[single->major] * sum : sum, back);
+      auto again = at_.again();
+      const Real sum = majors[single->major] = at_.dot(*single, minors);
+      again.update(*single, weights ? weights[single->major] * sum : sum, back);
     }
     add_points(majors, points_, at_.minors, [=](size_t minor) { return minors[minor]; });
     add_points(back, at_.minors, points_, [=](size_t major) {
@@ -95,145 +91,13 @@ class Walk {
   }
 
  private:
-  struct Cursor {
-    const Index* minors;
-    const Real* values;
-
-    void advance(size_t count) { minors += count, values += count; }
-    template <bool kWanted = true>
-    [[gnu::always_inline]] void prefetch() const {
-      if constexpr (kWanted) prefetch_ahead(values), prefetch_ahead(minors);
-    }
-  };
-
-  /// Lengths are below 128, so subtracting from them with their top bits set borrows nothing.
-  static int lines_longer_than(const Group& group, unsigned step) {
-    constexpr uint64_t kOnes = 0x0101010101010101;
-    uint64_t lengths;
-    __builtin_memcpy(&lengths, group.lengths, sizeof lengths);
-    return int(((((lengths | kOnes << 7) - kOnes * (step + 1)) >> 7 & kOnes) * kOnes) >> 56);
-  }
-
-  [[gnu::always_inline]] static Lanes dot(const Band& band, Cursor& at, const Real* minors) {
-    Lanes sums = Lanes::all(0);
-    for (uint32_t step = band.length; step > 0; --step, ++at.minors, at.values += kLanes) {
-      at.prefetch();
-      sums = sums + Lanes::load(at.values) * Lanes::load(minors + *at.minors);
-    }
-    return sums;
-  }
-
-  /// A band's steps often overlap, and a load of part of a recent store stalls. So this takes a
-  /// step of each of several equally long bands before their next steps.
-  template <bool kPrefetch>
-  void update_bands(Cursor& at, Real* minors, auto factors_from) const {
-    constexpr size_t kMostAbreast = 16;
-    for (const Band *first = bands_, *end = first + panel_.bands; first != end;) {
-      const size_t length = first->length;
-      size_t count = 1;
-      while (count < kMostAbreast && first + count != end && first[count].length == length) ++count;
-      for (size_t step = 0; step < length; ++step)
-        for (size_t band = 0; band < count; ++band) {
-          const size_t i = band * length + step;
-          if (kPrefetch) __builtin_prefetch(at.values + (count * (length + step) + band) * kLanes);
-          Real* target = minors + at.minors[i];
-          const Lanes terms = Lanes::load(at.values + i * kLanes) * factors_from(first[band].major);
-          (Lanes::load(target) + terms).store(target);
-        }
-      first += count, at.minors += count * length, at.values += count * length * kLanes;
-    }
-  }
-
-  [[gnu::always_inline]] static Lanes dot(const Group& group, Cursor& at, const Real* minors) {
-    Lanes sums = Lanes::all(0);
-    unsigned step = 0;
-    for (const unsigned full = group.lengths[kLanes - 1]; step < full; ++step, at.advance(kLanes)) {
-      at.prefetch();
-      sums = sums + Lanes::load(at.values) * Lanes::gather(minors, at.minors);
-    }
-    for (const unsigned longest = group.lengths[0]; step < longest; ++step) {
-      const int lines = lines_longer_than(group, step);
-      sums = sums + Lanes::load(at.values, lines) * Lanes::gather(minors, at.minors, lines);
-      at.advance(lines);
-    }
-    return sums;
-  }
-
-  /// Lines of a group may share minors, so this goes one by one. It loads a step's indices before
-  /// it stores, because virtual machines often forbid a load to pass a store of unknown address.
-  template <bool kPrefetch>
-  [[gnu::always_inline]] static void update(const Group& group, Cursor& at, const Real* factors,
-                                            Real* minors) {
-    unsigned step = 0;
-    for (const unsigned full = group.lengths[kLanes - 1]; step < full; ++step, at.advance(kLanes)) {
-      at.template prefetch<kPrefetch>();
-      size_t places[kLanes];
-#pragma GCC unroll 8
-      for (int k = 0; k < kLanes; ++k) places[k] = at.minors[k];
-      asm volatile("" ::: "memory");
-#pragma GCC unroll 8
-      for (int k = 0; k < kLanes; ++k) minors[places[k]] += at.values[k] * factors[k];
-    }
-    for (const unsigned longest = group.lengths[0]; step < longest; ++step) {
-      const int lines = lines_longer_than(group, step);
-      for (int k = 0; k < lines; ++k) minors[at.minors[k]] += at.values[k] * factors[k];
-      at.advance(lines);
-    }
-  }
-
-  [[gnu::always_inline]] static Real dot(const Single& single, Cursor& at, const Real* minors) {
-    Lanes sums = Lanes::all(0);
-    uint32_t left = single.length;
-    if (single.dense) {
-      for (minors += *at.minors++; left > kLanes; left -= kLanes) {
-        at.prefetch();
-        sums = sums + Lanes::load(at.values) * Lanes::load(minors);
-        at.values += kLanes, minors += kLanes;
-      }
-      sums = sums + Lanes::load(at.values, left) * Lanes::load(minors, left);
-      at.values += left;
-      return sums.total();
-    }
-    for (; left > kLanes; left -= kLanes, at.advance(kLanes)) {
-      at.prefetch();
-      sums = sums + Lanes::load(at.values) * Lanes::gather(minors, at.minors);
-    }
-    at.prefetch();
-    sums = sums + Lanes::load(at.values, left) * Lanes::gather(minors, at.minors, left);
-    at.advance(left);
-    return sums.total();
-  }
-
-  template <bool kPrefetch>
-  [[gnu::always_inline]] static void update(const Single& single, Cursor& at, Real factor,
-                                            Real* minors) {
-    const Lanes factors = Lanes::all(factor);
-    uint32_t left = single.length;
-    if (single.dense) {
-      for (minors += *at.minors++; left >= kLanes; left -= kLanes) {
-        at.template prefetch<kPrefetch>();
-        (Lanes::load(minors) + Lanes::load(at.values) * factors).store(minors);
-        at.values += kLanes, minors += kLanes;
-      }
-      for (; left > 0; --left) *minors++ += *at.values++ * factor;
-      return;
-    }
-    for (; left > kLanes; left -= kLanes, at.advance(kLanes)) {
-      at.template prefetch<kPrefetch>();
-      (Lanes::load(at.values) * factors).add_to(minors, at.minors);
-    }
-    at.template prefetch<kPrefetch>();
-    (Lanes::load(at.values, left) * factors).add_to(minors, at.minors, left);
-    at.advance(left);
-  }
-
   /// result[to[i]] += value i * element(from[i]). It loads before it stores, as for a group.
   template <class To, class From>
   void add_points(Real* result, const To* to, const From* from, auto element) const {
-    const Real* values = at_.values;
+    Values values = at_.values;
     size_t left = panel_.points;
-    for (; left >= kLanes; left -= kLanes, to += kLanes, from += kLanes, values += kLanes) {
-      prefetch_ahead(values), prefetch_ahead(to), prefetch_ahead(from);
+    for (; left >= kLanes; left -= kLanes, to += kLanes, from += kLanes, values.skip(kLanes)) {
+      values.prefetch(), prefetch_ahead(to), prefetch_ahead(from);
       size_t places[kLanes];
       Real terms[kLanes];
 #pragma GCC unroll 8
@@ -250,7 +114,7 @@ class Walk {
   const Group* groups_;
   const Single* singles_;
   const uint16_t* points_;
-  Cursor at_;
+  Cursor<Lanes, Index, Values, true> at_;
 };
 
 template <class Lanes>
@@ -259,8 +123,13 @@ struct Loops {
 
   static const Real* in(const char* bytes) { return reinterpret_cast<const Real*>(bytes); }
   static Real* out(char* bytes) { return reinterpret_cast<Real*>(bytes); }
+  template <class Values>
   static void walk(const Panel& panel, auto visit) {
-    panel.wide ? visit(Walk<Lanes, uint32_t>(panel)) : visit(Walk<Lanes, uint16_t>(panel));
+    panel.wide ? visit(Walk<Lanes, uint32_t, Values>(panel))
+               : visit(Walk<Lanes, uint16_t, Values>(panel));
+  }
+  static void walk(const Panel& panel, auto visit) {
+    panel.values ? walk<Plain<Lanes>>(panel, visit) : walk<Ones<Lanes>>(panel, visit);
   }
 
   [[gnu::flatten]] static void dot(const Panel& panel, const char* minors, char* majors, bool add) {

@@ -45,6 +45,17 @@ struct PortableLanes {
     (gather(to, at, count) + *this).scatter(to, at, count);
   }
 
+  /// A coded line's values.
+  struct Dictionary {
+    const Real* values;
+
+    Dictionary(const Real* values, int) : values(values) {}
+    /// `codes` has 4 bits for each lane.
+    PortableLanes look_up(uint32_t codes, int count) const {
+      return make([&](int k) { return k < count ? values[codes >> 4 * k & 15] : Real(0); });
+    }
+  };
+
   PortableLanes operator+(const PortableLanes& other) const {
     return make([&](int k) { return lanes[k] + other.lanes[k]; });
   }

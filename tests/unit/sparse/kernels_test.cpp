@@ -10,14 +10,16 @@ namespace {
 constexpr std::uint32_t kLines = 300;
 
 /// Lines of every format: short and long, dense, and banded.
-std::vector<Nonzero> assorted_lines(std::uint32_t minors, std::mt19937& random) {
+std::vector<Nonzero> assorted_lines(std::uint32_t minors, bool ones, std::mt19937& random) {
   std::vector<Nonzero> nonzeros;
   for (std::uint32_t major = 0; major < kLines; ++major) {
     const bool banded = major < 40, dense = major % 7 == 0;
     const std::uint32_t length = banded ? 5 : random() % 60;
     std::uint32_t minor = banded ? major : random() % 100;
     for (std::uint32_t i = 0; i < length; ++i) {
-      nonzeros.push_back({major, minor, float(random() % 1000) / 333 - 1});
+      nonzeros.push_back(
+          {major, minor,
+           ones ? 1 : float(random() % (major % 2 ? 1000 : major % 19 + 1)) / 333 - 1});
       minor += banded ? 3 : dense ? 1 : 1 + random() % (minors / 70);
     }
   }
@@ -40,14 +42,14 @@ std::vector<Real> run_all(const Panel& panel, std::uint32_t minors, Instructions
 }
 
 template <class Real>
-void expect_agreement(std::uint32_t minors) {
+void expect_agreement(std::uint32_t minors, bool ones) {
   std::mt19937 random(minors);
-  const std::vector<Nonzero> nonzeros = assorted_lines(minors, random);
+  const std::vector<Nonzero> nonzeros = assorted_lines(minors, ones, random);
   const std::size_t starts[] = {0, nonzeros.size()};
   const Panels panels(nonzeros, starts, sizeof(Real), Panels::Order::by_length);
   const FormatCounts& counts = panels.counts();
   ASSERT_TRUE(counts.banded > 0 && counts.grouped > 0 && counts.single > 0 && counts.dense > 0 &&
-              counts.points > 0);
+              counts.points > 0 && counts.without_values > 0);
   ASSERT_EQ(panels[0].wide, minors > 65536);
 
   const std::vector<Real> expected = run_all<Real>(panels[0], minors, Instructions::baseline);
@@ -58,10 +60,11 @@ void expect_agreement(std::uint32_t minors) {
 }
 
 TEST(Kernels, GiveTheSameBitsOnEveryKindOfProcessor) {
-  for (const std::uint32_t minors : {1000, 300000}) {
-    expect_agreement<double>(minors);
-    expect_agreement<float>(minors);
-  }
+  for (const std::uint32_t minors : {1000, 300000})
+    for (const bool ones : {false, true}) {
+      expect_agreement<double>(minors, ones);
+      expect_agreement<float>(minors, ones);
+    }
 }
 
 }  // namespace

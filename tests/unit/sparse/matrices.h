@@ -1,6 +1,7 @@
 // Matrices for tests, which every worker can make whole.
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <random>
 #include <string>
@@ -69,6 +70,13 @@ inline Matrix lopsided(bool heavy_row, std::int64_t length, std::int64_t other, 
                        });
 }
 
+/// Each row's values become small multiples of one number.
+inline Matrix with_repeats(Matrix matrix) {
+  for (auto& [key, value] : matrix.entries)
+    value = std::ceil(1.1 + std::abs(value) * 1.5) * (key.row + 0.3) / 1024;
+  return matrix;
+}
+
 inline std::vector<Matrix> assorted_matrices() {
   using arrays::Region;
   return {
@@ -78,6 +86,8 @@ inline std::vector<Matrix> assorted_matrices() {
       {"cancelling", {Region::of({2, 2})}, {{{1, 0}, 2}, {{0, 1}, 3}, {{1, 0}, -2}}},
       scattered("few rays", {Region::of({37, 20, 70, 300})}, 9000),
       scattered("many rays", {Region::of({900, 9, 8, 7})}, 40000),
+      with_repeats(scattered("few sampled rays", {Region::of({37, 20, 30, 100})}, 20000)),
+      with_repeats(scattered("many sampled rays", {Region::of({300, 9, 8, 70})}, 40000)),
       scattered("tall", {Region::of({90, 100, 11}), 2}, 12000),
       scattered("wide indices", {Region::of({3000, 200000})}, 150000),
       scattered("square", {Region::of({3001, 3001})}, 20000),
