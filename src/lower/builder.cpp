@@ -72,8 +72,10 @@ VariableId Builder::new_variable(std::string name, Type type) {
 
 void Builder::declare(VariableId variable, std::optional<Expr> value, bool constant) {
   program.procedures[procedure].variables.push_back(variable);
-  if (constant && value && value->type.kind == Type::Kind::region)
+  if (constant && value && value->type.kind == Type::Kind::region) {
     regions_[variable] = axes_of(*value);
+    definitions_.insert_or_assign(variable, *value);
+  }
   if (constant) constants_.insert(variable);
   emit(Scalar{{tree::Declare{variable, std::move(value)}, span}});
 }
@@ -94,6 +96,11 @@ bool Builder::is_constant(const Expr& expr) const {
     return part.op == Op::call || part.op == Op::element || part.op == Op::reduce ||
            (part.op == Op::variable && !constants_.contains(VariableId(part.id)));
   });
+}
+
+const Expr* Builder::definition_of(const Expr& region) const {
+  const auto found = definitions_.find(VariableId(region.id));
+  return region.op == Op::variable && found != definitions_.end() ? &found->second : nullptr;
 }
 
 /// Value numbering: equal expressions over constants give equal ranges.

@@ -47,6 +47,8 @@ class Builder {
   Expr read(VariableId id) const { return variable(program, id); }
 
   Region region(Expr value);
+  /// If this is the name of a region, the expression that it was declared with.
+  const Expr* definition_of(const Expr& region) const;
   /// The product of some dimensions of some regions.
   Region product(const std::vector<std::pair<Region, int>>& dimensions);
   /// A region that a call or a return will assign, and about which nothing is known.
@@ -74,6 +76,7 @@ class Builder {
   Block* block_ = nullptr;
   std::set<VariableId> constants_;
   std::map<VariableId, Axes> regions_;
+  std::map<VariableId, Expr> definitions_;
   std::vector<std::pair<Expr, Axes>> region_values_;
   std::uint32_t axis_count_ = 0;
   bool has_strides_ = false;

@@ -221,6 +221,7 @@ tree::ReductionId declare_pick(Builder& builder, const Type& type) {
 
 Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site) {
   if (auto product = lower_product(builder, expr, site)) return std::move(*product);
+  if (auto window = lower_window(builder, expr, site)) return std::move(*window);
   return ReduceLowering(builder, expr, site).run();
 }
 

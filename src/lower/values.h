@@ -50,6 +50,10 @@ Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site);
 /// Gives every process the value of one element, in a round that it can share with reductions.
 Expr lower_single_element(Builder& builder, Expr element);
 
+// windows.cpp
+/// If the reduction is a short sum of shifted elements, writes it out term by term.
+std::optional<Expr> lower_window(Builder& builder, const Expr& expr, const Site& site);
+
 // products.cpp
 
 /// If the reduction is a sum of products over an operator, emits it as a Product.

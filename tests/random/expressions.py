@@ -78,7 +78,16 @@ class Expressions:
         if type in ("int", "f64", "bool") and not scope.pure and scope.folds < 2:
             if self.chance(0.1 if scope.indices else 0.4, "folds"):
                 return self.fold(type, scope, depth - 1)
+        if type == "int" and scope.indices and self.chance(0.1, "shifts"):
+            if bordered := [a for a in scope.arrays if a.border and a.type == "int"]:
+                return self.window(self.pick(*bordered), scope, depth - 1)
         return self.fill(self.pick(*FORMS[type]), type, scope, depth - 1)
+
+    def window(self, array, scope, depth):
+        offset = self.fresh("e")
+        subscripts = self.subscripts(array, replace(scope, folds=2, axes=()), depth, reading=True)
+        mask = self.pick("", f" where {offset} != 0", f" where {offset} < {scope.indices[0][0]}")
+        return f"sum[{offset} in -1..3{mask}]([3, 5, 7, 9][{offset} + 1] * {array.name}[{offset} + {subscripts}])"
 
     def fill(self, form, type, scope, depth):
         """Replaces each <TYPE> of `form`. <T> is `type`, and <N> is one random real type."""
