@@ -1,6 +1,8 @@
 #include "cli/command_line.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 
@@ -214,8 +216,17 @@ void complain(ExitStatus status, std::string message) {
 ExitStatus run(int count, char** words) {
   // hwloc's plugins find graphics cards and such, and take longer to load than all of Tessel.
   ::setenv("HWLOC_PLUGINS_PATH", "/nonexistent", /*overwrite=*/0);
+  // If a standard stream is closed, some file of ours would take its place and be printed into.
+  while (::fcntl(STDIN_FILENO, F_GETFD) < 0 || ::fcntl(STDOUT_FILENO, F_GETFD) < 0 ||
+         ::fcntl(STDERR_FILENO, F_GETFD) < 0) {
+    if (::open("/dev/null", O_RDWR) < 0) break;
+  }
   try {
-    return parse_and_run(count, words);
+    const ExitStatus status = parse_and_run(count, words);
+    if (status == ExitStatus::done && (std::fflush(stdout) != 0 || std::ferror(stdout))) {
+      throw WorldError("not all of the standard output could be written; is its disk full?");
+    }
+    return status;
   } catch (const UserError& error) {
     return failure(ExitStatus::mistake, error.what());
   } catch (const WorldError& error) {

@@ -37,14 +37,15 @@ std::string without_full_stop(std::string text) {
 std::string started_sentence(const Json& event, const Request& request) {
   const std::string processes = counted(event["processes"], "process", "processes");
   const Machines& machines = request.machines;
-  if (machines.launcher == Launcher::none) {
+  if (machines.count + machines.spares == 1) {
     return fmt::format("running on {}{}", processes,
                        request.checkpoints == false
                            ? ""
                            : " of one machine, so nothing is saved: a checkpoint needs two");
   }
-  return fmt::format("running on {} over {} {}machines{}, {} checkpoints", processes,
+  return fmt::format("running on {} over {} {}machine{}{}, {} checkpoints", processes,
                      event["machines"].get<int>(), machines.simulated ? "simulated " : "",
+                     event["machines"] == 1 ? "" : "s",
                      machines.spares ? " and " + counted(machines.spares, "spare", "spares") : "",
                      request.saves() ? "with" : "without");
 }

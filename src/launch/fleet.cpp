@@ -1,5 +1,6 @@
 #include "launch/fleet.h"
 
+#include <algorithm>
 #include <csignal>
 
 namespace tessel::launch {
@@ -32,6 +33,10 @@ void Fleet::start(std::vector<NodeCommand> commands) {
     std::filesystem::rename(each.command.log, each.command.log + ".old", ignored);
     running_.emplace_back(each);
   }
+}
+
+bool Fleet::has(const std::string& name) const {
+  return std::ranges::count(running_, name, &Running::name) > 0;
 }
 
 void Fleet::signal(int number) {

@@ -18,6 +18,7 @@ class Fleet {
 
   void start(std::vector<NodeCommand> commands);
   bool empty() const { return running_.empty(); }
+  bool has(const std::string& name) const;
   /// Signals each command's process group.
   void signal(int number);
 

@@ -10,6 +10,7 @@
 #include "launch/fleet.h"
 #include "launch/reception.h"
 #include "launch/scribe.h"
+#include "launch/status.h"
 #include "net/background.h"
 #include "net/frames.h"
 #include "node/client.h"
@@ -56,7 +57,7 @@ class Keeper {
  private:
   void start() {
     const Machines& machines = request_.machines;
-    const bool attaching = nodes_remain();
+    const bool attaching = live_status(record_).has_value();
     reception_.emplace(request_, attaching);
     client_.emplace(loop_,
                     node::ClientOptions{record_.directory(), machines.interface,
@@ -64,6 +65,7 @@ class Keeper {
                     submission_of(request_, reception_->submitter()), handlers());
     if (attaching) {
       notice("attached to the running job");
+      revive();
     } else if (machines.launcher == Launcher::user) {
       notice(fmt::format("waiting for {} machines; on each, run: {}",
                          machines.count + machines.spares, join_command(request_)));
@@ -75,14 +77,21 @@ class Keeper {
                loop_.every(500ms, [this] { leave_if_useless(); })};
   }
 
-  /// Those of a job that is just ending are waited for.
-  bool nodes_remain() const {
-    auto status = node::ask_status(record_.directory());
-    for (int tries = 0; status && status->state == "ending" && tries < 300; ++tries) {
-      std::this_thread::sleep_for(50ms);
-      status = node::ask_status(record_.directory());
-    }
-    return status.has_value();
+  /// Running the command again resumes a job whose pause has lasted too long, so it should do as
+  /// much for one that is still paused. A node that turns out to be there keeps its scratch.
+  void revive() {
+    if (request_.machines.launcher == Launcher::slurm) return;
+    background_.run([this]() -> net::Callback {
+      return [this, status = node::ask_status(record_.directory())] {
+        if (ended_ || !status || status->state != "paused") return;
+        std::vector<NodeCommand> commands = node_commands(request_);
+        std::erase_if(commands, [&](const NodeCommand& each) {
+          return fleet_.has(each.name) ||
+                 std::ranges::count(status->machines, each.name, &protocol::Status::Machine::name);
+        });
+        fleet_.start(std::move(commands));
+      };
+    });
   }
 
   node::Client::Handlers handlers() {
@@ -108,7 +117,9 @@ class Keeper {
 
   void obey() {
     const auto order = record_.take_order();
-    if (order == Order::leave) {
+    if (order == Order::revive) {
+      revive();
+    } else if (order == Order::leave) {
       abandon({ExitStatus::try_later, "the job's machines are gone; another command resumes it"});
     } else if (order && is_silent()) {
       abandon({ExitStatus::try_later, "stopped; the same command resumes the job", true});

@@ -41,7 +41,7 @@ class LocalRun {
     if (!is_ignored(SIGHUP)) waits_.push_back(loop_.on_signal(SIGHUP, [this] { stop(); }));
     if (request.job_directory.empty()) return;
     waits_.push_back(loop_.every(200ms, [this, record = Record(request.job_directory)] {
-      if (record.take_order()) stop();
+      if (record.take_order() == Order::stop) stop();
     }));
   }
 

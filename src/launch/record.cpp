@@ -20,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr off_t keeper_byte = 0, follower_byte = 1;
+constexpr const char* order_files[] = {"order.leave", "order.stop", "order.revive"};
 
 std::optional<std::string> read_if_there(const fs::path& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path);
@@ -122,15 +123,15 @@ bool Record::has_followers() const { return is_locked(directory_ / "lock", follo
 
 // The order is in the name, so that it can be given when the disk is full.
 void Record::give(Order order) const {
-  FileDescriptor::open(directory_ / (order == Order::stop ? "order.stop" : "order.leave"),
-                       O_WRONLY | O_CREAT);
+  FileDescriptor::open(directory_ / order_files[static_cast<int>(order)], O_WRONLY | O_CREAT);
 }
 
 std::optional<Order> Record::take_order() const {
-  const bool leave = ::unlink((directory_ / "order.leave").c_str()) == 0;
-  const bool stop = ::unlink((directory_ / "order.stop").c_str()) == 0;
-  if (leave || stop) return leave ? Order::leave : Order::stop;
-  return std::nullopt;
+  std::optional<Order> first;
+  for (int order = std::ssize(order_files); order-- > 0;) {
+    if (::unlink((directory_ / order_files[order]).c_str()) == 0) first = Order{order};
+  }
+  return first;
 }
 
 }  // namespace tessel::launch

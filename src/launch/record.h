@@ -37,7 +37,11 @@ struct RunState {
   std::vector<int> workers;  // Their process ids, in a local run.
 };
 
-enum class Order { stop, leave };
+enum class Order {
+  leave,  // No node is left, and another keeper wants to start them.
+  stop,
+  revive,  // Start again any machine that a paused job has lost.
+};
 
 class Record {
  public:

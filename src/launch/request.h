@@ -35,7 +35,7 @@ struct Machines {
 struct Request {
   job::Job job;  // Its paths are absolute. Zero processes or tiles leave the choice to `settle`.
   std::string program, program_text;
-  std::uint64_t program_hash = 0;  // Of its text and its imports'.
+  std::uint64_t program_hash = 0;        // Of its text and its imports'.
   std::int64_t expected_iterations = 0;  // At most, or 0 if that cannot be told beforehand.
   Machines machines;
   int default_processes = 0;  // If it is not one for each machine.
@@ -51,7 +51,7 @@ struct Request {
   bool quiet = false;
   std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();
 
-  bool saves() const { return machines.launcher != Launcher::none && checkpoints != false; }
+  bool saves() const { return machines.count + machines.spares > 1 && checkpoints != false; }
 };
 
 struct Ending {

@@ -9,8 +9,8 @@
 #include "launch/identity.h"
 #include "launch/keeper.h"
 #include "launch/local_run.h"
+#include "launch/status.h"
 #include "net/keys.h"
-#include "node/client.h"
 
 namespace tessel::launch {
 namespace {
@@ -26,8 +26,12 @@ void make_directory(const fs::path& directory) {
   }
 }
 
-bool nodes_live(const Record& record) {
-  return fs::exists(record.directory() / "addresses") && node::ask_status(record.directory());
+void check_attachment(Request& request, const Json& running) {
+  settle(request, running);
+  if (running.at("processes") == request.job.processes) return;
+  throw Refusal(
+      fmt::format("the job is running on {} processes; to resize it, first: tessel stop {}",
+                  running.at("processes").dump(), request.job_directory.string()));
 }
 
 /// New keys make a new job, which takes nothing on any machine's disk for its own.
@@ -41,8 +45,12 @@ void forget(const Record& record) {
 /// A job without checkpoints has nothing to resume, so its directory may be used for any other.
 void prepare(Request& request, const Record& record) {
   std::optional<Json> earlier = record.description();
-  if (earlier && !earlier->value("checkpoints", false) && !nodes_live(record)) earlier.reset();
-  settle(request, earlier);
+  if (earlier && live_status(record)) {
+    check_attachment(request, *earlier);
+  } else {
+    if (earlier && !earlier->value("checkpoints", false)) earlier.reset();
+    settle(request, earlier);
+  }
   if (!earlier && record.description()) forget(record);
   // Whatever is left of a finished job will do, since running it again cannot lose anything.
   if (const auto state = record.state()) request.accept_older |= state->state == "finished";
@@ -63,18 +71,10 @@ FileDescriptor lock_unless_running(const Record& record) {
     if (FileDescriptor lock = record.lock_as_keeper()) return lock;
     const auto state = record.state();
     if (!state || state->ended || asked_to_leave) continue;
-    if (state->state == "starting" || !state->workers.empty() || nodes_live(record)) return {};
+    if (state->state == "starting" || !state->workers.empty() || live_status(record)) return {};
     record.give(Order::leave);
     asked_to_leave = true;
   }
-}
-
-void check_attachment(Request& request, const Json& running) {
-  settle(request, running);
-  if (running.at("processes") == request.job.processes) return;
-  throw Refusal(
-      fmt::format("the job is running on {} processes; to resize it, first: tessel stop {}",
-                  running.at("processes").dump(), request.job_directory.string()));
 }
 
 Ending run_in_directory(Request& request) {
@@ -90,6 +90,7 @@ Ending run_in_directory(Request& request) {
     }
     lock ? prepare(request, record) : check_attachment(request, record.description().value());
     if (lock && request.machines.launcher == Launcher::none) return run_locally(request);
+    if (!lock) record.give(Order::revive);
     if (!follower) follower.emplace(request);
     if (lock) keeper = start_keeper(request, std::move(lock));
     if (const auto ending = follower->follow(keeper.get())) return *ending;

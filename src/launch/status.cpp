@@ -4,7 +4,6 @@
 
 #include <thread>
 
-#include "launch/record.h"
 #include "node/client.h"
 
 namespace tessel::launch {
@@ -49,6 +48,16 @@ Json machine_json(const protocol::Status::Machine& machine) {
 
 }  // namespace
 
+std::optional<protocol::Status> live_status(const Record& record) {
+  if (!has_had_nodes(record.directory())) return std::nullopt;
+  auto status = node::ask_status(record.directory());
+  for (int tries = 0; status && status->state == "ending" && tries < 300; ++tries) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    status = node::ask_status(record.directory());
+  }
+  return status;
+}
+
 Json status_of(const fs::path& job_directory) {
   const Record record = open_record(job_directory);
   const auto live = has_had_nodes(job_directory) ? node::ask_status(job_directory) : std::nullopt;
@@ -70,9 +79,10 @@ std::string status_text(const Json& status) {
   if (status["reason"] != "") text += status.value("reason", "") + "\n";
   for (const Json& machine : status["machines"]) {
     const std::size_t workers = machine["workers"].size();
-    text += fmt::format("  {:<16} pid {:<8} {:<12} {:<12} {}\n", machine.value("name", ""),
-                        machine["pid"].dump(), workers ? fmt::format("{} workers", workers) : "idle",
-                        machine["coordinator"] ? "coordinator" : "", machine.value("scratch", ""));
+    text +=
+        fmt::format("  {:<16} pid {:<8} {:<12} {:<12} {}\n", machine.value("name", ""),
+                    machine["pid"].dump(), workers ? fmt::format("{} workers", workers) : "idle",
+                    machine["coordinator"] ? "coordinator" : "", machine.value("scratch", ""));
   }
   return text;
 }

@@ -1,9 +1,12 @@
-// `tessel status` and `tessel stop`. Both throw a UserError if the directory is not a job's.
+// `tessel status` and `tessel stop`. A directory that is not a job's is a UserError.
 #pragma once
 
-#include "launch/events.h"
+#include "launch/record.h"
 
 namespace tessel::launch {
+
+/// Nothing if no node is alive. Those of a job that is just ending are waited for.
+std::optional<protocol::Status> live_status(const Record& record);
 
 /// What the job's coordinator says, or if nothing is running, how the last run ended.
 Json status_of(const std::filesystem::path& job_directory);

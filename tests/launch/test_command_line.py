@@ -75,3 +75,8 @@ def test_a_cached_plan_follows_the_parameters_that_size_small_arrays(tessel):
     printed = [tessel("run", program, "--set", f"k={k}").stdout for k in (2, 3, 2)]
     assert printed == [tessel("run", program, "--set", f"k={k}", "--interpret").stdout for k in (2, 3, 2)]
     assert printed[0] != printed[1]
+
+
+def test_printed_lines_that_cannot_be_written_are_an_error(tessel):
+    command = f"exec {TESSEL} run {tessel.write(PROGRAM)} --set size=1 > /dev/full"
+    assert "standard output" in tessel.start_other("sh", "-c", command).wait(75).stderr

@@ -159,3 +159,21 @@ def test_a_node_of_another_build_is_refused(tessel, persistent):
     tessel(*persistent.command(*TWO, pause=0))
     tessel.write("0.0.1 (build 0)", "job/keys/version")
     assert "same build" in tessel("node", "--join", "job", "--scratch", "scratch", status=1).stderr
+
+
+@pytest.mark.parametrize("keeper_too", [False, True])
+def test_the_same_command_gives_a_paused_job_its_machine_back(tessel, persistent, keeper_too):
+    run = persistent.start(*TWO)
+    os.killpg(tessel.status("job")["machines"][1]["pid"], signal.SIGKILL)
+    run.wait_for_event(persistent.events, "paused")
+    run.signal(signal.SIGKILL)
+    for pid, name in tessel.processes().items():
+        if keeper_too and name == "tessel-keeper":
+            os.kill(pid, signal.SIGKILL)
+    persistent.check(tessel(*persistent.command(*TWO), timeout=100))
+
+
+def test_a_running_job_is_not_resized(tessel, persistent):
+    run = persistent.start(*TWO)
+    assert "tessel stop" in tessel(*persistent.command(*TWO, "-n", 3, "--allow-resize"), status=75).stderr
+    persistent.check(run.wait())

@@ -62,8 +62,7 @@ def test_a_warned_job_saves_and_resumes_on_other_disks(tessel, persistent):
     wait_until(lambda: slurm("squeue", "-h", "-o", "%T").strip() == "PENDING", "the job to be requeued")
 
     saved = events_in(persistent.events, "saved")[-1]["iteration"]
-    shutil.rmtree(tessel.directory / "job" / "scratch")
-    slurm("scontrol", "update", f"JobId={number}", "StartTime=now")
+    shutil.rmtree(tessel.directory / "job" / "scratch")  # Slurm holds a requeued job for some seconds.
     wait_for(tessel, "finished")
     assert events_in(persistent.events, "resumed")[-1]["iteration"] >= saved
     persistent.check()

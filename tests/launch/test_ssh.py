@@ -28,18 +28,28 @@ def test_a_job_over_ssh_survives_a_lost_machine(tessel, persistent, ssh):
     wait_until(lambda: "tessel" not in tessel.processes().values(), "the nodes to leave")
 
 
-def test_hosts_that_share_no_directory_get_the_keys_and_send_the_outputs(tessel, persistent, ssh, tmp_path):
+@pytest.fixture
+def apart(tessel, ssh, tmp_path):
+    """Options for two hosts that see empty directories in place of the submitter's."""
     if subprocess.run(["unshare", "-rm", "true"]).returncode:
         pytest.skip("there are no mount namespaces here")
-    # Each host sees empty directories in place of the submitter's.
-    (tmp_path / "out").mkdir()
     hide = f"mount -t tmpfs none {tmp_path}/job && mount -t tmpfs none {tmp_path}/out && exec sh"
     remote = shlex.quote(f"unshare -rm sh -c {shlex.quote(hide)}")
-    apart = f"{ssh} -o RemoteCommand={remote}"
-    wrapper = tessel.write(f"#!/bin/sh\nexec {apart} 127.0.0.1\n", "apart")
+    wrapper = tessel.write(f"#!/bin/sh\nexec {ssh} 127.0.0.1 {remote}\n", "apart")
     wrapper.chmod(0o755)
-    options = ["--hosts", "a,b", "--ssh", wrapper, "--scratch", "scratch"]
-    persistent.check(tessel(*persistent.command(*ON_ONE_HOST, *options, pause=0)))
+    return [*ON_ONE_HOST, "--hosts", "a,b", "--ssh", wrapper, "--scratch", "scratch"]
+
+
+def test_hosts_that_share_no_directory_get_the_keys_and_send_the_outputs(tessel, persistent, apart):
+    persistent.check(tessel(*persistent.command(*apart, pause=0)))
+
+
+def test_a_new_client_finds_such_hosts_and_takes_their_outputs(tessel, persistent, apart):
+    persistent.start(*apart).signal(signal.SIGKILL)
+    (keeper,) = [pid for pid, name in tessel.processes().items() if name == "tessel-keeper"]
+    os.kill(keeper, signal.SIGKILL)
+    persistent.check(tessel(*persistent.command(*apart)))
+    assert not events_in(persistent.events, "resumed")
 
 
 def test_unreachable_hosts_are_named(tessel, persistent):
