@@ -1,11 +1,12 @@
 #include "collectives/routes.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace tessel::collectives {
 namespace {
 
-constexpr int kNetworkRadix = 8, kMachineRadix = 64, kNarrowRadix = 4;
+constexpr int kNetworkRadix = 8, kMachineRadix = 64;
 
 std::size_t scale_up(std::size_t value, std::size_t times, std::size_t over) {
   return (value * times + over - 1) / over;
@@ -83,26 +84,31 @@ Run Stage::suppliers_in(int subgroup) const {
 Run Stage::customers() const { return overlapping(subgroups[own], member, group); }
 
 Routes Routes::between_workers(const transport::Placement& placement, int rank) {
-  return over_ranks(placement, rank, kNetworkRadix, kMachineRadix);
-}
-
-Routes Routes::narrow(const transport::Placement& placement, int rank) {
-  return over_ranks(placement, rank, kNarrowRadix, kNarrowRadix);
-}
-
-Routes Routes::over_ranks(const transport::Placement& placement, int rank, int network_radix,
-                          int machine_radix) {
   Routes routes;
   const std::vector<int> starts = machine_boundaries(placement);
   Run machines{0, static_cast<int>(starts.size()) - 1};
   while (machines.size() > 1) {
-    const std::vector<Run> parts = split(machines, network_radix);
+    const std::vector<Run> parts = split(machines, kNetworkRadix);
     std::vector<Run> subgroups;
     for (const Run part : parts) subgroups.push_back({starts[part.begin], starts[part.end]});
     machines = parts[routes.descend(subgroups, rank)];
   }
   for (Run group{starts[machines.begin], starts[machines.end]}; group.size() > 1;) {
-    const std::vector<Run> subgroups = split(group, machine_radix);
+    const std::vector<Run> subgroups = split(group, kMachineRadix);
+    group = subgroups[routes.descend(subgroups, rank)];
+  }
+  return routes;
+}
+
+Routes Routes::narrow(int workers, int rank) {
+  Routes routes;
+  for (Run group{0, workers}; group.size() > 1;) {
+    const int block = std::max<int>(1, std::bit_ceil(unsigned(group.size())) / 4);
+    std::vector<Run> subgroups;
+    // A small remainder joins its neighbour, or its members would each have too many to serve.
+    for (int begin = group.begin; 2 * (group.end - begin) >= block; begin += block)
+      subgroups.push_back({begin, begin + block});
+    subgroups.back().end = group.end;
     group = subgroups[routes.descend(subgroups, rank)];
   }
   return routes;

@@ -53,8 +53,9 @@ class Routes {
  public:
   /// Members are ranks. The first stages stay inside a machine, where messages are cheap.
   static Routes between_workers(const transport::Placement& placement, int rank);
-  /// The same with more stages and smaller groups, for loads too heavy to take from many at once.
-  static Routes narrow(const transport::Placement& placement, int rank);
+  /// Members are ranks, in groups of about four that follow the fixed tree and not the machines.
+  /// That takes more stages, but each brings a member few states.
+  static Routes narrow(int workers, int rank);
   /// Members are machines, for which their lowest ranks speak.
   static Routes between_machines(const transport::Placement& placement, int machine);
 
@@ -63,8 +64,6 @@ class Routes {
   int rank_of(int member) const { return ranks_.empty() ? member : ranks_[member]; }
 
  private:
-  static Routes over_ranks(const transport::Placement& placement, int rank, int network_radix,
-                           int machine_radix);
   /// Adds the stage of a group, below those added before, and returns the member's subgroup.
   int descend(std::vector<Run> subgroups, int member);
 

@@ -50,7 +50,7 @@ void Courier::carry(std::vector<Piece>& pieces) {
   // large.
   std::optional<collectives::Routes> narrow;
   if (std::ranges::max(state_bytes_) >= kHeavyStateBytes)
-    narrow = collectives::Routes::narrow(team_.endpoint().placement(), team_.rank());
+    narrow = collectives::Routes::narrow(team_.size(), team_.rank());
   for (const collectives::Stage& stage : (narrow ? *narrow : team_.routes()).stages()) {
     combine_nodes(stage.subgroups[stage.own], pieces);
     forward(stage, pieces);

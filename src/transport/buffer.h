@@ -20,7 +20,8 @@ struct alignas(64) BufferHeader {
   std::atomic<std::uint32_t> holders;
   std::int32_t owner;  // The seat that allocated it, or -1 if it is in private memory.
   std::uint32_t size_class;
-  std::uint32_t unused[5];
+  std::int32_t reader;  // The rank that it was allocated for.
+  std::uint32_t unused[4];
   /// The only part that crosses the network.
   struct Envelope {
     Tag tag;

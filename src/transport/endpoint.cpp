@@ -125,7 +125,8 @@ void Endpoint::connect(std::function<std::string(int rank)> address_of) {
 bool Endpoint::is_crowded() const { return parts_->commons.threads_per_core > 1; }
 
 Buffer Endpoint::allocate(int to, std::size_t bytes) {
-  return is_near(to) ? parts_->heap.allocate_shared(bytes) : parts_->heap.allocate_private(bytes);
+  return is_near(to) ? parts_->heap.allocate_shared(bytes, to)
+                     : parts_->heap.allocate_private(bytes);
 }
 
 void Endpoint::send(int to, Tag tag, Buffer message) {

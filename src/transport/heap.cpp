@@ -10,7 +10,7 @@
 namespace tessel::transport {
 namespace {
 
-constexpr std::size_t kLargeBytes = 64 << 10;
+constexpr std::size_t kChoosyBytes = 8 << 10, kLargeBytes = 64 << 10;
 constexpr std::align_val_t kAlignment{alignof(BufferHeader)};
 
 /// Capacities go 256, 384, 512, 768, ..., headers included.
@@ -48,17 +48,24 @@ void Buffer::drop() {
     heap_->free(header_);
 }
 
-Buffer Heap::allocate_shared(std::size_t bytes) {
+Buffer Heap::allocate_shared(std::size_t bytes, int reader) {
   if (bytes > shared_bytes_) throw std::bad_alloc();
   const std::uint32_t size_class = class_for(sizeof(BufferHeader) + bytes);
   SizeClass& same = classes_[size_class];
-  if (same.free.size() == same.trimmed) collect_returned();
-  if (same.free.empty()) same.free.push_back(cut(capacity_of(size_class)));
-  BufferHeader* memory = same.free.back();
+  const bool is_choosy = bytes >= kChoosyBytes;
+  if (is_choosy || same.free.size() == same.trimmed) collect_returned();
+  if (same.free.empty()) same.free.push_back({cut(capacity_of(size_class)), reader});
+  if (is_choosy) {
+    const auto mapped = std::span(same.free).subspan(same.trimmed);
+    const auto known = std::ranges::find(mapped, reader, &Spare::reader);
+    if (known != mapped.end()) std::rotate(known, known + 1, mapped.end());
+  }
+  BufferHeader* memory = same.free.back().buffer;
   same.free.pop_back();
   same.trimmed = std::min(same.trimmed, same.free.size());
   same.idle = std::min(same.idle, same.free.size());
-  return {*this, stamp(memory, bytes, seat_, size_class)};
+  stamp(memory, bytes, seat_, size_class)->reader = reader;
+  return {*this, memory};
 }
 
 Buffer Heap::allocate_private(std::size_t bytes) {
@@ -69,7 +76,7 @@ void Heap::free(BufferHeader* buffer) {
   if (buffer->owner < 0) {
     operator delete(buffer, kAlignment);
   } else if (buffer->owner == seat_) {
-    classes_[buffer->size_class].free.push_back(buffer);
+    classes_[buffer->size_class].free.push_back({buffer, buffer->reader});
   } else {
     commons_.seat(buffer->owner).returned.push(commons_.base(), buffer);
   }
@@ -81,7 +88,7 @@ void Heap::trim() {
        ++size_class) {
     SizeClass& same = classes_[size_class];
     for (; same.trimmed < same.idle; ++same.trimmed)
-      drop_pages_within(same.free[same.trimmed], capacity_of(size_class));
+      drop_pages_within(same.free[same.trimmed].buffer, capacity_of(size_class));
     same.idle = same.free.size();
   }
 }

@@ -16,7 +16,8 @@ class Heap {
   Heap(Commons& commons, std::size_t shared_bytes, int seat)
       : commons_(commons), shared_bytes_(shared_bytes), seat_(seat) {}
 
-  Buffer allocate_shared(std::size_t bytes);
+  /// Prefers memory that `reader` had before, and so has mapped already.
+  Buffer allocate_shared(std::size_t bytes, int reader);
   Buffer allocate_private(std::size_t bytes);
   /// Takes a buffer that has no holders left.
   void free(BufferHeader* buffer);
@@ -25,10 +26,14 @@ class Heap {
   void trim();
 
  private:
+  struct Spare {
+    BufferHeader* buffer;
+    int reader;
+  };
   struct SizeClass {
-    std::vector<BufferHeader*> free;  // Used from the back.
-    std::size_t trimmed = 0;          // So many at the front have no pages.
-    std::size_t idle = 0;             // So many at the front were there at the last trim.
+    std::vector<Spare> free;  // Used from the back.
+    std::size_t trimmed = 0;  // So many at the front have no pages.
+    std::size_t idle = 0;     // So many at the front were there at the last trim.
   };
 
   void collect_returned();
