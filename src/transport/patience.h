@@ -11,8 +11,9 @@ using Clock = std::chrono::steady_clock;
 ///
 /// Yielding is best among our own workers, who soon yield back. But a stranger that computes keeps
 /// the core for a whole time slice, and a few strangers would then add milliseconds to every round,
-/// whereas a sleeper that is woken gets its core back at once. So after a yield that took long, a
-/// worker sleeps instead for a while, and for longer if the stranger is then still there.
+/// whereas a sleeper that is woken gets its core back at once. So after two long yields close
+/// together, a worker sleeps instead for a while, and for longer if the stranger is then still
+/// there.
 class Patience {
  public:
   enum class Way { spin, yield, sleep };
@@ -31,7 +32,8 @@ class Patience {
       yielded_ += after - before;
       return;
     }
-    wariness_ = yielded_ < long_yield_ ? std::min(kMostWariness, 4 * wariness_) : kLeastWariness;
+    const bool again = yielded_ < long_yield_;
+    wariness_ = again ? std::clamp(4 * wariness_, kLeastWariness, kMostWariness) : Microseconds();
     wary_until_ = after + wariness_;
     yielded_ = {};
   }
@@ -39,11 +41,11 @@ class Patience {
  private:
   using Microseconds = std::chrono::microseconds;
   static constexpr Microseconds kSpin{30}, kYield{20'000}, kLongYield{1000};
-  static constexpr Microseconds kLeastWariness{10'000}, kMostWariness{2'000'000};
+  static constexpr Microseconds kLeastWariness{30'000}, kMostWariness{2'000'000};
 
   bool spins_;
-  Microseconds long_yield_, wariness_ = kLeastWariness;
-  Clock::duration yielded_{};  // In short yields, since the last long one.
+  Microseconds long_yield_, wariness_{};
+  Clock::duration yielded_ = kYield;  // In short yields, since the last long one.
   Clock::time_point wary_until_;
 };
 
