@@ -7,7 +7,7 @@
 
 namespace tessel::arrays {
 
-/// Gives equal regions one layout, and regions that mostly overlap matching layouts.
+/// Gives equal regions one layout, and a region that mostly overlaps an array's a matching one.
 ///
 /// Its answers decide bits, so every worker must make the same calls that add an entry, in the same
 /// order, and its entries are part of a snapshot. Finding an entry changes nothing.
@@ -15,9 +15,10 @@ class Registry {
  public:
   struct Entry {
     SharedLayout layout;
-    bool derived = false;  // Carried over from another entry, so no source of further ones.
-    bool kept = false;     // Never forgotten.
-    int users = 0;         // Arrays that have this layout.
+    bool derived = false;   // Carried over from another entry.
+    bool is_model = false;  // Others may be carried over from it.
+    bool kept = false;      // Never forgotten.
+    int users = 0;          // Arrays that have this layout.
   };
 
   explicit Registry(int tiles) : tiles_(tiles) {}
@@ -44,6 +45,7 @@ class Registry {
 
  private:
   SharedLayout add(Entry entry);
+  std::optional<Layout> derive(const Region& region) const;
   const Layout* nearest(const Region& region) const;
 
   int tiles_;

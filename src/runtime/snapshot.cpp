@@ -29,8 +29,8 @@ struct Header {
 struct SavedLayout {
   Plain<arrays::Region> region;
   std::vector<Plain<arrays::Layout::Cut>> cuts;
-  bool replicated = false, derived = false, kept = false;
-  TESSEL_FIELDS(region, cuts, replicated, derived, kept)
+  bool replicated = false, derived = false, is_model = false, kept = false;
+  TESSEL_FIELDS(region, cuts, replicated, derived, is_model, kept)
 };
 
 struct SavedInstance {
@@ -114,8 +114,8 @@ std::string encode_control(Worker& worker, std::vector<SavedInstance> instances)
 
 std::string encode_layouts(const arrays::Registry& registry) {
   std::vector<SavedLayout> layouts;
-  for (const auto& [layout, derived, kept, users] : registry.entries()) {
-    layouts.push_back({{layout->region()}, {}, layout->is_replicated(), derived, kept});
+  for (const auto& [layout, derived, is_model, kept, users] : registry.entries()) {
+    layouts.push_back({{layout->region()}, {}, layout->is_replicated(), derived, is_model, kept});
     for (const arrays::Layout::Cut& cut : layout->cuts()) layouts.back().cuts.push_back({cut});
   }
   return encoding::encode(layouts);
@@ -159,8 +159,8 @@ void restore_layouts(arrays::Registry& registry, const std::vector<SavedLayout>&
     for (const auto& cut : saved.cuts) cuts.push_back(cut.value);
     auto layout = arrays::Layout::from_cuts(saved.region.value, cuts, saved.replicated);
     TESSEL_CHECK(layout.tiles() == registry.tiles(), "a checkpoint has another number of tiles");
-    registry.restore(
-        {std::make_shared<arrays::Layout>(std::move(layout)), saved.derived, saved.kept});
+    registry.restore({std::make_shared<arrays::Layout>(std::move(layout)), saved.derived,
+                      saved.is_model, saved.kept});
   }
 }
 

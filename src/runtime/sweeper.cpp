@@ -29,12 +29,7 @@ Sweeper::Sweeper(Worker& worker, const plan::Sweep& sweep)
 }
 
 void Sweeper::run() {
-  // The anchor comes first, so that a smaller region's layout follows the array's.
-  for (std::size_t i = names_.size(); i-- > 0;) {
-    arrays_[i] = &worker_.instances[names_[i]];
-    if (arrays_[i]->is_sparse()) arrays_[i] = &dense_part(*arrays_[i], i);
-    worker_.instances.dense(*arrays_[i]);
-  }
+  find_arrays();
   for (std::size_t i = 0; i < slots_.size(); ++i)
     values_[i] = worker_.frame.get<std::int64_t>(slots_[i]);
 
@@ -49,6 +44,20 @@ void Sweeper::run() {
   if (!has_run_ && binding.fetches()) bindings_.clear();
   has_run_ = true;
   windows_.clear();
+}
+
+void Sweeper::find_arrays() {
+  unused_.clear();
+  for (std::size_t i = 0; i < names_.size(); ++i) {
+    arrays_[i] = &worker_.instances[names_[i]];
+    if (arrays_[i]->is_sparse()) arrays_[i] = &dense_part(*arrays_[i], i);
+    if (!arrays_[i]->dense) unused_.push_back(arrays_[i]);
+  }
+  // The largest come first, so that an interior's layout follows its grid's.
+  std::ranges::sort(unused_, {}, [](const Instance* array) {
+    return std::pair(-array->region.size(), array->serial);
+  });
+  for (Instance* array : unused_) worker_.instances.dense(*array);
 }
 
 Instance& Sweeper::dense_part(Instance& sparse, std::size_t access) {

@@ -52,11 +52,26 @@ TEST(Layout, LargeGridsAreBalancedAndKeepTheirRows) {
 TEST(Registry, AnInteriorIsCutWhereItsGridIs) {
   Registry registry(12);
   const SharedLayout grid = registry.layout_of(Region::of({50, 70}));
+  registry.hold(*grid);
   const SharedLayout interior = registry.layout_of(Region{2, {{{1, 48, 1}, {1, 68, 1}}}});
   for_each_position(interior->region().box(), [&](const Point& position) {
     ASSERT_EQ(interior->owner(position), grid->owner(interior->region().index_at(position)));
   });
   EXPECT_EQ(registry.offer(Layout::replicated(grid->region(), 12)), grid);
+}
+
+TEST(Registry, ALongerRegionIsNotPiledOnTheLastTile) {
+  Registry registry(100);
+  registry.hold(*registry.layout_of(Region::of({1'000'000})));
+  EXPECT_LT(imbalance(*registry.layout_of(Region::of({1'300'000}))), 1.01);
+}
+
+TEST(Registry, TheOrderInWhichRegionsAreSweptChangesNoLayout) {
+  const Region first = Region::of({3333}), second{1, {{{200, 2833, 1}}}};
+  Registry one(7), other(7);
+  one.layout_of(first), other.layout_of(second);
+  EXPECT_EQ(*one.layout_of(second), *other.layout_of(second));
+  EXPECT_EQ(*one.layout_of(first), *other.layout_of(first));
 }
 
 TEST(Registry, ForgetsOnlyWhatNoArrayUses) {

@@ -124,7 +124,10 @@ TEST_F(Resume, LayoutsThatDependOnEarlierOnesGiveTheSameBits) {
     iterate k in 0..12 {
       var total = 0.0
       for n in 0..9 {
-        total += sum[i in 37 * n..3000 + 211 * ((k * 7 + n) % 50)](random(3, i) * 10.0^(i % 9))
+        region Part = [37 * n..3000 + 211 * ((k * 7 + n) % 50)]
+        var a: [Part] f64 border 0
+        [i in Part] a = random(3, i) * 10.0^(i % 9)
+        total += sum[Part](a@(2) * a@(-1))
       }
       print "{total}"
     })");
