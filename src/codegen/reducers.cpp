@@ -118,6 +118,7 @@ class ReducerWriter {
     for (VariableId input : reduction_.inputs)
       info.input_bytes.push_back(size_of(column_type(writer_.type_of(input))));
     if (use_.form == Reduction::Form::whole) info.result = writer_.slot(use_.result);
+    info.exact = is_exact(writer_.program.source, reduction_);
     info.can_fail = writer_.effects.of(use_.declaration).can_fail;
     info.span = use_.span;
     return info;

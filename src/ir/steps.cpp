@@ -1,6 +1,7 @@
 #include "ir/steps.h"
 
 #include <algorithm>
+#include <set>
 
 #include "ir/expressions.h"
 
@@ -32,6 +33,12 @@ bool adds(const tree::Block& block, VariableId state,
          (is_first_field(sides[1], state) && is_term(sides[0]));
 }
 
+bool ignores_order(const Expr& on_integers) {
+  static const std::set<std::string> builtins{"min", "max", "bit_and", "bit_or", "bit_xor"};
+  return on_integers.op == Op::add || on_integers.op == Op::multiply ||
+         (on_integers.op == Op::builtin && builtins.contains(on_integers.name));
+}
+
 int count_scalars(const Type& type) {
   constexpr int kTooMany = 1000;
   if (type.is_number() || type.kind == Type::Kind::boolean) return 1;
@@ -54,6 +61,26 @@ bool is_sum(const tree::Reduction& reduction) {
               [&](const Expr& term) { return is_variable(term, reduction.inputs[0]); }) &&
          adds(reduction.combine, state,
               [&](const Expr& term) { return is_first_field(term, reduction.right); });
+}
+
+bool is_exact(const tree::Program& source, const tree::Reduction& reduction) {
+  std::set<std::uint32_t> joined;
+  return std::ranges::all_of(
+             reduction.combine,
+             [&](const tree::Stmt& stmt) {
+               const auto* assign = std::get_if<tree::Assign>(&stmt.node);
+               if (!assign || !assign->target.type.is_integer() || !ignores_order(assign->value))
+                 return false;
+               const auto is_field = [&](const Expr& expr, VariableId state) {
+                 return expr.op == Op::field && expr.id == assign->target.id &&
+                        is_variable(expr.operands[0], state);
+               };
+               const auto& sides = assign->value.operands;
+               return is_field(assign->target, reduction.state) &&
+                      is_field(sides[0], reduction.state) && is_field(sides[1], reduction.right) &&
+                      joined.insert(assign->target.id).second;
+             }) &&
+         joined.size() == source.variables[reduction.state].type.fields.size();
 }
 
 bool has_flat_state(const tree::Program& source, const tree::Reduction& reduction) {

@@ -41,6 +41,7 @@ struct Reduction {
   std::uint32_t lanes_bytes = 0;
   /// If not 0, the state is a row of parts this long, each of which combines by itself.
   std::uint32_t part_bytes = 0;
+  bool exact = false;     // Whether states combine to the same bits in any order and grouping.
   bool can_fail = false;  // Whether a step may record a fault.
   Slot result;            // Of a whole reduction.
   Span span;

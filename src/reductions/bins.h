@@ -9,10 +9,10 @@
 namespace tessel::reductions {
 
 /// Cuts the keys of a keyed reduction into bins: each tile of the target, in row-major order, into
-/// stretches short enough for 16-bit offsets. Bins are numbered in tile order.
+/// stretches short enough to combine in the cache. Bins are numbered in tile order.
 class Bins {
  public:
-  static constexpr std::int64_t kKeys = 1 << 16;
+  static constexpr std::int64_t kKeys = 1 << 13;
 
   explicit Bins(arrays::SharedLayout layout);
 

@@ -9,21 +9,35 @@
 namespace tessel::reductions {
 namespace {
 
-/// The numbers of `located`, in order of bin.
-std::vector<std::int64_t> order_by_bin(const Bins& bins, std::span<const std::int64_t> located) {
-  const auto bin_of = [&](std::int64_t i) { return std::uint64_t(located[i]) / Bins::kKeys; };
-  const std::int64_t count = std::ssize(located);
-  std::vector<std::int64_t> order(count);
-  if (bins.count() > 16 * count) {
+std::uint64_t bin_of(std::uint64_t located) { return located / Bins::kKeys; }
+
+/// Finds where each key goes when they are put in order of bin, and labels the runs that result.
+std::vector<Piece::Label> sort_by_bin(const Bins& bins, std::span<const std::int64_t> located,
+                                      std::uint32_t* places) {
+  std::vector<Piece::Label> labels;
+  if (bins.count() > 16 * std::ssize(located)) {  // Too many bins to count.
+    std::vector<std::uint32_t> order(located.size());
     std::iota(order.begin(), order.end(), 0);
-    std::ranges::sort(order, {}, bin_of);
-    return order;
+    std::ranges::sort(order, {}, [&](std::uint32_t i) { return located[i]; });
+    for (std::uint32_t place = 0; place < order.size(); ++place) {
+      const std::int64_t bin = bin_of(located[order[place]]);
+      if (labels.empty() || labels.back().bin != bin) labels.push_back({.bin = bin});
+      ++labels.back().count;
+      places[order[place]] = place;
+    }
+    return labels;
   }
-  std::vector<std::int64_t> next(bins.count() + 1);
-  for (std::int64_t i = 0; i < count; ++i) ++next[bin_of(i) + 1];
-  std::partial_sum(next.begin(), next.end(), next.begin());
-  for (std::int64_t i = 0; i < count; ++i) order[next[bin_of(i)]++] = i;
-  return order;
+  std::vector<std::uint32_t> next(bins.count());
+  for (const std::int64_t key : located) ++next[bin_of(key)];
+  std::uint32_t place = 0;
+  for (std::int64_t bin = 0; bin < bins.count(); ++bin) {
+    if (next[bin] > 0)
+      labels.push_back({.bin = bin, .count = static_cast<std::int32_t>(next[bin])});
+    const std::uint32_t count = std::exchange(next[bin], place);
+    place += count;
+  }
+  for (const std::int64_t key : located) *places++ = next[bin_of(key)]++;
+  return labels;
 }
 
 /// States lie in the order in which their keys first occurred, and an open-addressed index finds
@@ -57,18 +71,17 @@ class HashedTable : public Table {
   void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
     const std::span located = std::span(keys_).first(count_);
     bins_->locate(located);
-    const std::vector<std::int64_t> order = order_by_bin(*bins_, located);
+    std::uint32_t* places = index_.data();  // It has done its work, and is in the cache.
+    const std::vector<Piece::Label> labels = sort_by_bin(*bins_, located, places);
     const std::size_t bytes = operation.state_bytes();
     auto* offsets = arena.make<std::uint16_t>(count_);
     char* states = arena.make<char>(count_ * bytes);
-    gather(states, states_.data(), order.data(), count_, bytes);
-    for (std::size_t begin = 0, end = 0; begin < count_; begin = end) {
-      const std::int64_t bin = located[order[begin]] / Bins::kKeys;
-      for (; end < count_ && located[order[end]] < (bin + 1) * Bins::kKeys; ++end)
-        offsets[end] = static_cast<std::uint16_t>(located[order[end]]);
-      pieces.push_back({{.bin = bin, .count = static_cast<std::int32_t>(end - begin)},
-                        offsets + begin,
-                        states + begin * bytes});
+    for (std::size_t i = 0; i < count_; ++i)
+      offsets[places[i]] = std::uint64_t(located[i]) % Bins::kKeys;
+    scatter(states, states_.data(), places, count_, bytes);
+    for (const Piece::Label& label : labels) {
+      pieces.push_back({label, offsets, states});
+      offsets += label.count, states += label.count * bytes;
     }
   }
 

@@ -134,7 +134,10 @@ void Keyed::finalize(std::span<const Piece> pieces, arrays::Array& target) {
 }
 
 void Keyed::finalize_bin(std::span<const Piece> pieces, std::int64_t keys, char* results) {
-  const Piece all = pieces.empty() ? Piece() : merger_->merge(operation_, pieces);
+  Piece all;
+  if (!pieces.empty())
+    all = operation_.plan->exact ? merger_->merge_into_all(operation_, pieces, keys)
+                                 : merger_->merge(operation_, pieces);
   const std::int64_t count = all.label.count;
   const std::size_t bytes = operation_.plan->result_bytes;
   if (count < keys) {

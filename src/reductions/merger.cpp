@@ -24,6 +24,12 @@ class Merger::Accumulator {
     index_offsets();
   }
 
+  void load_identities(const Operation& operation, std::int32_t keys) {
+    label_ = {.first = 0, .count = keys};
+    make_room(operation, keys);
+    operation.identity(states_.data(), keys);
+  }
+
   void append(const Operation& operation, const Piece& piece) {
     if (label_.first >= 0) {
       if (spans(piece)) return append_within(operation, piece);
@@ -33,6 +39,20 @@ class Merger::Accumulator {
     make_room(operation, std::min<std::int64_t>(Bins::kKeys, label_.count + piece.label.count));
     for (std::int32_t done = 0; done < piece.label.count; done += kBatch)
       append_listed(operation, piece, done, std::min(kBatch, piece.label.count - done));
+  }
+
+  /// This must be dense, and have all the keys of `piece`.
+  void append_within(const Operation& operation, const Piece& piece) {
+    const std::size_t bytes = operation.state_bytes();
+    if (piece.is_dense())
+      return operation.combine(states_.data() + (piece.label.first - label_.first) * bytes,
+                               piece.states, piece.label.count);
+    for (std::int32_t done = 0; done < piece.label.count; done += kBatch) {
+      const std::int32_t count = std::min(kBatch, piece.label.count - done);
+      for (std::int32_t i = 0; i < count; ++i) slots_[i] = piece.offsets[done + i] - label_.first;
+      operation.reducer->combine_at(operation.context, states_.data(), slots_,
+                                    piece.states + done * bytes, count);
+    }
   }
 
  private:
@@ -56,19 +76,6 @@ class Merger::Accumulator {
     if (piece.is_dense())
       return has(piece.label.first) && has(piece.label.first + piece.label.count - 1);
     return std::all_of(piece.offsets, piece.offsets + piece.label.count, has);
-  }
-
-  void append_within(const Operation& operation, const Piece& piece) {
-    const std::size_t bytes = operation.state_bytes();
-    if (piece.is_dense())
-      return operation.combine(states_.data() + (piece.label.first - label_.first) * bytes,
-                               piece.states, piece.label.count);
-    for (std::int32_t done = 0; done < piece.label.count; done += kBatch) {
-      const std::int32_t count = std::min(kBatch, piece.label.count - done);
-      for (std::int32_t i = 0; i < count; ++i) slots_[i] = piece.offsets[done + i] - label_.first;
-      operation.reducer->combine_at(operation.context, states_.data(), slots_,
-                                    piece.states + done * bytes, count);
-    }
   }
 
   /// Sorts a batch into new keys and known ones. There is no branch, for it could not be predicted.
@@ -118,13 +125,29 @@ Merger::~Merger() = default;
 
 Piece Merger::merge(const Operation& operation, std::span<const Piece> pieces) {
   if (pieces.size() == 1) return pieces.front();
-  fill(operation, pieces, 0);
-  return accumulators_.front()->piece();
+  if (operation.plan->exact) {
+    at(0).load(operation, pieces.front());
+    for (const Piece& piece : pieces.subspan(1)) at(0).append(operation, piece);
+  } else {
+    fill(operation, pieces, 0);
+  }
+  return at(0).piece();
+}
+
+Piece Merger::merge_into_all(const Operation& operation, std::span<const Piece> pieces,
+                             std::int32_t keys) {
+  at(0).load_identities(operation, keys);
+  for (const Piece& piece : pieces) at(0).append_within(operation, piece);
+  return at(0).piece();
+}
+
+Merger::Accumulator& Merger::at(std::size_t depth) {
+  if (accumulators_.size() == depth) accumulators_.push_back(std::make_unique<Accumulator>());
+  return *accumulators_[depth];
 }
 
 void Merger::fill(const Operation& operation, std::span<const Piece> pieces, std::size_t depth) {
-  if (accumulators_.size() == depth) accumulators_.push_back(std::make_unique<Accumulator>());
-  Accumulator& accumulator = *accumulators_[depth];
+  Accumulator& accumulator = at(depth);
   if (pieces.size() == 1) return accumulator.load(operation, pieces.front());
 
   // The smallest node that has them all divides them by the highest bit in which they differ.
@@ -136,7 +159,7 @@ void Merger::fill(const Operation& operation, std::span<const Piece> pieces, std
   fill(operation, {pieces.begin(), middle}, depth);
   if (right.size() == 1) return accumulator.append(operation, right.front());
   fill(operation, right, depth + 1);
-  accumulator.append(operation, accumulators_[depth + 1]->piece());
+  accumulator.append(operation, at(depth + 1).piece());
 }
 
 }  // namespace tessel::reductions

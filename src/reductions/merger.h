@@ -19,10 +19,14 @@ class Merger {
   /// `pieces` are all that some node of the tree has, in ascending order of source. The result
   /// lasts until the next call, unless there was only one.
   Piece merge(const Operation& operation, std::span<const Piece> pieces);
+  /// For an exact reduction, which may take them in any order: gives all of a bin's `keys` a state.
+  Piece merge_into_all(const Operation& operation, std::span<const Piece> pieces,
+                       std::int32_t keys);
 
  private:
   class Accumulator;
 
+  Accumulator& at(std::size_t depth);
   /// Leaves the result in the accumulator for `depth`, and uses those deeper.
   void fill(const Operation& operation, std::span<const Piece> pieces, std::size_t depth);
 

@@ -17,7 +17,7 @@ class alignas(kApart) BufferList {
  public:
   void push(std::byte* base, BufferHeader* buffer) {
     const std::uint64_t offset = reinterpret_cast<std::byte*>(buffer) - base;
-    buffer->next = newest_.load(std::memory_order_relaxed);
+    buffer->next = 0;  // A wrong guess still wins the line, where a load would only share it.
     while (!newest_.compare_exchange_weak(buffer->next, offset)) {
     }
   }

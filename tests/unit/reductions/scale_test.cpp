@@ -53,7 +53,7 @@ const kernel::Reducer kCount{
 /// Every worker counts the keys 0 <= key < touched. Returns the bytes that this one received.
 int64_t count_keys(Team& team, int64_t touched) {
   const int64_t before = team.endpoint().counters().received_bytes;
-  const plan::Reduction plan{.state_bytes = 8, .result_bytes = 8};
+  const plan::Reduction plan{.state_bytes = 8, .result_bytes = 8, .exact = touched == 1};
   const Context context{};
   const auto layout = std::make_shared<arrays::Layout>(
       arrays::Layout::balanced(arrays::Region::of({kBuckets}), team.tiles()));
