@@ -58,11 +58,9 @@ class Keeper {
   void start() {
     const Machines& machines = request_.machines;
     const bool attaching = live_status(record_).has_value();
-    reception_.emplace(request_, attaching);
-    client_.emplace(loop_,
-                    node::ClientOptions{record_.directory(), machines.interface,
-                                        net::PortRange::parse(machines.ports), synced_lines_},
-                    submission_of(request_, reception_->submitter()), handlers());
+    reception_.emplace(request_);
+    client_.emplace(loop_, client_options(), submission_of(request_, reception_->submitter()),
+                    handlers());
     if (attaching) {
       notice("attached to the running job");
       revive();
@@ -75,6 +73,14 @@ class Keeper {
     if (request_.saves()) record_.sync();  // While the nodes start. They get no job before it ends.
     timers_ = {loop_.every(100ms, [this] { obey(); }), loop_.every(1s, [this] { sync_log(); }),
                loop_.every(500ms, [this] { leave_if_useless(); })};
+  }
+
+  node::ClientOptions client_options() const {
+    const Machines& machines = request_.machines;
+    const bool lasting = machines.launcher != Launcher::simulated;
+    return {record_.directory(), machines.interface,
+            lasting ? lasting_port(request_, "client") : net::PortRange::parse(machines.ports),
+            synced_lines_, lasting};
   }
 
   /// Running the command again resumes a job whose pause has lasted too long, so it should do as

@@ -8,27 +8,26 @@ namespace tessel::launch {
 
 namespace fs = std::filesystem;
 
-Reception::Reception(const Request& request, bool attaching) {
-  const Machines& machines = request.machines;
-  if (machines.launcher == Launcher::simulated) return;
-
-  const node::JobDirectory directory(request.job_directory);
-  const std::string host = net::own_host(machines.interface);
-  const fs::path port_file = request.job_directory / "output.port";
+net::PortRange lasting_port(const Request& request, const std::string& purpose) {
+  const std::string host = net::own_host(request.machines.interface);
+  const net::PortRange allowed = net::PortRange::parse(request.machines.ports);
+  const fs::path file = request.job_directory / (purpose + ".port");
   std::uint16_t port = 0;
-  if (attaching && std::ifstream(port_file) >> port) {
-    try {
-      receiver_.emplace(directory.credentials(), host, net::PortRange{port, port});
-    } catch (const WorldError&) {
-      // It is taken. If the job needs it, the job will say so.
-    }
-  } else {
-    const net::PortRange allowed = net::PortRange::parse(machines.ports);
+  std::ifstream(file) >> port;
+  const bool is_allowed = allowed.first == 0 || (allowed.first <= port && port <= allowed.last);
+  if (port == 0 || !is_allowed || !net::is_free({host, port})) {
     port = net::free_port(host, allowed);
-    receiver_.emplace(directory.credentials(), host, net::PortRange{port, port});
-    write_file_atomically(port_file, std::to_string(port), Durability::cached);
+    write_file_atomically(file, std::to_string(port));
   }
-  submitter_ = {.address = net::Address{host, port}.text(),
+  return {port, port};
+}
+
+Reception::Reception(const Request& request) {
+  if (request.machines.launcher == Launcher::simulated) return;
+  const node::JobDirectory directory(request.job_directory);
+  receiver_.emplace(directory.credentials(), net::own_host(request.machines.interface),
+                    lasting_port(request, "output"));
+  submitter_ = {.address = receiver_->address().text(),
                 .sign = request.job.output_directory + "/.tessel-" + directory.job_name()};
   std::error_code ignored;  // A program that writes nothing needs no directory to write in.
   fs::create_directories(request.job.output_directory, ignored);

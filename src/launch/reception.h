@@ -1,3 +1,4 @@
+// Where the machines of a job find the submitter.
 #pragma once
 
 #include "launch/request.h"
@@ -5,11 +6,14 @@
 
 namespace tessel::launch {
 
+/// The port that the job's keepers use for `purpose`. It stays the same while it is free, because
+/// machines that share no directory with this one cannot be told of another.
+net::PortRange lasting_port(const Request& request, const std::string& purpose);
+
 /// Makes sure that a job's outputs reach this machine, for as long as it lives.
 class Reception {
  public:
-  /// A job that is already running was told an address, so `attaching` listens there again.
-  Reception(const Request& request, bool attaching);
+  explicit Reception(const Request& request);
   ~Reception();
 
   const job::Submitter& submitter() const { return submitter_; }

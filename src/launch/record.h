@@ -8,7 +8,7 @@
 //   events.jsonl   the events of all runs
 //   state.json     how far the latest run has come
 //   summary.json   the figures of a finished job
-//   output.port    where the keeper takes outputs from machines that share no directory
+//   *.port         see reception.h
 //   nodes/         what the nodes and their launchers wrote to standard error
 //   lock           see below
 //   order.*        an order for the keeper, from any machine that shares the directory

@@ -153,6 +153,12 @@ std::string host_name() {
   return name;
 }
 
+bool is_free(const Address& address) try {
+  return bool(listen_on(address.host, {address.port, address.port}));
+} catch (const WorldError&) {
+  return false;
+}
+
 std::uint16_t free_port(const std::string& host, PortRange ports) {
   constexpr PortRange below_ephemeral{10000, 32000};
   for (int attempt = 0; attempt < 200; ++attempt) {

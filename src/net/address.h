@@ -39,6 +39,8 @@ std::string interface_of(const std::string& host);
 
 std::string host_name();
 
+bool is_free(const Address& address);
+
 /// A port that is free just now, for a program that cannot be handed an open socket. It is not
 /// one that the kernel would give to an outgoing connection meanwhile.
 std::uint16_t free_port(const std::string& host, PortRange ports);

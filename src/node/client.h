@@ -35,6 +35,9 @@ struct ClientOptions {
   std::string interface;                // As for net::own_host.
   net::PortRange ports;
   std::int64_t logged_lines = 0;  // How many printed lines the job's log already holds.
+  /// Takes the name of any earlier client on the same port, so that old copies of `addresses/`
+  /// still lead to it. No promise rests on which client is which.
+  bool lasting = false;
 };
 
 /// Attaches to the job if it is running, and otherwise hands it to the nodes, which may be started

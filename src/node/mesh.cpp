@@ -10,7 +10,7 @@ constexpr std::size_t addresses_per_look = 8;
 }  // namespace
 
 Mesh::Mesh(net::Loop& loop, const JobDirectory& directory, const std::string& host,
-           net::PortRange ports, Handlers handlers)
+           net::PortRange ports, Handlers handlers, const std::string& nonce)
     : loop_(loop),
       directory_(directory),
       handlers_(std::move(handlers)),
@@ -20,7 +20,7 @@ Mesh::Mesh(net::Loop& loop, const JobDirectory& directory, const std::string& ho
   if (!host.empty()) {
     listener_.emplace(loop, security_, host, ports, [this](auto made) { accept(std::move(made)); });
   }
-  self_ = (listener_ ? listener_->address().text() : "") + "/" + unique_suffix();
+  self_ = (listener_ ? listener_->address().text() : "") + "/" + nonce;
 }
 
 void Mesh::send(const protocol::Peer& to, protocol::Message message) {

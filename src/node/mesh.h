@@ -25,7 +25,7 @@ class Mesh final : public protocol::Post {
 
   /// With an empty `host` it does not listen, so it hears only from those whom it has called.
   Mesh(net::Loop& loop, const JobDirectory& directory, const std::string& host,
-       net::PortRange ports, Handlers handlers);
+       net::PortRange ports, Handlers handlers, const std::string& nonce = unique_suffix());
 
   const protocol::Peer& self() const { return self_; }
 

@@ -125,15 +125,24 @@ def test_a_changed_input_is_refused(tessel, tmp_path, directory, named):
     assert named in tessel(*command, directory, status=75, timeout=60).stderr
 
 
-def test_nodes_may_be_started_by_anyone_from_a_copy_of_the_keys(tessel, persistent, tmp_path):
-    run = tessel.start(*persistent.command("-n", 4, "--machines", 2, "--interface", "lo", pause=0))
+def test_nodes_may_be_started_by_anyone_from_a_copy_that_lasts(tessel, persistent, tmp_path):
+    def start_nodes():
+        options = ["--scratch", "scratch/%n", "--simulated", "--interface", "lo"]
+        return [tessel.start("node", "--join", name, "--name", name, *options) for name in "ab"]
+
+    command = persistent.command("-n", 4, "--machines", 2, "--interface", "lo")
+    run = tessel.start(*command)
     wait_until(lambda: "tessel node --join" in run.stderr, "the invitation")
     for name in "ab":
         for part in "keys", "addresses":
             shutil.copytree(tmp_path / "job" / part, tmp_path / name / part)
-    options = ["--scratch", "scratch/%n", "--simulated", "--interface", "lo"]
-    nodes = [tessel.start("node", "--join", name, "--name", name, *options) for name in "ab"]
-    persistent.check(run.wait())
+    start_nodes()
+    persistent.wait_for_checkpoint(run)
+
+    tessel.kill_all()
+    nodes = start_nodes()
+    persistent.check(tessel(*command))
+    assert events_in(persistent.events, "resumed")[-1]["iteration"] > 0
     for node in nodes:
         node.wait()
 
