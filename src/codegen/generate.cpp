@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "codegen/operands.h"
 #include "codegen/reducers.h"
 #include "codegen/sweeps.h"
 #include "ir/expressions.h"
@@ -143,6 +144,23 @@ class PlanWriter {
       if (const Span span = program_.reductions[id].span;
           !program_.source.sources[span.file].library)
         spans.push_back(span);
+  }
+
+  plan::Pattern pattern(const Pattern& source, int rank) const {
+    plan::Pattern out{plan::Pattern::Kind(source.kind)};
+    if (source.kind == Pattern::Kind::nonzero) out.leaf = access_of(writer_, source.leaf, rank);
+    for (const Pattern& part : source.parts) out.parts.push_back(pattern(part, rank));
+    return out;
+  }
+  void write(const TestPattern& test) {
+    const int rank = test.region.rank();
+    add(plan::TestPattern{writer_.slot(test.region.variable), rank, pattern(test.pattern, rank),
+                          writer_.slot(test.result)});
+  }
+  void write(const ListPattern& list) {
+    const int rank = list.region.rank();
+    add(plan::ListPattern{writer_.slot(list.region.variable), rank, pattern(list.pattern, rank),
+                          writer_.slot(list.entries), list.indices, list.values});
   }
 
   plan::Text text(const tree::Text& pieces) const {

@@ -81,14 +81,14 @@ Operands::Reference Operands::find(const Expr& element) const {
   return use->reference;
 }
 
-plan::Access Operands::access(const Expr& element) const {
+plan::Access access_of(const Writer& writer, const Expr& element, int sweep_rank) {
   auto integer = [&](const Term& term) {
     plan::Integer result{term.constant};
-    if (term.rest) result.slot = writer_.slot(VariableId(term.rest->id));
+    if (term.rest) result.slot = writer.slot(VariableId(term.rest->id));
     return result;
   };
   plan::Access access{array_of(element)};
-  for (const Affine& affine : subscripts_of(writer_.program, element, sweep_.region.rank())) {
+  for (const Affine& affine : subscripts_of(writer.program, element, sweep_rank)) {
     plan::Subscript& subscript = access.subscripts.emplace_back(integer(affine.offset));
     for (const Term& factor : affine.factors) subscript.factors.push_back(integer(factor));
   }

@@ -4,6 +4,8 @@
 
 namespace tessel::codegen {
 
+plan::Access access_of(const Writer& writer, const Expr& element, int sweep_rank);
+
 /// Sorts the elements that a sweep names into the plan's operands. Those that differ only by a
 /// small constant along the last dimension share one, which spares the kernel a pointer each.
 class Operands {
@@ -17,7 +19,9 @@ class Operands {
   Reference find(const Expr& element) const;
 
   const std::vector<plan::Operand>& list() const { return operands_; }
-  plan::Access access(const Expr& element) const;
+  plan::Access access(const Expr& element) const {
+    return access_of(writer_, element, sweep_.region.rank());
+  }
 
   /// The step along the sweep's last dimension, if it is known before the program runs.
   std::optional<std::int64_t> known_step(std::uint32_t operand) const;

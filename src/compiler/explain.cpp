@@ -19,13 +19,21 @@ struct TripCost {
   int rounds = 0, passes = 0;
 };
 
+/// The blocks inside a statement, but only one of two branches that mean the same.
+std::vector<const Block*> distinct_blocks(const Statement& statement) {
+  const auto* branch = statement.as<If>();
+  if (!branch || branch->asks == If::Asks::the_program) return blocks_of(statement);
+  return {branch->asks == If::Asks::if_listable ? &branch->then : &branch->otherwise};
+}
+
 /// Of a trip on which no conditional statement runs. Inner loops count once.
 void add_cost(const Block& block, TripCost& cost) {
   for (const Statement& statement : block) {
     cost.rounds += statement.as<Round>() || statement.as<Deliver>() || statement.as<Scan>();
     cost.passes += statement.as<Sweep>() != nullptr;
-    if (!statement.as<If>())
-      for (const Block* inner : blocks_of(statement)) add_cost(*inner, cost);
+    const auto* branch = statement.as<If>();
+    if (!branch || branch->asks != If::Asks::the_program)
+      for (const Block* inner : distinct_blocks(statement)) add_cost(*inner, cost);
   }
 }
 
@@ -33,6 +41,18 @@ TripCost cost_of(const Repeat& loop) {
   TripCost cost;
   add_cost(loop.body, cost);
   return cost;
+}
+
+void list_loops(const Program& program, const Block& block, nlohmann::json& loops) {
+  for (const Statement& statement : block) {
+    if (const auto* loop = statement.as<Repeat>(); loop && loop->iterate) {
+      const TripCost cost = cost_of(*loop);
+      loops.push_back({{"line", line_of(program.source.sources, statement.span)},
+                       {"rounds", cost.rounds},
+                       {"passes", cost.passes}});
+    }
+    for (const Block* inner : distinct_blocks(statement)) list_loops(program, *inner, loops);
+  }
 }
 
 std::string counted(std::size_t count, const char* one, const char* many) {
@@ -106,6 +126,15 @@ class Explainer {
     if (has_flat_state(program_.source, reduction)) return "in lanes that keep index order";
     return sifting_test(reduction) ? "skipping vectors that fail its test"
                                    : "one element at a time";
+  }
+
+  std::string describe(const Pattern& pattern) const {
+    if (pattern.kind == Pattern::Kind::nonzero) return name(array_of(pattern.leaf)) + " is nonzero";
+    std::vector<std::string> parts;
+    for (const Pattern& part : pattern.parts) parts.push_back(describe(part));
+    if (parts.empty()) return "nothing is";
+    return fmt::format("({})",
+                       fmt::join(parts, pattern.kind == Pattern::Kind::both ? " and " : " or "));
   }
 
   std::string describe(const Task& task) const {
@@ -182,7 +211,10 @@ class Explainer {
         statement.node, [&](const Sweep& s) { describe(s, statement.span); },
         [&](const Scope& s) { describe(s.body); },
         [&](const If& s) {
-          nested(statement.span, "if", s.then), nested(statement.span, "else", s.otherwise);
+          static const char* const kQuestions[] = {"if", "if its operands are stored sparsely",
+                                                   "if an input is sparse"};
+          nested(statement.span, kQuestions[int(s.asks)], s.then);
+          nested(statement.span, "else", s.otherwise);
         },
         [&](const Repeat& s) {
           const TripCost cost = cost_of(s);
@@ -210,6 +242,10 @@ class Explainer {
           tell("swap the storage of " + name(s.first) + " and " + name(s.second));
         },
         [&](const Call& s) { tell("call `" + program_.procedures[s.procedure].name + "`"); },
+        [&](const ListPattern& s) {
+          tell("list where " + describe(s.pattern) +
+               (statement.remark.empty() ? "" : "; " + statement.remark));
+        },
         [&](const Read& s) { tell("read " + name(s.array)); },
         [&](const Write& s) { tell("write " + name(s.array)); },
         [&](const Iteration& s) {
@@ -233,14 +269,7 @@ std::string explain(const Compiled& compiled) { return Explainer(compiled.progra
 std::string explain_json(const Compiled& compiled) {
   const Program& program = compiled.program;
   auto loops = nlohmann::json::array();
-  for_each_statement(program, [&](const Statement& statement) {
-    const auto* loop = statement.as<Repeat>();
-    if (!loop || !loop->iterate) return;
-    const TripCost cost = cost_of(*loop);
-    loops.push_back({{"line", line_of(program.source.sources, statement.span)},
-                     {"rounds", cost.rounds},
-                     {"passes", cost.passes}});
-  });
+  for (const Procedure& procedure : program.procedures) list_loops(program, procedure.body, loops);
   TripCost whole;
   add_cost(program.procedures[kMain].body, whole);
   return nlohmann::json{{"loops", loops}, {"rounds", whole.rounds}, {"passes", whole.passes}}.dump(

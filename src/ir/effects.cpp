@@ -245,6 +245,11 @@ Effects EffectAnalysis::of(const Statement& statement) {
     for (const tree::TextPiece& piece : pieces)
       if (piece.value) add(effects, *piece.value);
   };
+  auto pattern = [&](const auto& step) {
+    effects.variables.read.insert(step.region.variable);
+    step.pattern.for_each_leaf([&](const Expr& leaf) { add(effects, leaf); });
+    for (VariableId index : program_.indices) forget(effects, index);
+  };
   match(
       statement.node, [&](const Scalar& s) { effects = of(s.code); },
       [&](const If& s) { effects.variables.read.insert(s.condition); }, [](const Repeat&) {},
@@ -286,6 +291,13 @@ Effects EffectAnalysis::of(const Statement& statement) {
       },
       [&](const Gather& s) { reads(s.source, s.positions), writes(s.target); },
       [&](const Scatter& s) { reads(s.values, s.positions), writes(s.target); },
+      [&](const TestPattern& s) { pattern(s), effects.variables.written.insert(s.result); },
+      [&](const ListPattern& s) {
+        pattern(s), effects.variables.written.insert(s.entries);
+        for (ArrayId array : s.indices) writes(array);
+        if (s.values) writes(*s.values);
+      },
+      [&](const Clear& s) { writes(s.array); },
       [&](const Multiply& s) {
         add_product(effects, s.product);
         effects.vectors.read.insert(s.product);

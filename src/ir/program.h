@@ -109,6 +109,9 @@ struct Scalar {
 struct If {
   VariableId condition;
   Block then, otherwise;
+  /// In the last two, both branches mean the same, and `then` is the one for sparse arrays.
+  enum class Asks { the_program, if_listable, if_inputs_are_sparse };
+  Asks asks = Asks::the_program;
 };
 /// Runs until something exits a scope around it.
 struct Repeat {
@@ -150,7 +153,23 @@ struct Write {
   tree::File file;
 };
 
+// See plan/query.h. The leaves are elements, as in a sweep over the region.
+using Pattern = plan::PatternOf<Expr>;
+struct TestPattern {
+  Region region;
+  Pattern pattern;
+  VariableId result;
+};
+struct ListPattern {
+  Region region;
+  Pattern pattern;
+  VariableId entries;
+  std::vector<ArrayId> indices;
+  std::optional<ArrayId> values;
+};
+
 using plan::Alias;
+using plan::Clear;
 using plan::Deliver;
 using plan::Gather;
 using plan::Iteration;
@@ -166,7 +185,7 @@ using plan::Swap;
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
                Swap, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter, Multiply, Print, Fail,
-               Measure, Read, Write>
+               Measure, Read, Write, TestPattern, ListPattern, Clear>
       node;
   Span span;
   std::string remark;  // Why a pass left it so, for `tessel explain`.

@@ -44,13 +44,15 @@ Block Builder::collect(const std::function<void()>& build) {
   return block;
 }
 
+void Builder::use_sweep_indices(const Space& space, Expr& expr) const {
+  rewrite(expr, [&](Expr& part) {
+    for (std::size_t d = 0; d < space.indices.size(); ++d)
+      if (is_variable(part, space.indices[d])) part.id = program.indices[d].value;
+  });
+}
+
 void Builder::emit_sweep(const Space& space, Task task, std::optional<Expr> anchor, bool ordered) {
-  auto rename = [&](Expr& expr) {
-    rewrite(expr, [&](Expr& part) {
-      for (std::size_t d = 0; d < space.indices.size(); ++d)
-        if (is_variable(part, space.indices[d])) part.id = program.indices[d].value;
-    });
-  };
+  auto rename = [&](Expr& expr) { use_sweep_indices(space, expr); };
   if (task.mask && constant_of(*task.mask) == 1) task.mask.reset();
   for (Expr* value : values_of(task)) rename(*value);
   if (auto* store = std::get_if<Store>(&task.work)) rename(store->target);
@@ -149,10 +151,12 @@ Region Builder::product(const std::vector<std::pair<Region, int>>& dimensions) {
   return region(apply(Op::product, Type::region(axes.size()), ranges));
 }
 
-Region Builder::unknown_region(int rank) {
+Region Builder::unknown_region(int rank, bool unit_strides) {
   const VariableId variable = new_variable("", Type::region(rank));
   constants_.insert(variable);
-  return {variable, axes_of(read(variable))};
+  Axes axes = axes_of(read(variable));
+  for (Axis& axis : axes) axis.unit_stride |= unit_strides;
+  return {variable, regions_[variable] = axes};
 }
 
 ArrayId Builder::new_array(Array array) {

@@ -24,8 +24,8 @@ class Builder {
   explicit Builder(tree::Program source);
 
   template <class Node>
-  void emit(Node node) {
-    block_->push_back({std::move(node), span});
+  void emit(Node node, std::string remark = "") {
+    block_->push_back({std::move(node), span, std::move(remark)});
   }
   void append(Block block) { std::ranges::move(block, std::back_inserter(*block_)); }
   /// The statements that `build` emits.
@@ -34,6 +34,8 @@ class Builder {
   /// Emits a sweep of one task, putting the sweep's own indices in place of the space's.
   void emit_sweep(const Space& space, Task task, std::optional<Expr> anchor = {},
                   bool ordered = false);
+
+  void use_sweep_indices(const Space& space, Expr& expr) const;
 
   /// A variable that is not in the frame: an index, or a local of scalar code.
   VariableId new_local(std::string name, Type type);
@@ -52,7 +54,7 @@ class Builder {
   /// The product of some dimensions of some regions.
   Region product(const std::vector<std::pair<Region, int>>& dimensions);
   /// A region that a call or a return will assign, and about which nothing is known.
-  Region unknown_region(int rank);
+  Region unknown_region(int rank, bool unit_strides = false);
 
   ArrayId new_array(Array array);
   /// Emits the declaration of an array without a border.
@@ -62,6 +64,13 @@ class Builder {
   /// Emits a new array over the space, and a sweep that stores `value` wherever `mask` holds.
   ArrayId materialise(std::string name, const Space& space, Expr value,
                       std::optional<Expr> mask = {});
+
+  /// Whether statements over the array are worth emitting as queries too.
+  bool may_be_sparse(ArrayId array) const {
+    return program.arrays[array].info.storage == Storage::sparse || sparse_.contains(array);
+  }
+  void note_sparse(ArrayId array) { sparse_.insert(array); }
+  void forget_sparse(ArrayId array) { sparse_.erase(array); }
 
   /// Ends the compilation with a diagnostic.
   [[noreturn]] void refuse(Span at, std::string code, std::string message, std::string help) const;
@@ -75,6 +84,7 @@ class Builder {
 
   Block* block_ = nullptr;
   std::set<VariableId> constants_;
+  std::set<ArrayId> sparse_;
   std::map<VariableId, Axes> regions_;
   std::map<VariableId, Expr> definitions_;
   std::vector<std::pair<Expr, Axes>> region_values_;

@@ -222,6 +222,11 @@ tree::ReductionId declare_pick(Builder& builder, const Type& type) {
 Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site) {
   if (auto product = lower_product(builder, expr, site)) return std::move(*product);
   if (auto window = lower_window(builder, expr, site)) return std::move(*window);
+  if (auto query = lower_reduce_query(builder, expr, site)) return std::move(*query);
+  return lower_dense_reduce(builder, expr, site);
+}
+
+Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site) {
   return ReduceLowering(builder, expr, site).run();
 }
 

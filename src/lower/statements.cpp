@@ -14,7 +14,7 @@ StatementLowering::StatementLowering(const tree::Program& source)
 
 Program StatementLowering::run() && {
   Block body = builder_.collect([&] {
-    lower(source_.main);
+    lower_main();
     builder_.emit(Return{});
   });
   builder_.program.procedures[kMain].body = std::move(body);
@@ -145,9 +145,13 @@ void StatementLowering::lower(const tree::Declare& declare) {
       std::ranges::find(source_.parameters, declare.variable, &tree::Parameter::variable);
   if (parameter != source_.parameters.end()) {
     const tree::Variable& declared = source_.variables[declare.variable];
-    const VariableId given = builder_.new_variable(declared.name, declared.type);
-    const VariableId is_set = builder_.new_variable("", Type::boolean());
-    builder_.program.parameters.push_back({*parameter, given, is_set});
+    auto& known = builder_.program.parameters;
+    auto entry = std::ranges::find(known, declare.variable,
+                                   [](const Parameter& p) { return p.declared.variable; });
+    if (entry == known.end())
+      entry = known.insert(entry, {*parameter, builder_.new_variable(declared.name, declared.type),
+                                   builder_.new_variable("", Type::boolean())});
+    const VariableId given = entry->given, is_set = entry->is_set;
     initial =
         select(builder_.read(is_set), builder_.read(given), initial.value_or(zero(declared.type)));
   }
@@ -164,6 +168,7 @@ void StatementLowering::lower(const tree::DeclareArray& declare) {
   declared.border = integer(int(declare.border));
   declared.border_value = border_value;
   builder_.emit(Declare{id});
+  if (source_.arrays[declare.array].storage == Storage::sparse) builder_.emit(Clear{id});
 }
 
 void StatementLowering::lower(const tree::Parallel& parallel) {

@@ -55,6 +55,9 @@ class StatementLowering {
   void exit_unless(Expr condition, Label label);
   void scope(Label label, const std::function<void()>& build);
 
+  // main_program.cpp
+  void lower_main();
+
   // calls.cpp
   void lower(const tree::Call& call);
   void lower(const tree::Return& result);

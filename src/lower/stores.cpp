@@ -33,14 +33,16 @@ Expr position_stored(const Builder& builder, const Expr& target) {
                           target.span);
 }
 
-void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& site) {
+void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& site,
+                  Scattering how) {
   const std::string name = builder.program.arrays[array_of(target)].info.name;
   const ArrayId positions =
       builder.materialise("the subscripts of " + name, site.space,
                           select(site.guard, position_stored(builder, target), integer(-1)));
   const ArrayId values =
       builder.materialise("the values stored in " + name, site.space, std::move(value), site.guard);
-  builder.emit(Scatter{values, positions, array_of(target)});
+  if (how != Scattering::store) builder.emit(Clear{array_of(target)});
+  builder.emit(Scatter{values, positions, array_of(target), how == Scattering::add_to_zeros});
 }
 
 void emit_in_place(Builder& builder, const Expr& target, Expr value, Site site) {
@@ -72,7 +74,15 @@ void emit_in_place(Builder& builder, const Expr& target, Expr value, Site site) 
 
 }  // namespace
 
-void lower_parallel(Builder& builder, const tree::Domain& domain, Expr target, Expr value) {
+void lower_scatter(Builder& builder, const tree::Domain& domain, Expr target, Expr value,
+                   Scattering how) {
+  const Site site = masked(builder, {lower_space(builder, domain)}, domain);
+  for (Expr& subscript : target.operands)
+    subscript = lower_value(builder, std::move(subscript), site);
+  emit_scatter(builder, target, lower_value(builder, std::move(value), site), site, how);
+}
+
+void lower_dense_parallel(Builder& builder, const tree::Domain& domain, Expr target, Expr value) {
   const Site site = masked(builder, {lower_space(builder, domain)}, domain);
   for (Expr& subscript : target.operands) {
     // A subscript that is the same for every index is read once, and then the store is affine.
@@ -83,7 +93,7 @@ void lower_parallel(Builder& builder, const tree::Domain& domain, Expr target, E
   if (is_one_to_one(target, domain) && normalise_subscripts(builder, target, site))
     emit_in_place(builder, target, std::move(value), site);
   else
-    emit_scatter(builder, target, std::move(value), site);
+    emit_scatter(builder, target, std::move(value), site, Scattering::store);
 }
 
 }  // namespace tessel::lower

@@ -41,11 +41,27 @@ Expr checked_position(const Builder& builder, const Region& region,
 
 // stores.cpp
 
-void lower_parallel(Builder& builder, const tree::Domain& domain, Expr target, Expr value);
+void lower_dense_parallel(Builder& builder, const tree::Domain& domain, Expr target, Expr value);
+
+enum class Scattering {
+  store,
+  store_in_zeros,  // Once all is read, the target is cleared and becomes sparse.
+  add_to_zeros,
+};
+void lower_scatter(Builder& builder, const tree::Domain& domain, Expr target, Expr value,
+                   Scattering how);
+
+// queries.cpp
+
+void lower_parallel(Builder& builder, tree::Domain domain, Expr target, Expr value);
+
+/// If the reduction need only visit the nonzeros of some arrays, emits it so.
+std::optional<Expr> lower_reduce_query(Builder& builder, const Expr& expr, const Site& site);
 
 // reductions.cpp
 
 Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site);
+Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site);
 
 /// Gives every process the value of one element, in a round that it can share with reductions.
 Expr lower_single_element(Builder& builder, Expr element);

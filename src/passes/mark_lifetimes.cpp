@@ -15,6 +15,8 @@ void release_after_last_use(const Program& program, Block& block) {
     if (const auto* declare = block[i].as<Declare>()) last_use[declare->array] = i;
     if (const auto* call = block[i].as<Call>(); call && call->result) last_use[*call->result] = i;
     const Effects effects = analysis.of(block[i]);
+    if (block[i].as<ListPattern>())
+      for (ArrayId array : effects.arrays.written) last_use[array] = i;
     for (auto& [array, last] : last_use)
       if (effects.arrays.has(array)) last = i;
   }

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "plan/query.h"
 #include "plan/sweep.h"
 #include "types/type.h"
 
@@ -27,6 +28,7 @@ struct Array {
   Span span;
   /// If its region has no layout yet, one whose tiles follow row-major order will serve best.
   bool prefers_order = false;
+  bool is_queried = false;  // It is a leaf of some Pattern.
 };
 
 /// One use of a declared reduction. Its kernel::Reducer finds its parameters in the frame.
@@ -180,6 +182,7 @@ struct Gather {
 /// Of colliding stores the last in row-major order of i wins.
 struct Scatter {
   ArrayId values, positions, target;
+  bool adds = false;  // Colliding stores add up instead. Only just after a Clear of the target.
 };
 
 /// Starts a product whose vector has been fed. The first sweep that emits it waits for it.
@@ -213,7 +216,7 @@ struct Write {
 struct Step {
   std::variant<Scalars, Jump, JumpUnless, Call, Return, Iteration, Declare, Release, Alias, Swap,
                Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter, Multiply, Print, Fail,
-               Measure, Read, Write>
+               Measure, Read, Write, TestPattern, ListPattern, Clear>
       action;
   std::vector<Span> spans;  // The statements whose work it does.
 };

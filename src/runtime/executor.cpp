@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "reductions/scan.h"
 #include "runtime/file_steps.h"
+#include "runtime/query_steps.h"
 #include "runtime/snapshot.h"
 #include "runtime/survey.h"
 
@@ -174,10 +175,12 @@ void Executor::execute(const plan::Scan& scan) {
 }
 
 void Executor::execute(const plan::Gather& gather) {
+  if (instances_[gather.source].is_sparse()) return gather_sparse(worker_, gather);
   run_indirect(kept_[current_].gather, gather.source, gather.positions, gather.target);
 }
 
 void Executor::execute(const plan::Scatter& scatter) {
+  if (instances_[scatter.target].is_sparse()) return scatter_sparse(worker_, scatter);
   run_indirect(kept_[current_].scatter, scatter.values, scatter.positions, scatter.target);
 }
 
@@ -209,5 +212,8 @@ void Executor::execute(const plan::Fail& fail) {
 void Executor::execute(const plan::Measure& measure) { run_step(worker_, measure); }
 void Executor::execute(const plan::Read& read) { run_step(worker_, read); }
 void Executor::execute(const plan::Write& write) { run_step(worker_, write); }
+void Executor::execute(const plan::TestPattern& test) { run_step(worker_, test); }
+void Executor::execute(const plan::ListPattern& list) { run_step(worker_, list); }
+void Executor::execute(const plan::Clear& clear) { run_step(worker_, clear); }
 
 }  // namespace tessel::runtime

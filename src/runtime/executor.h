@@ -50,6 +50,9 @@ class Executor {
   void execute(const plan::Measure& measure);
   void execute(const plan::Read& read);
   void execute(const plan::Write& write);
+  void execute(const plan::TestPattern& test);
+  void execute(const plan::ListPattern& list);
+  void execute(const plan::Clear& clear);
 
   template <class Indirect>
   void run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from, plan::ArrayId positions,

@@ -75,7 +75,7 @@ files::DraftOptions note_write(Worker& worker, const files::Location& location) 
 /// Other inputs are used as dense arrays anyway, so their zeros are not counted.
 bool may_be_sparse(const plan::Array& array, const files::Location& location) {
   if (array.storage != Storage::automatic) return array.storage == Storage::sparse;
-  return array.is_operator || files::lists_entries(files::format_of(location));
+  return array.is_operator || array.is_queried || files::lists_entries(files::format_of(location));
 }
 
 }  // namespace

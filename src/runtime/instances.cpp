@@ -55,9 +55,12 @@ Instances::Instances(collectives::Team& team, const plan::Plan& plan, Faults& fa
   names_.items.resize(plan.arrays.size());
   for (const plan::Array& array : plan.arrays)
     may_be_sparse_.push_back(array.storage == Storage::sparse || array.is_operator);
-  for (const plan::Step& step : plan.steps)
+  for (const plan::Step& step : plan.steps) {
     if (const auto* read = std::get_if<plan::Read>(&step.action))
       may_be_sparse_[read->array.value] = true;
+    if (const auto* clear = std::get_if<plan::Clear>(&step.action))
+      may_be_sparse_[clear->array.value] = true;
+  }
 }
 
 Instances::~Instances() = default;

@@ -13,7 +13,8 @@ namespace {
 constexpr const char* kKinds[] = {"scalars", "jump",    "branch",  "call",   "return",  "iteration",
                                   "declare", "release", "alias",   "swap",   "sweep",   "halo",
                                   "round",   "deliver", "scan",    "gather", "scatter", "multiply",
-                                  "print",   "fail",    "measure", "read",   "write"};
+                                  "print",   "fail",    "measure", "read",   "write",   "test",
+                                  "list",    "clear"};
 static_assert(std::size(kKinds) == std::variant_size_v<decltype(plan::Step::action)>);
 
 bool reads_a_file(const plan::Step& step) {

@@ -1,0 +1,127 @@
+#include "lower/patterns.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "ir/affine.h"
+#include "ir/effects.h"
+
+namespace tessel::lower {
+namespace {
+
+using Kind = Pattern::Kind;
+
+std::optional<double> real_constant(const Expr& expr) {
+  if (expr.op == Op::convert && !expr.type.is_integer()) return real_constant(expr.operands[0]);
+  if (expr.op != Op::literal || expr.type.kind != Type::Kind::f64) return constant_of(expr);
+  double value;
+  std::memcpy(&value, expr.value.data(), sizeof value);
+  return value;
+}
+
+bool is_leaf(const Builder& builder, const Expr& expr, std::span<const VariableId> indices) {
+  return expr.op == Op::element && builder.may_be_sparse(array_of(expr)) &&
+         std::ranges::all_of(expr.operands, [&](const Expr& subscript) {
+           const auto affine = affine_in(subscript, indices);
+           return affine && affine->dimensions().size() <= 1 &&
+                  !EffectAnalysis(builder.program).of(subscript).can_fail;
+         });
+}
+
+bool keeps_zero(const Expr& builtin) {
+  static const std::set<std::string> kOfOneOperand = {
+      "abs",  "sign", "sqrt", "floor", "ceil", "round", "trunc", "real",  "imag",
+      "conj", "sin",  "tan",  "sinh",  "tanh", "asin",  "atan",  "is_nan"};
+  return kOfOneOperand.contains(builtin.name) ||
+         (builtin.name == "power" && real_constant(builtin.operands[1]) > 0.0);
+}
+
+std::optional<Pattern> combine(Kind kind, Pattern left, Pattern right) {
+  if (left.kind == Kind::nonzero && right.kind == Kind::nonzero && same(left.leaf, right.leaf))
+    return left;
+  return Pattern{kind, {}, {std::move(left), std::move(right)}};
+}
+
+bool is_empty(const Pattern& pattern) {
+  return pattern.kind == Kind::either && pattern.parts.empty();
+}
+
+}  // namespace
+
+std::optional<Pattern> in_both(std::optional<Pattern> left, std::optional<Pattern> right) {
+  // A literal zero is no sparse array: times a NaN, it gives a NaN.
+  if (!left || is_empty(*left)) return right && !is_empty(*right) ? right : std::nullopt;
+  if (!right || is_empty(*right)) return left;
+  return combine(Kind::both, std::move(*left), std::move(*right));
+}
+
+std::optional<Pattern> in_either(std::optional<Pattern> left, std::optional<Pattern> right) {
+  if (!left || !right) return std::nullopt;
+  if (is_empty(*left)) return right;
+  if (is_empty(*right)) return left;
+  return combine(Kind::either, std::move(*left), std::move(*right));
+}
+
+std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
+                                       std::span<const VariableId> indices) {
+  auto of = [&](int i) { return nonzero_pattern(builder, expr.operands[i], indices); };
+  switch (expr.op) {
+    case Op::literal:
+      return expr.value == Bytes(expr.value.size()) ? std::optional(Pattern{}) : std::nullopt;
+    case Op::element:
+      return is_leaf(builder, expr, indices) ? std::optional(Pattern{Kind::nonzero, expr})
+                                             : std::nullopt;
+    case Op::negate:
+    case Op::convert:
+      return of(0);
+    case Op::multiply:
+    case Op::logical_and:
+      return in_both(of(0), of(1));
+    case Op::divide:  // Any other divisor might be zero.
+      return real_constant(expr.operands[1]) > 0.0 ? of(0) : std::nullopt;
+    case Op::less:
+      if (real_constant(expr.operands[0]) >= 0.0) return of(1);
+      if (real_constant(expr.operands[1]) <= 0.0) return of(0);
+      [[fallthrough]];
+    case Op::add:
+    case Op::subtract:
+    case Op::not_equal:
+    case Op::logical_or:
+      return in_either(of(0), of(1));
+    case Op::select: {
+      const auto if_true = of(1);
+      return in_either(if_true && is_empty(*if_true) ? if_true : in_both(of(0), if_true), of(2));
+    }
+    case Op::builtin:
+      if (expr.name == "min" || expr.name == "max" || expr.name == "complex")
+        return in_either(of(0), of(1));
+      return keeps_zero(expr) ? of(0) : std::nullopt;
+    default:
+      return std::nullopt;
+  }
+}
+
+std::optional<Background> background_of(const Builder& builder, const Expr& expr,
+                                        std::span<const VariableId> indices) {
+  if (auto pattern = nonzero_pattern(builder, expr, indices))
+    return Background{std::move(*pattern), zero(expr.type)};
+  Background background{{}, expr};
+  rewrite(background.value, [&](Expr& part) {
+    if (!is_leaf(builder, part, indices)) return;
+    background.pattern = *in_either(background.pattern, Pattern{Kind::nonzero, part});
+    part = zero(part.type);
+  });
+  // It is evaluated once, before anyone knows whether there is a zero.
+  if (uses(background.value, indices) || names_array(background.value) ||
+      EffectAnalysis(builder.program).of(background.value).can_fail)
+    return std::nullopt;
+  return background;
+}
+
+std::vector<const Expr*> leaves_of(const Pattern& pattern) {
+  std::vector<const Expr*> leaves;
+  pattern.for_each_leaf([&](const Expr& leaf) { leaves.push_back(&leaf); });
+  return leaves;
+}
+
+}  // namespace tessel::lower

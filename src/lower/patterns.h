@@ -1,0 +1,27 @@
+// The sparsity predicate: where an expression may be other than zero, judged from what its
+// operations do with a zero. Expressions here are not yet lowered.
+#pragma once
+
+#include "lower/builder.h"
+
+namespace tessel::lower {
+
+/// Outside this pattern the expression is zero or false. Nothing if there is no such pattern.
+std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
+                                       std::span<const VariableId> indices);
+
+/// The pattern of the expression's sparse operands, if outside it the expression has the same value
+/// at every index; and that value.
+struct Background {
+  Pattern pattern;
+  Expr value;
+};
+std::optional<Background> background_of(const Builder& builder, const Expr& expr,
+                                        std::span<const VariableId> indices);
+
+std::optional<Pattern> in_both(std::optional<Pattern> left, std::optional<Pattern> right);
+std::optional<Pattern> in_either(std::optional<Pattern> left, std::optional<Pattern> right);
+
+std::vector<const Expr*> leaves_of(const Pattern& pattern);
+
+}  // namespace tessel::lower

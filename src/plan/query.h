@@ -1,0 +1,56 @@
+// The steps of a query: a statement that runs only where its sparse operands are not zero.
+//
+// A query lists those indices in ordinary arrays of rank 1, and the statement then runs over that
+// list with the sweeps, gathers and keyed reductions that any program uses.
+#pragma once
+
+#include "plan/sweep.h"
+
+namespace tessel::plan {
+
+/// A set of indices, outside which a statement has nothing to do.
+template <class Leaf>
+struct PatternOf {
+  enum class Kind {
+    nonzero,  // Where `leaf` is not zero. Each of its subscripts follows at most one index.
+    both,     // Where all the parts are. It may be taken as just one of them.
+    either,
+  };
+  Kind kind = Kind::either;
+  Leaf leaf{};
+  std::vector<PatternOf> parts;
+
+  template <class Visit>
+  void for_each_leaf(Visit&& visit) const {
+    if (kind == Kind::nonzero) visit(leaf);
+    for (const PatternOf& part : parts) part.for_each_leaf(visit);
+  }
+};
+using Pattern = PatternOf<Access>;
+
+/// Sets the bool `result` to whether the pattern can be listed: whether its arrays are stored
+/// sparsely just now, and are not read outside their regions unless that gives zero.
+struct TestPattern {
+  Slot region;
+  int rank = 0;
+  Pattern pattern;
+  Slot result;
+};
+
+/// Lists the pattern's indices within the region, in row-major order. It sets the region `entries`
+/// to [0..their count], and declares the arrays over it.
+struct ListPattern {
+  Slot region;
+  int rank = 0;
+  Pattern pattern;
+  Slot entries;
+  std::vector<ArrayId> indices;   // One for each dimension.
+  std::optional<ArrayId> values;  // If the pattern is one leaf.
+};
+
+/// Makes an array all zeros, stored sparsely. It stays so until a sweep writes it.
+struct Clear {
+  ArrayId array;
+};
+
+}  // namespace tessel::plan

@@ -1,0 +1,15 @@
+// The steps of queries, and gathers and scatters of arrays that are stored sparsely.
+#pragma once
+
+#include "runtime/worker.h"
+
+namespace tessel::runtime {
+
+void run_step(Worker& worker, const plan::TestPattern& test);
+void run_step(Worker& worker, const plan::ListPattern& list);
+void run_step(Worker& worker, const plan::Clear& clear);
+
+void gather_sparse(Worker& worker, const plan::Gather& gather);
+void scatter_sparse(Worker& worker, const plan::Scatter& scatter);
+
+}  // namespace tessel::runtime

@@ -1,0 +1,148 @@
+"""Statements over sparse arrays, against NumPy on the dense arrays that they mean."""
+
+import numpy as np
+import pytest
+import scipy.sparse as sparse
+
+from support import events_in, files_in
+
+DECLARATIONS = """
+region Rows = [0..41]
+region Columns = [0..67]
+region Few = [0..3]
+input A, B: ANNOTATION [Rows, Columns] f64 border 0
+input C: ANNOTATION [Columns, Rows] f64
+input w: [Rows] f64
+input P: dense [Columns, Few] f64
+var M: [Rows, Columns] f64
+var Square: [Rows, Rows] f64
+var Tall: [Rows, Few] f64
+var by_row: [Rows] f64
+var by_column: [Columns] f64
+
+// Sees every zero, in order; the second also sees where it is.
+reduction digest(x: f64) {
+  state { hash, scale: int }
+  identity { hash = 0; scale = 1 }
+  accumulate { hash = hash * 31 + int(x) + 1; scale *= 31 }
+  combine(right) { hash = hash * right.scale + right.hash; scale *= right.scale }
+  finalize { return f64(hash % 1000003) }
+}
+reduction weigh(x: f64) commutative {
+  state { total: f64 }
+  accumulate { total += (x + 1) * index }
+  combine(right) { total += right.total }
+  finalize { return total }
+}
+"""
+
+
+def digest(values):
+    hashed = 0
+    for value in np.ravel(values):
+        hashed = (hashed * 31 + int(value) + 1 + 2**63) % 2**64 - 2**63
+    return hashed % 1000003
+
+
+# A statement, the array that it sets, and that array's values.
+CASES = {
+    "scaled": ("[i in Rows, j in Columns] M = A * w[i]", "M", "A * w[:, None]"),
+    "sum": ("M = A - 2 * B", "M", "A - 2 * B"),
+    "product": ("M = A * B", "M", "A * B"),
+    "shifted": ("M = A@(1, -2) + abs(B)", "M", "np.pad(A, [(0, 1), (2, 0)])[1:, :-2] + abs(B)"),
+    "transposed": ("[i in Rows, j in Columns] M = C[j, i] + A", "M", "C.T + A"),
+    "masked": ("M = 7; [nonzero(A)] M = B", "M", "np.where(A != 0, B, 7)"),
+    "thresholded": ("M = if A > 3 then A else 0", "M", "np.where(A > 3, A, 0)"),
+    "in part": ("M = A; [i in 5..9, j in Columns] M = B", "M", "np.r_[A[:5], B[5:9], A[9:]]"),
+    "matrices": ("[i in Rows, k in Rows] Square = sum[j in Columns](A[i, j] * C[j, k])", "Square", "A @ C"),
+    "vectors": ("[i in Rows, k in Few] Tall = sum[j in Columns](A[i, j] * P[j, k])", "Tall", "A @ P"),
+    "computed operator": (
+        "[i in Rows, j in Columns] M = A * w[i]\n[j in Columns] by_column = sum[i in Rows](M[i, j] * w[i])",
+        "by_column",
+        "(w * w) @ A",
+    ),
+    "squares": ("[i in Rows] by_row = sum[j in Columns](A[i, j] * A[i, j])", "by_row", "(A * A).sum(1)"),
+    "row minima": ("[i in Rows] by_row = min[j in Columns](abs(A[i, j]))", "by_row", "abs(A).min(1)"),
+    "column means": ("[j in Columns] by_column = mean[i in Rows](A[i, j] + 1)", "by_column", "A.mean(0) + 1"),
+    "first largest": ("[i in Rows] by_row = max_at[j in Columns](-abs(A[i, j])).index", "by_row", "(-abs(A)).argmax(1)"),
+    "least nonzero": (
+        "[i in Rows] by_row = min[j in Columns where A[i, j] != 0](A[i, j])",
+        "by_row",
+        "np.where(A != 0, A, np.inf).min(1)",
+    ),
+    "ordered rows": ("[i in Rows] by_row = digest[j in Columns](A[i, j])", "by_row", "[digest(r) for r in A]"),
+    "ordered columns": (
+        "[j in Columns] by_column = digest[i in Rows](A[i, j] - B[i, j])",
+        "by_column",
+        "[digest(c) for c in (A - B).T]",
+    ),
+    "ordered whole": ("by_row = digest(A)", "by_row", "digest(A)"),
+    "visited": ("by_row = weigh(A)", "by_row", "(A.ravel() + 1) @ np.arange(A.size)"),
+    "counted": ("by_row = count(A == 0) + 1000 * count[nonzero(A)](B == 0)", "by_row",
+                "(A == 0).sum() + 1000 * ((A != 0) & (B == 0)).sum()"),
+    "keyed": ("[Rows] by_row = sum[(i, j) in nonzero(A) per j % 41](A)", "by_row",
+              "np.bincount(np.arange(67) % 41, A.sum(0))"),
+    "gathered": ("[i in Rows] by_row = A[i, (i * i) % 67]", "by_row", "A[np.arange(41), np.arange(41)**2 % 67]"),
+    "changing": ("M = A\niterate k in 0..5 { M = M + f64(k) * B - A }", "M", "10 * B - 4 * A"),
+}
+
+
+def make_inputs(directory, density):
+    random = np.random.default_rng(3)
+    values = {"w": random.integers(-4, 5, 41) * 1.0, "P": random.integers(-4, 5, (67, 3)) * 1.0}
+    for name, array in values.items():
+        np.save(directory / name, array)
+    for name, shape in ("A", (41, 67)), ("B", (41, 67)), ("C", (67, 41)):
+        values[name] = random.integers(-9, 10, shape) * (random.random(shape) < density) * 1.0
+        values[name][7] = density * 100 // 1 > 0  # One row is full.
+    sparse.save_npz(directory / "A.npz", sparse.csr_matrix(values["A"]))
+    sparse.save_npz(directory / "B.npz", sparse.coo_matrix(values["B"]))
+    np.save(directory / "C", values["C"])
+    return values
+
+
+@pytest.mark.parametrize("annotation", ["", "sparse"])
+@pytest.mark.parametrize("case", CASES)
+def test_meaning(tessel, case, annotation):
+    statement, name, meaning = CASES[case]
+    program = tessel.write(DECLARATIONS.replace("ANNOTATION", annotation) + f"{statement}\noutput {name}")
+    if case != "gathered":
+        assert "list where" in tessel("explain", program).stdout
+    for density, layouts in (0.02, [(1, 1), (3, 3), (2, 50)]), (0, [(3, 3)]), (0.6, [(2, 2)]):
+        values = make_inputs(tessel.directory, density)
+        expected = eval(meaning, {"np": np, "digest": digest, **values})
+        for processes, tiles in layouts:
+            tessel("run", program, "-n", processes, "--tiles", tiles, "--output", "out")
+            found = np.load(tessel.directory / "out" / f"{name}.npy")
+            np.testing.assert_allclose(found, np.broadcast_to(expected, found.shape), rtol=1e-13)
+
+
+def test_bits_depend_only_on_the_tiles(tessel):
+    make_inputs(tessel.directory, 0.03)
+    program = tessel.write(DECLARATIONS.replace("ANNOTATION", "") + """
+        [i in Rows, j in Columns] M = A * sin(w[i]) + B / 3
+        [i in Rows, k in Rows] Square = sum[j in Columns](M[i, j] * C[j, k])
+        [j in Columns] by_column = variance[i in Rows](M[i, j]) + norm(Square)
+        output Square, by_column""")
+    for number, options in enumerate([("-n", 1), ("-n", 5), ("-n", 2, "--no-fusion")]):
+        tessel("run", program, "--tiles", 12, "--output", f"out{number}", *options)
+    assert files_in(tessel.directory / "out0") == files_in(tessel.directory / "out1")
+    assert files_in(tessel.directory / "out0") == files_in(tessel.directory / "out2")
+
+
+def test_twenty_billion_cells_take_the_memory_of_their_nonzeros(tessel):
+    program = tessel.write("""
+        region Grid = [0..2000, 0..2500, 0..4000]
+        region Sources = [0..1000]
+        var field, moved: sparse [Grid] f64 border 0
+        [s in Sources] field[2 * s, 7 * s % 2500, 5] = s + 1
+        [s in Sources] field[0, 0, s % 10] += 1
+        moved = field@(0, 0, 1) + 2 * field
+        let both = moved * field
+        print sum(moved), max(both), count(field == 0), min_at(-field).index, mean(field) * size(Grid)
+    """)
+    printed = tessel("run", program, "-n", 3, "--events", "events").stdout.split()
+    where = (1998 * 2500 + 7 * 999 % 2500) * 4000 + 5
+    assert list(map(float, printed)) == pytest.approx(
+        [3 * 501500 - 100, 2e6, 2e10 - 1009, where, 501500], rel=1e-12)
+    assert events_in(tessel.directory / "events")[-1]["peak_memory_bytes"] < 100e6
