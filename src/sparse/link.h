@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -17,27 +18,59 @@ namespace tessel::sparse {
 /// are spread from owners to slots, and partial sums are collected from slots by owners. Only
 /// touched positions travel, in one message for each pair of workers.
 ///
+/// Consecutive tiles form squads, by T alone. A position's slots are added up within each squad, in
+/// order, and then squad by squad. So a squad that is all on one machine can deal with an owner on
+/// another through one of its tiles, the relay, without changing a bit: each value then crosses
+/// the network once, and in fewer messages.
+///
 /// If the vector is replicated there is no plan: every tile has a slot for every address.
 struct Link {
+  enum Leg : std::uint8_t {
+    kDirect,  // Between a holder and an owner.
+    kInward,  // Between a holder and a relay.
+    kAcross,  // Between a relay and an owner.
+    kLegs,
+  };
+
   /// A worker, and how many elements pass between it and this one.
   struct Peer {
     int rank = 0;
     std::size_t count = 0;
   };
+  /// This worker's peers on one leg, toward the owners and toward the holders.
+  struct Peers {
+    std::vector<Peer> owning, holding;
+  };
 
-  /// `count` elements that lie from `at` on in the message for a peer. Their indices in a local
-  /// vector are `first`, `first` + 1, ... or, if they are `listed`, are in a list from `first` on.
-  struct Stretch {
-    std::uint32_t peer = 0, count = 0;
+  /// An element's place in the message for a peer.
+  struct Place {
+    Leg leg = kDirect;
+    std::uint32_t peer = 0;
     std::size_t at = 0;
-    std::uint32_t first = 0;
+  };
+
+  /// `count` elements that lie from a place on. Their indices in a local vector are `first`,
+  /// `first` + 1, ... or, if they are `listed`, are in a list from `first` on.
+  struct Stretch {
+    Place place;
+    std::uint32_t count = 0, first = 0;
     bool listed = false;
+    /// For an owner: it is summed with others of its squad before it joins the result.
+    bool in_squad = false, opens_squad = false, closes_squad = false;
   };
 
   /// A tile as a holder of slots.
   struct Holder {
     std::size_t slots = 0;
     std::vector<Stretch> stretches;
+    std::vector<std::uint32_t> list;
+  };
+
+  /// What this worker relays between one squad and one owner. Its local vector is the part of a
+  /// message from `across` on.
+  struct Relay {
+    Place across;
+    std::vector<Stretch> stretches;  // In the order of their holders' tiles.
     std::vector<std::uint32_t> list;
   };
 
@@ -58,6 +91,12 @@ struct Link {
     }
   };
 
+  /// If the message from this worker to itself is just a run of one tile's slots, it need not be
+  /// copied to them or from them.
+  struct Shortcut {
+    std::uint32_t owning_peer = 0, holding_peer = 0, first_slot = 0;
+  };
+
   Link() = default;
   /// `positions` has, for each of this worker's tiles, the row-major position of each slot.
   /// Collective.
@@ -67,12 +106,9 @@ struct Link {
   arrays::SharedLayout layout;
   std::vector<Holder> holders;  // By this worker's tiles, from 0.
   std::vector<Owner> owners;    // Likewise. The first has all of a replicated vector.
-  std::vector<Peer> owning_peers, holding_peers;
-  /// If the message from this worker to itself is just a run of one tile's slots, it need not be
-  /// copied to them or from them.
-  struct Shortcut {
-    std::uint32_t owning_peer = 0, holding_peer = 0, first_slot = 0;
-  };
+  std::vector<Relay> relays;
+  std::array<Peers, kLegs> peers;
+  bool has_relays = false;  // Whether any worker might.
   std::optional<Shortcut> shortcut;
   /// Slots whose position another tile owns, on this worker.
   std::int64_t remote_slots = 0;

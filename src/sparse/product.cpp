@@ -155,13 +155,14 @@ void Product::begin_emit(const ForEachTile& for_each_tile) {
 }
 
 void Product::emit(int tile, std::int64_t block, char* column) const {
-  const std::int64_t count = matrix_->link(to_).owners[tile].sizes[block];
-  std::memset(column, 0, count * matrix_->element_bytes());
-  if (const Panels& panels = matrix_->shards()[tile].home; emits_home_ && !panels.empty())
-    kernels_.dot(panels[block],
-                 by_factor_[tile].data() ? by_factor_[tile].data() : spread_->slots(tile), column,
-                 false);
-  if (collect_) collect_->add_to(tile, block, column);
+  if (collect_)
+    collect_->sum_into(tile, block, column);
+  else
+    std::memset(column, 0, matrix_->link(to_).owners[tile].sizes[block] * matrix_->element_bytes());
+  const Panels& panels = matrix_->shards()[tile].home;
+  if (!emits_home_ || panels.empty()) return;
+  const char* vector = by_factor_[tile].data() ? by_factor_[tile].data() : spread_->slots(tile);
+  kernels_.dot(panels[block], vector, column, collect_.has_value());
 }
 
 void Product::settle() {

@@ -6,16 +6,9 @@ namespace tessel::sparse {
 namespace {
 
 using arrays::Buffer;
-using collectives::Exchange;
+using Stretch = Link::Stretch;
 
 constexpr std::size_t kBlock = arrays::Blocks::kMostElements;
-
-std::vector<Exchange::Peer> in_bytes(const std::vector<Link::Peer>& peers,
-                                     std::size_t element_bytes) {
-  std::vector<Exchange::Peer> sized;
-  for (const Link::Peer& peer : peers) sized.push_back({peer.rank, peer.count * element_bytes});
-  return sized;
-}
 
 /// Where each tile's slots start, each on a cache line, and last where they all end.
 std::vector<std::size_t> slot_offsets(const Link& link, std::size_t element_bytes) {
@@ -25,11 +18,46 @@ std::vector<std::size_t> slot_offsets(const Link& link, std::size_t element_byte
   return offsets;
 }
 
-void wait_for_all(Exchange& exchange, std::vector<const char*>& incoming) {
-  incoming.resize(exchange.receives().size());
-  for (std::size_t j = 0; j < incoming.size(); ++j)
-    incoming[j] = reinterpret_cast<const char*>(exchange.incoming(j).data());
+bool is_shortcut(const Link& link, const Stretch& of_holder) {
+  return link.shortcut && of_holder.place.leg == Link::kDirect &&
+         of_holder.place.peer == link.shortcut->owning_peer;
 }
+
+/// Moves a stretch between a message and a local vector.
+struct Mover {
+  const Kernels& kernels;
+  std::size_t element_bytes;
+
+  template <class Index>
+  void pick(const Stretch& stretch, const std::vector<Index>& list, const char* vector,
+            char* message) const {
+    if (!stretch.listed)
+      std::memcpy(message, vector + stretch.first * element_bytes, stretch.count * element_bytes);
+    else if constexpr (sizeof(Index) == 2)
+      kernels.pick16(vector, &list[stretch.first], stretch.count, message);
+    else
+      kernels.pick32(vector, &list[stretch.first], stretch.count, message);
+  }
+
+  void put(const Stretch& stretch, const std::vector<std::uint32_t>& list, const char* message,
+           char* vector) const {
+    if (stretch.listed)
+      kernels.put32(message, &list[stretch.first], stretch.count, vector);
+    else
+      std::memcpy(vector + stretch.first * element_bytes, message, stretch.count * element_bytes);
+  }
+
+  template <class Index>
+  void add(const Stretch& stretch, const std::vector<Index>& list, const char* message,
+           char* vector) const {
+    if (!stretch.listed)
+      kernels.add(message, stretch.count, vector + stretch.first * element_bytes);
+    else if constexpr (sizeof(Index) == 2)
+      kernels.add16(message, &list[stretch.first], stretch.count, vector);
+    else
+      kernels.add32(message, &list[stretch.first], stretch.count, vector);
+  }
+};
 
 }  // namespace
 
@@ -37,64 +65,53 @@ Spread::Spread(collectives::Team& team, const Link& link, std::size_t element_by
     : link_(link),
       element_bytes_(element_bytes),
       kernels_(kernels_for(element_bytes)),
-      offsets_(slot_offsets(link, element_bytes)) {
-  if (link.layout->is_replicated()) {
-    slots_ = Buffer(offsets_[1], Buffer::Start::zeros);
-    std::ranges::fill(offsets_, 0);
-  } else {
-    slots_ = Buffer(offsets_.back(), Buffer::Start::anything);
-    exchange_.emplace(team, in_bytes(link.holding_peers, element_bytes),
-                      in_bytes(link.owning_peers, element_bytes));
-    outgoing_.resize(link.holding_peers.size());
-  }
+      offsets_(slot_offsets(link, element_bytes)),
+      mail_(team, link, element_bytes, Mail::Toward::holders) {
+  const bool replicated = link.layout->is_replicated();
+  slots_ = Buffer(replicated ? offsets_[1] : offsets_.back(), Buffer::Start::zeros);
+  if (replicated) std::ranges::fill(offsets_, 0);
 }
 
 void Spread::begin(Last last) {
-  if (!exchange_) return;
-  exchange_->start();
-  for (std::size_t i = 0; i < outgoing_.size(); ++i)
-    outgoing_[i] = reinterpret_cast<char*>(exchange_->outgoing(i).data());
+  mail_.start(Link::kDirect);
+  mail_.start(Link::kAcross);
   takes_shortcut_ = link_.shortcut && last == Last::finished_with;
   if (takes_shortcut_)
-    outgoing_[link_.shortcut->holding_peer] =
-        slots_.data() + link_.shortcut->first_slot * element_bytes_;
+    mail_.redirect_outgoing(link_.shortcut->holding_peer,
+                            slots_.data() + link_.shortcut->first_slot * element_bytes_);
 }
 
 void Spread::pack(int tile, std::int64_t block, const char* column) {
   const Link::Owner& owner = link_.owners[tile];
-  if (!exchange_) {
+  if (link_.layout->is_replicated())
     std::memcpy(slots_.data() + block * kBlock * element_bytes_, column,
                 owner.sizes[block] * element_bytes_);
-    return;
-  }
-  for (const Link::Stretch& stretch : owner.in_block(block)) {
-    char* message = outgoing_[stretch.peer] + stretch.at * element_bytes_;
-    if (stretch.listed)
-      kernels_.pick16(column, &owner.list[stretch.first], stretch.count, message);
-    else
-      std::memcpy(message, column + stretch.first * element_bytes_, stretch.count * element_bytes_);
-  }
+  for (const Mover mover{kernels_, element_bytes_}; const Stretch& stretch : owner.in_block(block))
+    mover.pick(stretch, owner.list, column, mail_.outgoing(stretch.place));
 }
 
 void Spread::send() {
-  for (std::size_t i = 0; i < outgoing_.size(); ++i) exchange_->send(i);
+  mail_.send(Link::kAcross);
+  mail_.send(Link::kDirect);
 }
 
 void Spread::wait() {
-  if (exchange_) wait_for_all(*exchange_, incoming_);
+  mail_.wait(Link::kAcross);
+  mail_.start(Link::kInward);
+  for (const Mover mover{kernels_, element_bytes_}; const Link::Relay& relay : link_.relays)
+    for (const Stretch& stretch : relay.stretches)
+      mover.pick(stretch, relay.list, mail_.incoming(relay.across), mail_.outgoing(stretch.place));
+  mail_.send(Link::kInward);
+  mail_.wait(Link::kDirect);
+  mail_.wait(Link::kInward);
 }
 
 void Spread::unpack(int tile) {
   const Link::Holder& holder = link_.holders[tile];
-  char* slots = slots_.data() + offsets_[tile];
-  for (const Link::Stretch& stretch : holder.stretches) {
-    if (takes_shortcut_ && stretch.peer == link_.shortcut->owning_peer) continue;
-    const char* message = incoming_[stretch.peer] + stretch.at * element_bytes_;
-    if (stretch.listed)
-      kernels_.put32(message, &holder.list[stretch.first], stretch.count, slots);
-    else
-      std::memcpy(slots + stretch.first * element_bytes_, message, stretch.count * element_bytes_);
-  }
+  for (const Mover mover{kernels_, element_bytes_}; const Stretch& stretch : holder.stretches)
+    if (!takes_shortcut_ || !is_shortcut(link_, stretch))
+      mover.put(stretch, holder.list, mail_.incoming(stretch.place),
+                slots_.data() + offsets_[tile]);
 }
 
 Collect::Collect(collectives::Team& team, const Link& link, std::size_t element_bytes)
@@ -103,28 +120,19 @@ Collect::Collect(collectives::Team& team, const Link& link, std::size_t element_
       element_bytes_(element_bytes),
       kernels_(kernels_for(element_bytes)),
       offsets_(slot_offsets(link, element_bytes)),
-      slots_(offsets_.back(), Buffer::Start::zeros) {
-  if (link.layout->is_replicated()) {
-    sums_ = Buffer(offsets_[1], Buffer::Start::zeros);
-    return;
-  }
-  exchange_.emplace(team, in_bytes(link.owning_peers, element_bytes),
-                    in_bytes(link.holding_peers, element_bytes));
-  by_peer_.resize(link.owning_peers.size());
-  for (int tile = 0; const Link::Holder& holder : link.holders) {
-    for (const Link::Stretch& stretch : holder.stretches)
-      if (!link.shortcut || stretch.peer != link.shortcut->owning_peer)
-        by_peer_[stretch.peer].emplace_back(tile, &stretch);
-    ++tile;
-  }
+      slots_(offsets_.back(), Buffer::Start::zeros),
+      mail_(team, link, element_bytes, Mail::Toward::owners) {
+  if (link.layout->is_replicated()) sums_ = Buffer(offsets_[1], Buffer::Start::zeros);
 }
 
 void Collect::begin(Last last) {
   if (!team_.has_result(ticket_)) team_.await(ticket_);
   if (last == Last::finished_with || !own_sums_ || own_sums_ == copy_.data()) return;
-  copy_.reserve(link_.owning_peers[link_.shortcut->owning_peer].count * element_bytes_);
+  copy_.reserve(link_.peers[Link::kDirect].owning[link_.shortcut->owning_peer].count *
+                element_bytes_);
   std::memcpy(copy_.data(), own_sums_, copy_.size());
   own_sums_ = copy_.data();
+  mail_.redirect_incoming(link_.shortcut->holding_peer, own_sums_);
 }
 
 void Collect::clear(int tile) {
@@ -133,50 +141,63 @@ void Collect::clear(int tile) {
 }
 
 void Collect::send() {
-  if (!exchange_) {
-    const auto add = [add = kernels_.add](std::byte* left, const std::byte* right,
-                                          std::size_t count) {
-      add(reinterpret_cast<const char*>(right), count, reinterpret_cast<char*>(left));
-    };
-    ticket_ = team_.enqueue({.parts = link_.holders[0].slots,
-                             .part_bytes = element_bytes_,
-                             .states = reinterpret_cast<const std::byte*>(slots_.data()),
-                             .stride = offsets_[1],
-                             .result = reinterpret_cast<std::byte*>(sums_.data()),
-                             .combine = add});
-    return;
-  }
+  if (link_.layout->is_replicated()) return join_round();
   if (link_.shortcut) own_sums_ = slots(0) + link_.shortcut->first_slot * element_bytes_;
-  exchange_->start();
-  for (std::size_t peer = 0; peer < by_peer_.size(); ++peer) {
-    char* whole = reinterpret_cast<char*>(exchange_->outgoing(peer).data());
-    for (const auto& [tile, stretch] : by_peer_[peer]) {
-      char* message = whole + stretch->at * element_bytes_;
-      if (stretch->listed)
-        kernels_.pick32(slots(tile), &link_.holders[tile].list[stretch->first], stretch->count,
-                        message);
-      else
-        std::memcpy(message, slots(tile) + stretch->first * element_bytes_,
-                    stretch->count * element_bytes_);
-    }
-    exchange_->send(peer);
+  const Mover mover{kernels_, element_bytes_};
+  for (const Link::Leg leg : {Link::kInward, Link::kDirect}) {
+    mail_.start(leg);
+    for (int tile = 0; tile < std::ssize(link_.holders); ++tile)
+      for (const Stretch& stretch : link_.holders[tile].stretches)
+        if (stretch.place.leg == leg && !is_shortcut(link_, stretch))
+          mover.pick(stretch, link_.holders[tile].list, slots(tile), mail_.outgoing(stretch.place));
+    mail_.send(leg);
   }
+
+  // Relaying now, rather than in `wait`, lets the network's part overlap the steps between.
+  mail_.start(Link::kAcross);
+  mail_.clear_outgoing(Link::kAcross);
+  mail_.wait(Link::kInward);
+  for (const Link::Relay& relay : link_.relays)
+    for (const Stretch& stretch : relay.stretches)
+      mover.add(stretch, relay.list, mail_.incoming(stretch.place), mail_.outgoing(relay.across));
+  mail_.send(Link::kAcross);
 }
 
-void Collect::wait() { exchange_ ? wait_for_all(*exchange_, incoming_) : begin(); }
+void Collect::join_round() {
+  const auto add = [add = kernels_.add](std::byte* left, const std::byte* right,
+                                        std::size_t count) {
+    add(reinterpret_cast<const char*>(right), count, reinterpret_cast<char*>(left));
+  };
+  ticket_ = team_.enqueue({.parts = link_.holders[0].slots,
+                           .part_bytes = element_bytes_,
+                           .states = reinterpret_cast<const std::byte*>(slots_.data()),
+                           .stride = offsets_[1],
+                           .result = reinterpret_cast<std::byte*>(sums_.data()),
+                           .combine = add});
+}
 
-void Collect::add_to(int tile, std::int64_t block, char* column) const {
+void Collect::wait() {
+  begin();
+  mail_.wait(Link::kDirect);
+  mail_.wait(Link::kAcross);
+  if (own_sums_) mail_.redirect_incoming(link_.shortcut->holding_peer, own_sums_);
+}
+
+void Collect::sum_into(int tile, std::int64_t block, char* column) const {
   const Link::Owner& owner = link_.owners[tile];
-  if (!exchange_)
-    return kernels_.add(sums_.data() + block * kBlock * element_bytes_, owner.sizes[block], column);
-  for (const Link::Stretch& stretch : owner.in_block(block)) {
-    const bool is_own = own_sums_ && stretch.peer == link_.shortcut->holding_peer;
-    const char* message =
-        (is_own ? own_sums_ : incoming_[stretch.peer]) + stretch.at * element_bytes_;
-    if (stretch.listed)
-      kernels_.add16(message, &owner.list[stretch.first], stretch.count, column);
-    else
-      kernels_.add(message, stretch.count, column + stretch.first * element_bytes_);
+  const std::size_t count = owner.sizes[block], bytes = count * element_bytes_;
+  if (link_.layout->is_replicated()) {
+    std::memcpy(column, sums_.data() + block * kBlock * element_bytes_, bytes);
+    return;
+  }
+  std::memset(column, 0, bytes);
+  alignas(64) char of_squad[kBlock * sizeof(double)];
+  for (const Mover mover{kernels_, element_bytes_};
+       const Stretch& stretch : owner.in_block(block)) {
+    if (stretch.opens_squad) std::memset(of_squad, 0, bytes);
+    mover.add(stretch, owner.list, mail_.incoming(stretch.place),
+              stretch.in_squad ? of_squad : column);
+    if (stretch.closes_squad) kernels_.add(of_squad, count, column);
   }
 }
 

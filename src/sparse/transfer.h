@@ -2,13 +2,11 @@
 // may run at once for different tiles; the others are collective.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "arrays/memory.h"
-#include "collectives/exchange.h"
 #include "sparse/kernels/kernels.h"
-#include "sparse/link.h"
+#include "sparse/mail.h"
 
 namespace tessel::sparse {
 
@@ -35,14 +33,12 @@ class Spread {
   const Kernels& kernels_;
   std::vector<std::size_t> offsets_;
   arrays::Buffer slots_;
-  std::optional<collectives::Exchange> exchange_;  // None if the vector is replicated.
+  Mail mail_;
   bool takes_shortcut_ = false;
-  std::vector<char*> outgoing_;
-  std::vector<const char*> incoming_;
 };
 
-/// Adds up the slots of each position, in the order of their tiles: `clear` and fill each tile's
-/// slots, `send`, `wait`, and `add_to` each block. Until the next `send`, that can be repeated.
+/// Adds up the slots of each position: `clear` and fill each tile's slots, `send`, `wait`, and
+/// `sum_into` each block. Until the next `begin`, that can be repeated.
 ///
 /// The slots of a replicated vector are added along the fixed tree instead, in the next round.
 class Collect {
@@ -57,9 +53,11 @@ class Collect {
 
   void send();
   void wait();
-  void add_to(int tile, std::int64_t block, char* column) const;
+  void sum_into(int tile, std::int64_t block, char* column) const;
 
  private:
+  void join_round();
+
   collectives::Team& team_;
   const Link& link_;
   std::size_t element_bytes_;
@@ -67,9 +65,7 @@ class Collect {
   std::vector<std::size_t> offsets_;
   arrays::Buffer slots_;
 
-  std::optional<collectives::Exchange> exchange_;
-  std::vector<std::vector<std::pair<int, const Link::Stretch*>>> by_peer_;  // With their tiles.
-  std::vector<const char*> incoming_;
+  Mail mail_;
   const char* own_sums_ = nullptr;  // With a shortcut: in the slots, or in a copy of them.
   arrays::Buffer copy_;
 

@@ -80,6 +80,7 @@ struct Kernels {
   void (*put32)(const char* from, const uint32_t* at, size_t count, char* to);
   /// to[at[i]] += from[i].
   void (*add16)(const char* from, const uint16_t* at, size_t count, char* to);
+  void (*add32)(const char* from, const uint32_t* at, size_t count, char* to);
   /// to[i] += from[i].
   void (*add)(const char* from, size_t count, char* to);
 };

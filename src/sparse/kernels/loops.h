@@ -156,7 +156,8 @@ struct Loops {
       Lanes::load(in(from) + i).scatter(out(to), at + i, kLanes);
     for (; i < count; ++i) out(to)[at[i]] = in(from)[i];
   }
-  static void add_at(const char* from, const uint16_t* at, size_t count, char* to) {
+  template <class Index>
+  static void add_at(const char* from, const Index* at, size_t count, char* to) {
     size_t i = 0;
     for (; i + kLanes <= count; i += kLanes) Lanes::load(in(from) + i).add_to(out(to), at + i);
     for (; i < count; ++i) out(to)[at[i]] += in(from)[i];
@@ -168,8 +169,15 @@ struct Loops {
     for (; i < count; ++i) out(to)[i] += in(from)[i];
   }
 
-  static constexpr Kernels kTable{dot, update, round_trip, pick<uint16_t>, pick<uint32_t>,
-                                  put, add_at, add};
+  static constexpr Kernels kTable{dot,
+                                  update,
+                                  round_trip,
+                                  pick<uint16_t>,
+                                  pick<uint32_t>,
+                                  put,
+                                  add_at<uint16_t>,
+                                  add_at<uint32_t>,
+                                  add};
 };
 
 template <template <class> class Lanes>

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <numeric>
 
 #include "arrays/transfer.h"
 #include "base/hash.h"
@@ -156,6 +157,31 @@ TEST(Product, IsRightUnderEveryPolicyAndItsBitsDependOnlyOnTheTiles) {
           hash_of_products<double>({.workers = 1, .tiles = 13}, matrix, policy),
           hash_of_products<double>({.workers = 5, .tiles = 13, .machines = 2}, matrix, policy));
     }
+}
+
+TEST(Product, GivesTheSameBitsThroughRelays) {
+  for (const Matrix& matrix : assorted_matrices()) {
+    SCOPED_TRACE(matrix.name);
+    const std::uint64_t expected = hash_of_products<double>({.workers = 2, .tiles = 8}, matrix, {});
+    for (const bool shuffled : {false, true})
+      EXPECT_EQ(
+          hash_of_products<double>({.workers = 8, .machines = 2, .shuffled = shuffled}, matrix, {}),
+          expected);
+  }
+}
+
+TEST(Link, SendsAValueToAnotherMachineOnlyOnce) {
+  testing::run_workers({.workers = 8, .machines = 2}, [](Team& team) {
+    const auto layout =
+        std::make_shared<arrays::Layout>(arrays::Layout::balanced(arrays::Region::of({8000}), 8));
+    std::vector<std::int64_t> all(8000);
+    std::iota(all.begin(), all.end(), 0);
+    std::int64_t from_afar = 0;
+    for (const Link link(team, layout, {all}); const Link::Peers& peers : link.peers)
+      for (const Link::Peer& peer : peers.owning)
+        from_afar += team.endpoint().is_near(peer.rank) ? 0 : peer.count;
+    EXPECT_EQ(collectives::sum_of_all(team, from_afar), 8000);
+  });
 }
 
 TEST(Product, WorksInSinglePrecisionAndWithMoreTilesThanRows) {
