@@ -160,6 +160,7 @@ std::optional<Entity> call_function(Context& context, FunctionName function, con
 }
 
 std::optional<Entity> call_anything(Context& context, const Syntax& call) {
+  const auto depth = deeper(context, call.span, kLevelsPerCall);
   if (is_reduction_use(context, call)) return check_fold(context, call);
   const Syntax& callee = call.operands[0];
   if (callee.kind != Syntax::Kind::name)

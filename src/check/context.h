@@ -182,6 +182,9 @@ bool is_exhausted(const Context& context);
 /// Counts work, so that no program makes the checker take unbounded time or memory.
 void spend(Context& context, std::size_t work, Span span);
 
+/// A call, or an instance, takes as much of the stack as this many plain expressions.
+constexpr int kLevelsPerCall = 4;
+
 /// One more level of the checker's recursion, which is bounded so that the stack cannot overflow.
 [[nodiscard]] Temporarily<int> deeper(Context& context, Span span, int levels = 1);
 

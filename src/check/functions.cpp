@@ -16,9 +16,6 @@ namespace {
 
 using Kind = syntax::TypeExpr::Kind;
 
-/// An instance's C++ frames are several times an expression's.
-constexpr int kLevelsPerInstance = 4;
-
 ArrayId receive_array(Context& context, tree::Function& function, const syntax::Name& name,
                       ArrayId argument) {
   tree::Array array = context.program.arrays[argument];
@@ -187,7 +184,7 @@ const Instance& instantiate(Context& context, FunctionName function, const Bindi
       context.variables[parameter].passed_recursively |= !known->finished;
     return *known;
   }
-  const auto depth = deeper(context, use, kLevelsPerInstance);
+  const auto depth = deeper(context, use, kLevelsPerCall);
   Pushed in_use(context.uses, {use, !function.syntax->generics.empty()});
   const Mark before(context);
   const bool may_be_pure = !context.known_impure.contains(key);

@@ -204,6 +204,7 @@ Expr check_fold(Context& context, const Syntax& call) {
 }
 
 Expr check_scan(Context& context, const Syntax& scan) {
+  const auto depth = deeper(context, scan.span, kLevelsPerCall);
   const Syntax& call = scan.operands[0];
   if (call.kind != Kind::call || !is_reduction_use(context, call))
     throw Mistake("wrong-kind", call.span, "`scan` must be followed by a reduction")

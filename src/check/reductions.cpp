@@ -12,8 +12,6 @@ namespace {
 
 using Step = syntax::Reduction::Step;
 
-constexpr int kLevelsPerInstance = 4;
-
 void require_complete(const syntax::Reduction& written) {
   const char* missing = !written.state        ? "state"
                         : !written.accumulate ? "accumulate"
@@ -178,7 +176,7 @@ bool try_instance(Context& context, ReductionName reduction, std::int64_t trial)
 tree::Reduction check_steps(Context& context, ReductionName reduction, const Binding& binding,
                             Span use) {
   const syntax::Reduction& written = *reduction.syntax;
-  const auto depth = deeper(context, use, kLevelsPerInstance);
+  const auto depth = deeper(context, use, kLevelsPerCall);
   Pushed in_use(context.uses, {use, !written.generics.empty()});
   Temporarily names(context.names, {reduction.module, {binding.generics}});
   Temporarily frames(context.frames, {});

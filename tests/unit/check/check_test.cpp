@@ -112,6 +112,15 @@ TEST(Check, OnlyUpdatesThatCanCollideBecomeReductions) {
   EXPECT_TRUE(uses(checked(start + "a[i + j, 0] += 1").main, Op::reduce));
 }
 
+// The fuzzer found these, as stack overflows under AddressSanitizer.
+TEST(Check, SignaturesThatUseThemselvesAreRefused) {
+  EXPECT_THAT(mistake_in("fn f(y: [f(4)] f64) { }"), testing::HasSubstr("too-complex"));
+  EXPECT_THAT(
+      mistake_in(
+          "var a: [0..4] f64\nfn f<R>(x: [R] f64, y: [f(a, a)] f64) = 1\nprint sum(f(a, a))"),
+      testing::HasSubstr("too-complex"));
+}
+
 TEST(Check, ProgramsThatGrowExponentiallyAreRefused) {
   std::string tuples = "let t0 = (1, 1)\n", regions = "region R = [0..4, 0..4]";
   for (int i = 1; i < 60; ++i) {
