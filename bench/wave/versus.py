@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Times examples/wave.tsl against its hand-written twin, alternately, and compares their answers.
 
-The ratio is of the time in the stepping loop, since the twin writes no files.
+Each time covers making the earth and stepping, but neither starting processes nor writing files.
 """
 
 import argparse

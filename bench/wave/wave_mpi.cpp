@@ -118,13 +118,13 @@ int main(int argc, char** argv) {
   const int grid[3] = {std::atoi(argv[1]), std::atoi(argv[2]), std::atoi(argv[3])};
   const int steps = std::atoi(argv[4]);
   const Part part(grid);
+  MPI_Barrier(part.team);
+  const double start = MPI_Wtime();
   std::vector<float> now(part.size()), other = now, courant = now, damping = now;
   std::vector<float> seismogram(long(steps) * part.count[0]);
   make_earth(part, grid, courant.data(), damping.data(), now.data());
   other = now;
 
-  MPI_Barrier(part.team);
-  const double start = MPI_Wtime();
   const int source = grid[0] / 2 - part.low[0], line = grid[1] / 2 - part.low[1];
   for (long step = 0; step < steps; ++step) {
     part.exchange(now.data());
