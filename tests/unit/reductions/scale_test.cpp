@@ -104,18 +104,24 @@ void expect_frugal(Team& team, int64_t received, int64_t most_received, int64_t 
   EXPECT_LE(connections, 40);
 }
 
-TEST(AtScale, AHotKeyFloodsNobody) {
+class AtScale : public ::testing::Test {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  void SetUp() override { GTEST_SKIP() << "a sanitizer's own memory would be counted"; }
+#endif
+};
+
+TEST_F(AtScale, AHotKeyFloodsNobody) {
   run_workers(kCrew,
               [](Team& team) { expect_frugal(team, count_keys(team, 1), 4000, 16 * kMegabyte); });
 }
 
-TEST(AtScale, AMillionBucketsTouchedEverywhereFloodNobody) {
+TEST_F(AtScale, AMillionBucketsTouchedEverywhereFloodNobody) {
   run_workers(large_state_crew(), [](Team& team) {
     expect_frugal(team, count_keys(team, kBuckets), 24 * kMegabyte, 64 * kMegabyte);
   });
 }
 
-TEST(AtScale, AStateOfAMillionPartsFloodsNobody) {
+TEST_F(AtScale, AStateOfAMillionPartsFloodsNobody) {
   run_workers(large_state_crew(), [](Team& team) {
     std::vector<int64_t> state(kBuckets);
     std::iota(state.begin(), state.end(), team.rank());

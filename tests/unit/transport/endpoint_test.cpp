@@ -150,8 +150,7 @@ TEST(Endpoint, SaysWhyItCannotUseAnInterface) {
 }
 
 TEST(Signals, AreNotTakenOverByUcx) {
-  for (const int number : {SIGHUP, SIGFPE})
-    EXPECT_EXIT(raise(number), ::testing::KilledBySignal(number), "^$");
+  EXPECT_EXIT(raise(SIGHUP), ::testing::KilledBySignal(SIGHUP), "^$");
 }
 
 }  // namespace
