@@ -80,6 +80,19 @@ void unpack(const void* from, const Patch& to, const Box& box) {
   copy(Patch::packed(from, box, to.element_bytes), to, box);
 }
 
+void for_each_row(const Patch& from, const Box& box,
+                  const std::function<void(std::span<const std::byte>)>& visit) {
+  if (box.empty()) return;
+  const int last = box.rank - 1;
+  const std::size_t bytes = box.extent(last) * from.element_bytes;
+  for (Point row = box.low;;) {
+    visit({reinterpret_cast<const std::byte*>(from.at(row)), bytes});
+    int d = last - 1;
+    for (; d >= 0 && ++row[d] == box.low[d] + box.extent(d); --d) row[d] = box.low[d];
+    if (d < 0) return;
+  }
+}
+
 void fill(const Patch& to, const Box& box, const void* value) {
   copy(Patch{.origin = std::uintptr_t(value), .element_bytes = to.element_bytes}, to, box);
 }

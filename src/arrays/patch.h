@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <span>
+
 #include <cstddef>
 
 #include "arrays/box.h"
@@ -29,6 +32,9 @@ void copy(const Patch& from, const Patch& to, const Box& box);
 /// Copies them to, or from, row-major order without gaps.
 void pack(const Patch& from, const Box& box, void* to);
 void unpack(const void* from, const Patch& to, const Box& box);
+/// Shows `visit` the bytes that `pack` would give, a row at a time. Rows must have no gaps.
+void for_each_row(const Patch& from, const Box& box,
+                  const std::function<void(std::span<const std::byte>)>& visit);
 /// Sets them all to the element at `value`.
 void fill(const Patch& to, const Box& box, const void* value);
 

@@ -9,8 +9,8 @@
 namespace tessel::checkpoint {
 namespace {
 
-// A disk wants few, large writes, and a small checkpoint wants a few to be under way at once.
-constexpr std::uint64_t least_write_bytes = 640 << 10;
+// Each write wakes three threads, so small parcels are gathered into large writes.
+constexpr std::uint64_t gathered_bytes = 3 << 20;
 constexpr std::uint64_t stretch_bytes = 2 << 20;
 constexpr std::uint64_t no_end = ~std::uint64_t{0};
 
@@ -73,7 +73,7 @@ void Planner::append(std::span<const Part> parts, std::uint64_t start,
   if (stretch.empty()) return;
   pending_.segments.push_back(stretch);
   pending_.owners.push_back(owner);
-  if (pending_.bytes() >= least_write_bytes) flush();
+  if (stretch.size() >= max_part_bytes || pending_.bytes() >= gathered_bytes) flush();
 }
 
 void Planner::flush() {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "checkpoint/streamer.h"
 
 namespace tessel::checkpoint {
 namespace {
@@ -55,6 +56,22 @@ std::uint32_t parts_in(std::uint64_t bytes) {
   return std::max<std::uint64_t>(1, round_up(bytes, max_part_bytes) / max_part_bytes);
 }
 
+/// Also sets the hashes of the piece's parts.
+void copy_piece(const job::Snapshot::Piece& piece, std::span<std::byte> into,
+                std::span<Part> parts) {
+  if (piece.for_each_run && piece.bytes >= max_part_bytes) {
+    Streamer streamer(into.data());
+    piece.for_each_run([&](std::span<const std::byte> run) { streamer.add(run); });
+    std::vector<std::uint64_t> hashes = streamer.finish();
+    TESSEL_CHECK(hashes.size() == parts.size(), "a piece has as many bytes as it says");
+    for (Part& part : parts) part.hash = hashes[part.index];
+    return;
+  }
+  if (!into.empty()) piece.copy_to(into);
+  for (Part& part : parts)
+    part.hash = hash_bytes(into.subspan(part.index * max_part_bytes, part.bytes));
+}
+
 }  // namespace
 
 void Stager::reserve(std::uint64_t bytes) {
@@ -91,10 +108,9 @@ Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
   known_.clear();
   for (std::size_t i = 0; i < pieces.size(); ++i) {
     Part& part = parcel.parts[i];
-    if (part.offset != Part::kept) {
-      std::span<std::byte> place = memory_.bytes().subspan(part.offset);
-      if (part.index == 0 && part.bytes > 0) pieces[i]->copy_to(place.first(pieces[i]->bytes));
-      part.hash = hash_bytes(place.first(part.bytes));
+    if (part.offset != Part::kept && part.index == 0) {
+      copy_piece(*pieces[i], memory_.bytes().subspan(part.offset, pieces[i]->bytes),
+                 std::span(parcel.parts).subspan(i, parts_in(pieces[i]->bytes)));
     }
     Known& known = known_[{part.tile, part.key}];
     TESSEL_CHECK(known.hashes.size() == part.index, "the pieces of an image have different keys");

@@ -21,6 +21,8 @@ struct Snapshot {
   struct Piece {
     std::uint64_t key = 0, version = 0, bytes = 0;
     std::function<void(std::span<std::byte>)> copy_to;  // Valid until `end_iteration` returns.
+    /// If set, it gives the same bytes where they lie, run by run, which is faster for many.
+    std::function<void(const std::function<void(std::span<const std::byte>)>&)> for_each_run;
   };
   struct Image {
     int tile = 0;

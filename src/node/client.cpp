@@ -41,8 +41,8 @@ class Client::Implementation {
               options.lasting ? directory_.job_name() : unique_suffix()),
         ticks_(loop.every(protocol::tick_length, [this] { watcher.tick(); })),
         watcher(mesh_, terms_of(submission, directory_),
-                {submission.checkpoints ? directory_.witnessed() : 0, options.logged_lines,
-                 submission.accept_older},
+                {submission.checkpoints ? directory_.witnessed() : protocol::Witness{},
+                 options.logged_lines, submission.accept_older},
                 {.on_event = [this](const protocol::Event& event) { pass_on(event); },
                  .on_lines = handlers_.on_lines,
                  .on_progress =

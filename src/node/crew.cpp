@@ -122,6 +122,10 @@ void Crew::take_parcel(int index, const says::Staged& staged) {
     std::chrono::duration<double> staging(staged.staging_s);
     shift_->saving_since = net::Clock::now() - duration_cast<net::Clock::duration>(staging);
     shift_->pace.iteration_s = staged.iteration_s;
+    if (auto before = std::exchange(shift_->last_snapshot, shift_->saving_since)) {
+      shift_->pace.period_s =
+          std::chrono::duration<double>(*shift_->saving_since - *before).count();
+    }
   }
   auto& memory = shift_->hands[index].staging;
   if (!memory || memory->bytes().size() < staged.parcel.bytes) {

@@ -64,7 +64,7 @@ class Crew final : public protocol::Crew {
     std::size_t running = 0;
     protocol::Lines lines;
     protocol::Pace pace;
-    std::optional<net::Clock::time_point> saving_since;
+    std::optional<net::Clock::time_point> saving_since, last_snapshot;
     net::Wait start_failure;
   };
 

@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 #include <random>
+#include <sstream>
 
 #include "base/errors.h"
 #include "base/hash.h"
@@ -64,17 +64,16 @@ std::vector<std::string> JobDirectory::addresses(std::size_t limit) const {
   return addresses;
 }
 
-std::int64_t JobDirectory::witnessed() const {
-  std::string text = read_or_nothing(path_ / "witness");
-  std::int64_t iteration = 0;
-  std::from_chars(text.data(), text.data() + text.size(), iteration);
-  return iteration;
+protocol::Witness JobDirectory::witnessed() const {
+  protocol::Witness saved;
+  std::istringstream(read_or_nothing(path_ / "witness")) >> saved.iteration >> saved.epoch;
+  return saved;
 }
 
-void JobDirectory::witness(std::int64_t iteration) {
+void JobDirectory::witness(const protocol::Witness& saved) {
   try {
     if (!witness_) witness_ = FileDescriptor::open(path_ / "witness", O_WRONLY | O_CREAT);
-    std::string text = fmt::format("{:019}\n", iteration);
+    std::string text = fmt::format("{:19} {:10}\n", saved.iteration, saved.epoch);
     witness_.write_at(0, std::as_bytes(std::span(text)));
   } catch (const WorldError&) {
     // Too low a witness only checks less.

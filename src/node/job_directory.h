@@ -2,7 +2,7 @@
 //
 //   keys/            from net::make_keys, before any node starts
 //   addresses/NAME   where each node, and the client, listens
-//   witness          the latest iteration that a client heard was saved
+//   witness          the latest iteration and epoch of which a client heard that they were saved
 //   ended            changes whenever the job ends, so that nodes which missed the end leave too
 //
 // A node needs only a copy of keys/ and addresses/, taken once the Client has been made.
@@ -15,6 +15,7 @@
 
 #include "base/file.h"
 #include "net/keys.h"
+#include "protocol/reports.h"
 
 namespace tessel::node {
 
@@ -36,9 +37,9 @@ class JobDirectory {
   /// The client's address, and up to `limit` others drawn at random.
   std::vector<std::string> addresses(std::size_t limit) const;
 
-  std::int64_t witnessed() const;
+  protocol::Witness witnessed() const;
   /// Not synced: after a power cut it may be too low, which is safe.
-  void witness(std::int64_t iteration);
+  void witness(const protocol::Witness& saved);
 
   std::string end_mark() const;
   void mark_end() const;

@@ -10,11 +10,12 @@ void Audience::attach(const Peer& client, const Attach& attach) {
   silences_[client] = 0;
   post_.send(client, Attached{attach.serial});
   for (Event& event : std::exchange(untold_, {})) {
-    bool overtaken = event.kind == Event::Kind::resumed && event.iteration < attach.witnessed;
+    bool overtaken =
+        event.kind == Event::Kind::resumed && event.iteration < attach.witnessed.iteration;
     if (!overtaken) post_.send(client, std::move(event));
   }
-  if (saved_ > attach.witnessed) post_.send(client, Event{Event::Kind::saved, saved_});
-  saved_ = std::max(saved_, attach.witnessed);
+  post_.send(client, Event{.kind = Event::Kind::saved, .iteration = saved(), .saved = saved_});
+  saved_.include(attach.witnessed);
   forget_lines(attach.logged_lines);
   send_lines(client, 0);
 }
@@ -31,13 +32,17 @@ void Audience::tick() {
 
 void Audience::tell(Event event) {
   constexpr std::size_t most_untold = 200;
-  bool is_save = event.kind == Event::Kind::saved;
-  if (is_save) saved_ = std::max(saved_, event.iteration);
   event.saved = saved_;
   if (!empty()) return broadcast(event);
-  if (is_save || event.kind == Event::Kind::paused) return;  // The state at attaching says these.
+  if (event.kind == Event::Kind::saved || event.kind == Event::Kind::paused)
+    return;  // The state at attaching says these.
   untold_.push_back(std::move(event));
   if (untold_.size() > most_untold) untold_.pop_front();
+}
+
+void Audience::tell_saved(const Witness& saved) {
+  saved_.include(saved);
+  tell({Event::Kind::saved, saved.iteration});
 }
 
 void Audience::print(Lines lines) {

@@ -24,13 +24,15 @@ class Audience {
   void tick();
 
   void tell(Event event);
+  void tell_saved(const Witness& saved);
   void print(Lines lines);
   void broadcast(const Message& message);
 
   /// The latest iteration that any client has been told is saved, or will be.
-  std::int64_t saved() const { return saved_; }
+  std::int64_t saved() const { return saved_.iteration; }
+  const Witness& witnessed() const { return saved_; }
   /// The user has allowed the job to go back to this iteration.
-  void rewind(std::int64_t iteration) { saved_ = iteration; }
+  void rewind(std::int64_t iteration) { saved_.iteration = iteration; }
   std::int64_t logged_lines() const { return logged_; }
 
  private:
@@ -41,7 +43,8 @@ class Audience {
   std::map<Peer, int> silences_;
   std::deque<Event> untold_;
   std::deque<std::string> lines_;
-  std::int64_t first_line_ = 0, logged_ = 0, saved_ = 0;
+  std::int64_t first_line_ = 0, logged_ = 0;
+  Witness saved_;
 };
 
 }  // namespace tessel::protocol

@@ -16,7 +16,7 @@ using Council = std::vector<StoreId>;
 /// The latest record, passing over those of a side that fell behind during an even split.
 std::optional<Record> latest_record(Candidates candidates, const Circumstances& now) {
   auto worth = [&](const Record& record) {
-    return std::pair(record.checkpoint.iteration >= now.witnessed, record.order());
+    return std::pair(record.checkpoint.iteration >= now.witnessed.iteration, record.order());
   };
   const Record* latest = nullptr;
   for (const Candidate& candidate : candidates) {
@@ -32,8 +32,8 @@ std::optional<Record> latest_record(Candidates candidates, const Circumstances& 
 /// Empty if `fit` may speak for `council`, and otherwise why not.
 ///
 /// A node that has been restarted may have an old disk and not know it. It counts only beside a
-/// client, which knows what was announced, or when the whole council is there. An even split is
-/// decided by the client, which follows one side at a time.
+/// client, which knows what was announced, or when all are there and one has run throughout. An
+/// even split is decided by the client, which follows one side at a time.
 std::string quorum_lacking(const Council& council, Candidates fit, const Circumstances& now) {
   std::set<StoreId> voters(council.begin(), council.end());
   std::size_t present = 0, current = 0;
@@ -42,7 +42,7 @@ std::string quorum_lacking(const Council& council, Candidates fit, const Circums
     present += votes;
     current += votes && promise->current;
   }
-  if (present == council.size()) return {};
+  if (present == council.size() && (current > 0 || now.watched)) return {};
   std::size_t counted = now.watched && now.all_have_arrived ? present : current;
   if (2 * counted + now.watched > council.size()) return {};
   return fmt::format(
@@ -51,7 +51,9 @@ std::string quorum_lacking(const Council& council, Candidates fit, const Circums
       counted, council.size(), now.watched ? "" : ", or attach with the same `tessel run`");
 }
 
-std::string quorum_lacking(const Record& record, Candidates fit, const Circumstances& now) {
+std::string quorum_lacking(const Record& record, Candidates fit, Circumstances now) {
+  // A client that has seen a later epoch save does not side with this one.
+  now.watched &= record.epoch.number >= now.witnessed.epoch;
   for (const Council& council : record.membership.councils) {
     if (std::string lack = quorum_lacking(council, fit, now); !lack.empty()) return lack;
   }
@@ -95,11 +97,11 @@ std::string tiles_lacking(const JobTerms& job, const CheckpointId& checkpoint,
 std::string record_lacking(const JobTerms& job, const std::optional<Record>& record,
                            Candidates candidates, Candidates fit, const Circumstances& now) {
   CheckpointId checkpoint = record ? record->checkpoint : CheckpointId{};
-  if (checkpoint.iteration < now.witnessed) {
+  if (checkpoint.iteration < now.witnessed.iteration) {
     return fmt::format(
         "iteration {} was saved, but the machines within reach know only of iteration {}; bring "
         "back the others, or allow an older start with --accept-older",
-        now.witnessed, checkpoint.iteration);
+        now.witnessed.iteration, checkpoint.iteration);
   }
   if (!record) return now.watched ? "" : "no client has said whether the job has run before";
   if (std::string lack = tiles_lacking(job, checkpoint, candidates, now); !lack.empty())
@@ -115,7 +117,8 @@ std::optional<CheckpointId> fallback(const JobTerms& job, const std::optional<Re
   CheckpointId best = now.damaged.contains(job.archived) ? CheckpointId{} : job.archived;
   if (!now.accept_older) {
     bool moved = std::ranges::none_of(candidates, [](auto& one) { return one.promise->current; });
-    std::int64_t needed = std::max(now.witnessed, record ? record->checkpoint.iteration : 0);
+    std::int64_t needed =
+        std::max(now.witnessed.iteration, record ? record->checkpoint.iteration : 0);
     if (moved && best.iteration > 0 && best.iteration >= needed) return best;
     return std::nullopt;
   }
@@ -131,25 +134,42 @@ std::optional<CheckpointId> fallback(const JobTerms& job, const std::optional<Re
   return best;
 }
 
-/// Two nodes on one kernel, or with copies of one store, are one machine.
-std::vector<Candidate> fit_ones(Candidates candidates, std::string& excuse) {
-  std::vector<Candidate> fit(candidates.begin(), candidates.end());
-  std::ranges::stable_sort(fit, std::greater{}, [](const Candidate& one) {
+/// The candidates that may take part. Two nodes on one kernel, or with copies of one store, are one
+/// machine, so only the first `holders` may hold tiles. The rest are such twins that have a vote.
+struct Fit {
+  std::vector<Candidate> all;
+  std::size_t holders = 0;
+  std::string excuse;  // Why some other was left out.
+};
+
+Fit fit_ones(Candidates candidates, const std::optional<Record>& record) {
+  std::vector<Candidate> latest_first(candidates.begin(), candidates.end()), twins;
+  std::ranges::stable_sort(latest_first, std::greater{}, [](const Candidate& one) {
     return one.promise->record ? one.promise->record->epoch : Epoch{};
   });
+  auto votes = [&](StoreId store) {
+    return record && std::ranges::any_of(record->membership.councils, [&](const Council& council) {
+             return std::ranges::count(council, store) > 0;
+           });
+  };
+  Fit fit;
   std::set<std::string> kernels;
   std::set<StoreId> stores;
-  std::erase_if(fit, [&](const Candidate& one) {
+  for (const Candidate& one : latest_first) {
     if (!one.unfit.empty()) {
-      excuse = one.unfit;
-      return true;
+      fit.excuse = one.unfit;
+    } else if (!stores.insert(one.profile->store).second) {
+      fit.excuse = one.profile->name + " has a copy of another node's scratch directory";
+    } else if (kernels.insert(one.profile->kernel).second) {
+      fit.all.push_back(one);
+    } else {
+      if (fit.excuse.empty())
+        fit.excuse = one.profile->name + " is the same machine as another node";
+      if (votes(one.profile->store)) twins.push_back(one);
     }
-    if (kernels.insert(one.profile->kernel).second && stores.insert(one.profile->store).second) {
-      return false;
-    }
-    if (excuse.empty()) excuse = one.profile->name + " is the same machine as another node";
-    return true;
-  });
+  }
+  fit.holders = fit.all.size();
+  fit.all.insert(fit.all.end(), twins.begin(), twins.end());
   return fit;
 }
 
@@ -172,41 +192,44 @@ void describe(const Roster& roster, Candidates fit, checkpoint::Membership& memb
 
 std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates,
                                       const Circumstances& now) {
-  std::string excuse;
-  std::vector<Candidate> fit = fit_ones(candidates, excuse);
+  const std::optional<Record> record = job.saves ? latest_record(candidates, now) : std::nullopt;
+  const Fit fit = fit_ones(candidates, record);
   auto shortage = [&](const std::string& lack, bool minority = false) {
-    return Shortage{excuse.empty() ? lack : excuse + ", so " + lack, minority};
+    return Shortage{fit.excuse.empty() ? lack : fit.excuse + ", so " + lack, minority};
   };
 
   Choice choice{.record = {.epoch = now.epoch}};
   if (job.saves) {
-    std::optional<Record> record = latest_record(candidates, now);
-    std::string lack = record_lacking(job, record, candidates, fit, now);
+    std::string lack = record_lacking(job, record, candidates, fit.all, now);
     bool archive_is_ahead = job.archived.iteration > (record ? record->checkpoint.iteration : 0);
     std::optional<CheckpointId> start;
     if (!lack.empty() || archive_is_ahead) start = fallback(job, record, candidates, now);
     if (start) {
       choice.record.checkpoint = *start;
     } else if (!lack.empty()) {
-      return shortage(lack, record && !quorum_lacking(*record, fit, now).empty());
+      return shortage(lack, record && !quorum_lacking(*record, fit.all, now).empty());
     } else if (record) {
       choice.record.checkpoint = record->checkpoint;
-      choice.record.membership.councils = std::move(record->membership.councils);
+      choice.record.membership.councils = record->membership.councils;
     }
     choice.resumes = record || start;
     choice.sources = sources_of(choice.record.checkpoint, candidates);
   }
 
   std::vector<const Profile*> profiles;
-  for (const Candidate& one : fit) profiles.push_back(one.profile);
+  for (const Candidate& one : Candidates(fit.all).first(fit.holders))
+    profiles.push_back(one.profile);
   std::optional<Roster> roster = seat_machines(job, now.epoch, profiles, choice.sources);
   if (!roster) {
     return shortage(fmt::format(
         "{} processes need {} machines and only {} can be used; add one with `tessel node --join`",
-        job.processes, machines_needed(job), fit.size()));
+        job.processes, machines_needed(job), fit.holders));
+  }
+  for (const auto& [twin, promise, unfit] : Candidates(fit.all).subspan(fit.holders)) {
+    roster->seats.push_back({twin->peer, twin->name, twin->dock, job.processes, job.processes});
   }
   choice.roster = std::move(*roster);
-  describe(choice.roster, fit, choice.record.membership);
+  describe(choice.roster, fit.all, choice.record.membership);
   return choice;
 }
 

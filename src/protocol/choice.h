@@ -26,7 +26,7 @@ struct Circumstances {
   std::optional<Record> known;  // Has the membership that promises leave out.
   /// A client is attached, so `witnessed` is up to date.
   bool watched = false;
-  std::int64_t witnessed = 0;
+  Witness witnessed;
   bool accept_older = false;
   /// Machines that were just started have had time to show up.
   bool all_have_arrived = false;

@@ -69,14 +69,14 @@ void Conductor::commit(std::int64_t iteration) {
 void Conductor::release(const Report& recorded) {
   committing_.reset();
   saved_ = recorded.iteration;
-  audience_.tell({Event::Kind::saved, *saved_});
+  audience_.tell_saved({*saved_, roster().epoch.number});
   if (!recorded.archive_error.empty()) {
     audience_.tell({Event::Kind::notice, *saved_,
                     "the checkpoint was not copied to the archive: " + recorded.archive_error});
   }
   stopped_ = last_commit_;
   if (stopped_) return;
-  order(Release{{*saved_, *saved_ + choose_interval(pace_)}});
+  order(Release{{*saved_, *saved_ + pacer_.next_interval(pace_)}});
   if (running_) announce_computing();
 }
 

@@ -56,6 +56,7 @@ class Conductor {
   bool running_ = false, computing_ = false, stopped_ = false;
   std::optional<std::int64_t> saved_, committing_;
   Pace pace_;
+  Pacer pacer_;
   std::int64_t since_archive_ = 0;
   std::optional<int> stopping_for_;
   bool last_commit_ = false;

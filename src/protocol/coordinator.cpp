@@ -22,7 +22,7 @@ Coordinator::Coordinator(Post& post, Mandate mandate)
       iteration_(mandate.iteration),
       furthest_saved_(mandate.saved) {
   if (mandate.pledge.record && mandate.pledge.record->settled) known_ = mandate.pledge.record;
-  if (mandate.saved > 0) audience_.tell({Event::Kind::saved, mandate.saved});
+  audience_.tell_saved({mandate.saved});
   if (!appointed_) audience_.tell({Event::Kind::failed, iteration_, mandate.succession});
   gather();
   call_contacts();
@@ -84,7 +84,8 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
   if (!pause_reason_.empty()) post_.send(client, Event{Event::Kind::paused, 0, pause_reason_});
   if (conductor_) return;
   accept_older_ = attach.accept_older;
-  try_to_begin();
+  highest_promised_ = std::max(highest_promised_, attach.witnessed.epoch);
+  attach.witnessed.epoch < epoch_.number ? try_to_begin() : gather();
 }
 
 void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
@@ -240,7 +241,7 @@ void Coordinator::finish(Outcome outcome) {
 
 void Coordinator::dismiss() {
   ended_ = ending_;
-  End end{*ended_};
+  End end{*ended_, true};
   end.outcome.summary.clear();
   for (const auto& [peer, follower] : followers_) stoppers_.insert(peer);
   for (const Peer& peer : stoppers_) post_.send(peer, end);

@@ -207,13 +207,14 @@ struct Halt {
 /// The job is over.
 struct End {
   Outcome outcome;
-  TESSEL_FIELDS(outcome)
+  bool dismissal = false;  // For nodes and for `tessel stop`. A client needs the lines first.
+  TESSEL_FIELDS(outcome, dismissal)
 };
 
 // Clients.
 
 struct Attach {
-  std::int64_t witnessed = 0;  // The latest iteration that a client heard was saved.
+  Witness witnessed;
   std::int64_t logged_lines = 0;
   bool accept_older = false;
   std::uint64_t serial = 0;

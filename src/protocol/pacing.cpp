@@ -9,15 +9,36 @@ bool Gate::holds(std::int64_t iteration) const {
   return iteration >= saved + max_unsaved_iterations;
 }
 
-// A save that lasts L iterations and starts after an interval I overlaps 50 - I of them, so an
-// iteration costs 1 + max(0, L - (50 - I)) / I. That is least at I = 50 - L while L < 50, and at
-// I = 50 beyond. Saving twice as often also doubles the copying, so the switch comes a bit sooner.
-std::int64_t choose_interval(const Pace& pace) {
-  constexpr double margin = 1.2, longest_worth_hiding = 0.8 * max_unsaved_iterations;
+std::int64_t Pacer::next_interval(const Pace& pace) {
+  // The first two periods of a window are shaped by the way before.
+  constexpr int window = 6, unsettled = 2;
+  if (++saves_in_window_ > unsettled && pace.period_s > 0) {
+    Timing& timing = hiding_ ? hidden_ : stopped_;
+    timing.seconds = 0.9 * timing.seconds + pace.period_s;
+    timing.iterations = 0.9 * timing.iterations + last_interval_;
+  }
+  if (saves_in_window_ == window) begin_window();
+
+  // A save that lasts L iterations is hidden if it starts L before the limit. If that is hardly any
+  // sooner, there is nothing to choose. If L is over the limit, most of it would show anyway.
+  constexpr double margin = 1.05, negligible = 5;
   double lasts = pace.save_s / pace.iteration_s;
-  if (!(lasts > 0 && lasts < longest_worth_hiding)) return max_unsaved_iterations;
+  if (!(lasts > 0)) return last_interval_ = shortest_interval;
+  if (lasts > max_unsaved_iterations || (!hiding_ && lasts > negligible)) {
+    return last_interval_ = max_unsaved_iterations;
+  }
   auto overlap = static_cast<std::int64_t>(std::ceil(margin * lasts));
-  return std::max(shortest_interval, max_unsaved_iterations - overlap);
+  return last_interval_ = std::max(shortest_interval, max_unsaved_iterations - overlap);
+}
+
+/// Takes the faster way, but ever more seldom gives the other another trial.
+void Pacer::begin_window() {
+  saves_in_window_ = 0;
+  hiding_ = hidden_.seconds * stopped_.iterations <= stopped_.seconds * hidden_.iterations;
+  if (++windows_ < next_trial_) return;
+  next_trial_ = 3 * windows_ + 2;
+  hiding_ = !hiding_;
+  (hiding_ ? hidden_ : stopped_) = {};
 }
 
 }  // namespace tessel::protocol

@@ -23,14 +23,34 @@ struct Gate {
   TESSEL_FIELDS(saved, next_save)
 };
 
-/// As the workers measured it.
+/// As the workers measured it, between their last two snapshots.
 struct Pace {
   double iteration_s = 0;  // Without waits for saves.
-  double save_s = 0;       // From the snapshot to the news that it was saved. 0 if not yet known.
-  TESSEL_FIELDS(iteration_s, save_s)
+  double save_s = 0;       // From a snapshot to the news that it was saved. 0 if not yet known.
+  double period_s = 0;     // All the time between the two.
+  TESSEL_FIELDS(iteration_s, save_s, period_s)
 };
 
-/// How many iterations should lie between one checkpoint and the next.
-std::int64_t choose_interval(const Pace& pace);
+/// Chooses how many iterations lie between one checkpoint and the next.
+///
+/// A save can be hidden behind iterations by starting it early, which means saving up to twice as
+/// often. Or the workers can stop for it every 50, and leave it the cores and the memory. Which is
+/// faster depends on how much the two get in each other's way, so it tries both and times them.
+class Pacer {
+ public:
+  /// Called at each save, with what was measured up to its snapshot.
+  std::int64_t next_interval(const Pace& pace);
+
+ private:
+  struct Timing {
+    double seconds = 0, iterations = 0;
+  };
+  void begin_window();
+
+  Timing hidden_, stopped_;  // The recent past counts most.
+  bool hiding_ = true;
+  int saves_in_window_ = 0;
+  std::int64_t windows_ = 0, next_trial_ = 1, last_interval_ = 0;
+};
 
 }  // namespace tessel::protocol

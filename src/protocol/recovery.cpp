@@ -38,7 +38,7 @@ void Coordinator::try_to_begin() {
                        {.epoch = epoch_,
                         .known = known_,
                         .watched = !audience_.empty(),
-                        .witnessed = audience_.saved(),
+                        .witnessed = audience_.witnessed(),
                         .accept_older = accept_older_,
                         .all_have_arrived = (appointed_ && !has_worked_) || quiet >= ticks::recent,
                         .damaged = damaged_});
@@ -70,7 +70,7 @@ void Coordinator::tick_gathering() {
   try_to_begin();
   if (conductor_) return;
   std::int64_t waited = now_ - std::max(gathering_since_, last_arrival_);
-  bool unsure = shortage_.minority || (appointed_ && !has_worked_);
+  bool unsure = shortage_.minority || (!has_worked_ && std::ssize(followers_) < expected_);
   if (!shortage_.reason.empty() &&
       waited >= (unsure ? ticks::before_unsure_pause : ticks::before_pause)) {
     pause(shortage_.reason);

@@ -1,6 +1,7 @@
 // What a job on several machines tells its user.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -9,6 +10,18 @@
 #include "base/fields.h"
 
 namespace tessel::protocol {
+
+/// The latest of what clients have been told is saved.
+struct Witness {
+  std::int64_t iteration = 0;
+  std::uint32_t epoch = 0;  // A resumed epoch saves the same iteration again.
+
+  void include(const Witness& other) {
+    iteration = std::max(iteration, other.iteration);
+    epoch = std::max(epoch, other.epoch);
+  }
+  TESSEL_FIELDS(iteration, epoch)
+};
 
 struct Event {
   enum class Kind : std::uint8_t {
@@ -23,7 +36,7 @@ struct Event {
   std::int64_t iteration = 0;
   std::string text;
   int processes = 0, machines = 0;  // For `started` and `resumed`.
-  std::int64_t saved = 0;  // The latest that was saved by then, in case that news was missed.
+  Witness saved;                    // What was saved by then, in case that news was missed.
   TESSEL_FIELDS(kind, iteration, text, processes, machines, saved)
 };
 

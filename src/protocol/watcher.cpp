@@ -88,6 +88,7 @@ void Watcher::hear(Message message) {
       },
       [&](const Event& event) { pass_on(event); }, [&](Lines& lines) { pass_on(std::move(lines)); },
       [&](const End& what) {
+        if (what.dismissal) return;
         post_.send(followed_.coordinator, Farewell{});
         end(what.outcome);
       },
@@ -96,16 +97,20 @@ void Watcher::hear(Message message) {
 
 /// Drops what a new coordinator, or one that was attached to again, repeats.
 void Watcher::pass_on(const Event& event) {
-  if (event.saved > witnessed_) pass_on(Event{Event::Kind::saved, event.saved});
+  witnessed_.epoch = std::max(witnessed_.epoch, event.saved.epoch);
+  if (event.saved.iteration > witnessed_.iteration)
+    pass_on(Event{Event::Kind::saved, event.saved.iteration});
   switch (event.kind) {
     case Event::Kind::started:
-      if (std::exchange(accept_older_, false)) witnessed_ = std::min(witnessed_, event.iteration);
+      if (std::exchange(accept_older_, false)) {
+        witnessed_.iteration = std::min(witnessed_.iteration, event.iteration);
+      }
       pause_reason_.clear();
       if (!std::exchange(awaits_start_, false)) return;
       break;
     case Event::Kind::saved:
-      if (event.iteration <= witnessed_) return;
-      witnessed_ = event.iteration;
+      if (event.iteration <= witnessed_.iteration) return;
+      witnessed_.iteration = event.iteration;
       break;
     case Event::Kind::paused:
       if (std::exchange(pause_reason_, event.text) == event.text) return;

@@ -28,7 +28,7 @@ class Watcher {
   void logged(std::int64_t lines) { logged_lines_ = lines; }
   void stop();
   /// To be kept in the job's directory.
-  std::int64_t witnessed() const { return witnessed_; }
+  const Witness& witnessed() const { return witnessed_; }
 
  private:
   void introduce(const Peer& seeker, const Seek& seek);
@@ -43,7 +43,8 @@ class Watcher {
   Post& post_;
   JobTerms job_;
   Handlers handlers_;
-  std::int64_t witnessed_, next_line_, logged_lines_;
+  Witness witnessed_;
+  std::int64_t next_line_, logged_lines_;
   bool accept_older_;
 
   Claim followed_;

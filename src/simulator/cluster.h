@@ -87,7 +87,7 @@ class Cluster {
 
   // The job's directory.
   std::vector<std::string> log;
-  std::int64_t witnessed = 0;
+  protocol::Witness witnessed;
   std::optional<protocol::Outcome> outcome;
   std::map<protocol::Event::Kind, int> events;
 

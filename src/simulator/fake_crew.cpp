@@ -113,7 +113,8 @@ void FakeCrew::store(TileRun tiles, const Image& image) {
   disk_.write_image(tiles, image, [this, tiles, checkpoint = image.checkpoint](bool synced) {
     if (!serves(checkpoint.epoch)) return;
     if (!synced) return member_->failed(Kind::disk, "the disk is full");
-    member_->copy_synced(tiles, checkpoint.iteration, {1, double(workshop_.clock.below(60))});
+    member_->copy_synced(tiles, checkpoint.iteration,
+                         {1, double(workshop_.clock.below(60)), double(workshop_.clock.below(99))});
   });
 }
 

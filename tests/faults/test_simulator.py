@@ -21,8 +21,8 @@ PLANTED = {
     ),
     "both copies on one machine": (
         "choice.cpp",
-        "kernels.insert(one.profile->kernel).second && ",
-        "",
+        "kernels.insert(one.profile->kernel).second",
+        "true",
         "before it was on two machines",
     ),
     "no epoch fence": (

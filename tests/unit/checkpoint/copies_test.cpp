@@ -58,6 +58,13 @@ class Copies : public testing::Test {
                               std::ranges::copy(std::as_bytes(std::span(value.bytes)),
                                                 into.begin());
                             }});
+          if (key % 2 == 1) continue;
+          pieces.back().for_each_run = [bytes =
+                                            std::as_bytes(std::span(value.bytes))](auto& visit) {
+            for (std::size_t at = 0; at < bytes.size(); at += 3001) {
+              visit(bytes.subspan(at, std::min<std::size_t>(3001, bytes.size() - at)));
+            }
+          };
         }
       }
       Parcel parcel = stagers_[worker].stage(iteration, snapshot);

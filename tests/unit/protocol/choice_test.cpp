@@ -67,12 +67,14 @@ TEST_F(Choosing, AClientBreaksATie) {
   EXPECT_THAT(shortage(), HasSubstr("majority"));
   now.watched = true;
   EXPECT_EQ(shortage(), "");
+  now.witnessed = {saved.iteration, old_epoch.number + 1};  // It has sided with the other half.
+  EXPECT_THAT(shortage(), HasSubstr("majority"));
 }
 
 TEST_F(Choosing, NeverGoesBackUnasked) {
   add(1), add(2), add(3);
   now.watched = true;
-  now.witnessed = 150;
+  now.witnessed = {150};
   EXPECT_THAT(shortage(), HasSubstr("iteration 150 was saved"));
   now.accept_older = true;
   EXPECT_EQ(choice().record.checkpoint, saved);
@@ -101,17 +103,6 @@ TEST(Roster, TheTreeReachesTwoThousandMachinesInThreeSteps) {
   }
   EXPECT_EQ(std::ranges::min(depth), 1);
   EXPECT_EQ(std::ranges::max(depth), 3);
-}
-
-TEST(Pacing, AnyTwoIntervalsSpanTheLimitAndNoneExceedsIt) {
-  for (double save_s : {0.0, 1e-9, 3.0, 20.0, 39.0, 50.0, 1e9, double(NAN)}) {
-    for (double iteration_s : {0.0, 1.0}) {
-      EXPECT_THAT(choose_interval({iteration_s, save_s}),
-                  testing::AllOf(testing::Ge(25), testing::Le(50)));
-    }
-  }
-  EXPECT_EQ(choose_interval({1, 5}), 44);
-  EXPECT_EQ(choose_interval({1, 200}), 50);
 }
 
 TEST(Messages, NoPrefixOfAMessageIsOne) {

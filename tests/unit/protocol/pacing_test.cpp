@@ -1,0 +1,41 @@
+#include "protocol/pacing.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <utility>
+
+namespace tessel::protocol {
+namespace {
+
+TEST(Pacer, AnyTwoIntervalsSpanTheLimitAndNoneExceedsIt) {
+  Pacer pacer;
+  for (double save_s : {0.0, 1e-9, 3.0, 20.0, 39.0, 50.0, 1e9, double(NAN)}) {
+    for (double iteration_s : {0.0, 1.0}) {
+      EXPECT_THAT(pacer.next_interval({iteration_s, save_s, save_s}),
+                  testing::AllOf(testing::Ge(25), testing::Le(50)));
+    }
+  }
+}
+
+/// The mean time of an iteration that takes 1, where a save takes 20 and costs `interference` more
+/// if it runs beside iterations.
+double mean_time(double interference) {
+  Pacer pacer;
+  double seconds = 0, iterations = 0;
+  for (std::int64_t before = 50, interval = 50; iterations < 8000;) {
+    double period = interval + (before == 50 ? 20 : interference);
+    seconds += period;
+    iterations += interval;
+    before = std::exchange(interval, pacer.next_interval({1, 20, period}));
+  }
+  return seconds / iterations;
+}
+
+TEST(Pacer, HidesSavesOnlyIfThatIsFaster) {
+  EXPECT_LT(mean_time(0), 1.07);   // Always stopping would take 1.4.
+  EXPECT_LT(mean_time(25), 1.47);  // Always hiding would take 1.86.
+}
+
+}  // namespace
+}  // namespace tessel::protocol
