@@ -9,6 +9,7 @@
 #include "base/version.h"
 #include "checkpoint/verify.h"
 #include "cli/program.h"
+#include "launch/reception.h"
 #include "launch/status.h"
 #include "node/node.h"
 #include "report/page.h"
@@ -55,7 +56,7 @@ ExitStatus run_node(const NodeOptions& options) {
                     .scratch = full_path(scratch),
                     .name = name,
                     .interface = options.interface,
-                    .ports = net::PortRange::parse(options.ports),
+                    .ports = launch::ports_for_nodes(net::PortRange::parse(options.ports)),
                     .slots = options.slots,
                     .simulated = options.simulated,
                     .allow_memory_scratch = options.allow_memory_scratch,

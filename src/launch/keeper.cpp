@@ -57,13 +57,13 @@ class Keeper {
  private:
   void start() {
     const Machines& machines = request_.machines;
-    const bool attaching = live_status(record_).has_value();
+    attached_ = live_status(record_).has_value();
     reception_.emplace(request_);
     client_.emplace(loop_, client_options(), submission_of(request_, reception_->submitter()),
                     handlers());
-    if (attaching) {
+    if (attached_) {
       notice("attached to the running job");
-      revive();
+      ask_revival();
     } else if (machines.launcher == Launcher::user) {
       notice(fmt::format("waiting for {} machines; on each, run: {}",
                          machines.count + machines.spares, join_command(request_)));
@@ -85,16 +85,23 @@ class Keeper {
 
   /// Running the command again resumes a job whose pause has lasted too long, so it should do as
   /// much for one that is still paused. A node that turns out to be there keeps its scratch.
+  void ask_revival() {
+    wants_revival_ = true;
+    revive();
+  }
+
   void revive() {
-    if (request_.machines.launcher == Launcher::slurm) return;
+    if (request_.machines.launcher == Launcher::slurm || !wants_revival_) return;
     background_.run([this]() -> net::Callback {
       return [this, status = node::ask_status(record_.directory())] {
-        if (ended_ || !status || status->state != "paused") return;
+        if (status && status->state == "running") wants_revival_ = false;
+        if (ended_ || !wants_revival_ || !status || status->state != "paused") return;
         std::vector<NodeCommand> commands = node_commands(request_);
         std::erase_if(commands, [&](const NodeCommand& each) {
           return fleet_.has(each.name) ||
                  std::ranges::count(status->machines, each.name, &protocol::Status::Machine::name);
         });
+        wants_revival_ = false;
         fleet_.start(std::move(commands));
       };
     });
@@ -104,6 +111,8 @@ class Keeper {
     return {.on_event =
                 [this](const protocol::Event& event) {
                   if (event.kind == protocol::Event::Kind::started) progress(0, 0);
+                  if (event.kind == protocol::Event::Kind::saved) wants_revival_ = false;
+                  if (event.kind == protocol::Event::Kind::paused) revive();
                   scribe_.event(to_event(event, request_.job.tiles));
                 },
             .on_lines = [this](const std::vector<std::string>& lines) { scribe_.lines(lines); },
@@ -124,7 +133,7 @@ class Keeper {
   void obey() {
     const auto order = record_.take_order();
     if (order == Order::revive) {
-      revive();
+      ask_revival();
     } else if (order == Order::leave) {
       abandon({ExitStatus::try_later, "the job's machines are gone; another command resumes it"});
     } else if (order && is_silent()) {
@@ -164,7 +173,7 @@ class Keeper {
 
   void on_exit(const std::string& name, ProcessEnd how, const std::string& last_words) {
     if (ended_ && fleet_.empty()) loop_.stop();
-    if (ended_ || last_heard_ || how.succeeded()) return;  // The job itself tells of later losses.
+    if (ended_ || attached_ || last_heard_ || how.succeeded()) return;  // The job itself tells of later losses.
     const std::string what = fmt::format("{} did not start: it {}{}{}", name, how.describe(),
                                          last_words.empty() ? "" : ", saying\n", last_words);
     if (how.status == static_cast<int>(ExitStatus::mistake)) {
@@ -199,7 +208,8 @@ class Keeper {
   Scribe& scribe_;
   std::int64_t synced_lines_;
   std::optional<net::Clock::time_point> last_heard_;
-  bool ended_ = false, syncing_ = false, asking_ = false;
+  bool wants_revival_ = false;  // Until the job is seen to run, or its machines are started.
+  bool attached_ = false, ended_ = false, syncing_ = false, asking_ = false;
 
   net::Loop loop_;
   Fleet fleet_;

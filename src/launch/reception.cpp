@@ -8,6 +8,24 @@ namespace tessel::launch {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+/// The first of a range if possible, since nodes leave those alone.
+std::uint16_t new_port(const std::string& host, net::PortRange allowed) {
+  for (std::uint16_t port = allowed.first; port < ports_for_nodes(allowed).first; ++port) {
+    if (net::is_free({host, port})) return port;
+  }
+  return net::free_port(host, allowed);
+}
+
+}  // namespace
+
+net::PortRange ports_for_nodes(net::PortRange allowed) {
+  constexpr int kept = 2, too_few = 8;
+  if (allowed.last - allowed.first >= too_few) allowed.first += kept;
+  return allowed;
+}
+
 net::PortRange lasting_port(const Request& request, const std::string& purpose) {
   const std::string host = net::own_host(request.machines.interface);
   const net::PortRange allowed = net::PortRange::parse(request.machines.ports);
@@ -16,7 +34,7 @@ net::PortRange lasting_port(const Request& request, const std::string& purpose) 
   std::ifstream(file) >> port;
   const bool is_allowed = allowed.first == 0 || (allowed.first <= port && port <= allowed.last);
   if (port == 0 || !is_allowed || !net::is_free({host, port})) {
-    port = net::free_port(host, allowed);
+    port = new_port(host, allowed);
     write_file_atomically(file, std::to_string(port));
   }
   return {port, port};

@@ -10,6 +10,9 @@ namespace tessel::launch {
 /// machines that share no directory with this one cannot be told of another.
 net::PortRange lasting_port(const Request& request, const std::string& purpose);
 
+/// All but those that a keeper on the same machine may come back for.
+net::PortRange ports_for_nodes(net::PortRange allowed);
+
 /// Makes sure that a job's outputs reach this machine, for as long as it lives.
 class Reception {
  public:

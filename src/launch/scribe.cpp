@@ -78,6 +78,14 @@ void Scribe::workers(std::vector<int> pids) {
 
 std::vector<Json> Scribe::end(const Ending& ending) {
   std::vector<Json> events;
+  // Nobody will print these lines again, so a power cut must not take them.
+  lines({});
+  if (request_.saves() && received_.lines > 0 &&
+      !(sync_log(written_) && written_.lines == received_.lines) && ending.status == ExitStatus::done) {
+    return end({ExitStatus::try_later,
+                "the job has finished, but its log cannot be written; free some space in its "
+                "directory and run the same command again"});
+  }
   if (ending.status == ExitStatus::done) {
     if (record_) record_->set_summary(ending.summary);
     state_.iteration = ending.summary.iterations;
@@ -95,11 +103,14 @@ std::vector<Json> Scribe::end(const Ending& ending) {
   return events;
 }
 
-bool Scribe::sync_log(Length length) const {
+bool Scribe::sync_log(Length length) {
+  const std::scoped_lock lock(syncing_);
+  if (length.lines <= synced_lines_) return true;
   try {
     log_.file().sync();
     write_file_atomically(record_->log_length(),
                           fmt::format("{} {}\n", length.lines, length.bytes));
+    synced_lines_ = length.lines;
     return true;
   } catch (const WorldError&) {
     return false;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "launch/appender.h"
 #include "launch/record.h"
 
@@ -23,8 +25,8 @@ class Scribe {
     std::int64_t lines = 0, bytes = 0;
   };
   Length log_length() const { return written_; }
-  /// Makes that much survive a power cut, or says that it could not. Any one thread may call this.
-  bool sync_log(Length length) const;
+  /// Makes that much survive a power cut, or says that it could not. Any thread may call this.
+  bool sync_log(Length length);
 
   const RunState& state() const { return state_; }
 
@@ -36,6 +38,8 @@ class Scribe {
   std::optional<Record> record_;
   Appender public_events_, all_events_{""}, log_{""};
   Length received_, written_;
+  std::mutex syncing_;
+  std::int64_t synced_lines_ = 0;
   RunState state_;
   std::chrono::steady_clock::time_point state_written_;
 };
