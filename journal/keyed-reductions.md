@@ -38,7 +38,8 @@ that follow the tree instead of the machines (b5c5d81).
 - **A bit for each key** of a direct table (be328b7) cost 1.1 ns an element to keep. A flag for 64
   keys, which is only read, and a comparison with the identity afterwards (6a11b87) cost 0.4 ns.
 - **Key kernels were not vectorised** by GCC 12, because of a bounds check with two comparisons and a
-  call that was not inlined. Mending both took them from 4.2 to 1.4 ns an element.
+  call that was not inlined. Mending both took them from 4.2 to 1.4 ns an element, and running them
+  in strips of 64, not in lanes of 8, to 0.75.
 - **Cold memory** is what is left when a histogram is taken once in 50 iterations. Bins shrank from
   65,536 keys to 8,192, and reductions whose `combine` only adds, multiplies or takes extremes of
   integers skip the tree at the owner (a23f4f6).

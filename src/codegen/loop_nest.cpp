@@ -109,7 +109,8 @@ class NestWriter {
   }
 
   std::string row(const std::string& body) const {
-    if (nest_.lanes.empty() && !nest_.feeds_reductions)
+    if (nest_.lanes.empty() && nest_.feeds_reductions) return row_in_strips(body);
+    if (nest_.lanes.empty())
       return fmt::format("#pragma GCC ivdep\nfor (int64_t x = 0; x < length; ++x) {{\n{}}}\n",
                          body);
     std::string before;
@@ -123,6 +124,17 @@ class NestWriter {
         "{{\n{body}}}\n{sift_rest}",
         "prefetches"_a = prefetches(), "body"_a = body, "before"_a = before,
         "sift"_a = sift("tk::kLanes"), "sift_rest"_a = sift("length - start"));
+  }
+
+  /// Strips are short enough to spread the prefetches out, and long enough for any vector.
+  std::string row_in_strips(const std::string& body) const {
+    return fmt::format(
+        "int64_t strip = 0;\nfor (; strip + 64 <= length; strip += 64) {{\n"
+        "for (int64_t start = strip, line = 0; line < 8; ++line, start += 8) {{\n{prefetches}}}\n"
+        "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t j = 0; j < 64; ++j) {{\n"
+        "const int64_t x = strip + j;\n{body}}}\n}}\n"
+        "#pragma GCC ivdep\nfor (int64_t x = strip; x < length; ++x) {{\n{body}}}\n",
+        "prefetches"_a = prefetches(), "body"_a = body);
   }
 
   std::string sift(const char* count) const {
