@@ -112,7 +112,7 @@ double most_work(const Layout& layout, std::span<const Point> points, Weights we
 
 double element_cost(std::int64_t elements, int tiles) {
   if (const char* cost = std::getenv("TUNE_CELL")) return std::atof(cost);  // TUNING
-  return elements / tiles > 30'000 ? 2 : 0.7;
+  return elements / tiles > 200'000 ? 4 : elements / tiles > 30'000 ? 2 : 0.7;
 }
 
 Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side) {

@@ -49,6 +49,20 @@ __m256 look_up_some(__m256 low, __m256 high, uint32_t codes, __mmask8 mask) {
   return _mm256_maskz_permutex2var_ps(mask, low, at, high);
 }
 
+/// Faster than a gather and a scatter.
+template <class Index>
+void add_in_pairs(double* to, const Index* at, __m512d terms) {
+  double* places[kLanes];
+#pragma GCC unroll 8
+  for (int k = 0; k < kLanes; ++k) places[k] = to + at[k];
+  const auto two = [&](int k, __m128d pair) {
+    pair = _mm_loadh_pd(_mm_load_sd(places[k]), places[k + 1]) + pair;
+    _mm_store_sd(places[k], pair), _mm_storeh_pd(places[k + 1], pair);
+  };
+  two(0, __builtin_shufflevector(terms, terms, 0, 1)), two(2, _mm512_extractf64x2_pd(terms, 1));
+  two(4, _mm512_extractf64x2_pd(terms, 2)), two(6, _mm512_extractf64x2_pd(terms, 3));
+}
+
 /// As PortableLanes.
 template <class Number>
 struct WideLanes {
@@ -73,6 +87,8 @@ struct WideLanes {
   }
   template <class Index>
   void add_to(Real* to, const Index* at, int count = kLanes) const {
+    if constexpr (sizeof(Real) == sizeof(double))
+      if (__builtin_constant_p(count) && count == kLanes) return add_in_pairs(to, at, lanes);
     const __mmask8 mask = first_lanes(count);
     const __m256i places = widen(at, mask);
     scatter_some(to, places, mask, gather_some(to, places, mask) + lanes);

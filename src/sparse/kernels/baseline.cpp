@@ -13,7 +13,8 @@ Instructions available_instructions() {
 #ifdef __x86_64__
   if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi2"))
     return Instructions::baseline;
-  if (__builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512dq") &&
+  // AMD's gathers and scatters are microcoded, and slower than plain loads and stores.
+  if (__builtin_cpu_is("intel") && __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512dq") &&
       __builtin_cpu_supports("avx512bw"))
     return Instructions::avx512;
   return Instructions::avx2;
