@@ -18,9 +18,9 @@ using arrays::SharedLayout;
 using collectives::Team;
 
 // Costs, in readings of one nonzero. journal/sparse-placement.md has their measurements.
-constexpr double kSlotCost = 1.5, kRemoteSlotCost = 3;
+constexpr double kSlotCost = 2, kRemoteSlotCost = 3;
 /// The second product of a least-squares solver is this much cheaper in a round trip.
-constexpr double kRoundTripShare = 0.75;
+constexpr double kRoundTripShare = 0.5;
 
 /// A side this short rides in a round for less than its own messages would cost.
 constexpr std::int64_t kMostReplicated = 2048;
