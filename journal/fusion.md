@@ -17,15 +17,16 @@ halo of `r` during a round and computes the ghosts of `p` itself. Each had to be
    other tiles never will be. If the feeding statement is element-wise, it becomes the sweep's *lead*: it runs a little
    ahead of each block, and on the tile's ghosts too. It then needs the ghosts of its own inputs, which are ready one
    round earlier, so their exchange overlaps with that round.
-4. **Fusion never decides an order.** Lowering fixes which tile runs which index; blocks follow from the tile alone; the
+4. **Rotate the loop.** Textbook conjugate gradients update `p` last, and the next trip reads it first. That update moves to the top
+   of the next trip, under a flag that is false the first time, so no trip is peeled. By count, it takes the textbook form from
+   80 bytes a cell to 72.
+5. **Fusion never decides an order.** Lowering fixes which tile runs which index; blocks follow from the tile alone; the
    lead moves, and the blocks that reductions see do not. The language tests compare bits with fusion on and off.
 
 ## Options not taken
 - *Lagging the stencil* behind its producer, the usual skewing, would move the blocks of its reductions, and so their bits.
 - *Sending the new faces first*, then sweeping the inside, needs no redundant work. But it is a dependent network step, and
   on 64 machines removing such steps was the one lever that showed in the design's measurements.
-- *Rotating loops*, so that a statement at the end of a trip joins the next trip's first sweep. It would save the textbook
-  form 8 of its 80 bytes a cell. Writing `p = r + beta * p` at the top of the loop does the same, so it was left.
 
 ## What tuning the sweeps gave
 `grid`, 100 iterations, 32 processes on an AMD EPYC; seconds of solving, in four rounds that each ran every variant in turn.

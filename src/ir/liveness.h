@@ -15,6 +15,7 @@ class Liveness {
   explicit Liveness(const Program& program);
 
   const ArraySet& after(const Statement& statement) const { return after_.at(&statement); }
+  const ArraySet& at_exit(Label label) const { return at_exit_.at(label); }
 
  private:
   ArraySet before(const Block& block, ArraySet live);

@@ -24,6 +24,10 @@ void drop_dead_stores(ir::Program& program);
 /// Turns `a = b` into an exchange of their storage, if b's values are not needed again.
 void swap_instead_of_copying(ir::Program& program);
 
+/// Moves an element-wise update from the end of a loop's trip to the start of the next, where it
+/// can share a pass with the sweep that reads it. Conjugate gradients end with such an update.
+void rotate_loops(ir::Program& program);
+
 /// Finds A^T (w (A x)), so that the operator can be read once for both products.
 void find_round_trips(ir::Program& program);
 

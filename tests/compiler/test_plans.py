@@ -57,10 +57,11 @@ def test_the_textbook_form_never_stores_q(tessel):
         ("let s = sum(a); total += sum(a - s)", 2, 2),
         ("let s = sum(a); let t = sum[i in 0..n](i); total += s + t", 1, 2),
         ("a = a + b; c = a@(1, 0) + a@(-1, 0)", 0, 1),
-        ("c = a@(1, 0) + c; a = a + b", 0, 2),
+        ("c = a@(1, 0) + c; a = c + b", 0, 2),
         ("a = a@(1, 0) + a@(-1, 0)", 0, 1),
         ("c = a@(1, 0) - b; b = a; a = c; c = 0", 0, 2),
         ("total += a[1, 2] + b[3, 4] + sum(c)", 1, 3),
+        ("let s = sum(a * a@(1, 0)); a = b + s * a", 1, 1),
     ],
     ids=[
         "a producer and its reduction",
@@ -72,6 +73,7 @@ def test_the_textbook_form_never_stores_q(tessel):
         "a stencil in place",
         "time levels",
         "single elements",
+        "across the loop's back edge",
     ],
 )
 def test_rounds_and_passes(tessel, body, rounds, passes):
