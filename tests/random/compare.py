@@ -22,6 +22,7 @@ import scipy.sparse
 
 from programs import FEATURES, generate
 from solvers import generate_solver
+from sparse_programs import generate_sparse
 
 DTYPES = {"int": "i8", "i32": "i4", "f64": "f8", "f32": "f4", "bool": "?", "c128": "c16"}
 
@@ -54,8 +55,10 @@ def draw_trials(seed, program):
             nested = re.search(r"in \W*\[[^\]]*X.*in \W*\[[^\]]*X", program.text)
             sizes = {name: min(size, 3) for name, size in sizes.items()}
             sizes["nx"] = random.randint(10, 40) if nested else random.choice([33, 130, 1100, 5000])
-            if program.wide and random.random() < 0.7:
+            if program.sizes == "wide" and random.random() < 0.7:
                 sizes = {name: random.randint(8, 40 if name == "nx" else 14) for name in sizes}
+            if program.sizes == "middling":
+                sizes = {name: random.randint(4, 6 if name == "nz" else 14) for name in sizes}
         if trial == 2 and random.random() < 0.3:
             sizes[random.choice(list(sizes))] = 0
         tiles = random.choice([1, 2, 3, 4, 5, 6, 7, 8, 12, 16, 30, 97])
@@ -71,7 +74,8 @@ def write_inputs(program, trial, directory):
         shape = [trial.sizes[axis.count] for axis in array.axes]
         values = generator.integers(-20, 20, shape) / (4 if array.type[0] in "fc" else 1)
         if array.sparse:
-            values = np.where(generator.random(shape) < 0.2, values, 0)
+            share = 0.2 if sum(shape) % 3 == 0 else 0.05
+            values = np.where(generator.random(shape) < share, np.trunc(values), 0)
         for stale in directory.glob(f"{array.name}.*"):
             stale.unlink()
         if array.sparse and len(shape) == 2 and all(shape) and sum(shape) % 2:
@@ -174,9 +178,16 @@ def shrink(tessel, program, trial, directory, difference):
     return difference
 
 
+def program_for(seed, without=(), looped=False):
+    """Half are over the whole language; the rest aim at the optimiser and at sparse arrays."""
+    if seed % 4 < 2:
+        return generate(seed, without, looped)
+    return generate_solver(seed) if seed % 4 == 2 else generate_sparse(seed, looped)
+
+
 def try_seed(tessel, seed, directory, without=(), shrinking=False):
     """Gives None if all is well, and otherwise what went wrong."""
-    program = generate_solver(seed) if seed % 3 == 2 else generate(seed, without)
+    program = program_for(seed, without)
     for trial in draw_trials(seed, program):
         if difference := find_difference(tessel, program, trial, directory):
             if shrinking and not difference.startswith("refused"):
@@ -191,6 +202,7 @@ def main():
     )
     parser.add_argument("first", type=int)
     parser.add_argument("end", type=int, nargs="?")
+    parser.add_argument("--step", type=int, default=1, help="4 keeps to one kind of program")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--keep", type=Path, help="where to leave failing programs")
     parser.add_argument("--no-shrink", action="store_true")
@@ -199,7 +211,7 @@ def main():
         "--tessel", type=Path, default=Path(__file__).parents[2] / "build/bin/tessel"
     )
     arguments = parser.parse_args()
-    seeds = range(arguments.first, arguments.end or arguments.first + 1)
+    seeds = range(arguments.first, arguments.end or arguments.first + 1, arguments.step)
     failures = 0
     with concurrent.futures.ProcessPoolExecutor(arguments.jobs) as pool:
         for count, failure in enumerate(pool.map(attempt, [arguments] * len(seeds), seeds), 1):

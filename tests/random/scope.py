@@ -83,4 +83,4 @@ class Program:
     axes: list
     inputs: list = field(default_factory=list)  # Of Arrays.
     may_fail: bool = False  # Even if no axis is empty.
-    wide: bool = False  # Whether the interpreter can afford several long axes.
+    sizes: str = "narrow"  # What the interpreter can afford: "narrow", "middling" or "wide".

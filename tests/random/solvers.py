@@ -167,4 +167,6 @@ def generate_solver(seed):
     solver = Solver(random, axes)
     lines = [axis.declaration() for axis in axes] + solver.lines()
     inputs = [Array("A", "f64", solver.rays + solver.grid, sparse=random.random() < 0.8)]
-    return Program(PRELUDE + "\n".join(lines) + "\n", axes, inputs * solver.has_operator, wide=True)
+    return Program(
+        PRELUDE + "\n".join(lines) + "\n", axes, inputs * solver.has_operator, sizes="wide"
+    )

@@ -11,9 +11,7 @@ import signal
 
 import pytest
 
-from compare import Trial, write_inputs
-from programs import generate
-from solvers import generate_solver
+from compare import Trial, program_for, write_inputs
 from support import events_in, files_in, wait_until
 
 SEEDS = range(*map(int, os.environ.get("TESSEL_RECOVERY_SEEDS", "0:16").split(":")))
@@ -40,7 +38,7 @@ def run_and_kill_a_worker(tessel, command, name, draw):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_an_interrupted_program_gives_the_same_bits(tessel, seed):
     draw = random.Random(seed)
-    program = generate_solver(seed) if seed % 2 else generate(seed, ["mistakes"], looped=True)
+    program = program_for(seed, ["mistakes"], looped=True)
     trial = Trial({name: draw.randint(2, 7) for name in ("nx", "ny", "nz")}, [], [])
     write_inputs(program, trial, tessel.directory)
     command = ["run", tessel.write(program.text), *trial.settings(), "--tiles", draw.choice([3, 8])]
