@@ -133,15 +133,19 @@ class GapWriter {
   /// Statements that add the positions from <= p < to to `state`.
   tree::Block gap(const Expr& state, const Expr& from, const Expr& to) {
     tree::Block code;
+    tree::Block one_by_one;
+    const Expr at = local(one_by_one, from);
+    one_by_one.push_back(repeat_while(
+        less(at, to), {assign(state, call(accumulate_, with_inputs(state, background_, at))),
+                       assign(at, add(at, integer(1)))}));
     if (run_) {
       auto arguments = with_inputs(state, background_, from);
       arguments.push_back(minus(to, from));
-      code.push_back(assign(state, call(*run_, std::move(arguments))));
+      // A run's indices are consecutive, which those of a strided region are not.
+      const Expr is_run = original_.sees_index ? equal(stride_, integer(1)) : boolean(true);
+      code.push_back(when(is_run, {assign(state, call(*run_, std::move(arguments)))}, one_by_one));
     } else if (original_.sees_index) {
-      const Expr at = local(code, from);
-      code.push_back(repeat_while(
-          less(at, to), {assign(state, call(accumulate_, with_inputs(state, background_, at))),
-                         assign(at, add(at, integer(1)))}));
+      code = one_by_one;
     } else {
       const Expr left = local(code, minus(to, from));
       const Expr power =

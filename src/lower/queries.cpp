@@ -111,7 +111,7 @@ class ReduceQuery {
   /// Whether it is a sum whose results are zero wherever no entry falls. `wanted` says that the
   /// statement's target is sparse; otherwise this must be a product of sparse matrices.
   bool suits_sparse_result(bool wanted) const {
-    if (!is_sum_ || reduce_.form > Form::keyed) return false;
+    if (!is_sum_ || reduce_.form > Form::keyed || !background_.empty()) return false;
     if (reduce_.form == Form::keyed) return wanted;
     if (!has_pattern() || kept_ != outer_.space.indices.size()) return false;
     const auto leaves = leaves_of(*pattern_);

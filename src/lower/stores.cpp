@@ -8,15 +8,16 @@
 namespace tessel::lower {
 namespace {
 
-bool is_single_index(const tree::Domain& domain) {
-  const Expr& region = domain.region;
+bool is_single_index(const Builder& builder, const tree::Domain& domain) {
+  const Expr* named = builder.definition_of(domain.region);
+  const Expr& region = named ? *named : domain.region;
   if (region.op != Op::range) return false;
   const auto low = constant_of(region.operands[0]), high = constant_of(region.operands[1]);
   return low && high && *high - *low == 1;
 }
 
 /// Whether no two indices store to one element, and each tile's indices form a box.
-bool is_one_to_one(const Expr& target, const tree::Domain& domain) {
+bool is_one_to_one(const Builder& builder, const Expr& target, const tree::Domain& domain) {
   std::set<int> seen;
   for (const Expr& subscript : target.operands) {
     const auto affine = affine_in(subscript, domain.indices);
@@ -24,7 +25,7 @@ bool is_one_to_one(const Expr& target, const tree::Domain& domain) {
     for (int d : affine->dimensions())
       if (!affine->factors[d].rest) seen.insert(d);
   }
-  return seen.size() == domain.indices.size() || is_single_index(domain);
+  return seen.size() == domain.indices.size() || is_single_index(builder, domain);
 }
 
 Expr position_stored(const Builder& builder, const Expr& target) {
@@ -89,8 +90,15 @@ void lower_dense_parallel(Builder& builder, const tree::Domain& domain, Expr tar
     const bool uniform = !site.is_guarded() && !uses(subscript, domain.indices);
     subscript = lower_value(builder, std::move(subscript), uniform ? Site{} : site);
   }
+  const Expr as_written = target;
+  const bool in_place =
+      is_one_to_one(builder, target, domain) && normalise_subscripts(builder, target, site);
+  // So that `a[n / 2] += 1` is seen to read just the element that it writes.
+  rewrite(value, [&](Expr& part) {
+    if (same(part, as_written)) part.operands = target.operands;
+  });
   value = lower_value(builder, std::move(value), site);
-  if (is_one_to_one(target, domain) && normalise_subscripts(builder, target, site))
+  if (in_place)
     emit_in_place(builder, target, std::move(value), site);
   else
     emit_scatter(builder, target, std::move(value), site, Scattering::store);

@@ -16,6 +16,7 @@ using collectives::Team;
 /// Calls `visit(number among this worker's tiles, position, key)` wherever `positions` names an
 /// element.
 void for_each_key(const arrays::Array& positions, const Shape& shape, auto visit) {
+  if (shape.region.box().empty()) return;  // Any position is the stand-in for a failed check.
   const std::int64_t columns = shape.column_region().size();
   for (std::size_t t = 0; const arrays::Tile& tile : positions.tiles()) {
     const int last = tile.box.rank - 1;

@@ -176,6 +176,21 @@ class Sparse:
         self.functions += [*body, again, "  return M", "}"]
         return [f"{self.pick(*'STWD')} = clamp({name}({self.pick(*INPUTS)}, 1), -9, 9)"]
 
+    def rounding_sum(self):
+        """A sum that rounds, into an output that nothing reads."""
+        name, shape = self.fresh("rounded"), self.pick("R", "C", "RR")
+        domain, outer = self.domain(shape, parts=False)
+        over, indices = self.domain("R" if shape == "C" else "C", outer, parts=False)
+        weight = f"(2 + sin(f64(flatten({indices[-1][0]}, {indices[-1][1]}))))"
+        matrix = self.element(indices, "AB" if self.type == "f64" else "ABD")
+        term = f"{self.pick(f'abs({matrix})', matrix)} * {weight}"
+        value = f"100 * pi + {self.pick('sum', 'sum', 'mean')}[{over}]({term})"
+        return [
+            f"var {name}: [{', '.join(shape)}] f64",
+            f"[{domain}] {name} = {value}",
+            f"output {name}",
+        ]
+
     def block(self, count, nesting):
         makers = 4 * [self.store] + 3 * [self.along, self.whole]
         makers += [self.keyed, self.scatter, self.scan, self.copy] + [self.call] * (nesting > 0)
@@ -200,6 +215,7 @@ class Sparse:
         body = self.block(self.random.randint(2, 5), 1)
         if looped:
             body = ["param trips: int", "iterate trip in 0..trips {", *body, "}"]
+        body += self.rounding_sum() if self.chance(0.5) else []
         return (
             lines
             + self.functions
