@@ -10,13 +10,24 @@ constexpr std::size_t kCacheLine = 64;
 char* as_chars(std::byte* bytes) { return reinterpret_cast<char*>(bytes); }
 const char* as_chars(const std::byte* bytes) { return reinterpret_cast<const char*>(bytes); }
 
+/// Whether `step` fails, whatever fault the context already holds. It keeps the first.
+bool fails(const kernel::Context& context, auto step) {
+  kernel::Fault fault{};
+  kernel::Context own = context;
+  own.fault = &fault;
+  step(&own);
+  if (fault.check != 0 && context.fault->check == 0) *context.fault = fault;
+  return fault.check != 0;
+}
+
 }  // namespace
 
 Whole::Whole(collectives::Team& team, Operation operation)
     : team_(&team),
       operation_(operation),
       first_tile_(team.own_tiles().begin),
-      stride_(std::max<std::size_t>(1, (operation.state_bytes() + kCacheLine - 1) / kCacheLine) *
+      stride_(std::max<std::size_t>(
+                  1, (operation.state_bytes() + has_flag() + kCacheLine - 1) / kCacheLine) *
               kCacheLine) {}
 
 void Whole::begin(bool replicated) {
@@ -52,12 +63,29 @@ void Whole::end() {
                                                           std::size_t count) {
     combine(context, as_chars(left), as_chars(right), count);
   };
+  if (has_flag()) {
+    const std::size_t flag = field.part_bytes++;
+    for (int i = 0; i < team_->own_tiles().size(); ++i) states[i * stride_ + flag] = std::byte{0};
+    field.combine = [combine, context = operation_.context, flag](
+                        std::byte* left, const std::byte* right, std::size_t) {
+      const bool failed = fails(*context, [&](const kernel::Context* own) {
+        combine(own, as_chars(left), as_chars(right), 1);
+      });
+      left[flag] |= right[flag] | std::byte{failed};
+    };
+  }
   ticket_ = team_->enqueue(std::move(field));
 }
 
-void Whole::finish() {
+bool Whole::finish() {
   if (ticket_) team_->await(*std::exchange(ticket_, std::nullopt));
-  operation_.finalize(states_.data(), operation_.context->frame + operation_.plan->result.value);
+  const bool failed = fails(*operation_.context, [&](const kernel::Context* own) {
+    operation_.reducer->finalize(own, states_.data(), own->frame + operation_.plan->result.value,
+                                 1);
+  });
+  if (replicated_) return failed;
+  return has_flag() ? failed || states_.data()[operation_.state_bytes()]
+                    : operation_.plan->can_fail;
 }
 
 }  // namespace tessel::reductions

@@ -30,9 +30,16 @@ class Whole {
   void end();
   /// The Round step: waits for that round, which it starts if nobody has, and finalizes the result
   /// into the frame. So of several reductions that have all ended, only the first costs a round.
-  void finish();
+  ///
+  /// Returns whether a step may have failed since `end`, which is the same on every worker. The
+  /// fault itself is in the context of whoever ran that step.
+  bool finish();
 
  private:
+  /// Only the worker that combines two states sees that fail. So that the others need no second
+  /// round to ask, such a state is followed by a byte that says whether it came of a failure.
+  bool has_flag() const { return operation_.plan->can_fail && operation_.plan->part_bytes == 0; }
+
   collectives::Team* team_;
   Operation operation_;
   int first_tile_;

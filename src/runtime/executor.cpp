@@ -145,8 +145,11 @@ void Executor::after_combining(std::span<const plan::ReductionId> reductions) {
 }
 
 void Executor::execute(const plan::Round& round) {
-  for (plan::ReductionId id : round.reductions) worker_.whole(id).finish();
-  after_combining(round.reductions);
+  bool suspicious = false;
+  for (plan::ReductionId id : round.reductions) suspicious |= worker_.whole(id).finish();
+  worker_.note_fault();
+  if (suspicious) worker_.faults.check_now();
+  worker_.faults.poll();
 }
 
 void Executor::execute(const plan::Deliver& deliver) {
