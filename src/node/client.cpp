@@ -39,7 +39,7 @@ class Client::Implementation {
               {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
                .on_lost = [this](auto& peer) { watcher.lost(peer); }},
               options.lasting ? directory_.job_name() : unique_suffix()),
-        ticks_(loop.every(protocol::tick_length, [this] { watcher.tick(); })),
+        ticks_(loop.every(protocol::tick_length, [this] { tick(); })),
         watcher(mesh_, terms_of(submission, directory_),
                 {submission.checkpoints ? directory_.witnessed() : protocol::Witness{},
                  options.logged_lines, submission.accept_older},
@@ -70,6 +70,13 @@ class Client::Implementation {
     watcher.receive(from, std::move(message));
   }
 
+  void tick() {
+    watcher.tick();
+    if (++ticks_counted_ % protocol::ticks::second != 0) return;
+    if (std::string mark = directory_.end_mark(); !mark.empty() && mark != end_mark_)
+      watcher.saw_end_mark();
+  }
+
   void pass_on(const protocol::Event& event) {
     using Kind = protocol::Event::Kind;
     if (event.kind == Kind::saved || event.kind == Kind::resumed) {
@@ -85,6 +92,8 @@ class Client::Implementation {
   }
 
   JobDirectory directory_;
+  std::string end_mark_ = directory_.end_mark();
+  std::int64_t ticks_counted_ = 0;
   Handlers handlers_;
   std::set<protocol::Peer> noted_;
   Mesh mesh_;

@@ -8,6 +8,7 @@ namespace tessel::protocol {
 
 void Audience::attach(const Peer& client, const Attach& attach) {
   silences_[client] = 0;
+  expects_one_ = false;
   post_.send(client, Attached{attach.serial});
   for (Event& event : std::exchange(untold_, {})) {
     bool overtaken =
@@ -27,7 +28,8 @@ void Audience::hear(const Peer& client, const Logged& logged) {
 
 void Audience::tick() {
   for (auto& [client, silence] : silences_) ++silence;
-  std::erase_if(silences_, [](const auto& client) { return client.second >= ticks::silence; });
+  expects_one_ |=
+      std::erase_if(silences_, [](auto& one) { return one.second >= ticks::silence; }) > 0;
 }
 
 void Audience::tell(Event event) {

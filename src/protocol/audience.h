@@ -20,6 +20,8 @@ class Audience {
   bool detach(const Peer& client) { return silences_.erase(client) > 0; }
   bool has(const Peer& client) const { return silences_.contains(client); }
   bool empty() const { return silences_.empty(); }
+  /// The last client to leave went silent, and did not close its connection.
+  bool expects_one() const { return expects_one_; }
   void hear(const Peer& client, const Logged& logged);
   void tick();
 
@@ -45,6 +47,7 @@ class Audience {
   std::deque<std::string> lines_;
   std::int64_t first_line_ = 0, logged_ = 0;
   Witness saved_;
+  bool expects_one_ = false;
 };
 
 }  // namespace tessel::protocol

@@ -30,7 +30,8 @@ Coordinator::Coordinator(Post& post, Mandate mandate)
 
 Claim Coordinator::claim() const {
   bool working = conductor_ || (ending_ && has_worked_);
-  return {working, working ? epoch_.number : term_, self_};
+  return working ? Claim{true, furthest_saved_, epoch_.number, self_}
+                 : Claim{false, 0, term_, self_};
 }
 
 void Coordinator::receive(const Peer& from, Message message) {
@@ -145,7 +146,7 @@ void Coordinator::tick() {
 
   if (!pause_reason_.empty()) ++paused_for_;
   if (ending_) {
-    if (++lingered_ >= ticks::linger) dismiss();
+    if (++lingered_ >= (audience_.expects_one() ? ticks::long_linger : ticks::linger)) dismiss();
   } else if (conductor_) {
     tend_etcd();
     conductor_->tick();

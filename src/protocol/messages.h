@@ -17,11 +17,12 @@ namespace tessel::protocol {
 
 /// Of two coordinators that meet, the one with the lesser claim gives way.
 struct Claim {
-  bool working = false;  // It has begun an epoch, so it had a majority.
+  bool working = false;    // It has begun an epoch, so it had a majority.
+  std::int64_t saved = 0;  // If it works: after an even split, the side that got further wins.
   std::uint32_t term = 0;
   Peer coordinator;
   auto operator<=>(const Claim&) const = default;
-  TESSEL_FIELDS(working, term, coordinator)
+  TESSEL_FIELDS(working, saved, term, coordinator)
 };
 
 /// Who coordinates?

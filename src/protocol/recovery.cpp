@@ -86,7 +86,9 @@ void Coordinator::tick_gathering() {
   bool hopeful = !std::exchange(hold_, {}).empty();
   for (auto& [peer, follower] : followers_) hopeful |= !std::exchange(follower.unfit, {}).empty();
   if (!accept_older_) hopeful |= !std::exchange(damaged_, {}).empty();
-  if (hopeful || now_ - gathering_since_ >= 3 * ticks::retry) gather();
+  // A new invitation would only set a slow disk back.
+  bool overdue = unanswered_ == 0 && now_ - gathering_since_ >= 3 * ticks::retry;
+  if (hopeful || overdue) gather();
 }
 
 void Coordinator::pause(const std::string& reason) {

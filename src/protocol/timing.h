@@ -29,7 +29,9 @@ inline constexpr int probe = 40;          // For the answer to such a test.
 inline constexpr int stall = 150;         // They have waited so long although the links work.
 inline constexpr int last_save = 50;      // For one more save before stopping.
 inline constexpr int linger = 100;        // For a client to come and hear how the job ended.
-inline constexpr int etcd_change = 150;   // For a new etcd member to work.
+inline constexpr int long_linger =
+    1200;  // The same, if one went silent and may be frozen or cut off.
+inline constexpr int etcd_change = 150;  // For a new etcd member to work.
 
 }  // namespace ticks
 }  // namespace tessel::protocol

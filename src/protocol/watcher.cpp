@@ -152,6 +152,11 @@ void Watcher::stop() {
   if (!followed_.coordinator.empty()) post_.send(followed_.coordinator, Stop{});
 }
 
+void Watcher::saw_end_mark() {
+  if (ended_ || !followed_.coordinator.empty() || alone_for_ < ticks::recent) return;
+  end({ExitStatus::try_later, false, "the job ended while this command was out of touch with it"});
+}
+
 void Watcher::tick() {
   if (ended_) return;
   if (followed_.coordinator.empty()) return tick_alone();

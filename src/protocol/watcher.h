@@ -27,6 +27,8 @@ class Watcher {
   void tick();
   void logged(std::int64_t lines) { logged_lines_ = lines; }
   void stop();
+  /// The job's directory says that the job has ended. Any news that is on its way comes first.
+  void saw_end_mark();
   /// To be kept in the job's directory.
   const Witness& witnessed() const { return witnessed_; }
 

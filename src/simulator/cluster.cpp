@@ -153,7 +153,7 @@ void Cluster::observe(const Process& from, const Peer& to, const Message& messag
   } else if (const auto* adopt = std::get_if<Adopt>(&order->what)) {
     std::vector<int> seated;
     for (const Seat& seat : adopt->roster.seats) seated.push_back(network.find(seat.peer)->host());
-    referee.epoch_proposed(*adopt, std::move(seated));
+    referee.epoch_proposed(*adopt, seated);
   }
 }
 

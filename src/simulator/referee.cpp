@@ -39,7 +39,7 @@ Referee::Referee(Program program, int processes) : program_(program), processes_
   answer_ = std::to_string(Program::step(values));
 }
 
-void Referee::epoch_proposed(const protocol::Adopt& adopt, std::vector<int> host_of_seat) {
+void Referee::epoch_proposed(const protocol::Adopt& adopt, const std::vector<int>& host_of_seat) {
   int workers = 0;
   for (const protocol::Seat& seat : adopt.roster.seats) workers += seat.workers();
   require(workers == processes_, "an epoch has {} of the {} processes", workers, processes_);
@@ -56,8 +56,9 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::vector<int> host
     auto knows = [&](auto store) { return std::ranges::count(first_council_, store) > 0; };
     forgetful_ |= !std::ranges::all_of(councils.back(), knows);
   }
-  epochs_.try_emplace(adopt.roster.epoch, std::move(host_of_seat), -1,
-                      adopt.record.checkpoint.iteration);
+  epochs_.try_emplace(adopt.roster.epoch,
+                      EpochFacts{.hosts = {host_of_seat.begin(), host_of_seat.end()},
+                                 .origin = adopt.record.checkpoint.iteration});
 }
 
 void Referee::copy_synced(int host, const CheckpointId& checkpoint, TileRun tiles) {

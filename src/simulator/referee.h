@@ -37,7 +37,7 @@ class Referee {
   Referee(Program program, int processes);
 
   // What the hosts do.
-  void epoch_proposed(const protocol::Adopt& adopt, std::vector<int> host_of_seat);
+  void epoch_proposed(const protocol::Adopt& adopt, const std::vector<int>& host_of_seat);
   void copy_synced(int host, const CheckpointId& checkpoint, TileRun tiles);
   void record_begun(const CheckpointId& checkpoint) const;
   void record_synced(int host, const CheckpointId& checkpoint);
@@ -57,7 +57,7 @@ class Referee {
 
  private:
   struct EpochFacts {
-    std::vector<int> hosts;
+    std::set<int> hosts;
     std::int64_t saved = -1, origin = 0;
   };
   void require_two_copies(const CheckpointId& checkpoint, const char* deed) const;

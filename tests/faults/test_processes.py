@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 
@@ -95,6 +96,19 @@ def test_the_submitter_lost_together_with_a_machine(integer_job):
     wait_until(lambda: job.status()["saved"] > before + 100, "the job to go on unwatched")
     job.submit()
     job.wait_for("resumed")
+    job.finish()
+
+
+def test_a_submitter_that_is_frozen_while_the_job_finishes(integer_job):
+    job = integer_job.start()
+    (keeper,) = (pid for pid, name in job.tessel.processes().items() if name == "tessel-keeper")
+    os.kill(keeper, signal.SIGSTOP)
+    saved = job.status()["saved"]
+    time.sleep(7)  # So that the coordinator gives it up.
+    assert job.status()["saved"] > saved
+    job.hurry()
+    wait_until(lambda: job.status()["state"] == "ending", "the job to finish")
+    os.kill(keeper, signal.SIGCONT)
     job.finish()
 
 

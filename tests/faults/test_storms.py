@@ -1,0 +1,48 @@
+"""Faults at random moments, one on the heels of another, so that many strike during a recovery."""
+
+import os
+import random
+import signal
+import time
+from contextlib import suppress
+
+import pytest
+
+SEEDS = range(int(os.environ.get("TESSEL_STORMS", 3)))
+
+
+def kill_some_process(job, chance):
+    """A worker, an etcd member or a zygote."""
+    pids = sorted(pid for pid, name in job.tessel.processes().items() if name in ("tessel-worker", "tessel-zygote", "etcd"))
+    with suppress(ProcessLookupError, IndexError):
+        os.kill(chance.choice(pids), signal.SIGKILL)
+
+
+def restart_machine(job, chance):
+    name = chance.choice(job.living())
+    job.kill(name)
+    time.sleep(chance.random())
+    job.start_node(name)
+
+
+def freeze_machine(job, chance):
+    name = chance.choice(job.living())
+    job.freeze(name)
+    time.sleep(chance.choice([0.3, 4.9, 5.5]))
+    job.thaw(name)
+
+
+def restart_everything(job, chance):
+    job.kill_everything()
+    job.restart()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_storm(job, seed):
+    chance = random.Random(seed)
+    job.start(machines=chance.choice([2, 3]), spares=chance.choice([0, 1, 2]), processes=6)
+    faults = [kill_some_process] * 3 + [restart_machine] * 3 + [freeze_machine, restart_everything]
+    for _ in range(9):
+        time.sleep(chance.choice([0.02, 0.1, 1]) * chance.random())
+        chance.choice(faults)(job, chance)
+    job.finish(may_pause=True)
