@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "sparse/sample.h"
+#include "sparse/slot_sample.h"
 
 namespace tessel::sparse {
 namespace {
@@ -85,10 +86,59 @@ void order(std::span<Item> items) {
   order(items.subspan(items.size() / 2));
 }
 
-}  // namespace
+/// A piece of a row, by where it starts in a line of all the entries.
+struct Piece {
+  std::int64_t start;
+  std::size_t size;
+};
 
-// A tree grown on a sample puts the pieces of rows in a line, which exact counts then cut.
-Bins cluster_rows(collectives::Team& team, const Sorted& matrix) {
+/// `cuts` says where in the line the second and later tiles start.
+Bins cut_line(const std::vector<Piece>& pieces, const std::vector<std::int64_t>& cuts) {
+  Bins tiles;
+  tiles.reserve(std::transform_reduce(pieces.begin(), pieces.end(), std::size_t{0}, std::plus{},
+                                      [](Piece piece) { return piece.size; }));
+  for (const auto& [start, size] : pieces)
+    tiles.insert(tiles.end(), size, std::ranges::upper_bound(cuts, start) - cuts.begin());
+  return tiles;
+}
+
+/// Cuts a line of `count` entries into parts of equal work, given the work in each of as many equal
+/// parts.
+std::vector<std::int64_t> cuts_for(const std::vector<double>& work, std::int64_t count) {
+  const double mean = std::reduce(work.begin(), work.end()) / double(work.size());
+  std::vector<std::int64_t> cuts;
+  std::size_t part = 0;
+  for (double before = 0; cuts.size() + 1 < work.size();) {
+    const double share = (mean * double(cuts.size() + 1) - before) / work[part];
+    if (share > 1 && part + 1 < work.size())
+      before += work[part++];
+    else
+      cuts.push_back(std::int64_t((double(part) + share) * double(count) / double(work.size())));
+  }
+  return cuts;
+}
+
+/// A tile whose rows are less alike has more slots, and so gets somewhat fewer nonzeros.
+std::vector<double> work_of_tiles(collectives::Team& team, const Sorted& matrix,
+                                  const Bins& tiles) {
+  constexpr double kSlotCost = 5;       // In nonzeros.
+  constexpr double kLeastShare = 0.91;  // Of the mean. It keeps the nonzeros within 1.1 of theirs.
+  const SlotSample sample(matrix, Side::columns, team.tiles());
+  std::vector<std::int64_t> slots(team.tiles());
+  for (const auto& slot : sample.slots(team, [&](Key, std::size_t entry) { return tiles[entry]; }))
+    slots[slot.tile] += sample.rate();
+  collectives::combine_each(team, std::span(slots), std::plus{});
+
+  std::vector<double> work;
+  for (std::int64_t count : slots)
+    work.push_back(1 + double(matrix.count) / team.tiles() + kSlotCost * double(count));
+  const double mean = std::reduce(work.begin(), work.end()) / team.tiles();
+  for (double& one : work) one = std::max(one, kLeastShare * mean);
+  return work;
+}
+
+/// Puts the pieces in a line by their leaves in a tree, which is grown on a sample.
+std::vector<Piece> line_up(collectives::Team& team, const Sorted& matrix) {
   const int tiles = team.tiles();
   const arrays::Box region = matrix.shape.column_region().box();
   const std::size_t piece = matrix.longest_whole_row(tiles);
@@ -105,28 +155,32 @@ Bins cluster_rows(collectives::Team& team, const Sorted& matrix) {
   if (team.rank() == 0) grow_tree(sample, 1, tree);
   tree = announce(team, tree);
 
-  std::vector<std::pair<std::uint32_t, std::size_t>> pieces;  // Their leaves and sizes.
+  std::vector<std::uint32_t> leaves;
+  std::vector<Piece> pieces;
   std::vector<std::int64_t> counts(tree.size());
   for (const EntryList& list : matrix.tiles)
     for (const Run& run : list.runs())
       for (std::size_t begin = run.begin; begin < run.end; begin += piece) {
         const auto columns = piece_from(list, run, begin);
-        pieces.emplace_back(leaf_of(features_of(columns, region), tree), columns.size());
-        counts[pieces.back().first] += columns.size();
+        const std::uint32_t leaf = leaves.emplace_back(leaf_of(features_of(columns, region), tree));
+        pieces.push_back({counts[leaf], columns.size()});
+        counts[leaf] += columns.size();
       }
-  std::vector<std::int64_t> next = collectives::exclusive_sums(team, counts);
-  const std::int64_t held = std::reduce(counts.begin(), counts.end());
+  const std::vector<std::int64_t> on_lower_ranks = collectives::exclusive_sums(team, counts);
   collectives::combine_each(team, std::span(counts), std::plus{});
   std::exclusive_scan(counts.begin(), counts.end(), counts.begin(), std::int64_t{0});
+  for (std::size_t i = 0; i < pieces.size(); ++i)
+    pieces[i].start += counts[leaves[i]] + on_lower_ranks[leaves[i]];
+  return pieces;
+}
 
-  Bins destinations;
-  destinations.reserve(held);
-  for (const auto& [leaf, size] : pieces) {
-    destinations.insert(destinations.end(), size,
-                        (counts[leaf] + next[leaf]) * tiles / matrix.count);
-    next[leaf] += size;
-  }
-  return destinations;
+}  // namespace
+
+Bins cluster_rows(collectives::Team& team, const Sorted& matrix) {
+  const std::vector<Piece> pieces = line_up(team, matrix);
+  Bins tiles = cut_line(pieces, cuts_for(std::vector<double>(team.tiles(), 1), matrix.count));
+  if (team.tiles() == 1 || std::getenv("TUNE_EVEN")) return tiles;  // TUNING
+  return cut_line(pieces, cuts_for(work_of_tiles(team, matrix, tiles), matrix.count));
 }
 
 std::vector<Run> in_local_order(const EntryList& list, const arrays::Region& columns) {

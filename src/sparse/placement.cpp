@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cmath>
 #include <cstdlib>
 
+#include "collectives/setup.h"
 #include "sparse/clusters.h"
 #include "sparse/locator.h"
-#include "sparse/sample.h"
+#include "sparse/slot_sample.h"
 
 namespace tessel::sparse {
 namespace {
@@ -31,8 +31,6 @@ constexpr double kLopsided = 16;
 using Layouts = std::array<SharedLayout, 2>;
 int index(Side side) { return int(side); }
 
-std::int64_t position_of(Key key, Side side) { return side == Side::rows ? key.row : key.column; }
-
 bool is_square(const Shape& shape) { return shape.row_region() == shape.column_region(); }
 
 bool is_far_shorter(const Shape& shape, Side side) {
@@ -40,53 +38,19 @@ bool is_far_shorter(const Shape& shape, Side side) {
   return length * length * kLopsided < shape.size();
 }
 
-/// Some positions of one side, with all of their entries on this worker.
-struct SideSample {
-  SideSample(const Sorted& matrix, Side side, int tiles)
-      : side(side), rate(std::bit_ceil(std::uint64_t(matrix.count / tiles / 4096 + 1))) {
-    std::size_t number = 0;
-    for (const EntryList& list : matrix.tiles)
-      list.for_each([&](Key key, const std::byte*) {
-        if ((scramble(position_of(key, side) + 1) & (rate - 1)) == 0)
-          entries.emplace_back(key, number);
-        ++number;
-      });
-  }
-
-  Side side;
-  std::uint64_t rate;                                // One position in so many. A power of 2.
-  std::vector<std::pair<Key, std::size_t>> entries;  // With their numbers on this worker.
-};
-
-/// Adds the slots that a side would need if each entry went to `tile_of(key, number)`.
-void estimate_slots(Team& team, const SideSample& sample, const Layout& layout, auto tile_of,
-                    Estimate& estimate) {
-  using Slot = std::array<std::int64_t, 2>;  // A position and a tile.
-  std::vector<std::vector<Slot>> wanted(team.size());
-  for (const auto& [key, number] : sample.entries) {
-    const Slot slot{position_of(key, sample.side), tile_of(key, number)};
-    std::vector<Slot>& slots = wanted[team.owner_of(int(slot[1]))];
-    if (slots.empty() || slots.back() != slot) slots.push_back(slot);
-  }
-  std::vector<collectives::Parcel> parcels;
-  for (int rank = 0; rank < team.size(); ++rank)
-    if (!wanted[rank].empty()) parcels.push_back(collectives::Parcel::of(rank, wanted[rank]));
-  std::vector<Slot> slots;
-  for (const auto& parcel : collectives::all_to_all(team, std::move(parcels)))
-    std::ranges::copy(parcel.as<Slot>(), std::back_inserter(slots));
-  std::ranges::sort(slots);
-  slots.erase(std::unique(slots.begin(), slots.end()), slots.end());
-
+void add_slots(Team& team, const SlotSample& sample, const Layout& layout,
+               const SlotSample::TileOf& tile_of, Estimate& estimate) {
+  const std::vector<SlotSample::Slot> slots = sample.slots(team, tile_of);
   std::array<std::int64_t, 2> counts{std::ssize(slots), 0};
   for (Locator locator(layout); const auto& [position, tile] : slots)
     counts[1] += locator.owner(position) != tile;
   collectives::combine_each(team, std::span<std::int64_t>(counts), std::plus{});
-  estimate.slots += double(counts[0] * sample.rate);
-  estimate.remote_slots += double(counts[1] * sample.rate);
+  estimate.slots += double(counts[0] * sample.rate());
+  estimate.remote_slots += double(counts[1] * sample.rate());
 }
 
 /// Ignores guests, which change the slots little. `clusters` is only for that policy.
-Estimate estimate(Team& team, const Sorted& matrix, const std::array<SideSample, 2>& samples,
+Estimate estimate(Team& team, const Sorted& matrix, const std::array<SlotSample, 2>& samples,
                   Policy policy, const Layouts& layouts, const Bins& clusters) {
   Estimate estimate{policy};
   const std::optional<Side> home = home_of(policy);
@@ -94,9 +58,9 @@ Estimate estimate(Team& team, const Sorted& matrix, const std::array<SideSample,
   const auto tile_of = [&](Key key, std::size_t number) {
     return home ? homes.owner(position_of(key, *home)) : int(clusters[number]);
   };
-  for (const SideSample& sample : samples)
-    if (sample.side != home)
-      estimate_slots(team, sample, *layouts[index(sample.side)], tile_of, estimate);
+  for (const SlotSample& sample : samples)
+    if (sample.side() != home)
+      add_slots(team, sample, *layouts[index(sample.side())], tile_of, estimate);
   estimate.cost = double(matrix.count) * (home ? 1 : kRoundTripShare) + kSlotCost * estimate.slots +
                   kRemoteSlotCost * estimate.remote_slots;
   return estimate;
@@ -147,8 +111,8 @@ struct Choice {
 Choice cheapest(Team& team, const Sorted& matrix, const std::vector<Policy>& policies) {
   Choice best{policies.front()};
   if (policies.size() == 1) return best;
-  const std::array samples{SideSample(matrix, Side::rows, team.tiles()),
-                           SideSample(matrix, Side::columns, team.tiles())};
+  const std::array samples{SlotSample(matrix, Side::rows, team.tiles()),
+                           SlotSample(matrix, Side::columns, team.tiles())};
   for (double least = INFINITY; const Policy policy : policies) {
     const Layouts layouts = completed(team, matrix, policy, {});
     if (policy == Policy::clustered) best.clusters = cluster_rows(team, matrix);
