@@ -1,5 +1,7 @@
 """A resumed job prepares its operators again, and must get the same bits from them."""
 
+import signal
+
 import numpy as np
 import pytest
 import scipy.sparse as sparse
@@ -44,7 +46,7 @@ def test_a_stopped_job_resumes_with_the_same_bits_on_other_processes(tessel, sha
     command += ["--simulate-machines", 2, "--job", "job", "--events", events, "--output", "resumed"]
     first = tessel.start(*command, "-n", 4)
     first.wait_for_event(events, "saved", lambda event: event["iteration"] > 0)
-    tessel("stop", "job")
+    first.signal(signal.SIGINT)
     first.wait(75)
     tessel(*command, "-n", 2, "--allow-resize")
 
