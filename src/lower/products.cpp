@@ -55,6 +55,21 @@ std::optional<Match> match_operator(const Builder& builder, const Expr& factor,
   return std::nullopt;
 }
 
+/// The product's result has no rows for the matrix's border.
+bool may_read_border(const Builder& builder, const Match& match, const Space& space) {
+  const Array& matrix = builder.program.arrays[match.matrix];
+  if (constant_of(matrix.border) == int(Border::none)) return false;
+  for (int d = match.result_begin; const Expr& subscript : match.result_subscripts) {
+    bool inside = false;
+    for (std::size_t k = 0; k < space.indices.size(); ++k)
+      inside |=
+          is_variable(subscript, space.indices[k]) && space.region.axes[k] == matrix.region.axes[d];
+    if (!inside) return true;
+    ++d;
+  }
+  return false;
+}
+
 /// Emits the product, and returns an array that holds its result.
 ArrayId emit_product(Builder& builder, const Match& match, const Site& summed, Expr vector,
                      Span span) {
@@ -102,7 +117,7 @@ std::optional<Expr> lower_product(Builder& builder, const Expr& expr, const Site
     if (varies && uses_outer(factor)) return std::nullopt;
     (varies ? inside : outside).push_back(factor);
   }
-  if (!match) return std::nullopt;
+  if (!match || may_read_border(builder, *match, site.space)) return std::nullopt;
   // A mask becomes zeros in the vector, which would not keep out the NaNs of a table with gaps.
   if (!reduce.domain.mask.empty() &&
       builder.program.arrays[match->matrix].info.storage != Storage::sparse)
