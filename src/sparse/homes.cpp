@@ -13,9 +13,11 @@ namespace {
 /// Guests cost every product one more dependent exchange, which is worth about this many nonzeros.
 constexpr double kExchangeCost = 3000;
 /// Tiles are left alone until one has this much more than its share of the work...
-constexpr double kTolerance = 1.2;
+constexpr double kTolerance = 1.35;
 /// ...and are then filled to no more than this.
 constexpr double kFullness = 1.1;
+/// A tile's nonzeros over the mean, when they are evened out by themselves.
+constexpr double kEvenness = 1.2;
 
 Bins owners_of_entries(const Sorted& matrix, Side side, const arrays::Layout& layout) {
   std::size_t held = 0;
@@ -44,19 +46,32 @@ std::vector<std::int64_t> quotas_for(const std::vector<std::int64_t>& counts, st
   bool overloaded = false;
   for (int tile = 0; tile < tiles; ++tile) {
     sweeps[tile] = cost * double(layout.box(tile).size());
-    overloaded |= counts[tile] > kTolerance * total / tiles + kExchangeCost &&
+    overloaded |= counts[tile] > kEvenness * total / tiles + kExchangeCost &&
                   sweeps[tile] + counts[tile] > kTolerance * mean + kExchangeCost;
   }
+  if (const char* force = std::getenv("TUNE_SPILL")) overloaded = std::atoi(force);  // TUNING
   if (!overloaded) return counts;
 
   // Raises the level of work until there is room for all. Where nonzeros are a fair part of the
   // work, they are also kept even by themselves, for the sake of programs that only multiply.
-  const double cap = 4.0 * total >= all_sweeps ? 1.2 * total / tiles : total;
+  const double cap = 4.0 * total >= all_sweeps ? kEvenness * total / tiles : total;
   std::vector<std::int64_t> quotas(tiles);
   for (double level = kFullness * mean;; level *= 1.02) {
     for (int tile = 0; tile < tiles; ++tile)
       quotas[tile] = std::int64_t(std::ceil(std::clamp(level - sweeps[tile], 0.0, cap)));
     if (std::reduce(quotas.begin(), quotas.end()) >= total) return quotas;
+  }
+}
+
+/// Guests wait for their home tiles' sweeps, so the most that one tile has is what they cost. This
+/// spreads them as thinly as is worth a message.
+std::int64_t most_guests(const std::vector<std::int64_t>& counts,
+                         const std::vector<std::int64_t>& quotas) {
+  for (auto most = std::int64_t(kExchangeCost);; most += most / 8) {
+    std::int64_t spare = 0;
+    for (std::size_t tile = 0; tile < counts.size(); ++tile)
+      spare += std::min(quotas[tile] - counts[tile], most);
+    if (spare >= 0) return most;
   }
 }
 
@@ -77,11 +92,12 @@ Bins send_home(collectives::Team& team, const Sorted& matrix, Side side,
   }
 
   // All the excesses stand in one line, and all the room in another beside it.
+  const std::int64_t most = most_guests(counts, quotas);
   std::vector<std::int64_t> excess_before(tiles + 1), room_before(tiles + 1);
   for (int tile = 0; tile < tiles; ++tile) {
     const std::int64_t excess = counts[tile] - quotas[tile];
     excess_before[tile + 1] = excess_before[tile] + std::max<std::int64_t>(excess, 0);
-    room_before[tile + 1] = room_before[tile] + std::max<std::int64_t>(-excess, 0);
+    room_before[tile + 1] = room_before[tile] + std::clamp<std::int64_t>(-excess, 0, most);
   }
   std::vector<std::int64_t> next = collectives::exclusive_sums(team, held);
   for (std::uint32_t& bin : bins) {
