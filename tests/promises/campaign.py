@@ -1,0 +1,64 @@
+#!/usr/bin/python3
+"""Runs many faulted jobs, and checks each against the promises. See README.md."""
+
+import argparse
+import json
+import os
+import sys
+import traceback
+from collections import Counter
+from multiprocessing import Pool
+from pathlib import Path
+
+sys.path[0] = str(Path(__file__).resolve().parents[1])
+
+from promises.trial import run_trial
+
+
+def attempt(arguments):
+    try:
+        return run_trial(*arguments)
+    except Exception:
+        return {"seed": arguments[0], "findings": [("the harness", traceback.format_exc())]}
+
+
+def report(summaries):
+    whole = [summary for summary in summaries if "setup" in summary]
+    print(f"{len(summaries)} runs, {sum(bool(one['faults']) for one in whole)} of them faulted")
+    for key in "weather", "program":
+        print(f"{key}:", dict(Counter(one["setup"][key] for one in whole)))
+    for key in "faults", "events":
+        counts = Counter(name for one in whole for name in one[key])
+        print(f"{counts.total()} {key}:", dict(counts.most_common()))
+    print("events at which the disks were verified:", sum(one["verified"] for one in whole))
+    print("most iterations lost:", max((one["most_lost"] for one in whole), default=0))
+    print("runs that needed --accept-older:", sum(one["went_back"] for one in whole))
+    print("seeds with findings:", sorted(one["seed"] for one in summaries if one["findings"]))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="for the records; use a new one for each build")
+    parser.add_argument("first", type=int, help="the first seed")
+    parser.add_argument("count", type=int, nargs="?", default=1)
+    parser.add_argument("--jobs", type=int, default=4, help="runs at once")
+    parser.add_argument("--large", action="store_true", help="1,000 processes on 22 machines")
+    options = parser.parse_args()
+    directory = options.directory.resolve()
+    directory.mkdir(parents=True, exist_ok=True)
+    os.environ.setdefault("TESSEL_PIN", "0")
+
+    summaries = []
+    trials = [(seed, directory, options.large) for seed in range(options.first, options.first + options.count)]
+    with Pool(options.jobs) as pool, open(directory / "summaries.jsonl", "a") as file:
+        for summary in pool.imap_unordered(attempt, trials):
+            summaries.append(summary)
+            print(json.dumps(summary), file=file, flush=True)
+            for claim, text in summary["findings"]:
+                print(f"seed {summary['seed']}: {claim}: {text}", flush=True)
+    report(summaries)
+    return any(summary["findings"] for summary in summaries)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,164 @@
+"""Holds the record of a run against each claim. Every check yields what it finds wrong."""
+
+from collections import Counter, defaultdict
+
+from support import files_in
+
+MOST_LOST = 50
+FIELDS = {
+    "started": {"processes", "tiles", "machines"},
+    "saved": {"iteration"},
+    "failed": {"what", "iteration"},
+    "resumed": {"iteration", "processes"},
+    "paused": {"reason"},
+    "finished": {"iterations", "setup_s", "solve_s", "total_s", "rounds", "sent_bytes", "max_received_bytes",
+                 "peak_memory_bytes", "nonzero_imbalance"},
+}
+
+
+def same_bytes(world):
+    found, expected = files_in(world.directory / "out"), world.program.files
+    if world.finished() and (wrong := {name for name, _ in set(found.items()) ^ set(expected.items())}):
+        yield f"these files are wrong, missing or left over: {sorted(wrong)[:8]}"
+
+
+def whole_files(world):
+    expected = world.program.files
+    for name, digest in world.seen_files:
+        if digest != expected.get(name) and not (name == "latest.npy" and digest in expected.values()):
+            yield f"{name} was once seen with contents that no undisturbed run gives it"
+
+
+def each_line_once(world):
+    expected, log = world.program.printed, world.directory / "job" / "log"
+    texts = [(f"command {number}", one.running.stdout, one.running.process.poll() == world.program.status)
+             for number, one in enumerate(world.commands)]
+    for name, text, complete in [*texts, ("the log", log.read_text() if log.exists() else "", world.finished())]:
+        if text != expected if complete else not expected.startswith(text):
+            yield f"the {len(text.splitlines())} lines of {name} are not the {len(expected.splitlines())} expected"
+
+
+def exit_status(world):
+    for number, command in enumerate(world.commands):
+        if (status := command.running.process.poll()) not in {None, *command.may_end_with}:
+            yield f"command {number} ended with {status}: {command.running.stderr[-400:]}"
+        elif status == 1 and command.running.stderr.count("error") != 1:
+            yield f"command {number} did not report the program's error once: {command.running.stderr[-400:]}"
+
+
+def well_formed_events(world):
+    for event in world.events():
+        if not FIELDS.get(event["event"], {"unknown"}) <= set(event) or "" in (event.get("reason"), event.get("what")):
+            yield f"the event {event}"
+    counts = [event["iterations"] for event in world.events("finished")]
+    expected = set() if world.program.status else {world.program.iterations}
+    if world.finished() and (set(counts) != expected or len(counts) > len(world.commands)):
+        yield f"`finished` gave {counts} iterations, not {world.program.iterations}"
+
+
+def _with_last_save(world):
+    """Each event, and the iteration that had been promised before it."""
+    saved, went_back = 0, world.went_back
+    for event in world.events():
+        if went_back and event["time"] > went_back:
+            saved, went_back = 0, None
+        yield event, saved
+        if event["event"] in ("saved", "resumed"):
+            saved = event["iteration"]
+
+
+def resumes_from_the_latest(world):
+    for event, saved in _with_last_save(world):
+        if event["event"] in ("saved", "resumed", "failed") and event["iteration"] < saved:
+            yield f"{event} came after iteration {saved} was saved"
+
+
+def _held_twice(world, moment):
+    """The (epoch, iteration) of each checkpoint that had been synced whole on two machines. A disk
+    that the harness spoiled is credited with what it held until then."""
+    holders = defaultdict(set)
+    for machine in world.machines:
+        for history in machine.disk.histories:
+            for held in history.verify(moment)["checkpoints"]:
+                for tile in held["tiles"]:
+                    holders[held["epoch"], held["iteration"], tile].add(machine.name)
+    counts = Counter(key[:2] for key, names in holders.items() if len(names) >= 2)
+    return {key for key, count in counts.items() if count == world.setup.tiles}
+
+
+def _first_epoch_to_hold(world, iteration):
+    histories = [history for machine in world.machines for history in machine.disk.histories]
+    for moment in sorted(moment for history in histories for moment in history.moments()):
+        if epochs := [epoch for epoch, held in _held_twice(world, moment) if held == iteration]:
+            return min(epochs)
+    return float("inf")
+
+
+def two_copies(world):
+    """When a save is announced, and still at every later event. A resumed job needs new copies."""
+    epoch, last_save = 0, 0
+    for event, saved in _with_last_save(world):
+        kind = event["event"]
+        needed = event["iteration"] if kind in ("saved", "resumed") else saved
+        if needed == 0 or kind == "finished":
+            continue
+        held = _held_twice(world, event["time"])
+        epochs = [key[0] for key in held if key[1] >= needed]
+        world.verified += 1
+        if kind == "resumed" and epochs and max(epochs) <= epoch:
+            # The last `saved` may have been heard late, when the disks were in a later epoch already.
+            epoch = _first_epoch_to_hold(world, last_save)
+        if not epochs or (kind == "resumed" and max(epochs) <= epoch):
+            yield f"at {event}, two machines had synced only the (epoch, iteration) {sorted(held)}"
+        elif kind == "saved":
+            epoch, last_save = min(epochs), needed
+
+
+def _trace(world):
+    return [tuple(map(int, line.split())) for line in (world.directory / "trace").read_text().splitlines()]
+
+
+def lost_iterations(world):
+    """By the workers' own trace, and by the events. It is measured even when the user gave them up."""
+    losses, furthest, known = [], 0, set()
+    for pid, iteration in _trace(world):
+        if pid not in known:
+            known.add(pid)
+            losses.append(furthest - (iteration - 1))
+        furthest = max(furthest, iteration)
+    complete = 0
+    for event in world.events():
+        if event["event"] == "failed":
+            complete = max(complete, event["iteration"])
+        elif event["event"] == "resumed":
+            losses.append(complete - event["iteration"])
+    if not world.went_back:
+        world.most_lost = max(losses, default=0)
+        if world.most_lost > MOST_LOST:
+            yield f"{world.most_lost} iterations were lost"
+
+
+def same_layout(world):
+    asked = {command.processes for command in world.commands}
+    for event in world.events():
+        began = [command.processes for command in world.commands if command.began <= event["time"]]
+        if event.get("processes", began[-1]) != began[-1]:
+            yield f"{event}, when {began[-1]} processes were asked for"
+    for status in world.statuses:
+        ranks = sorted(worker["rank"] for machine in status["machines"] for worker in machine["workers"])
+        if status["state"] == "running" and ranks not in [list(range(count)) for count in asked]:
+            yield f"`status` said running, with the ranks {ranks[:20]}"
+    workers = Counter(iteration for _, iteration in set(_trace(world)))
+    if world.finished() and world.setup.program != "main":
+        if short := [done for done in range(1, world.program.iterations + 1) if workers[done] < min(asked)]:
+            yield f"fewer than {min(asked)} processes did the iterations {short[:10]}"
+
+
+def no_needless_pause(world):
+    if world.setup.weather in ("calm", "hail"):
+        for event in world.events("paused"):
+            yield f"one fault, with a spare at hand, gave {event}"
+
+
+CHECKS = [same_bytes, whole_files, each_line_once, exit_status, well_formed_events, resumes_from_the_latest,
+          two_copies, lost_iterations, same_layout, no_needless_pause]

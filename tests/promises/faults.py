@@ -1,0 +1,249 @@
+"""What can go wrong. A fault strikes when it is called, and returns its cure, if it has one."""
+
+import errno
+import signal
+from contextlib import suppress
+
+from promises.machines import CLIENT, signal_process
+
+
+class Faults:
+    def __init__(self, world, random):
+        self.world, self.random = world, random
+
+    def _strike(self, text):
+        self.world.note("fault", text)
+
+    def _victim(self):
+        """The coordinator more often than the others."""
+        machines = self.world.machines
+        victim = self.random.choice(machines)
+        if self.random.random() < 0.35:
+            leaders = [one["name"] for one in self.world.status()["machines"] if one["coordinator"]]
+            victim = next((machine for machine in machines if machine.name in leaders), victim)
+        return victim
+
+    def _worker(self, place):
+        """Its id, or None. The job's own word is not enough reason to signal a process."""
+        listed = [one["pid"] for machine in self.world.status()["machines"] for one in machine["workers"]]
+        pid = listed[int(place * len(listed))] if listed else None
+        return pid if any(pid in machine.tessel.processes() for machine in self.world.machines) else None
+
+    def _hold_down(self, *hosts):
+        for host in hosts:
+            host.held_down += 1
+            if host is self.world.client:
+                for command in self.world.commands:
+                    if command.running.process.poll() is None:
+                        command.may_end_with.add(-signal.SIGKILL)
+            elif host.node:
+                host.signal_group(signal.SIGSTOP)
+        for host in hosts:
+            host.kill()
+
+        def release():
+            for host in hosts:
+                host.held_down -= 1
+
+        return release
+
+    # Processes.
+
+    def kill_worker(self):
+        if pid := self._worker(self.random.random()):
+            self._strike(f"kill_worker {pid}")
+            signal_process(pid, signal.SIGKILL)
+
+    def freeze_worker(self):
+        if pid := self._worker(self.random.random()):
+            self._strike(f"freeze_worker {pid}")
+            signal_process(pid, signal.SIGSTOP)
+            return lambda: [signal_process(pid, signal.SIGCONT) for machine in self.world.machines
+                            if pid in machine.tessel.processes()]
+
+    def harm_etcd(self):
+        number, chance = self.random.choice([signal.SIGKILL, signal.SIGSTOP]), self.random.choice([0.4, 1])
+        victims = [machine for machine in self.world.machines if self.random.random() < chance]
+
+        def send(number):
+            members = [pid for one in victims for pid, name in one.tessel.processes().items() if name == "etcd"]
+            for pid in members:
+                signal_process(pid, number)
+            return members
+
+        if members := send(number):
+            self._strike(f"harm_etcd {number.name} {members}")
+            return lambda: send(signal.SIGCONT)
+
+    def kill_node_only(self):
+        """Its workers and etcd are left to notice."""
+        victim = self._victim()
+        if victim.node and victim.node.process.poll() is None:
+            self._strike(f"kill_node_only {victim.name}")
+            victim.held_down += 1
+            victim.node.process.kill()
+            return lambda: setattr(victim, "held_down", victim.held_down - 1)
+
+    # Machines.
+
+    def kill_machine(self):
+        victim = self._victim()
+        self._strike(f"kill_machine {victim.name}")
+        return self._hold_down(victim)
+
+    def freeze_machine(self):
+        victim = self._victim()
+        self._strike(f"freeze_machine {victim.name}")
+        victim.signal_group(signal.SIGSTOP)
+        return lambda: victim.signal_group(signal.SIGCONT)
+
+    def stutter(self):
+        """Stalls a machine again and again, each time too briefly to be given up."""
+        victim, stall = self._victim(), self.random.uniform(0.05, 0.6)
+        self._strike(f"stutter {victim.name} {stall:.2f}")
+        for beat in range(5):
+            self.world.later(beat * (stall + 0.1), lambda: victim.signal_group(signal.SIGSTOP))
+            self.world.later(beat * (stall + 0.1) + stall, lambda: victim.signal_group(signal.SIGCONT))
+
+    def ambush(self):
+        """Kills or freezes whichever of a few machines first reaches a delicate moment."""
+        calls = ["write", "sync", "synced", "reduction", "reduction"]
+        calls += ["output", "rename", "renamed"] * 2 * (self.world.setup.program in ("writing", "rereading"))
+        return self.ambush_at(self.random.choice(calls), [self._victim()])
+
+    def ambush_at(self, call, machines, seconds=2):
+        number = self.random.choice([signal.SIGKILL, signal.SIGSTOP])
+        traps = {machine: machine.dials / f"ambush-{call}" for machine in machines}
+        for machine, trap in traps.items():
+            machine.set_dial(trap.name, number)
+        self.world.wait(lambda: self.world.finished() or not all(trap.exists() for trap in traps.values()), seconds)
+        for machine, trap in list(traps.items()):
+            with suppress(FileNotFoundError):
+                trap.unlink()
+                del traps[machine]
+        for machine in traps:
+            self._strike(f"ambush {machine.name} {call} {number.name}")
+        return lambda: [machine.signal_group(signal.SIGCONT) for machine in traps]
+
+    def _cut_power(self, hosts):
+        """No goodbye is sent, and what was not synced is lost or torn."""
+        mends = [self.world.network.cut_off(host.name) for host in hosts if len(hosts) == 1]
+        release = self._hold_down(*hosts)
+        for host in hosts:
+            host.disk.lose_unsynced(self.random)
+        return lambda: [cure() for cure in (*mends, release)]
+
+    def power_cut(self):
+        victim = self._victim()
+        self._strike(f"power_cut {victim.name}")
+        return self._cut_power([victim])
+
+    def blackout(self):
+        with_client = self.random.random() < 0.5
+        self._strike(f"blackout{' and the client' * with_client}")
+        return self._cut_power(self.world.machines + [self.world.client] * with_client)
+
+    def shortage(self):
+        """One more machine is lost than there are spares. The job must say so, and stand still."""
+        world = self.world
+        victims = self.random.sample(world.machines, world.setup.spares + 1)
+        self._strike(f"shortage {' '.join(victim.name for victim in victims)}")
+        release = self._hold_down(*victims)
+
+        def told():
+            return world.finished() or (world.status()["state"] == "paused" and world.events("paused"))
+
+        if not world.wait(told, 60 * world.setup.slowness):
+            world.find("promise 4", "with too few machines, the job did not say that it was paused")
+        return release
+
+    # Disks.
+
+    def spoil_disk(self, victim=None):
+        victim, harm = victim or self._victim(), self.random.choice(["erase", "roll_back", "rot"])
+        self._strike(f"{harm} {victim.name}")
+        release = self._hold_down(victim)
+        victim.disk.erase() if harm == "erase" else getattr(victim.disk, harm)(self.random)
+        return release
+
+    def ruin(self):
+        """More disks are spoiled at once than the promises allow for."""
+        victims = self.random.sample(self.world.machines, self.random.randint(2, len(self.world.machines)))
+        releases = [self._hold_down(*victims), *map(self.spoil_disk, victims)]
+        return lambda: [release() for release in releases]
+
+    def failing_disk(self):
+        victim, error = self._victim(), self.random.choice([errno.ENOSPC, errno.EIO])
+        self._strike(f"failing_disk {victim.name} {errno.errorcode[error]}")
+        victim.set_dial("error", error)
+        return lambda: victim.set_dial("error", 0)
+
+    def slow_disk(self):
+        victim, lag = self._victim(), self.random.choice([0.1, 0.3, 1])
+        self._strike(f"slow_disk {victim.name} {lag}")
+        victim.set_dial("lag", lag * 1e6)
+        return lambda: victim.set_dial("lag", victim.lag)
+
+    def full_output(self):
+        hosts = [self.world.client, *self.world.machines]
+        self._strike("full_output")
+        for host in hosts:
+            host.set_dial("output-error", errno.ENOSPC)
+        return lambda: [host.set_dial("output-error", 0) for host in hosts]
+
+    # The network.
+
+    def _cut(self, name, links, percent=100):
+        self._strike(f"{name} {links}")
+        return self.world.network.cut(links, percent)
+
+    def cut_machine(self):
+        name = self._victim().name
+        mute, deaf = (name, None), (None, name)
+        return self._cut("cut_machine", self.random.choice([[mute], [deaf], [mute, deaf]]))
+
+    def cut_pair(self):
+        one, other = (machine.name for machine in self.random.sample(self.world.machines, 2))
+        return self._cut("cut_pair", [(one, other), (other, one)][: self.random.randint(1, 2)])
+
+    def partition(self):
+        names = [CLIENT, *(machine.name for machine in self.world.machines)]
+        side = self.random.sample(names, len(names) // 2)
+        links = [(one, other) for one in names for other in names if (one in side) != (other in side)]
+        self._strike(f"partition {side}")
+        return self.world.network.cut(links)
+
+    def lose_packets(self):
+        return self._cut("lose_packets", [(None, self._victim().name)], self.random.choice([2, 10, 30]))
+
+    # The submitter.
+
+    def kill_command(self):
+        self._strike("kill_command")
+        client, command = self.world.client, self.world.command
+        client.held_down += 1
+        command.may_end_with.add(-signal.SIGKILL)
+        command.running.process.kill()
+        return lambda: setattr(client, "held_down", client.held_down - 1)
+
+    def kill_submitter(self):
+        self._strike("kill_submitter")
+        return self._hold_down(self.world.client)
+
+    def submitter_power_cut(self):
+        self._strike("submitter_power_cut")
+        return self._cut_power([self.world.client])
+
+    def second_command(self):
+        """Attaches beside the first, which may miss the end if it comes late."""
+        if self.world.command.running.process.poll() is None and not self.world.client.held_down:
+            self._strike("second_command")
+            self.world.submit()
+
+    def freeze_submitter(self):
+        self._strike("freeze_submitter")
+        self.world.client.signal_all(signal.SIGSTOP)
+        return lambda: self.world.client.signal_all(signal.SIGCONT)
+
+    def cut_submitter(self):
+        return self._cut("cut_submitter", [(CLIENT, None), (None, CLIENT)])

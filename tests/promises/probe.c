@@ -1,0 +1,166 @@
+// Watches one machine from outside Tessel, and makes its disk misbehave. It is preloaded into
+// nodes, and is the library of the programs' `extern fn trace`. The harness sets:
+//
+//   PROBE_TRACE    a file; each worker appends "PID ITERATION" when it has done an iteration
+//   PROBE_PACE     microseconds to sleep there
+//   PROBE_SCRATCH  the machine's scratch directory
+//   PROBE_HISTORY  a directory that gets a copy of each scratch file as it is synced, named
+//                  "BEGAN ENDED PATH"; an empty "BEGAN ENDED PATH gone" when one is removed; and
+//                  an empty "BEGAN ENDED PATH was OTHER" when one is renamed
+//   PROBE_DIALS    a directory of files that hold one number each:
+//                    lag          microseconds that a sync takes
+//                    error        the errno of every write and sync in scratch
+//                    output-error the same, for output files
+//                    ambush-CALL  a signal for the whole machine at its next such call
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <signal.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <time.h>
+#include <unistd.h>
+
+#define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
+typedef char Path[PATH_MAX];
+
+static const char* setting(const char* name) { return getenv(name) ?: "/nonexistent"; }
+
+static long now(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_REALTIME, &time);
+  return time.tv_sec * 1000000000 + time.tv_nsec;
+}
+
+static long dial(const char* name, Path path) {
+  char text[32] = "";
+  snprintf(path, PATH_MAX, "%s/%s", setting("PROBE_DIALS"), name);
+  int file = open(path, O_RDONLY | O_CLOEXEC);
+  if (file < 0) return 0;
+  ssize_t size = read(file, text, sizeof text - 1);
+  close(file);
+  return size > 0 ? atol(text) : 0;
+}
+
+static void ambush(const char* name) {
+  Path path;
+  int signal = dial(name, path);
+  if (signal && REAL(unlink)(path) == 0) kill(0, signal);
+}
+
+// The part of the path below scratch, or null.
+static const char* in_scratch(const char* path) {
+  size_t length = strlen(setting("PROBE_SCRATCH"));
+  if (strncmp(path, setting("PROBE_SCRATCH"), length) != 0 || path[length] != '/') return NULL;
+  return path + length + 1;
+}
+
+static char* path_of(int file, Path path) {
+  char link[64];
+  snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+  ssize_t size = readlink(link, path, PATH_MAX - 1);
+  path[size > 0 ? size : 0] = 0;
+  return path;
+}
+
+static int write_fails(int file) {
+  Path path;
+  if (strstr(path_of(file, path), ".npy")) {
+    ambush("ambush-output");
+    return errno = dial("output-error", path);
+  }
+  if (!in_scratch(path)) return 0;
+  ambush("ambush-write");
+  return errno = dial("error", path);
+}
+
+static void name_version(Path version, long began, const char* name, const char* what,
+                         const char* other) {
+  int folder = snprintf(version, PATH_MAX, "%s/", setting("PROBE_HISTORY"));
+  snprintf(version + folder, PATH_MAX - folder, "%ld %ld %s%s%s", began, now(), name, what, other);
+  for (char* slash; (slash = strchr(version + folder, '/'));) *slash = '~';
+}
+
+// What is in the file when the sync begins counts as durable when it ends.
+static int sync_and_record(int file, int (*sync)(int)) {
+  Path path, copy, version;
+  struct stat status;
+  const char* name = in_scratch(path_of(file, path));
+  if (!name || fstat(file, &status) != 0 || !S_ISREG(status.st_mode) || status.st_nlink == 0)
+    return sync(file);
+  ambush("ambush-sync");
+  if ((errno = dial("error", version))) return -1;
+
+  long began = now();
+  snprintf(copy, sizeof copy, "%s/.%d", setting("PROBE_HISTORY"), gettid());
+  int from = open(path, O_RDONLY | O_CLOEXEC);
+  int to = open(copy, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+  while (sendfile(to, from, NULL, 1 << 30) > 0) continue;
+  close(from);
+  close(to);
+  usleep(dial("lag", version));
+  name_version(version, began, name, "", "");
+  if (from >= 0) REAL(rename)(copy, version);
+  ambush("ambush-synced");
+  return sync(file);
+}
+
+static void record_change(const char* path, const char* what, const char* other) {
+  Path version;
+  if (!in_scratch(path) || !other) return;
+  name_version(version, now(), in_scratch(path), what, other);
+  close(open(version, O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+}
+
+int fsync(int file) { return sync_and_record(file, REAL(fsync)); }
+int fdatasync(int file) { return sync_and_record(file, REAL(fdatasync)); }
+
+int unlink(const char* path) {
+  record_change(path, " gone", "");
+  return REAL(unlink)(path);
+}
+
+int remove(const char* path) {
+  record_change(path, " gone", "");
+  return REAL(remove)(path);
+}
+
+int rename(const char* from, const char* to) {
+  int is_output = strstr(to, ".npy") != NULL;
+  if (is_output) ambush("ambush-rename");
+  int result = REAL(rename)(from, to), error = errno;
+  if (result == 0) record_change(to, " was ", in_scratch(from));
+  if (is_output) ambush("ambush-renamed");
+  errno = error;
+  return result;
+}
+
+ssize_t pwrite(int file, const void* bytes, size_t count, off_t offset) {
+  return write_fails(file) ? -1 : REAL(pwrite)(file, bytes, count, offset);
+}
+
+ssize_t pwritev(int file, const struct iovec* vectors, int count, off_t offset) {
+  return write_fails(file) ? -1 : REAL(pwritev)(file, vectors, count, offset);
+}
+
+int64_t trace(int64_t iteration) {
+  int file = open(setting("PROBE_TRACE"), O_WRONLY | O_APPEND | O_CLOEXEC);
+  if (file < 0) return 0;
+  dprintf(file, "%d %ld\n", getpid(), iteration);
+  close(file);
+  usleep(atol(setting("PROBE_PACE")));
+  return 0;
+}
+
+// For a program to call from `accumulate`.
+int64_t inside_reduction(int64_t index) {
+  if (index % 1021 == 500) ambush("ambush-reduction");
+  return 0;
+}

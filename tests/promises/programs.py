@@ -1,0 +1,72 @@
+"""The programs under test, and what an undisturbed run of each gives."""
+
+import json
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from support import Tessel, events_in, files_in, locked, yardstick
+
+HERE = Path(__file__).parent
+INTEGER_PROGRAMS = ["ordered", "scattered", "nested", "writing", "rereading", "stateful", "mistaken"]
+PROGRAMS = [*INTEGER_PROGRAMS, "main", "main-traced"]  # `main` is the main job, untouched.
+
+
+@dataclass
+class Program:
+    arguments: list
+    probe: Path
+    files: dict
+    printed: str
+    iterations: int
+    status: int
+
+
+def _source(name):
+    if name in INTEGER_PROGRAMS:
+        return "".join((HERE / "programs" / f"{part}.tsl").read_text() for part in ("common", name))
+    text, last_line = yardstick.PROGRAM.read_text(), "    gamma = rr\n"
+    if name == "main":
+        return text
+    assert text.count(last_line) == 1
+    declaration = 'extern fn trace(iteration: int) -> int from "PROBE"\n'
+    return declaration + text.replace(last_line, last_line + "    assert trace(done) == 0\n")
+
+
+def _run_in_peace(name, arguments, directory):
+    """One process, no checkpoints. Integer results are confirmed by the interpreter."""
+    status = int(name == "mistaken")
+    with Tessel(directory) as tessel:
+        printed = tessel("run", *arguments, "-n", 1, "--output", "out", "--events", "events", status=status).stdout
+        files = files_in(directory / "out")
+        if name in INTEGER_PROGRAMS and name != "scattered":  # It would visit every zero.
+            interpreted = tessel("run", arguments[0], "--interpret", "--output", "interpreted", status=status)
+            assert interpreted.stdout == printed
+            assert files_in(directory / "interpreted") == files
+    iterations = printed.count("\n") - 1 if status else events_in(directory / "events", "finished")[0]["iterations"]
+    return [files, printed, iterations, status]
+
+
+def prepare(shelf, name, tiles):
+    """What all runs share is kept in the directory `shelf`."""
+    shelf.mkdir(parents=True, exist_ok=True)
+    probe, inputs, source = shelf / "probe.so", shelf / "tiny", shelf / f"{name}.tsl"
+    with locked(shelf / "lock"):
+        if not probe.exists():
+            subprocess.run(["cc", "-O1", "-shared", "-fPIC", HERE / "probe.c", "-o", probe], check=True)
+        if name not in INTEGER_PROGRAMS and not inputs.exists():
+            yardstick.generate("tiny", inputs)
+        if not source.exists():
+            source.write_text(_source(name).replace("PROBE", str(probe)))
+
+    arguments = [source, "--tiles", tiles]
+    if name not in INTEGER_PROGRAMS:
+        lengths = ["--set", "outer=3", "--set", f"inner={210 if tiles < 1000 else 70}"]
+        arguments += ["--input", inputs, "--params", inputs / "params.json", *lengths]
+    directory = shelf / f"{name}-{tiles}"
+    directory.mkdir(exist_ok=True)
+    with locked(directory / "lock"):
+        expected = directory / "expected.json"
+        if not expected.exists():
+            expected.write_text(json.dumps(_run_in_peace(name, arguments, directory)))
+        return Program(arguments, probe, *json.loads(expected.read_text()))

@@ -1,0 +1,53 @@
+"""What a user may do to a job that runs: stop it, and resume it rightly or wrongly."""
+
+import signal
+
+
+def hold(world):
+    """Expects the job to stop. Until `resume`, nothing is restarted."""
+    for host in [world.client, *world.machines]:
+        host.held_down += 1
+    for command in world.commands:
+        if command.running.process.poll() is None:
+            command.may_end_with.add(75)
+
+
+def stop(world, random):
+    """Returns whether the job was stopped. Call `resume` either way."""
+    way, command = random.choice(["stop", "SIGINT", "SIGUSR1"]), world.command
+    world.note("fault", f"stop {way}")
+    hold(world)
+    if way == "stop":
+        world.ask("stop", "job")
+    elif command.running.process.poll() is None:
+        command.running.process.send_signal(signal.Signals[way])
+    if not world.wait(lambda: command.running.process.poll() is not None, 90 * world.setup.slowness):
+        world.find("stopping", f"the command still runs after {way}")
+        return False
+    return command.running.process.returncode == 75
+
+
+def resume(world):
+    for host in [world.client, *world.machines]:
+        host.held_down -= 1
+
+
+def _expect_refusal(world, words, *options, processes=None):
+    attempt = world.run(*options, processes=processes)
+    world.wait(lambda: attempt.process.poll() is not None, 60)
+    if attempt.process.poll() != 75 or words not in attempt.stderr or attempt.stdout:
+        world.find("refusal", f"expected 75 and `{words}`, got {attempt.process.poll()}: {attempt.stderr[-300:]}")
+    attempt.process.kill()
+
+
+def stop_and_resume(world, random):
+    """Between the two, a smaller layout and a changed parameter must be refused."""
+    setup, resize = world.setup, random.random() < 0.4
+    processes = random.randint(setup.machines, min(setup.tiles, 2 * setup.processes))
+    if stop(world, random):
+        _expect_refusal(world, "--allow-resize", processes=world.processes - 1)
+        parameter = "scale" if setup.program.startswith("main") else "salt"
+        _expect_refusal(world, parameter, "--set", f"{parameter}=2")
+        if resize:
+            world.processes, world.extra_options = processes, ["--allow-resize"]
+    resume(world)

@@ -1,0 +1,70 @@
+"""One faulted run, from a seed to a verdict."""
+
+import json
+import shutil
+from dataclasses import asdict
+from random import Random
+
+from promises.checks import CHECKS
+from promises.programs import prepare
+from promises.weather import Weather, choose_setup
+from promises.world import World
+
+
+def _write_story(world):
+    """Everything that was sent, done and heard, in the order of time."""
+    told = [(note["time"], f"{note['kind']}: {note['text']}") for note in world.notes]
+    told += [(event.pop("time"), f"    {json.dumps(event)}") for event in world.events()]
+    start = min(told)[0]
+    lines = [f"{world.setup}, from {start}", *(f"{time - start:7.3f} {text}" for time, text in sorted(told))]
+    for number, command in enumerate(world.commands):
+        running = command.running
+        lines.append(f"command {number} had status {running.process.poll()}:\n{running.stderr}")
+        (world.directory / f"stdout-{number}").write_text(running.stdout)
+    (world.directory / "story").write_text("\n".join(lines))
+
+
+def _await_departure(world):
+    """Nothing of a finished job stays. Nodes that missed the end leave only after --patience."""
+    if world.finished() and not world.wait(lambda: not world.client.tessel.processes(), 30):
+        world.find("leaves", f"the submitter still has {world.client.tessel.processes()}")
+    world.wait(lambda: all(one.node.process.poll() is not None for one in world.machines if one.node), 2)
+    for machine in world.machines:
+        world.collect(machine)
+
+
+def run_trial(seed, directory, large=False, script=Weather, **changes):
+    """Returns a summary. The record is kept in `directory`/`seed` only if there are findings.
+
+    `script` and `changes` to the setup pin down a case that a campaign has found.
+    """
+    random = Random(seed)
+    setup = choose_setup(random, large)
+    vars(setup).update(changes)
+    program = prepare(directory / "shelf", setup.program, setup.tiles)
+    shutil.rmtree(directory / str(seed), ignore_errors=True)
+    world = World(directory / str(seed), setup, program)
+    try:
+        script(world, random).pass_through()
+        _await_departure(world)
+        for check in CHECKS:
+            for text in list(check(world))[:3]:
+                world.find(check.__name__.replace("_", " "), text)
+    finally:
+        _write_story(world)
+        world.close()
+
+    ended = min((event["time"] for event in world.events("finished")), default=float("inf"))
+    summary = {
+        "seed": seed,
+        "setup": asdict(setup),
+        "faults": [note["text"].split()[0] for note in world.notes if note["kind"] == "fault" and note["time"] < ended],
+        "events": [event["event"] for event in world.events()],
+        "verified": world.verified,
+        "most_lost": world.most_lost,
+        "went_back": bool(world.went_back),
+        "findings": world.findings,
+    }
+    if not world.findings:
+        shutil.rmtree(world.directory)
+    return summary

@@ -1,0 +1,218 @@
+"""A seed chooses a job, its machines, and one kind of bad luck.
+
+calm   One fault at a time, left in place until the job has gone on unaided. It may not pause.
+storm  Faults overlap, and last a while. The job may pause, but must finish when they are cured.
+ruin   Several disks are spoiled at once. The job goes on, or pauses until told `--accept-older`.
+hail   A worker is killed soon after every save, so that the job resumes from each. It may not pause.
+dawn   Faults strike while the job starts.
+dusk   Faults strike while the job ends, and frozen machines wake only when it is over.
+bare   Checkpoints are off. A failure must end the run cleanly, and the same command starts afresh.
+"""
+
+import signal
+import time
+from dataclasses import dataclass
+
+from promises import stopping
+from promises.faults import Faults
+from promises.programs import PROGRAMS
+
+# The job must get past each of these while it lasts.
+SURVIVABLE = ["kill_worker", "freeze_worker", "harm_etcd", "kill_node_only", "kill_machine", "freeze_machine",
+              "stutter", "ambush", "ambush", "power_cut", "spoil_disk", "spoil_disk", "failing_disk", "slow_disk",
+              "cut_machine", "cut_pair", "kill_command"]
+OF_THE_SUBMITTER = ["kill_submitter", "freeze_submitter", "cut_submitter", "partition", "blackout",
+                    "submitter_power_cut", "second_command"]
+PATIENCE = 90  # Seconds without progress that count as a hang.
+
+
+@dataclass
+class Setup:
+    weather: str
+    program: str
+    machines: int
+    spares: int
+    processes: int
+    tiles: int
+    threads: int
+    streamed: bool  # The machines cannot see the output directory.
+    lags: list  # Microseconds for a sync, on each machine.
+    pace: int  # Microseconds for an iteration.
+    slowness: int = 1  # Multiplies the harness's own patience.
+
+
+def choose_setup(random, large=False):
+    weather = random.choice(["calm"] * 4 + ["storm"] * 5 + ["dusk"] * 3 + ["ruin", "hail", "dawn", "bare"])
+    if large:
+        program = random.choice(["main", "main-traced"])
+        return Setup("large", program, 20, 2, 1000, 1000, 1, False, [0] * 22, 0, slowness=4)
+    program, machines = random.choice(PROGRAMS), random.choice([2, 2, 3, 3, 4])
+    spares = random.choice([1, 1, 2] if weather == "calm" else [0, 1, 1, 2])
+    lags = [random.choice([0, 0, 5000, 20000]) for _ in range(machines + spares)]
+    if program == "main":  # Nothing else holds it back.
+        lags = [lag + 30000 for lag in lags]
+    streamed = program != "rereading" and random.random() < 0.25
+    processes, threads = random.randint(machines, machines + 2), random.choice([1, 1, 1, 2])
+    return Setup(weather, program, machines, spares, processes, random.choice([6, 13]), threads, streamed, lags,
+                 random.choice([2000, 4000]))
+
+
+class Weather:
+    def __init__(self, world, random):
+        self.world, self.random, self.faults = world, random, Faults(world, random)
+        self.patience = PATIENCE * world.setup.slowness
+
+    def pass_through(self):
+        world = self.world
+        if world.setup.weather == "bare":
+            world.extra_options = ["--checkpoint", "off"]
+        world.wait(lambda: world.commands, 1)
+        getattr(self, world.setup.weather)()
+        world.cure()
+        if not world.findings:
+            self._await(lambda: False, "the end, with every fault cured")
+
+    def _await(self, condition, what):
+        """Returns whether it came while the job still runs."""
+        world = self.world
+        while True:
+            saved = world.saved()
+            if not world.wait(lambda: world.finished() or condition() or world.saved() > saved, self.patience):
+                status = world.status()
+                world.find("goes on", f"no progress while waiting for {what}: {status['state']} {status.get('reason')}")
+            if world.finished() or world.findings:
+                return False
+            if condition():
+                return True
+
+    def _await_iteration(self, iteration, what="an iteration"):
+        world = self.world
+        return self._await(lambda: world.saved() >= iteration or world.ended_unattended(), what) \
+            and not world.ended_unattended()
+
+    def _await_fresh_save(self, what):
+        """Of an iteration that no worker can have reached by now."""
+        return self._await_iteration(self.world.saved() + 101, what)
+
+    def _linger(self, seconds):
+        return not self.world.wait(self.world.finished, seconds)
+
+    def calm(self):
+        world, random = self.world, self.random
+        going = self._await_iteration(random.randint(1, 150))
+        while going and self._linger(random.uniform(0, 0.1)):
+            name = random.choice(SURVIVABLE + ["stop"])
+            cure = stopping.stop_and_resume(world, random) if name == "stop" else getattr(self.faults, name)()
+            going = self._await_fresh_save(f"the job to get past {name} unaided")
+            if cure:
+                cure()
+            going = going and self._await(self._all_present, "every machine to be back")
+
+    def _all_present(self):
+        """`status` lists only the machines of the epoch, so give the others time to join."""
+        self.world.wait(lambda: not self.world.cures, 10)
+        return self.world.wait(lambda: all(one.node.process.poll() is None for one in self.world.machines), 5)
+
+    def storm(self):
+        world, random = self.world, self.random
+        self._await_iteration(random.choice([1, random.randint(1, 300)]))
+        while not world.findings and self._gust(random.randint(2, 5)):
+            world.wait(lambda: not world.cures or world.finished(), 30)
+            if not self._await_fresh_save("the job to go on after a gust"):
+                break
+            if random.random() < 0.2:
+                self._with_cure(self.faults.shortage())
+            elif random.random() < 0.15:
+                stopping.stop_and_resume(world, random)
+
+    def _gust(self, count):
+        """At most one disk is spoiled, as the promises assume."""
+        world, random = self.world, self.random
+        choices = [name for name in SURVIVABLE if name != "spoil_disk"] + OF_THE_SUBMITTER
+        names = random.choices(choices + ["lose_packets", "full_output"], k=count)
+        if random.random() < 0.5 and world.saved() > 0:
+            names[random.randrange(count)] = "spoil_disk"
+        for name in names:
+            if not self._linger(random.uniform(0, 0.1)):
+                return False
+            events = len(world.events())
+            self._with_cure(getattr(self.faults, name)())
+            after = random.choice([None, None, "failed", "resumed"])  # So as to strike in a recovery.
+            world.wait(lambda: not after or self._heard(events, after), 7)
+        return True
+
+    def _heard(self, since, name):
+        """The event, or that the job is going on without it."""
+        news = [event["event"] for event in self.world.events()[since:]]
+        return name in news or news.count("saved") > 2 or self.world.finished()
+
+    def _with_cure(self, cure):
+        seconds = self.random.choice([0, 0.3, 1, 3, 4.9, 5.3, 6, 9])
+        if cure:
+            self.world.later(seconds, cure)
+
+    def ruin(self):
+        world, random = self.world, self.random
+        if not self._await_iteration(random.randint(1, 400)):
+            return
+        self.faults.ruin()()
+        goal, since = world.saved() + 101, len(world.events())
+
+        def stuck():
+            return world.events()[since:] and (last := world.events()[-1])["event"] == "paused" \
+                and time.time() > last["time"] + 10
+
+        if self._await(lambda: world.saved() >= goal or stuck(), "a pause or progress") and stuck():
+            if stopping.stop(world, random):
+                world.went_back, world.extra_options = time.time(), ["--accept-older"]
+            stopping.resume(world)
+
+    def hail(self):
+        while self._await_iteration(self.world.saved() + 1) and self._linger(self.random.uniform(0, 0.05)):
+            events = len(self.world.events())
+            self.faults.kill_worker()
+            self.world.wait(lambda: self._heard(events, "resumed"), self.patience)
+
+    def dawn(self):
+        self._linger(self.random.uniform(0, 0.4))
+        self._gust(self.random.randint(1, 4))
+
+    def dusk(self):
+        world, random = self.world, self.random
+        if not self._await_iteration(world.program.iterations - 70):
+            return
+        victims = random.choice([world.machines, world.machines, [world.client]])
+        first = random.choice(["output", "rename", "renamed", "full", "gust"])
+        if first == "full":
+            self._with_cure(self.faults.full_output())
+        elif first != "gust":
+            if victims == [world.client]:
+                world.command.may_end_with |= {-signal.SIGKILL, 70, 75}  # It may outlive its keeper.
+            wake = self.faults.ambush_at(first, victims, seconds=5)
+            world.later(20 if world.setup.spares and victims == world.machines else 6, wake)
+        if first == "gust" or random.random() < 0.4:
+            self._gust(random.randint(1, 3))
+        self._linger(30)
+
+    def bare(self):
+        world, random = self.world, self.random
+        world.went_back = time.time()
+        if not self._await(lambda: world.events("started"), "the start") or not self._linger(random.uniform(0, 1.5)):
+            return
+        stopping.hold(world)
+        name = random.choice(["kill_worker", "kill_machine", "freeze_machine", "cut_machine", "ambush"])
+        cure = getattr(self.faults, name)()
+        if not world.wait(lambda: world.command.running.process.poll() is not None, self.patience):
+            world.find("promise 1", f"without checkpoints, the run neither ended nor failed after {name}")
+        elif hidden := [path.name for path in (world.directory / "out").glob(".*")]:
+            world.find("promise 1", f"without checkpoints, {name} left {hidden}")
+        if cure:
+            cure()
+        stopping.resume(world)
+
+    def large(self):
+        names = ["kill_worker", "kill_machine", "spoil_disk", "power_cut", "freeze_machine", "cut_machine"]
+        for name in self.random.sample(names, 2):
+            if self._await_iteration(self.world.saved() + 1):
+                self._with_cure(getattr(self.faults, name)())
+                self._await_iteration(self.world.saved() + 51)

@@ -1,0 +1,167 @@
+"""One job on its machines, a patient operator who restarts what may be restarted, and a record of
+all that can be seen from outside."""
+
+import hashlib
+import json
+import os
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+
+from promises.machines import CLIENT, Host, Machine, Network
+from support import Tessel, events_in
+
+
+@dataclass
+class Command:
+    """One `tessel run`."""
+
+    running: object
+    processes: int
+    began: float
+    may_end_with: set
+
+
+class World:
+    def __init__(self, directory, setup, program):
+        self.directory, self.setup, self.program = directory, setup, program
+        self.notes, self.findings, self.commands, self.statuses = [], [], [], []
+        self.cures, self.seen_files, self._file_stamps = [], set(), set()
+        self.processes, self.extra_options, self.went_back = setup.processes, [], None
+        self._next_restart = {}
+        self.verified, self.most_lost = 0, 0  # Measured by the checks.
+        (directory / "out").mkdir(parents=True)
+        (directory / "trace").touch()
+        self.holder = Tessel(directory)
+        self.network = Network(self.holder)
+        self.client = Host(self, CLIENT, directory / "job")
+        self.machines = [Machine(self, f"m{number}") for number in range(setup.machines + setup.spares)]
+        for machine, lag in zip(self.machines, setup.lags):
+            machine.lag = lag
+            machine.set_dial("lag", lag)
+            if setup.streamed:
+                self.network.hide(machine.name, directory / "out")
+
+    def close(self):
+        for host in [self.client, *self.machines]:
+            host.kill()
+        self.holder.kill_all()
+
+    def note(self, kind, text):
+        self.notes.append({"time": time.time(), "kind": kind, "text": text})
+
+    def find(self, claim, text):
+        self.note("finding", f"{claim}: {text}")
+        self.findings.append((claim, text))
+
+    # What a user sends.
+
+    def run(self, *options, processes=None):
+        setup = self.setup
+        words = [*self.program.arguments, "-n", processes or self.processes, "--threads", setup.threads]
+        words += ["--machines", setup.machines, "--spares", setup.spares]
+        words += ["--job", "job", "--output", "out", "--events", "events"]
+        self.note("sent", " ".join(map(str, ["run -n", processes or self.processes, *options])))
+        return self.client.launch("run", *words, *options)
+
+    def submit(self):
+        began = time.time()
+        self.commands.append(Command(self.run(*self.extra_options), self.processes, began, {self.program.status}))
+
+    def ask(self, *words):
+        return self.holder.start(*words, prefix=self.client.prefix)
+
+    def status(self):
+        """Empty if there is no answer soon."""
+        asking = self.ask("status", "job", "--json")
+        if not self.wait(lambda: asking.process.poll() is not None, 3 * self.setup.slowness):
+            asking.process.kill()
+        if asking.process.wait() != 0:
+            return {"state": "", "machines": []}
+        self.statuses.append(json.loads(asking.stdout))
+        return self.statuses[-1]
+
+    # What a user sees.
+
+    @property
+    def command(self):
+        return self.commands[-1]
+
+    def events(self, name=None):
+        return events_in(self.directory / "events", name)
+
+    def saved(self):
+        events = [event for event in self.events() if event["event"] in ("saved", "resumed")]
+        return events[-1]["iteration"] if events else 0
+
+    def ended_unattended(self):
+        """While no command was attached."""
+        events = self.events()
+        if self.program.status == 0:
+            return bool(events) and events[-1]["event"] == "finished"
+        return self.command.running.process.poll() is not None and not self.client.tessel.processes()
+
+    def finished(self):
+        return bool(self.commands) and self.command.running.process.poll() == self.program.status
+
+    def _look_at_outputs(self):
+        for entry in os.scandir(self.directory / "out"):
+            with suppress(FileNotFoundError):
+                status = entry.stat()
+                stamp = entry.name, status.st_ino, status.st_size, status.st_mtime_ns
+                if entry.name[0] != "." and stamp not in self._file_stamps:
+                    self._file_stamps.add(stamp)
+                    with open(entry.path, "rb") as file:
+                        self.seen_files.add((entry.name, hashlib.sha256(file.read()).hexdigest()))
+
+    # Time passes.
+
+    def later(self, seconds, cure):
+        self.cures.append((time.monotonic() + seconds, cure))
+
+    def cure(self, due=float("inf")):
+        while ready := [one for one in self.cures if one[0] <= due]:
+            self.cures.remove(ready[0])
+            ready[0][1]()
+
+    def wait(self, condition, seconds):
+        """Returns whether the condition came true in time."""
+        deadline = time.monotonic() + seconds
+        while True:
+            self.cure(due=time.monotonic())
+            self._restart()
+            self._look_at_outputs()
+            if condition():
+                return True
+            if time.monotonic() > deadline:
+                return False
+            time.sleep(0.02)
+
+    def _may_restart(self, host):
+        if host.held_down or time.monotonic() < self._next_restart.get(host, 0):
+            return False
+        self._next_restart[host] = time.monotonic() + 1
+        return True
+
+    def _restart(self):
+        if self.finished():
+            return
+        if not self.commands or self.command.running.process.poll() not in (None, self.program.status):
+            if self._may_restart(self.client):
+                self.submit()
+        if not (self.directory / "job" / "addresses" / "client").exists():
+            return
+        for machine in self.machines:
+            if (not machine.node or machine.node.process.poll() is not None) and self._may_restart(machine):
+                self.collect(machine)
+                self.note("sent", f"node {machine.name}")
+                machine.start()
+
+    def collect(self, machine):
+        """Records how its last node ended."""
+        if node := machine.node:
+            status = node.process.poll()
+            self.note("node", f"{machine.name} had status {status}: {node.stderr[-2000:]}")
+            if status not in (None, 0, 75, -9, self.program.status):
+                self.find("exit status", f"the node {machine.name} ended with {status}: {node.stderr[-300:]}")
+            machine.kill()
