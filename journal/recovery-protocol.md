@@ -43,8 +43,13 @@ It drives the real state machines; a schedule has up to ten faults and takes abo
 | 10,000 | My own idea, that between two machines a newcomer breaks the tie: each side got a newcomer, and **one resumed before an announced save** | Only a client breaks a tie |
 | 10,000 | Of two nodes on one kernel, the one without the record was kept, and the job paused for ever | The later record wins |
 | 100,000 | A cut that rejects packets was blamed on neither end, so the job retried into a pause although it had a spare | Trouble is reported only after its probes are answered |
+| 1,000,000 | A client that asked for a stop just as the job finished was sent the nodes' dismissal, and **ended without its last lines** | Clients ignore dismissals |
+| 1,000,000 | Of two voters, each in turn got the client's vote at the same iteration. The second **superseded the good copies with damaged ones** | The client remembers the epoch of the last save too |
+| 1,000,000 | Both disks of a job were rolled back, and "all voters are present" let it **resume early** before the client had spoken | That needs one node that ran throughout |
+| 1,000,000 | A frozen coordinator woke, still counted on the client's vote, and outranked the side that had got further | The side with the later save wins |
+| 1,000,000 | A node that shared a kernel with another lost the vote that it had, and the job paused for ever | It keeps a seat without tiles |
 
-Three further classes of alarm were mistakes of the simulator itself. One was a limit that no protocol can pass, and is now stated in the guarantees: machines that have never heard of a job,
+Four further classes of alarm were mistakes of the simulator itself. One was a limit that no protocol can pass, and is now stated in the guarantees: machines that have never heard of a job,
 with a client that has heard of no save, start it from the beginning.
 
 Planted bugs are real edits to the protocol's source, compiled by the test, so that the product has no switches for them.

@@ -1,1 +1,1 @@
-tessel_component(checkpoint tessel_base tessel_job)
+tessel_component(checkpoint tessel_base tessel_job tessel_net)

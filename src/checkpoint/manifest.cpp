@@ -25,7 +25,8 @@ bool follows(const Part* before, const Part& part) {
 }  // namespace
 
 std::span<const Part> Manifest::parts_of(int tile) const {
-  return std::ranges::equal_range(parts, tile, {}, &Part::tile);
+  return {std::ranges::lower_bound(parts, tile, {}, &Part::tile),
+          std::ranges::upper_bound(parts, tile, {}, &Part::tile)};
 }
 
 std::uint64_t lay_out(std::span<Part> parts) {

@@ -47,6 +47,12 @@ struct Holding {
   TESSEL_FIELDS(checkpoint, tiles)
 };
 
+/// Where a machine takes and serves copies of tiles. Only those who know `token` are heard.
+struct Dock {
+  std::string address, token;
+  TESSEL_FIELDS(address, token)
+};
+
 /// The first tile below `tiles` that none of `runs` has.
 std::optional<int> first_gap(std::vector<TileRun> runs, int tiles);
 

@@ -74,13 +74,14 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
       start_thread([this] {
         while (auto write = to_disk_.pop()) store(own_, *write);
       });
-      start_thread([this, partner, &socket = sockets_.emplace_back(bulk::make_socket())] {
-        bulk::call(socket, partner, bulk::Purpose::deliver, own_.name);
-        while (auto write = to_partner_.pop()) {
-          bulk::send_write(socket, *write);
-          Activity::Scope progress(*activity_);
-        }
-      });
+      start_thread(
+          [this, partner, &socket = sockets_.emplace_back(checkpoint::bulk::make_socket())] {
+            checkpoint::bulk::call(socket, partner, checkpoint::bulk::Purpose::deliver, own_.name);
+            while (auto write = to_partner_.pop()) {
+              checkpoint::bulk::send_write(socket, *write);
+              Activity::Scope progress(*activity_);
+            }
+          });
     }
   }
 
@@ -94,7 +95,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     if (copy != guarded_.name) return;
     start_thread([this, &socket = sockets_.emplace_back(std::move(connection))] {
       checkpoint::Pages buffer(checkpoint::max_part_bytes);
-      while (store(guarded_, bulk::receive_write(socket, buffer))) {
+      while (store(guarded_, checkpoint::bulk::receive_write(socket, buffer))) {
       }
     });
   }

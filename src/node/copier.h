@@ -2,9 +2,9 @@
 
 #include <filesystem>
 
+#include "checkpoint/bulk.h"
 #include "net/loop.h"
 #include "node/activity.h"
-#include "node/bulk.h"
 #include "protocol/messages.h"
 
 namespace tessel::node {

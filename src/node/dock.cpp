@@ -43,13 +43,14 @@ void Dock::hear(std::list<Caller>::iterator caller) {
   callers_.erase(caller);
 }
 
-void Dock::admit(const bulk::Hello& hello, FileDescriptor socket) {
+void Dock::admit(const checkpoint::bulk::Hello& hello, FileDescriptor socket) {
   net::tune(socket);
   ::fcntl(socket.get(), F_SETFL, 0);  // The loop has made it non-blocking.
-  if (hello.purpose == bulk::Purpose::deliver) return on_delivery_(hello.copy, std::move(socket));
+  if (hello.purpose == checkpoint::bulk::Purpose::deliver)
+    return on_delivery_(hello.copy, std::move(socket));
   std::thread([socket = std::move(socket), file = store_ / hello.copy.file_name()] {
     try {
-      bulk::serve(socket, *checkpoint::read_copy(file));
+      checkpoint::bulk::serve(socket, *checkpoint::read_copy(file));
     } catch (const WorldError&) {
       // The worker has what it came for, or will say that it has not.
     }

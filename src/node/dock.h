@@ -3,14 +3,15 @@
 #include <filesystem>
 #include <list>
 
+#include "checkpoint/bulk.h"
 #include "net/address.h"
 #include "net/loop.h"
-#include "node/bulk.h"
 
 namespace tessel::node {
 
-/// Accepts the connections of bulk.h. It serves fetches from the store by itself, a thread each,
-/// and hands deliveries on. A caller gets nothing but a descriptor until it has shown the token.
+/// Accepts the connections of checkpoint/bulk.h. It serves fetches from the store by itself, a
+/// thread each, and hands deliveries on. A caller gets nothing but a descriptor until it has shown
+/// the token.
 class Dock {
  public:
   using OnDelivery = std::function<void(const checkpoint::CopyName&, FileDescriptor)>;
@@ -18,25 +19,25 @@ class Dock {
   Dock(net::Loop& loop, const std::string& host, net::PortRange ports, std::filesystem::path store,
        OnDelivery on_delivery);
 
-  const protocol::Dock& contact() const { return contact_; }
+  const checkpoint::Dock& contact() const { return contact_; }
 
  private:
   struct Caller {
     FileDescriptor socket;
-    bulk::Hello hello;
+    checkpoint::bulk::Hello hello;
     std::size_t heard = 0;
     net::Wait wait;
   };
 
   void accept();
   void hear(std::list<Caller>::iterator caller);
-  void admit(const bulk::Hello& hello, FileDescriptor socket);
+  void admit(const checkpoint::bulk::Hello& hello, FileDescriptor socket);
 
   net::Loop& loop_;
   std::filesystem::path store_;
   OnDelivery on_delivery_;
   FileDescriptor socket_;
-  protocol::Dock contact_;
+  checkpoint::Dock contact_;
   std::list<Caller> callers_;  // The oldest first.
   net::Wait wait_;
 };

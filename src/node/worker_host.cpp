@@ -4,8 +4,8 @@
 
 #include "base/encoding.h"
 #include "checkpoint/archive.h"
+#include "checkpoint/bulk.h"
 #include "net/frames.h"
-#include "node/bulk.h"
 
 namespace tessel::node {
 namespace {
@@ -52,7 +52,7 @@ std::vector<checkpoint::Origin> WorkerHost::origins() const {
   add_files(order_.store);
   for (const protocol::Source& source : order_.sources) {
     origins.push_back({source.tiles, [&source, epoch = order_.from.epoch] {
-                         return bulk::fetch_from(source.dock, {epoch, source.tiles});
+                         return checkpoint::bulk::fetch_from(source.dock, {epoch, source.tiles});
                        }});
   }
   if (!order_.archive.empty()) {

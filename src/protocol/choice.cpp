@@ -63,7 +63,7 @@ std::string quorum_lacking(const Record& record, Candidates fit, Circumstances n
 std::vector<Source> sources_of(const CheckpointId& checkpoint, Candidates candidates) {
   std::vector<Source> sources;
   std::vector<Candidate> fit_first(candidates.begin(), candidates.end());
-  std::ranges::stable_partition(fit_first, [](auto& one) { return one.unfit.empty(); });
+  std::ranges::stable_sort(fit_first, {}, [](auto& one) { return !one.unfit.empty(); });
   for (const auto& [profile, promise, unfit] : fit_first) {
     for (const Holding& holding : promise->holdings) {
       if (holding.checkpoint != checkpoint) continue;

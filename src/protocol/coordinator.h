@@ -51,8 +51,9 @@ class Coordinator {
     std::optional<Promise> promise;  // Of `epoch_`.
     bool answered = false;           // By a promise or by a fault.
     std::string unfit;
-    int troubles = 0;  // That it has reported since the job last got further.
-    int blame = 0;     // How many broken links it has been an end of.
+    bool pardonable = false;  // The job has run since it was found unfit, so try it if need be.
+    int troubles = 0;         // That it has reported since the job last got further.
+    int blame = 0;            // How many broken links it has been an end of.
   };
 
   // coordinator.cpp: followers and clients.
@@ -73,6 +74,7 @@ class Coordinator {
   void gather();
   void invite(const Peer& peer);
   void try_to_begin();
+  bool pardon();
   void tick_gathering();
   void pause(const std::string& reason);
   void note_iteration(std::int64_t reached);

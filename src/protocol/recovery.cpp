@@ -43,6 +43,7 @@ void Coordinator::try_to_begin() {
                         .all_have_arrived = (appointed_ && !has_worked_) || quiet >= ticks::recent,
                         .damaged = damaged_});
   if (auto* shortage = std::get_if<Shortage>(&result)) {
+    if (pardon()) return try_to_begin();
     shortage_ = std::move(*shortage);
     for (const auto& [peer, follower] : followers_) {
       if (follower.promise || follower.unfit.empty()) continue;
@@ -64,6 +65,16 @@ void Coordinator::try_to_begin() {
   term_ = epoch_.number + 2;  // Above any that a node of this epoch can be elected with.
   conductor_.emplace(post_, audience_, job_, std::move(choice));
   beat();
+}
+
+bool Coordinator::pardon() {
+  bool any = false;
+  for (auto& [peer, follower] : followers_) {
+    if (!std::exchange(follower.pardonable, false) || !follower.promise) continue;
+    follower.unfit.clear();
+    any = true;
+  }
+  return any;
 }
 
 void Coordinator::tick_gathering() {
@@ -190,6 +201,10 @@ void Coordinator::fail(Fault::Kind kind, const std::string& what) {
 }
 
 void Coordinator::end_epoch(const std::string& what) {
+  for (auto& [peer, follower] : followers_) {
+    follower.pardonable =
+        !follower.unfit.empty() && conductor_->computing() && !conductor_->has_seat(peer);
+  }
   // An attempt to leave a pause that fails is no news.
   if (pause_reason_.empty()) audience_.tell({Event::Kind::failed, iteration_, what});
   conductor_.reset();

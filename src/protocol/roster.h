@@ -11,6 +11,7 @@
 namespace tessel::protocol {
 
 using checkpoint::CheckpointId;
+using checkpoint::Dock;
 using checkpoint::Epoch;
 using checkpoint::Holding;
 using checkpoint::Record;
@@ -33,12 +34,6 @@ struct JobTerms {
   std::string payload;
   TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive,
                 archive_period_s, archived, etcd_urls, fan_out, payload)
-};
-
-/// Where a machine takes and serves copies of tiles. Only those who know `token` are heard.
-struct Dock {
-  std::string address, token;
-  TESSEL_FIELDS(address, token)
 };
 
 /// How a node introduces itself.

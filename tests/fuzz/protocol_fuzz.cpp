@@ -4,7 +4,7 @@
 
 #include "base/hash.h"
 #include "net/frames.h"
-#include "node/bulk.h"
+#include "checkpoint/bulk.h"
 #include "protocol/messages.h"
 
 namespace {
@@ -31,7 +31,7 @@ void read_delivery(std::string_view bytes) {
   sender.close();
   static checkpoint::Pages buffer;
   try {
-    while (true) node::bulk::receive_write(receiver, buffer);
+    while (true) checkpoint::bulk::receive_write(receiver, buffer);
   } catch (const WorldError&) {
   }
 }

@@ -1,4 +1,4 @@
-#include "node/bulk.h"
+#include "checkpoint/bulk.h"
 
 #include <sys/socket.h>
 
@@ -6,10 +6,8 @@
 #include "base/hash.h"
 #include "net/sockets.h"
 
-namespace tessel::node::bulk {
+namespace tessel::checkpoint::bulk {
 namespace {
-
-using checkpoint::Write;
 
 struct WriteHeader {
   std::int64_t iteration = 0;
@@ -59,7 +57,7 @@ void expect(bool condition) {
   if (!condition) throw WorldError("tiles were garbled on their way from another machine");
 }
 
-class RemoteReader final : public checkpoint::CopyReader {
+class RemoteReader final : public CopyReader {
  public:
   explicit RemoteReader(FileDescriptor socket) : socket_(std::move(socket)) {}
 
@@ -86,8 +84,7 @@ FileDescriptor make_socket() {
   return socket;
 }
 
-void call(const FileDescriptor& socket, const protocol::Dock& dock, Purpose purpose,
-          const checkpoint::CopyName& copy) {
+void call(const FileDescriptor& socket, const Dock& dock, Purpose purpose, const CopyName& copy) {
   sockaddr_in address = net::socket_address(net::Address::parse(dock.address));
   set_patience(socket, SO_SNDTIMEO, 5);
   while (::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 &&
@@ -110,16 +107,15 @@ void send_write(const FileDescriptor& socket, const Write& write) {
   }
 }
 
-Write receive_write(const FileDescriptor& socket, checkpoint::Pages& buffer) {
+Write receive_write(const FileDescriptor& socket, Pages& buffer) {
   constexpr std::uint64_t most_checks = 1 << 20, longest_file = std::uint64_t{1} << 46;
   auto header = receive_value<WriteHeader>(socket);
   expect(header.bytes > 0 && header.bytes <= Write::max_bytes && header.checks <= most_checks &&
-         header.offset < longest_file &&
-         (header.offset | header.bytes) % checkpoint::page_bytes == 0);
+         header.offset < longest_file && (header.offset | header.bytes) % page_bytes == 0);
   Write write{header.iteration, header.offset, header.count};
   write.checks.resize(header.checks);
   receive_all(socket, std::as_writable_bytes(std::span(write.checks)));
-  if (buffer.bytes().size() < header.bytes) buffer = checkpoint::Pages(header.bytes);
+  if (buffer.bytes().size() < header.bytes) buffer = Pages(header.bytes);
   std::span<std::byte> bytes = buffer.bytes().first(header.bytes);
   receive_all(socket, bytes);
   for (const Write::Check& check : write.checks) {
@@ -130,15 +126,14 @@ Write receive_write(const FileDescriptor& socket, checkpoint::Pages& buffer) {
   return write;
 }
 
-std::unique_ptr<checkpoint::CopyReader> fetch_from(const protocol::Dock& dock,
-                                                   const checkpoint::CopyName& copy) {
+std::unique_ptr<CopyReader> fetch_from(const Dock& dock, const CopyName& copy) {
   FileDescriptor socket = make_socket();
   call(socket, dock, Purpose::fetch, copy);
   set_patience(socket, SO_RCVTIMEO, 30);
   return std::make_unique<RemoteReader>(std::move(socket));
 }
 
-void serve(const FileDescriptor& socket, checkpoint::CopyReader& copy) {
+void serve(const FileDescriptor& socket, CopyReader& copy) {
   std::vector<std::byte> answer;
   while (true) {
     auto request = receive_value<FetchRequest>(socket);
@@ -150,4 +145,4 @@ void serve(const FileDescriptor& socket, checkpoint::CopyReader& copy) {
   }
 }
 
-}  // namespace tessel::node::bulk
+}  // namespace tessel::checkpoint::bulk

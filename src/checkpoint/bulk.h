@@ -12,16 +12,15 @@
 
 #include "checkpoint/copy.h"
 #include "checkpoint/pages.h"
-#include "protocol/roster.h"
 
-namespace tessel::node::bulk {
+namespace tessel::checkpoint::bulk {
 
 enum class Purpose : std::uint32_t { deliver, fetch };
 
 struct Hello {
   std::array<char, 32> token{};
   Purpose purpose = Purpose::deliver;
-  checkpoint::CopyName copy;
+  CopyName copy;
 };
 
 /// A socket that blocks, and is not yet connected.
@@ -29,16 +28,14 @@ FileDescriptor make_socket();
 
 // All of these block, and throw a WorldError if the connection fails or the peer talks nonsense.
 
-void call(const FileDescriptor& socket, const protocol::Dock& dock, Purpose purpose,
-          const checkpoint::CopyName& copy);
+void call(const FileDescriptor& socket, const Dock& dock, Purpose purpose, const CopyName& copy);
 
-void send_write(const FileDescriptor& socket, const checkpoint::Write& write);
+void send_write(const FileDescriptor& socket, const Write& write);
 /// The write's bytes are in `buffer`, and have been checked.
-checkpoint::Write receive_write(const FileDescriptor& socket, checkpoint::Pages& buffer);
+Write receive_write(const FileDescriptor& socket, Pages& buffer);
 
-std::unique_ptr<checkpoint::CopyReader> fetch_from(const protocol::Dock& dock,
-                                                   const checkpoint::CopyName& copy);
+std::unique_ptr<CopyReader> fetch_from(const Dock& dock, const CopyName& copy);
 /// Answers requests until the connection fails.
-[[noreturn]] void serve(const FileDescriptor& socket, checkpoint::CopyReader& copy);
+[[noreturn]] void serve(const FileDescriptor& socket, CopyReader& copy);
 
-}  // namespace tessel::node::bulk
+}  // namespace tessel::checkpoint::bulk
