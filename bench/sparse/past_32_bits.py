@@ -24,6 +24,7 @@ input A: [Rows, Columns] f32
 var x: [Columns] f32
 var y: [Rows] f32
 [j in Columns] x = f32(j % 7)
+x[5] = 5                               // So that x is really stored.
 [i in Rows] y = sum[j in Columns](A[i, j] * x[j])
 [j in Columns] x = sum[i in Rows](A[i, j] * f32(i % 3))
 print sum[j in Columns](int(x) * (j % 1009))

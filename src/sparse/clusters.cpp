@@ -6,7 +6,6 @@
 #include <numeric>
 
 #include "sparse/sample.h"
-#include "sparse/slot_sample.h"
 
 namespace tessel::sparse {
 namespace {
@@ -92,51 +91,6 @@ struct Piece {
   std::size_t size;
 };
 
-/// `cuts` says where in the line the second and later tiles start.
-Bins cut_line(const std::vector<Piece>& pieces, const std::vector<std::int64_t>& cuts) {
-  Bins tiles;
-  tiles.reserve(std::transform_reduce(pieces.begin(), pieces.end(), std::size_t{0}, std::plus{},
-                                      [](Piece piece) { return piece.size; }));
-  for (const auto& [start, size] : pieces)
-    tiles.insert(tiles.end(), size, std::ranges::upper_bound(cuts, start) - cuts.begin());
-  return tiles;
-}
-
-/// Cuts a line of `count` entries into parts of equal work, given the work in each of as many equal
-/// parts.
-std::vector<std::int64_t> cuts_for(const std::vector<double>& work, std::int64_t count) {
-  const double mean = std::reduce(work.begin(), work.end()) / double(work.size());
-  std::vector<std::int64_t> cuts;
-  std::size_t part = 0;
-  for (double before = 0; cuts.size() + 1 < work.size();) {
-    const double share = (mean * double(cuts.size() + 1) - before) / work[part];
-    if (share > 1 && part + 1 < work.size())
-      before += work[part++];
-    else
-      cuts.push_back(std::int64_t((double(part) + share) * double(count) / double(work.size())));
-  }
-  return cuts;
-}
-
-/// A tile whose rows are less alike has more slots, and so gets somewhat fewer nonzeros.
-std::vector<double> work_of_tiles(collectives::Team& team, const Sorted& matrix,
-                                  const Bins& tiles) {
-  constexpr double kSlotCost = 5;       // In nonzeros.
-  constexpr double kLeastShare = 0.91;  // Of the mean. It keeps the nonzeros within 1.1 of theirs.
-  const SlotSample sample(matrix, Side::columns, team.tiles());
-  std::vector<std::int64_t> slots(team.tiles());
-  for (const auto& slot : sample.slots(team, [&](Key, std::size_t entry) { return tiles[entry]; }))
-    slots[slot.tile] += sample.rate();
-  collectives::combine_each(team, std::span(slots), std::plus{});
-
-  std::vector<double> work;
-  for (std::int64_t count : slots)
-    work.push_back(1 + double(matrix.count) / team.tiles() + kSlotCost * double(count));
-  const double mean = std::reduce(work.begin(), work.end()) / team.tiles();
-  for (double& one : work) one = std::max(one, kLeastShare * mean);
-  return work;
-}
-
 /// Puts the pieces in a line by their leaves in a tree, which is grown on a sample.
 std::vector<Piece> line_up(collectives::Team& team, const Sorted& matrix) {
   const int tiles = team.tiles();
@@ -177,10 +131,11 @@ std::vector<Piece> line_up(collectives::Team& team, const Sorted& matrix) {
 }  // namespace
 
 Bins cluster_rows(collectives::Team& team, const Sorted& matrix) {
-  const std::vector<Piece> pieces = line_up(team, matrix);
-  Bins tiles = cut_line(pieces, cuts_for(std::vector<double>(team.tiles(), 1), matrix.count));
-  if (team.tiles() == 1 || std::getenv("TUNE_EVEN")) return tiles;  // TUNING
-  return cut_line(pieces, cuts_for(work_of_tiles(team, matrix, tiles), matrix.count));
+  Bins tiles;
+  tiles.reserve(matrix.held());
+  for (const auto& [start, size] : line_up(team, matrix))
+    tiles.insert(tiles.end(), size, start * team.tiles() / matrix.count);
+  return tiles;
 }
 
 std::vector<Run> in_local_order(const EntryList& list, const arrays::Region& columns) {

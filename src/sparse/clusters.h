@@ -9,8 +9,8 @@
 
 namespace tessel::sparse {
 
-/// A tile for each of this worker's entries, such that the tiles have equal work. Only rows longer
-/// than `longest_whole_row` are cut. Collective.
+/// A tile for each of this worker's entries. The tiles get equal counts, to within one piece of a
+/// row; only rows longer than `longest_whole_row` are cut. Collective.
 Bins cluster_rows(collectives::Team& team, const Sorted& matrix);
 
 /// The runs of `list`, with similar ones near one another.

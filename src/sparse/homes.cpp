@@ -20,10 +20,8 @@ constexpr double kFullness = 1.1;
 constexpr double kEvenness = 1.2;
 
 Bins owners_of_entries(const Sorted& matrix, Side side, const arrays::Layout& layout) {
-  std::size_t held = 0;
-  for (const EntryList& list : matrix.tiles) held += list.size();
-  if (layout.tiles() == 1) return Bins(held, 0);
-  Bins owners(held);
+  if (layout.tiles() == 1) return Bins(matrix.held(), 0);
+  Bins owners(matrix.held());
   std::uint32_t* next = owners.data();
   for (Locator locator(layout); const EntryList& list : matrix.tiles) {
     if (side == Side::columns)
@@ -49,7 +47,6 @@ std::vector<std::int64_t> quotas_for(const std::vector<std::int64_t>& counts, st
     overloaded |= counts[tile] > kEvenness * total / tiles + kExchangeCost &&
                   sweeps[tile] + counts[tile] > kTolerance * mean + kExchangeCost;
   }
-  if (const char* force = std::getenv("TUNE_SPILL")) overloaded = std::atoi(force);  // TUNING
   if (!overloaded) return counts;
 
   // Raises the level of work until there is room for all. Where nonzeros are a fair part of the

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstdlib>
 #include <map>
 
+#include "collectives/setup.h"
 #include "sparse/ship.h"
 
 namespace tessel::sparse {
@@ -17,20 +17,24 @@ static_assert(kBlock < 65536, "offsets in a block have 16 bits");
 
 class Squads {
  public:
-  explicit Squads(const Team& team)
-      : team_(team), size_(int(std::bit_floor(unsigned(std::clamp(team.tiles() / 2, 1, 16))))) {}
+  /// `peers` is how many others a worker would exchange with directly, on average.
+  Squads(const Team& team, std::int64_t peers)
+      : team_(team),
+        size_(int(std::bit_floor(unsigned(std::clamp(team.tiles() / 2, 1, 16))))),
+        crowded_(peers > std::max(100, 2 * (size_ + team.tiles() / size_))) {}
 
   int of(int tile) const { return tile / size_; }
 
   /// Only what all workers know decides this.
   bool may_relay() const {
-    if (std::getenv("TUNE_DIRECT")) return false;  // TUNING
     const int machines = team_.endpoint().placement().machines();
-    return size_ > 1 && machines > 1 && team_.tiles() > machines;
+    return crowded_ || (size_ > 1 && machines > 1 && team_.tiles() > machines);
   }
 
   std::optional<int> relay_between(int holder, int owner) const {
     const int first = of(holder) * size_, count = std::min(size_, team_.tiles() - first);
+    if (crowded_)
+      return of(owner) == of(holder) ? std::nullopt : std::optional(first + owner % count);
     if (!may_relay() || count == 1 || machine_of(owner) == machine_of(holder)) return std::nullopt;
     for (int tile = first; tile < first + count; ++tile)
       if (machine_of(tile) != machine_of(holder)) return std::nullopt;
@@ -44,7 +48,17 @@ class Squads {
 
   const Team& team_;
   int size_;
+  bool crowded_;  // So many messages that two steps cost less, even within a machine.
 };
+
+std::int64_t mean_peers(Team& team, const arrays::Layout& layout,
+                        const std::vector<std::vector<std::int64_t>>& positions) {
+  std::vector<bool> is_peer(team.size());
+  for (Locator locator(layout); const std::vector<std::int64_t>& of_tile : positions)
+    for (std::int64_t position : of_tile) is_peer[team.owner_of(locator.owner(position))] = true;
+  return collectives::sum_of_all(team, std::count(is_peer.begin(), is_peer.end(), true)) /
+         team.size();
+}
 
 /// Lays out messages: one for each worker, filled in the order of the calls. Letters from one
 /// worker arrive as they were written, so both ends lay a message out alike.
@@ -111,8 +125,8 @@ struct Request {
 
 class Planner {
  public:
-  Planner(Team& team, Link& link)
-      : team_(team), link_(link), squads_(team), locator_(*link.layout) {
+  Planner(Team& team, Link& link, Squads squads)
+      : team_(team), link_(link), squads_(squads), locator_(*link.layout) {
     for (const Link::Leg leg : {Link::kDirect, Link::kInward, Link::kAcross}) {
       owning_.emplace_back(team, leg, link.peers[leg].owning);
       holding_.emplace_back(team, leg, link.peers[leg].holding);
@@ -271,7 +285,7 @@ Link::Link(Team& team, arrays::SharedLayout shared_layout,
     holders.resize(positions.size(),
                    {.slots = sizes.empty() ? 0 : (sizes.size() - 1) * kBlock + sizes.back()});
   } else {
-    Planner(team, *this).plan(positions);
+    Planner(team, *this, Squads(team, mean_peers(team, *layout, positions))).plan(positions);
     shortcut = find_shortcut(*this, team.rank());
   }
 }

@@ -21,7 +21,8 @@ namespace tessel::sparse {
 /// Consecutive tiles form squads, by T alone. A position's slots are added up within each squad, in
 /// order, and then squad by squad. So a squad that is all on one machine can deal with an owner on
 /// another through one of its tiles, the relay, without changing a bit: each value then crosses
-/// the network once, and in fewer messages.
+/// the network once, and in fewer messages. Where nearly every worker has something for every
+/// other, all squads use relays, and a worker sends about 16 + T / 16 messages rather than T.
 ///
 /// If the vector is replicated there is no plan: every tile has a slot for every address.
 struct Link {

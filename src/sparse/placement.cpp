@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <cstdlib>
 
 #include "collectives/setup.h"
 #include "sparse/clusters.h"
@@ -141,8 +140,6 @@ std::string to_string(Policy policy) {
 
 Placement place(Team& team, const Sorted& matrix, arrays::Registry& registry,
                 std::optional<Policy> forced) {
-  if (const char* policy = std::getenv("TUNE_POLICY"))
-    forced = Policy(std::atoi(policy));  // TUNING
   Layouts layouts{registry.find(matrix.shape.row_region()),
                   registry.find(matrix.shape.column_region())};
   Choice choice =

@@ -2,14 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstdlib>
 
 namespace tessel::sparse {
 
 LargeVector<Nonzero> factor_out_values(std::span<Nonzero> nonzeros, std::size_t minors) {
   // A factor costs each product about 28 bytes, and a nonzero saves it 8.
-  const std::size_t kLeastUses =
-      std::getenv("TUNE_USES") ? std::atoi(std::getenv("TUNE_USES")) : 5;  // TUNING
+  constexpr std::size_t kLeastUses = 5;
   // A pair that is not among its minor's latest is just numbered again.
   constexpr int kMostSearched = 32;
   constexpr std::uint32_t kNone = UINT32_MAX;
@@ -38,7 +36,6 @@ LargeVector<Nonzero> factor_out_values(std::span<Nonzero> nonzeros, std::size_t 
 }
 
 std::vector<double> dictionary_of(std::span<const Nonzero> line) {
-  if (std::getenv("TUNE_NOCODE")) return {};  // TUNING
   std::vector<double> values;
   for (const Nonzero& nonzero : line) {
     if (std::ranges::any_of(values, [&](double known) { return same_bits(known, nonzero.value); }))

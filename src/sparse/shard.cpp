@@ -1,7 +1,6 @@
 #include "sparse/shard.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <cstring>
 #include <numeric>
 
@@ -167,8 +166,8 @@ Shard build_shard(const Placement& placement, int tile, EntryList home_list, Ent
   (side == Side::rows ? column_users : row_users)
       .push_back({factors.nonzeros.empty() ? &home : &factors, &Nonzero::minor});
   const bool square = placement.rows->region() == placement.columns->region();
-  SlotOrder order = square || !factors.nonzeros.empty() ? SlotOrder::travel : SlotOrder::first_use;
-  if (std::getenv("TUNE_TRAVEL")) order = SlotOrder::travel;  // TUNING
+  const SlotOrder order =
+      square || !factors.nonzeros.empty() ? SlotOrder::travel : SlotOrder::first_use;
   slots.rows = assign_slots(rows, *placement.rows, side ? order : SlotOrder::first_use, row_users);
   slots.columns = assign_slots(columns, *placement.columns, order, column_users);
 

@@ -197,12 +197,17 @@ void deal(Team& team, EntryList list, Sorted& sorted) {
   sorted.tiles = ship(team, element_bytes, only(std::move(leaving)), std::move(bins));
   sorted.tiles.front() = join(std::move(list), std::move(sorted.tiles.front()));
 
-  std::int64_t held = 0;
-  for (const EntryList& tile : sorted.tiles) held += tile.size();
+  const std::int64_t held = sorted.held();
   sorted.before = collectives::exclusive_sums(team, {&held, 1}).front();
 }
 
 }  // namespace
+
+std::int64_t Sorted::held() const {
+  std::int64_t held = 0;
+  for (const EntryList& tile : tiles) held += tile.size();
+  return held;
+}
 
 std::int64_t Sorted::longest_whole_row(int tiles) const {
   return tiles == 1 ? count + 1 : std::max<std::int64_t>(8, count / (8 * std::int64_t{tiles}));

@@ -17,6 +17,8 @@ struct Sorted {
   std::vector<EntryList> tiles;  // This worker's.
   std::int64_t before = 0;       // The count on all lower ranks.
 
+  /// The count on this worker.
+  std::int64_t held() const;
   /// No row this long or shorter is shared between tiles.
   std::int64_t longest_whole_row(int tiles) const;
 };

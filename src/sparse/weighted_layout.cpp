@@ -1,7 +1,6 @@
 #include "sparse/weighted_layout.h"
 
 #include <cmath>
-#include <cstdlib>
 #include <ranges>
 
 #include "sparse/sample.h"
@@ -111,7 +110,6 @@ double most_work(const Layout& layout, std::span<const Point> points, Weights we
 }  // namespace
 
 double element_cost(std::int64_t elements, int tiles) {
-  if (const char* cost = std::getenv("TUNE_CELL")) return std::atof(cost);  // TUNING
   return elements / tiles > 200'000 ? 4 : elements / tiles > 30'000 ? 2 : 0.7;
 }
 

@@ -1,4 +1,3 @@
-#include <stdlib.h>  // TUNING
 #include "sparse/kernels/loops.h"
 #include "sparse/kernels/portable_lanes.h"
 
@@ -9,13 +8,12 @@ const Kernels& baseline_kernels(size_t element_bytes) {
 }
 
 Instructions available_instructions() {
-  if (const char* e = getenv("TUNE_ISA")) return Instructions(atoi(e));  // TUNING
 #ifdef __x86_64__
   if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi2"))
     return Instructions::baseline;
   // AMD's gathers and scatters are microcoded, and slower than plain loads and stores.
-  if (__builtin_cpu_is("intel") && __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512dq") &&
-      __builtin_cpu_supports("avx512bw"))
+  if (__builtin_cpu_is("intel") && __builtin_cpu_supports("avx512vl") &&
+      __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw"))
     return Instructions::avx512;
   return Instructions::avx2;
 #else

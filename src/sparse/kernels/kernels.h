@@ -87,7 +87,7 @@ struct Kernels {
 
 enum class Instructions { baseline, avx2, avx512 };
 
-/// The best that this processor has.
+/// The fastest that this processor has.
 Instructions available_instructions();
 
 /// For f32 or f64, by the size of an element.

@@ -170,6 +170,20 @@ TEST(Product, GivesTheSameBitsThroughRelays) {
   }
 }
 
+TEST(Product, TakesTwoStepsRatherThanAMessageForEveryWorker) {
+  const Matrix matrix = scattered("", {arrays::Region::of({20000, 20000})}, 100000);
+  EXPECT_EQ(hash_of_products<double>({.workers = 130}, matrix, {}),
+            hash_of_products<double>({.workers = 2, .tiles = 130}, matrix, {}));
+  testing::run_workers({.workers = 130}, [&](Team& team) {
+    arrays::Registry registry(team.tiles());
+    const Operator prepared(team, matrix.distribute(team), registry, Policy::with_rows);
+    std::size_t messages = 0;
+    for (const Link::Peers& peers : prepared.link(Side::columns).peers)
+      messages += peers.owning.size();
+    EXPECT_LT(collectives::sum_of_all(team, messages), 130 * 45);
+  });
+}
+
 TEST(Link, SendsAValueToAnotherMachineOnlyOnce) {
   testing::run_workers({.workers = 8, .machines = 2}, [](Team& team) {
     const auto layout =
