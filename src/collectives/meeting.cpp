@@ -6,8 +6,20 @@
 namespace tessel::collectives {
 namespace {
 
-constexpr int kGuests = 7;  // As many as fit in a table's cache line.
+constexpr int kGuests = 4;
 constexpr std::size_t kShareFromBytes = 4096, kSliceBytes = 256, kMostPrefetched = 1024;
+
+/// Cuts seats where their ranks are multiples of a power of 4. With the usual numbers of tiles each
+/// guest then brings just one node of the fixed tree.
+std::vector<Run> guests_for(Run seats, int first_rank) {
+  const int first = first_rank + seats.begin, last = first_rank + seats.end - 1;
+  int block = 1;
+  while (last / block - first / block >= kGuests) block *= kGuests;
+  std::vector<Run> guests;
+  for (int begin = seats.begin; begin < seats.end; begin = guests.back().end)
+    guests.push_back({begin, std::min(seats.end, begin + block - (first_rank + begin) % block)});
+  return guests;
+}
 
 /// Asks for all of another core's lines at once, instead of missing on them one by one.
 void prefetch(const std::byte* bytes, std::size_t count) {
@@ -28,14 +40,16 @@ struct alignas(128) Meeting::Table {
   std::uint64_t forests[kGuests];
 };
 
-/// Followed by a table for each seat, and then by the offset of each seat's own forest.
+/// Followed by a table and two notices for each seat. Those are used only when work is shared.
 struct Meeting::Board {
-  Notice everyone_arrived, forest, result;
+  Notice forest, result;
 
-  Table* tables() { return reinterpret_cast<Table*>(this + 1); }
-  std::uint64_t* own_forests(std::size_t seats) {
-    return reinterpret_cast<std::uint64_t*>(tables() + seats);
+  static std::size_t bytes_for(std::size_t seats) {
+    return sizeof(Board) + seats * (sizeof(Table) + 2 * sizeof(Notice));
   }
+  Table* tables() { return reinterpret_cast<Table*>(this + 1); }
+  Notice* own_forests(std::size_t seats) { return reinterpret_cast<Notice*>(tables() + seats); }
+  Notice* combined_slices(std::size_t seats) { return own_forests(seats) + seats; }
 };
 
 Meeting::Meeting(transport::Endpoint& endpoint, const Ownership& ownership, const Fold& own_fold)
@@ -47,8 +61,7 @@ Meeting::Meeting(transport::Endpoint& endpoint, const Ownership& ownership, cons
   const transport::Tag tag = endpoint.new_tag();
   std::uint64_t offset;
   if (is_leader()) {
-    const std::size_t bytes =
-        alignof(Board) + sizeof(Board) + ranks_.size() * (sizeof(Table) + sizeof(std::uint64_t));
+    const std::size_t bytes = alignof(Board) + Board::bytes_for(ranks_.size());
     std::memset(reserve(board_memory_, bytes), 0, bytes);
     offset = (endpoint.offset_of(board_memory_.data()) / alignof(Board) + 1) * alignof(Board);
     for (const int rank : std::span(ranks_).subspan(1))
@@ -62,8 +75,7 @@ Meeting::Meeting(transport::Endpoint& endpoint, const Ownership& ownership, cons
 
 // Slower workers may still be reading these, so they are never used again.
 Meeting::~Meeting() {
-  for (transport::Buffer* buffer : {&board_memory_, &shared_registers_, &result_})
-    buffer->release();
+  for (transport::Buffer* buffer : {&board_memory_, &slice_registers_, &result_}) buffer->release();
   for (Visit& visit : visits_) visit.registers.release();
 }
 
@@ -73,52 +85,34 @@ void Meeting::arrive(const Packing& packing) {
   packing.fold_tiles(own_fold_, own);
 
   sharing_ = shares_work(packing);
-  if (!sharing_) {
-    if (const std::byte* forest = climb(packing, own)) post(board_->forest, forest);
-    return;
-  }
-  if (!everyone_) {
-    std::vector<Forest> forests;
-    for (int seat = 0; seat < std::ssize(ranks_); ++seat)
-      forests.push_back(forest_of({seat, seat + 1}));
-    everyone_.emplace(forests, ownership_.tiles());
-  }
-  std::uint64_t& mine = board_->own_forests(ranks_.size())[seat_];
-  if (mine != endpoint_.offset_of(own)) mine = endpoint_.offset_of(own);
-  if (climb_empty_handed())
-    post(board_->everyone_arrived,
-         reserve(shared_registers_, everyone_->fold.registers() * packing.bytes()));
+  if (sharing_) return post(board_->own_forests(ranks_.size())[seat_], own);
+  if (const std::byte* forest = climb(packing, own)) post(board_->forest, forest);
 }
 
 void Meeting::help(const Packing& packing) {
   if (!sharing_) return;
-  std::byte* registers = await(board_->everyone_arrived);
-  const int seats = static_cast<int>(ranks_.size());
+  plan_slices(packing);
+  const auto mine = std::ranges::equal_range(slices_, seat_, {}, &Slice::seat);
+  if (mine.empty()) return;
+  const std::span notices(board_->own_forests(ranks_.size()), ranks_.size());
+  await_all(notices);
   forests_.clear();
-  for (const std::uint64_t offset : std::span(board_->own_forests(seats), seats))
-    forests_.push_back(endpoint_.at(offset));
-  for (std::size_t f = 0; f < packing.count(); ++f) {
-    const Field& field = packing.field(f);
-    const std::size_t slice = std::max<std::size_t>(1, kSliceBytes / field.part_bytes);
-    // Each field starts at another seat, so that the short ones are spread out too.
-    const Share slices =
-        share_of({0, seats}, (seat_ + f) % seats, (field.parts + slice - 1) / slice);
-    const Share parts = intersection({slices.begin * slice, slices.end * slice}, {0, field.parts});
-    if (parts.size() == 0) continue;
+  for (const Notice& notice : notices) forests_.push_back(endpoint_.at(notice.offset));
+  std::byte* registers = reserve(slice_registers_, everyone_->fold.registers() * packing.bytes());
+  for (const Slice& slice : mine) {
     for (const auto [seat, node] : everyone_->origins)
-      prefetch(forests_[seat] + node * packing.bytes() + packing.offset(f) +
-                   parts.begin * field.part_bytes,
-               parts.size() * field.part_bytes);
-    packing.merge(*everyone_, forests_.data(), registers, f, parts);
-    count_read(everyone_->origins.size() * parts.size() * field.part_bytes);
+      prefetch(forests_[seat] + node * packing.bytes() + slice.offset, slice.bytes);
+    packing.merge(*everyone_, forests_.data(), registers, slice.field, slice.parts);
+    count_read(everyone_->origins.size() * slice.bytes);
   }
-  if (climb_empty_handed()) post(board_->forest, registers);
+  post(board_->combined_slices(ranks_.size())[seat_], registers);
 }
 
 const std::byte* Meeting::forest(const Packing& packing) {
+  if (!visits_.empty()) count_read(nodes() * packing.bytes());
+  if (sharing_) return collect_slices(packing);
   const std::byte* forest = await(board_->forest);
   prefetch(forest, packing.bytes());
-  if (!visits_.empty()) count_read(nodes() * packing.bytes());
   return forest;
 }
 
@@ -144,7 +138,7 @@ Forest Meeting::forest_of(Run seats) const {
 
 void Meeting::plan_visits() {
   for (Run group{0, static_cast<int>(ranks_.size())}; group.size() > 1;) {
-    const std::vector<Run> guests = split(group, kGuests);
+    const std::vector<Run> guests = guests_for(group, ranks_.front());
     Visit visit;
     visit.table = board_->tables() + guests[1].begin;  // No other table divides the seats there.
     visit.guests = static_cast<int>(guests.size());
@@ -174,9 +168,46 @@ std::byte* Meeting::reserve(transport::Buffer& buffer, std::size_t bytes) {
   return buffer.data();
 }
 
-bool Meeting::climb_empty_handed() {
-  return std::ranges::all_of(
-      visits_, [](const Visit& visit) { return ++visit.table->arrivals % visit.guests == 0; });
+void Meeting::plan_slices(const Packing& packing) {
+  const int seats = static_cast<int>(ranks_.size());
+  if (!everyone_) {
+    std::vector<Forest> forests;
+    for (int seat = 0; seat < seats; ++seat) forests.push_back(forest_of({seat, seat + 1}));
+    everyone_.emplace(forests, ownership_.tiles());
+  }
+  slices_.clear();
+  const std::size_t share = std::max(kSliceBytes, packing.bytes() / seats);
+  int seat = 0;
+  for (std::size_t f = 0, given = 0; f < packing.count(); ++f) {
+    const Field& field = packing.field(f);
+    for (std::size_t begin = 0, end; begin < field.parts; begin = end) {
+      const std::size_t wanted =
+          ((seat + 1) * share - given + field.part_bytes - 1) / field.part_bytes;
+      end = seat == seats - 1 ? field.parts : std::min(field.parts, begin + wanted);
+      slices_.push_back({seat,
+                         f,
+                         {begin, end},
+                         packing.offset(f) + begin * field.part_bytes,
+                         (end - begin) * field.part_bytes});
+      given += slices_.back().bytes;
+      if (seat < seats - 1 && given >= (seat + 1) * share) given = ++seat * share;
+    }
+  }
+}
+
+const std::byte* Meeting::collect_slices(const Packing& packing) {
+  const std::span notices(board_->combined_slices(ranks_.size()), slices_.back().seat + 1);
+  await_all(notices);
+  collected_.resize(nodes() * packing.bytes());
+  for (std::size_t node = 0; node < collected_.size(); node += packing.bytes()) {
+    const auto bytes_of = [&](const Slice& slice) {
+      return endpoint_.at(notices[slice.seat].offset) + node + slice.offset;
+    };
+    for (const Slice& slice : slices_) prefetch(bytes_of(slice), slice.bytes);
+    for (const Slice& slice : slices_)
+      std::memcpy(&collected_[node + slice.offset], bytes_of(slice), slice.bytes);
+  }
+  return collected_.data();
 }
 
 const std::byte* Meeting::climb(const Packing& packing, const std::byte* forest) {
@@ -205,6 +236,15 @@ void Meeting::post(Notice& notice, const std::byte* bytes) {
 std::byte* Meeting::await(const Notice& notice) {
   endpoint_.wait_until([&] { return notice.round.load(std::memory_order_acquire) == round_; });
   return endpoint_.at(notice.offset);
+}
+
+void Meeting::await_all(std::span<const Notice> notices) {
+  endpoint_.wait_until([&] {
+    bool all = true;  // With no early exit, the misses overlap.
+    for (const Notice& notice : notices)
+      all &= notice.round.load(std::memory_order_acquire) == round_;
+    return all;
+  });
 }
 
 // Only the reader knows what passed, so it counts the sending too. Totals over workers are right.

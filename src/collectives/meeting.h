@@ -15,7 +15,8 @@ namespace tessel::collectives {
 ///
 /// Workers arrive at the tables of a small tree. The last to reach a table combines what lies on it
 /// and carries that up, so nobody waits except for the result, and on a crowded host a round needs
-/// each worker to be scheduled only once.
+/// each worker to be scheduled only once. But where each has a core, long fields are instead
+/// sliced, and every worker combines one slice of all the states.
 class Meeting {
  public:
   /// `own_fold` combines the tiles of this worker, and must outlive the meeting.
@@ -53,15 +54,25 @@ class Meeting {
     transport::Buffer registers;
   };
 
+  /// Some parts of a field, which one seat combines for all.
+  struct Slice {
+    int seat;
+    std::size_t field;
+    Share parts;
+    std::size_t offset, bytes;  // In a packed node.
+  };
+
   Forest forest_of(Run seats) const;
   void plan_visits();
   bool shares_work(const Packing& packing) const;
   std::byte* reserve(transport::Buffer& buffer, std::size_t bytes);
-  /// Each returns whether this worker was the last of the machine, or the forest if it was.
-  bool climb_empty_handed();
+  void plan_slices(const Packing& packing);
+  const std::byte* collect_slices(const Packing& packing);
+  /// Returns the machine's forest if this worker was the last to arrive.
   const std::byte* climb(const Packing& packing, const std::byte* forest);
   void post(Notice& notice, const std::byte* bytes);
   std::byte* await(const Notice& notice);
+  void await_all(std::span<const Notice> notices);
   void count_read(std::size_t bytes);
 
   transport::Endpoint& endpoint_;
@@ -71,11 +82,13 @@ class Meeting {
   const Fold& own_fold_;
   std::vector<Visit> visits_;
   std::optional<Merge> everyone_;  // Of all the seats' forests at once.
-  transport::Buffer board_memory_, own_, shared_registers_, result_;
+  transport::Buffer board_memory_, own_, slice_registers_, result_;
   Board* board_ = nullptr;
   std::uint64_t round_ = 0;
   bool sharing_ = false;
+  std::vector<Slice> slices_;  // By seat.
   std::vector<const std::byte*> forests_;
+  std::vector<std::byte> collected_;
 };
 
 }  // namespace tessel::collectives

@@ -20,7 +20,10 @@ class Patience {
 
   /// `threads_per_core` is rounded up.
   explicit Patience(int threads_per_core)
-      : spins_(threads_per_core <= 1), long_yield_(kLongYield * (1 + threads_per_core) / 2) {}
+      : spins_(threads_per_core <= 1),
+        long_yield_(threads_per_core > kMostToTellStrangers
+                        ? Microseconds(std::chrono::hours(1))
+                        : kLongYield * (1 + threads_per_core) / 2) {}
 
   Way way(Clock::time_point start, Clock::time_point now) const {
     if (spins_ && now - start < kSpin) return Way::spin;
@@ -42,6 +45,8 @@ class Patience {
   using Microseconds = std::chrono::microseconds;
   static constexpr Microseconds kSpin{30}, kYield{20'000}, kLongYield{1000};
   static constexpr Microseconds kLeastWariness{30'000}, kMostWariness{2'000'000};
+  /// With more to a core, our own workers make yields long, and waking them all is slow.
+  static constexpr int kMostToTellStrangers = 4;
 
   bool spins_;
   Microseconds long_yield_, wariness_{};

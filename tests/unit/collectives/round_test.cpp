@@ -87,7 +87,8 @@ TEST(Round, FollowsTheFixedTreeWhateverThePlacementAndSize) {
       for (const std::size_t words : {1, 5, 700, 4099, 66001, 270'001, 2}) {
         if (words * team.tiles() > 2'000'000) continue;
         for (const bool divisible : {true, false}) {
-          Words first(team, 3, false, ++salt), second(team, words, divisible, ++salt);
+          Words first(team, words == 4099 ? 100 : 3, false, ++salt),
+              second(team, words, divisible, ++salt);
           team.enqueue(first.field());
           team.await(team.enqueue(second.field()));
           first.expect_result();
