@@ -125,7 +125,33 @@ class Solver:
     def block(self, count, nesting):
         return ["  " + line for _ in range(count) for line in self.statement(nesting)]
 
+    def loop(self, head, count, nesting):
+        """Often ends as conjugate gradients do, by updating what the next trip reads first."""
+        head += self.pick("", "", " while s != t", " while sum(a) != 3") * head.startswith(
+            "iterate"
+        )
+        body = self.block(count, nesting)
+        if self.random.random() < 0.5:
+            one, other = self.random.sample(self.arrays["Grid"], 2)
+            start = f"  {self.pick(other, one)} = {self.small(f'{one} + ' + self.value('Grid'))}"
+            leave = [f"  if s > t {{ {self.pick('break', 'continue')} }}"] * self.pick(0, 0, 1)
+            ends = [
+                f"  {x} = floor({y} + {self.pick(*SCALARS)} * {x}) % 7 - 3"
+                for x, y in ((one, other), (other, one))
+            ]
+            after = self.pick([], [], ["  s = (s + t) % 3"], self.block(1, 0))
+            body = [
+                self.pick(start, f"  t = floor(sum({one})) % 3"),
+                *body,
+                *leave,
+                *ends[: self.pick(1, 1, 2)],
+                *after,
+            ]
+        return [head + " {", *body, "}"]
+
     def control(self, nesting):
+        if self.random.random() < 0.3:
+            return self.loop(f"for {self.fresh('k')} in 0..int(s) + 1", self.pick(0, 1, 2), nesting)
         body, kind = self.block(self.pick(1, 2, 3), nesting), self.pick("if", "for", "exit", "call")
         if kind == "call":
             name = self.fresh("f")
@@ -152,9 +178,7 @@ class Solver:
                 lines += [f"[p in {region}] {name} = {start}"]
         loop = [
             "param trips = 3",
-            "iterate k in 0..trips {",
-            *self.block(self.random.randint(3, 9), 2),
-            "}",
+            *self.loop("iterate k in 0..trips", self.random.randint(1, 8), 2),
         ]
         kept = [name for names in self.arrays.values() for name in names if self.pick(0, 1, 1)]
         ending = ['print "{s + 0.5} {t + 0.5}"'] + [f"output {name}" for name in kept]
