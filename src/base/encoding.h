@@ -39,12 +39,10 @@ struct Reader : cereal::InputArchive<Reader, cereal::AllowEmptyClassElision> {
 };
 
 template <class T>
-  requires std::is_arithmetic_v<T>
-void save(Writer& writer, const T& number) {
-  writer.put(&number, sizeof number);
-}
+requires std::is_arithmetic_v<T>
+void save(Writer& writer, const T& number) { writer.put(&number, sizeof number); }
 template <class T>
-  requires std::is_arithmetic_v<T>
+requires std::is_arithmetic_v<T>
 void load(Reader& reader, T& number) {
   std::conditional_t<std::is_same_v<T, bool>, unsigned char, T> stored;
   reader.take(&stored, sizeof stored);

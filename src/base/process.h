@@ -18,8 +18,8 @@ struct Command {
     detached,  // Leads a session and process group of its own, and outlives its parent.
   };
 
-  std::vector<std::string> words;                  // The first is looked for in PATH.
-/// As in a shell, a name with a slash is itself a path.
+  std::vector<std::string> words;  // The first is looked for in PATH.
+                                   /// As in a shell, a name with a slash is itself a path.
   std::map<std::string, std::string> environment;  // Added to this process's own.
   std::string log;    // `Process` appends the output to this file. By default it is dropped.
   std::string input;  // All of its standard input.

@@ -173,7 +173,8 @@ class Keeper {
 
   void on_exit(const std::string& name, ProcessEnd how, const std::string& last_words) {
     if (ended_ && fleet_.empty()) loop_.stop();
-    if (ended_ || attached_ || last_heard_ || how.succeeded()) return;  // The job itself tells of later losses.
+    if (ended_ || attached_ || last_heard_ || how.succeeded())
+      return;  // The job itself tells of later losses.
     const std::string what = fmt::format("{} did not start: it {}{}{}", name, how.describe(),
                                          last_words.empty() ? "" : ", saying\n", last_words);
     if (how.status == static_cast<int>(ExitStatus::mistake)) {

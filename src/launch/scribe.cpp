@@ -81,7 +81,8 @@ std::vector<Json> Scribe::end(const Ending& ending) {
   // Nobody will print these lines again, so a power cut must not take them.
   lines({});
   if (request_.saves() && received_.lines > 0 &&
-      !(sync_log(written_) && written_.lines == received_.lines) && ending.status == ExitStatus::done) {
+      !(sync_log(written_) && written_.lines == received_.lines) &&
+      ending.status == ExitStatus::done) {
     return end({ExitStatus::try_later,
                 "the job has finished, but its log cannot be written; free some space in its "
                 "directory and run the same command again"});

@@ -133,7 +133,9 @@ void add_tiles(job::Snapshot& snapshot, const Instance& instance) {
     const int last = tile.box.rank - 1;
     constexpr std::int64_t long_row = 16;
     if (last < 0 || tile.patch.step[last] != 1 || tile.box.extent(last) < long_row) continue;
-    image.pieces.back().for_each_run = [&tile](const auto& visit) { for_each_row(tile.patch, tile.box, visit); };
+    image.pieces.back().for_each_run = [&tile](const auto& visit) {
+      for_each_row(tile.patch, tile.box, visit);
+    };
   }
 }
 

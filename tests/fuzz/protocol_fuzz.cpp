@@ -3,8 +3,8 @@
 #include <sys/socket.h>
 
 #include "base/hash.h"
-#include "net/frames.h"
 #include "checkpoint/bulk.h"
+#include "net/frames.h"
 #include "protocol/messages.h"
 
 namespace {
