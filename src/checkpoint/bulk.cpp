@@ -1,6 +1,8 @@
 #include "checkpoint/bulk.h"
 
+#include <fcntl.h>
 #include <sys/socket.h>
+#include <sys/uio.h>
 
 #include "base/errors.h"
 #include "base/hash.h"
@@ -97,13 +99,35 @@ void call(const FileDescriptor& socket, const Dock& dock, Purpose purpose, const
   send_value(socket, hello);
 }
 
-void send_write(const FileDescriptor& socket, const Write& write) {
+Sender::Sender(const FileDescriptor& socket) : socket_(socket) {
+  int ends[2];
+  if (::pipe2(ends, O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
+  outlet_ = FileDescriptor(ends[0]);
+  inlet_ = FileDescriptor(ends[1]);
+  ::fcntl(inlet_.get(), F_SETPIPE_SZ, 256 << 10);  // A user's pipes may have only 64 MB in all.
+}
+
+void Sender::send(const Write& write) {
   WriteHeader header{write.iteration, write.offset, write.count, write.bytes(),
                      write.checks.size()};
-  send_value(socket, header, MSG_MORE);
-  send_all(socket, std::as_bytes(std::span(write.checks)), MSG_MORE);
-  for (const auto& segment : write.segments) {
-    send_all(socket, segment, &segment == &write.segments.back() ? 0 : MSG_MORE);
+  send_value(socket_, header, MSG_MORE);
+  send_all(socket_, std::as_bytes(std::span(write.checks)), MSG_MORE);
+  for (auto segment : write.segments) write.staged ? lend(segment) : send_all(socket_, segment);
+}
+
+void Sender::lend(std::span<const std::byte> bytes) {
+  while (!bytes.empty()) {
+    iovec stretch{const_cast<std::byte*>(bytes.data()), bytes.size()};
+    ssize_t piped = ::vmsplice(inlet_.get(), &stretch, 1, 0);
+    if (piped <= 0) return send_all(socket_, bytes);  // Some sandboxes forbid it.
+    bytes = bytes.subspan(piped);
+    while (piped > 0) {
+      ssize_t sent = ::splice(outlet_.get(), nullptr, socket_.get(), nullptr, piped,
+                              bytes.empty() ? 0 : SPLICE_F_MORE);
+      if (sent < 0 && errno == EINTR) continue;
+      if (sent <= 0) throw_errno("cannot send tiles to another machine");
+      piped -= sent;
+    }
   }
 }
 

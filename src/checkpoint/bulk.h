@@ -30,7 +30,19 @@ FileDescriptor make_socket();
 
 void call(const FileDescriptor& socket, const Dock& dock, Purpose purpose, const CopyName& copy);
 
-void send_write(const FileDescriptor& socket, const Write& write);
+/// Staged bytes are lent to the kernel and not copied, by way of a pipe. SIGPIPE must be ignored.
+class Sender {
+ public:
+  explicit Sender(const FileDescriptor& socket);
+  void send(const Write& write);
+
+ private:
+  void lend(std::span<const std::byte> bytes);
+
+  const FileDescriptor& socket_;
+  FileDescriptor inlet_, outlet_;
+};
+
 /// The write's bytes are in `buffer`, and have been checked.
 Write receive_write(const FileDescriptor& socket, Pages& buffer);
 

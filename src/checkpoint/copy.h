@@ -61,6 +61,9 @@ struct Write {
   std::vector<Check> checks;
   std::vector<std::shared_ptr<const void>> owners;  // Of the segments' memory.
 
+  bool staged =
+      false;  // The segments are workers' memory, unchanged until the checkpoint is saved.
+
   std::uint64_t bytes() const;
 };
 

@@ -79,6 +79,7 @@ void Planner::append(std::span<const Part> parts, std::uint64_t start,
 void Planner::flush() {
   if (pending_.segments.empty()) return;
   pending_.iteration = manifest_.checkpoint.iteration;
+  pending_.staged = true;
   pending_.offset = allocate(pending_.bytes());
   for (std::size_t i : std::exchange(pending_parts_, {})) {
     manifest_.parts[i].offset += pending_.offset;

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <deque>
 #include <list>
@@ -14,8 +15,6 @@ namespace {
 
 using checkpoint::Write;
 using Kind = protocol::Fault::Kind;
-
-constexpr int lanes = 4;
 
 class WriteQueue {
  public:
@@ -69,7 +68,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
         handlers_(std::move(handlers)),
         loop_(&loop) {}
 
-  void connect(const protocol::Dock& partner) {
+  void connect(const protocol::Dock& partner, int lanes) {
     for (int lane = 0; lane < lanes; ++lane) {
       start_thread([this] {
         while (auto write = to_disk_.pop()) store(own_, *write);
@@ -77,8 +76,9 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
       start_thread(
           [this, partner, &socket = sockets_.emplace_back(checkpoint::bulk::make_socket())] {
             checkpoint::bulk::call(socket, partner, checkpoint::bulk::Purpose::deliver, own_.name);
+            checkpoint::bulk::Sender sender(socket);
             while (auto write = to_partner_.pop()) {
-              checkpoint::bulk::send_write(socket, *write);
+              sender.send(*write);
               Activity::Scope progress(*activity_);
             }
           });
@@ -161,7 +161,10 @@ Copier::Copier(net::Loop& loop, const std::filesystem::path& store, checkpoint::
 
 Copier::~Copier() { shared_->close(); }
 
-void Copier::connect(const protocol::Dock& partner) { shared_->connect(partner); }
+void Copier::connect(const protocol::Dock& partner, int workers) {
+  // Many threads spread the work over the cores, where a few would hold up the same few workers.
+  shared_->connect(partner, std::clamp(workers, 2, 16));
+}
 
 void Copier::ship(std::vector<Write> writes) {
   for (Write& write : writes) shared_->ship(std::move(write));

@@ -11,7 +11,7 @@ namespace tessel::node {
 
 /// Makes a machine's copies during one epoch. Each write of its own workers' tiles goes to its disk
 /// and to its partner at the same time, and the writes that come from the seat before go to its
-/// disk too. Each of those three streams has a few threads, so that no one write holds up the
+/// disk too. Each of those three streams has several threads, so that no one write holds up the
 /// others.
 ///
 /// Destroying it does not wait for the threads, which may be stuck in a slow disk. All that they
@@ -28,7 +28,7 @@ class Copier {
          checkpoint::CopyName guarded, std::shared_ptr<Activity> activity, Handlers handlers);
   ~Copier();
 
-  void connect(const protocol::Dock& partner);
+  void connect(const protocol::Dock& partner, int workers);
   void ship(std::vector<checkpoint::Write> writes);
   /// Takes a connection that delivers `copy`, unless that is not the one it guards.
   void receive(const checkpoint::CopyName& copy, FileDescriptor socket);

@@ -35,7 +35,8 @@ void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& be
   try {
     start_workers(from, begin);
     const protocol::Roster& roster = shift_->roster;
-    if (shift_->copier) shift_->copier->connect(roster.seats[roster.partner_of(shift_->seat)].dock);
+    const protocol::Dock& partner = roster.seats[roster.partner_of(shift_->seat)].dock;
+    if (shift_->copier) shift_->copier->connect(partner, roster.seats[shift_->seat].workers());
   } catch (const WorldError& error) {
     shift_->start_failure =
         loop_.after({}, [this, text = std::string(error.what())] { fail(Kind::trouble, text); });
