@@ -1,5 +1,11 @@
 #include "checkpoint/planner.h"
 
+#include <sched.h>
+#include <fcntl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+#include "base/knob.h"
+
 #include <algorithm>
 #include <cstring>
 

@@ -1,5 +1,11 @@
 #include "checkpoint/stager.h"
 
+#include <sched.h>
+#include <fcntl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+#include "base/knob.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -56,10 +62,11 @@ std::uint32_t parts_in(std::uint64_t bytes) {
   return std::max<std::uint64_t>(1, round_up(bytes, max_part_bytes) / max_part_bytes);
 }
 
+bool streams = true;
 /// Also sets the hashes of the piece's parts.
 void copy_piece(const job::Snapshot::Piece& piece, std::span<std::byte> into,
                 std::span<Part> parts) {
-  if (piece.for_each_run && piece.bytes >= max_part_bytes) {
+  if (streams && piece.for_each_run && piece.bytes >= max_part_bytes) {
     Streamer streamer(into.data());
     piece.for_each_run([&](std::span<const std::byte> run) { streamer.add(run); });
     std::vector<std::uint64_t> hashes = streamer.finish();
@@ -78,13 +85,14 @@ void Stager::reserve(std::uint64_t bytes) {
   constexpr std::uint64_t worth_a_huge_page = 128 << 10;
   if (bytes <= memory_.bytes().size()) return;
   memory_ = Pages(file_, offset_, bytes);
-  if (bytes >= worth_a_huge_page) memory_.make_huge();
+  if (KNOB("XH", 1) && bytes >= worth_a_huge_page) memory_.make_huge();
 }
 
 Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
   // A copy that rots on its disk is replaced in the end, even if it never changes.
   constexpr std::uint64_t renewal_period = 32;
   const bool renews = ++parcels_ % renewal_period == 0;
+  streams = !KNOB("XA", 0) || iteration / 25 % 3 != 0;
   Parcel parcel{iteration};
   std::vector<const job::Snapshot::Piece*> pieces;  // Of each part.
   for (const job::Snapshot::Image& image : snapshot.images) {

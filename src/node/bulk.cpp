@@ -1,5 +1,11 @@
 #include "node/bulk.h"
 
+#include <sched.h>
+#include <fcntl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+#include "base/knob.h"
+
 #include <sys/socket.h>
 
 #include "base/errors.h"
@@ -106,6 +112,22 @@ void send_write(const FileDescriptor& socket, const Write& write) {
   send_value(socket, header, MSG_MORE);
   send_all(socket, std::as_bytes(std::span(write.checks)), MSG_MORE);
   for (const auto& segment : write.segments) {
+    if ((KNOB("XA", 0) ? write.iteration / 25 % 3 == 2 : KNOB("XS", 0)) && segment.size() > 100000) {
+      thread_local int ends[2] = {-1, -1};
+      if (ends[0] < 0 && pipe(ends) == 0) fcntl(ends[1], F_SETPIPE_SZ, 1 << 20);
+      for (auto rest = segment; !rest.empty();) {
+        iovec v{const_cast<std::byte*>(rest.data()), rest.size()};
+        ssize_t in = vmsplice(ends[1], &v, 1, 0);
+        if (in <= 0) throw_errno("vmsplice");
+        rest = rest.subspan(in);
+        while (in > 0) {
+          ssize_t out = splice(ends[0], nullptr, socket.get(), nullptr, in, 0);
+          if (out <= 0) throw_errno("splice");
+          in -= out;
+        }
+      }
+      continue;
+    }
     send_all(socket, segment, &segment == &write.segments.back() ? 0 : MSG_MORE);
   }
 }

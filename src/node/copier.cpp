@@ -1,5 +1,11 @@
 #include "node/copier.h"
 
+#include <sched.h>
+#include <fcntl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+#include "base/knob.h"
+
 #include <sys/socket.h>
 
 #include <condition_variable>
@@ -15,7 +21,7 @@ namespace {
 using checkpoint::Write;
 using Kind = protocol::Fault::Kind;
 
-constexpr int lanes = 4;
+#define lanes KNOB("XL", 4)
 
 class WriteQueue {
  public:
@@ -59,6 +65,8 @@ struct Copy {
 
 }  // namespace
 
+std::vector<int> lane_cores;
+
 class Copier::Shared : public std::enable_shared_from_this<Shared> {
  public:
   Shared(net::Loop& loop, const std::filesystem::path& store, checkpoint::CopyName own,
@@ -71,10 +79,10 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
 
   void connect(const protocol::Dock& partner) {
     for (int lane = 0; lane < lanes; ++lane) {
-      start_thread([this] {
+      start_thread(lane, [this] {
         while (auto write = to_disk_.pop()) store(own_, *write);
       });
-      start_thread([this, partner, &socket = sockets_.emplace_back(bulk::make_socket())] {
+      start_thread(lane, [this, partner, &socket = sockets_.emplace_back(bulk::make_socket())] {
         bulk::call(socket, partner, bulk::Purpose::deliver, own_.name);
         while (auto write = to_partner_.pop()) {
           bulk::send_write(socket, *write);
@@ -92,7 +100,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
 
   void receive(const checkpoint::CopyName& copy, FileDescriptor connection) {
     if (copy != guarded_.name) return;
-    start_thread([this, &socket = sockets_.emplace_back(std::move(connection))] {
+    start_thread(received_++, [this, &socket = sockets_.emplace_back(std::move(connection))] {
       checkpoint::Pages buffer(checkpoint::max_part_bytes);
       while (store(guarded_, bulk::receive_write(socket, buffer))) {
       }
@@ -110,8 +118,13 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   }
 
  private:
-  void start_thread(std::function<void()> work) {
-    std::thread([this, self = shared_from_this(), work = std::move(work)] {
+  int received_ = 0;
+ void start_thread(int lane, std::function<void()> work) {
+    int core = KNOB("XP", 0) && !lane_cores.empty() ? lane_cores[lane % lane_cores.size()] : -1;
+    std::thread([this, core, self = shared_from_this(), work = std::move(work)] {
+      if (core >= 0) { cpu_set_t set; CPU_ZERO(&set); CPU_SET(core, &set); sched_setaffinity(0, sizeof set, &set); }
+      sched_param zero{};
+      if (KNOB("XI", 0)) sched_setscheduler(0, KNOB("XI", 0) == 1 ? SCHED_IDLE : SCHED_BATCH, &zero);
       try {
         work();
       } catch (const WorldError& error) {

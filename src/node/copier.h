@@ -9,6 +9,8 @@
 
 namespace tessel::node {
 
+extern std::vector<int> lane_cores;
+
 /// Makes a machine's copies during one epoch. Each write of its own workers' tiles goes to its disk
 /// and to its partner at the same time, and the writes that come from the seat before go to its
 /// disk too. Each of those three streams has a few threads, so that no one write holds up the

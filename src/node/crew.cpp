@@ -1,5 +1,11 @@
 #include "node/crew.h"
 
+#include <sched.h>
+#include <fcntl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+#include "base/knob.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,6 +18,9 @@
 namespace tessel::node {
 
 using Kind = protocol::Fault::Kind;
+static net::Clock::time_point t0;
+static double vs[3], vn[3], sums[8], count;
+void mark(int i) { sums[i] += std::chrono::duration<double>(net::Clock::now() - t0).count() * 1e3; }
 
 void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) {
   shift_.emplace(Shift{roster, seat, job});
@@ -23,7 +32,7 @@ void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTer
       setting_.activity,
       Copier::Handlers{
           .on_synced = [this](checkpoint::TileRun tiles,
-                              std::int64_t at) { member_->copy_synced(tiles, at, shift_->pace); },
+                              std::int64_t at) { mark(tiles == shift_->roster.tiles_of(shift_->seat) ? 2 : 3); member_->copy_synced(tiles, at, shift_->pace); },
           .on_failure = [this](Kind kind, std::string text) { fail(kind, std::move(text)); }});
 }
 
@@ -79,6 +88,7 @@ void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::B
   cores_ = {};
   cores_ =
       claim_cores({count, job.threads, simulated ? job.processes : 0, simulated ? rank_of(0) : 0});
+  for (auto& c : cores_.cores) lane_cores.push_back(c[0]);
   auto memory =
       transport::SharedMemory::create(count, (simulated ? job.processes : count) * job.threads);
   std::vector<Worker> workers = zygote_.start(loop_,
@@ -121,10 +131,11 @@ void Crew::take_parcel(int index, const says::Staged& staged) {
   if (!shift_->saving_since) {
     std::chrono::duration<double> staging(staged.staging_s);
     shift_->saving_since = net::Clock::now() - duration_cast<net::Clock::duration>(staging);
-    shift_->pace.iteration_s = staged.iteration_s;
+    shift_->pace.iteration_s = staged.iteration_s; t0 = *shift_->saving_since; mark(0); sums[7] += staged.iteration_s * 1e3;
     if (auto before = std::exchange(shift_->last_snapshot, shift_->saving_since)) {
       shift_->pace.period_s =
           std::chrono::duration<double>(*shift_->saving_since - *before).count();
+ if (count > 2) { int v = (staged.parcel.iteration / 25 - 1) % 3; vs[v] += shift_->pace.period_s * 40; vn[v]++; }
     }
   }
   auto& memory = shift_->hands[index].staging;
@@ -132,14 +143,17 @@ void Crew::take_parcel(int index, const says::Staged& staged) {
     memory = std::make_shared<checkpoint::Pages>(shift_->board->descriptor(),
                                                  Board::staging_offset(index), staged.parcel.bytes);
   }
-  shift_->copier->ship(shift_->planner->add(staged.parcel, memory->bytes(), memory));
+  auto writes = shift_->planner->add(staged.parcel, memory->bytes(), memory);
+  if (!writes.empty() && writes.back().count) mark(1);
+  shift_->copier->ship(std::move(writes));
 }
 
 void Crew::release(const protocol::Gate& gate) {
   if (!shift_->board) return;
   shift_->board->post_gate(gate);
   if (auto since = std::exchange(shift_->saving_since, std::nullopt)) {
-    double& mean = shift_->pace.save_s;
+    mark(6); ++count;
+ double& mean = shift_->pace.save_s;
     double took = std::chrono::duration<double>(net::Clock::now() - *since).count();
     mean = mean == 0 ? took : (mean + took) / 2;
   }
@@ -168,6 +182,8 @@ void Crew::forget_lines(std::int64_t logged) {
 }
 
 void Crew::close() {
+ if (shift_ && KNOB("XA", 0)) fprintf(stderr, "v %.2f %.2f %.2f ", vs[0]/vn[0], vs[1]/vn[1], vs[2]/vn[2]);
+  if (shift_ && count) fprintf(stderr, "n%.0f f%.1f l%.1f o%.1f g%.1f c%.1f-%.1f r%.1f i%.2f\n", count, sums[0]/count, sums[1]/count, sums[2]/count, sums[3]/count, sums[4]/count, sums[5]/count, sums[6]/count, sums[7]/count);
   zygote_.kill_workers();
   shift_.reset();
 }

@@ -27,7 +27,7 @@ void Disk::write_pledge(const checkpoint::Pledge& pledge, OnWritten then) {
 }
 
 void Disk::write_commit(const checkpoint::CheckpointId& checkpoint, OnWritten then) {
-  run([this, checkpoint](Written&) { store_.commit(checkpoint); }, std::move(then));
+  void mark(int); run([this, checkpoint](Written&) { mark(4); store_.commit(checkpoint); mark(5); }, std::move(then));
 }
 
 void Disk::archive(const protocol::JobTerms& job, const checkpoint::CheckpointId& checkpoint,

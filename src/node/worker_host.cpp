@@ -1,5 +1,11 @@
 #include "node/worker_host.h"
 
+#include <sched.h>
+#include <fcntl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+#include "base/knob.h"
+
 #include <fmt/format.h>
 
 #include "base/encoding.h"
@@ -130,6 +136,7 @@ void WorkerHost::wait_until(const std::function<bool()>& done,
     if (done()) return;
     if (progress) progress();
     if (Clock::now() - began > 300ms) vitals_.note_waiting();
+    while (Clock::now() - began < KNOB("XY", 0) * 1ms && posts == board_.posts()) sched_yield();
     board_.wait(posts, patience);
   }
 }
