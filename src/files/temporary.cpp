@@ -15,6 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+std::string process_mark;
+
 std::string hidden_prefix(const std::string& target) {
   return fmt::format(".{}.partial-", fs::path(target).filename().string());
 }
@@ -34,7 +36,7 @@ Temporary::Temporary(std::string target, bool anonymous) : target_(std::move(tar
   std::error_code error;
   if (fs::create_directories(directory, error); error) cannot_write(target_, error.value());
   if (fs::is_directory(target_, error)) cannot_write(target_, EISDIR);
-  hidden_ = directory / (hidden_prefix(target_) + unique_suffix());
+  hidden_ = directory / (hidden_prefix(target_) + process_mark + unique_suffix());
 
   if (anonymous) {
     file_ = FileDescriptor(open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0666), target_);
@@ -55,6 +57,15 @@ void Temporary::remove_earlier(const std::string& target) {
   for (fs::directory_iterator entry(directory_of(target), error), end; entry != end;
        entry.increment(error))
     if (entry->path().filename().string().starts_with(prefix)) unlink(entry->path().c_str());
+}
+
+void Temporary::mark_all(std::string mark) { process_mark = std::move(mark); }
+
+void Temporary::remove_marked(const std::string& directory, const std::string& mark) {
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error))
+    if (entry->path().filename().string().find(".partial-" + mark) != std::string::npos)
+      unlink(entry->path().c_str());
 }
 
 void Temporary::publish(Durability durability, const std::string& second_name) {

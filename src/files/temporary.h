@@ -17,6 +17,11 @@ class Temporary {
   /// Removes those that were left by a crash, or belong to a worker that has been replaced.
   static void remove_earlier(const std::string& target);
 
+  /// Puts `mark` in the names of all that this process makes from now on, so that whoever outlives
+  /// it can remove them.
+  static void mark_all(std::string mark);
+  static void remove_marked(const std::string& directory, const std::string& mark);
+
   /// By which other processes can open it: if it is anonymous, only those on this machine.
   const std::string& path() const { return path_; }
   const FileDescriptor& file() const { return file_; }

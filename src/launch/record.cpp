@@ -10,7 +10,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepProfile, kind, file, lines, source, calls
                                    waiting_s, messages, sent_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, iterations, rounds, setup_s, solve_s, sent_bytes,
                                    max_received_bytes, peak_memory_bytes, nonzero_imbalance, steps,
-                                   busy_s, outputs)
+                                   busy_s, outputs, leftovers)
 
 }  // namespace tessel::job
 

@@ -51,7 +51,10 @@ void prepare(Request& request, const Record& record) {
     if (earlier && !earlier->value("checkpoints", false)) earlier.reset();
     settle(request, earlier);
   }
-  if (!earlier && record.description()) forget(record);
+  // The checkpoint of a job that read its own files is useless once their versions are removed.
+  const auto summary = record.summary();
+  const bool spent = summary && !summary->leftovers.empty();
+  if ((!earlier || spent) && record.description()) forget(record);
   // Whatever is left of a finished job will do, since running it again cannot lose anything.
   if (const auto state = record.state()) request.accept_older |= state->state == "finished";
   record.take_order();

@@ -2,6 +2,7 @@
 
 #include "base/encoding.h"
 #include "checkpoint/archive.h"
+#include "files/temporary.h"
 #include "node/mesh.h"
 #include "protocol/timing.h"
 #include "protocol/watcher.h"
@@ -27,6 +28,12 @@ protocol::JobTerms terms_of(const Submission& submission, const JobDirectory& di
   return terms;
 }
 
+std::set<std::string> output_places(const job::Job& job) {
+  std::set<std::string> places{job.output_directory};
+  for (const auto& [name, path] : job.bindings) places.insert(directory_of(path));
+  return places;
+}
+
 }  // namespace
 
 class Client::Implementation {
@@ -34,6 +41,7 @@ class Client::Implementation {
   Implementation(net::Loop& loop, const ClientOptions& options, const Submission& submission,
                  Handlers handlers)
       : directory_(options.job_directory),
+        output_places_(output_places(submission.job)),
         handlers_(std::move(handlers)),
         mesh_(loop, directory_, net::own_host(options.interface), options.ports,
               {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
@@ -87,11 +95,16 @@ class Client::Implementation {
 
   void end(const protocol::Outcome& outcome) {
     directory_.mark_end();
+    if (outcome.status != ExitStatus::done) {
+      for (const std::string& place : output_places_)
+        files::Temporary::remove_marked(place, directory_.job_name());
+    }
     handlers_.on_end(outcome,
                      encoding::decode<job::Summary>(outcome.summary).value_or(job::Summary{}));
   }
 
   JobDirectory directory_;
+  std::set<std::string> output_places_;
   std::string end_mark_ = directory_.end_mark();
   std::int64_t ticks_counted_ = 0;
   Handlers handlers_;

@@ -48,6 +48,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
   const protocol::Roster& roster = shift_->roster;
   WorkerOrder order{
       .job = shift_->job.payload,
+      .job_name = setting_.job_name,
       .seat = shift_->seat,
       .first_rank = rank_of(0),
       .interface = setting_.interface,

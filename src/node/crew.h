@@ -19,7 +19,7 @@ class Crew final : public protocol::Crew {
  public:
   struct Setting {
     NodeOptions options;
-    std::string interface;
+    std::string job_name, interface;
     std::filesystem::path store;
     std::shared_ptr<Activity> activity;
   };

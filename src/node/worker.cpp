@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/encoding.h"
+#include "files/temporary.h"
 #include "node/worker_host.h"
 #include "runtime/run.h"
 
@@ -51,6 +52,7 @@ void linger(transport::Endpoint& endpoint, Board::Vitals& vitals,
 void run_worker(WorkerStart start) {
   WorkerOrder order = decode_order(std::exchange(start.order, {}));
   const auto job = encoding::decode<job::Job>(std::exchange(order.job, {})).value();
+  files::Temporary::mark_all(order.job_name);
   const int rank = order.first_rank + start.index;
   // The heartbeat uses it until the process ends.
   Board& board = *new Board(std::move(start.shared[0]), order.workers_of_seat[order.seat]);

@@ -11,6 +11,7 @@ namespace tessel::node {
 /// The same for all the workers of a machine.
 struct WorkerOrder {
   std::string job;  // An encoded job::Job.
+  std::string job_name;
   std::vector<int> workers_of_seat;
   int seat = 0, first_rank = 0;
   std::string interface;
@@ -23,8 +24,8 @@ struct WorkerOrder {
   checkpoint::CheckpointId from;
   std::string store, archive;             // Directories. The archive's may be empty.
   std::vector<protocol::Source> sources;  // Other machines that have `from`.
-  TESSEL_FIELDS(job, workers_of_seat, seat, first_rank, interface, first_port, last_port, secret,
-                keys, saves, from, store, archive, sources)
+  TESSEL_FIELDS(job, job_name, workers_of_seat, seat, first_rank, interface, first_port, last_port,
+                secret, keys, saves, from, store, archive, sources)
 };
 
 namespace says {

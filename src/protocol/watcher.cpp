@@ -96,7 +96,7 @@ void Watcher::hear(Message message) {
 }
 
 /// Drops what a new coordinator, or one that was attached to again, repeats.
-void Watcher::pass_on(const Event& event) {
+void Watcher::pass_on(Event event) {
   witnessed_.epoch = std::max(witnessed_.epoch, event.saved.epoch);
   if (event.saved.iteration > witnessed_.iteration)
     pass_on(Event{Event::Kind::saved, event.saved.iteration});
@@ -120,6 +120,7 @@ void Watcher::pass_on(const Event& event) {
       break;
     case Event::Kind::failed:
       if (std::exchange(last_failure_, event.text) == event.text) return;
+      event.iteration = std::max(event.iteration, witnessed_.iteration);
       break;
     case Event::Kind::resumed:
       last_failure_.clear();

@@ -36,7 +36,7 @@ class Watcher {
   void introduce(const Peer& seeker, const Seek& seek);
   void answer(const Peer& from, const Call& call);
   void hear(Message message);
-  void pass_on(const Event& event);
+  void pass_on(Event event);
   void pass_on(Lines lines);
   void lose_coordinator();
   void tick_alone();

@@ -79,3 +79,26 @@ def test_with_checkpoints_off_a_failure_ends_the_run(integer_job, victim):
     assert "Checkpoints are off" in job.client.wait(status=75).stderr
     job.wait_until_gone()
     assert not job.events("saved") and not list((job.directory / "out").glob("*"))
+
+
+def test_with_checkpoints_off_a_crash_in_the_final_write_leaves_no_draft(integer_job):
+    job = integer_job.start(options=["--checkpoint", "off"], until="started")
+    job.set_trap("kill-machine", "write", "out/")
+    job.hurry()
+    job.client.wait(status=75)
+    assert not [path for path in (job.directory / "out").iterdir() if path.name.startswith(".")]
+
+
+def test_a_finished_job_that_read_its_own_files_can_be_run_again(tessel):
+    program = tessel.write(
+        "var a, old: [0..100] int\n"
+        'write a to "latest.npy"\n'
+        "iterate k in 0..130 {\n"
+        '  read old from "latest.npy"\n'
+        "  [i in 0..100] a = (3 * old + i + k) % 1009\n"
+        '  write a to "latest.npy"\n'
+        "}\n"
+        "print sum(a)\n"
+    )
+    command = ["run", program, "-n", 2, "--simulate-machines", 2, "--job", "job", "--output", "out"]
+    assert tessel(*command).stdout == tessel(*command).stdout

@@ -47,7 +47,7 @@ PLANTED = {
         "choice.cpp",
         "2 * counted + now.watched > council.size()",
         "counted > 0",
-        "although",
+        "resumed from",  # Either of the two ways in which one epoch undoes another's save.
     ),
 }
 
