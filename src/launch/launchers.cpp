@@ -63,10 +63,13 @@ std::string remote_script(const Request& request, const std::string& name) {
       "job=$(mktemp -d) && mkdir -m 700 \"$job/keys\" \"$job/addresses\" || exit 1\n"
       "trap 'rm -rf \"$job\"' EXIT\n",
       for_shell(directory), for_shell(read_file(directory / "keys" / "job.pem")));
-  for (const char* file : {"keys/authority.pem", "keys/authority.key", "keys/job.pem",
-                           "keys/job.key", "keys/version", "addresses/client"}) {
-    script +=
-        fmt::format("printf %s {} > \"$job/{}\"\n", for_shell(read_file(directory / file)), file);
+  std::vector<fs::path> files = {"addresses/client"};
+  for (const auto& key : fs::directory_iterator(directory / "keys")) {
+    files.push_back("keys" / key.path().filename());
+  }
+  for (const fs::path& file : files) {
+    script += fmt::format("printf %s {} > \"$job\"/{}\n", for_shell(read_file(directory / file)),
+                          for_shell(file));
   }
   return script + fmt::format("fi\n{} node --join \"$job\" {} < /dev/null\n",
                               for_shell(own_program()), shell_line(node_options(request, name)));

@@ -10,7 +10,7 @@
 #include "launch/keeper.h"
 #include "launch/local_run.h"
 #include "launch/status.h"
-#include "net/keys.h"
+#include "node/job_directory.h"
 
 namespace tessel::launch {
 namespace {
@@ -42,6 +42,20 @@ void forget(const Record& record) {
   }
 }
 
+void make_keys(const Request& request) {
+  const fs::path keys = request.job_directory / "keys";
+  net::make_keys(keys);
+  write_file_atomically(keys / "version", version(), Durability::cached);
+  const auto named_by = [](const char* variable) {
+    const char* path = std::getenv(variable);
+    return path ? path : "";
+  };
+  const net::Credentials site{named_by("ETCDCTL_CACERT"), named_by("ETCDCTL_CERT"),
+                              named_by("ETCDCTL_KEY")};
+  node::JobDirectory(request.job_directory)
+      .set_site_credentials(request.etcd_urls.empty() ? std::nullopt : std::optional(site));
+}
+
 /// A job without checkpoints has nothing to resume, so its directory may be used for any other.
 void prepare(Request& request, const Record& record) {
   std::optional<Json> earlier = record.description();
@@ -58,11 +72,7 @@ void prepare(Request& request, const Record& record) {
   // Whatever is left of a finished job will do, since running it again cannot lose anything.
   if (const auto state = record.state()) request.accept_older |= state->state == "finished";
   record.take_order();
-  if (request.machines.launcher != Launcher::none) {
-    const fs::path keys = record.directory() / "keys";
-    net::make_keys(keys);
-    write_file_atomically(keys / "version", version(), Durability::cached);
-  }
+  if (request.machines.launcher != Launcher::none) make_keys(request);
   record.describe(describe(request));
   write_file_atomically(record.directory() / "program.tsl", request.program_text,
                         Durability::cached);

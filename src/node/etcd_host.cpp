@@ -36,7 +36,7 @@ EtcdHost::~EtcdHost() {
 }
 
 etcd::Endpoints EtcdHost::endpoints(std::vector<std::string> urls) const {
-  return {std::move(urls), job_.credentials(), "tessel/" + job_.job_name() + "/"};
+  return {std::move(urls), job_.etcd_credentials(), "tessel/" + job_.job_name() + "/"};
 }
 
 void EtcdHost::vote(const std::vector<std::string>& urls, const std::string& key,

@@ -10,6 +10,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,10 @@ class JobDirectory {
 
   std::filesystem::path keys() const { return path_ / "keys"; }
   const net::Credentials& credentials() const { return credentials_; }
+  /// Those for a site's own etcd, if the job uses one, and otherwise the job's.
+  net::Credentials etcd_credentials() const;
+  /// Copies a site's credentials in among the keys, where nodes find them. Any path may be empty.
+  void set_site_credentials(const std::optional<net::Credentials>& site) const;
   /// Differs from job to job, because their keys do.
   const std::string& job_name() const { return job_name_; }
 
