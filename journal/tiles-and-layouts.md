@@ -20,7 +20,7 @@ Equal regions share one layout, from a registry that is part of every snapshot. 
 overlaps an array's, such as a grid's interior, is cut at the same indices, so that a stencil over it
 needs only ghosts. The first version had two faults, both found by reading it again (0ee3da3):
 - It also carried cuts to a *longer* region, whose whole excess then fell to the last tile: 0..1,300,000
-  after 0..1,000,000 in 100 tiles gave one tile 24 x the mean. A derived layout must now stay within
+  after 0..1,000,000 in 100 tiles would give one tile 24 x the mean. A derived layout must now stay within
   1.5 x of its model's fullest tile.
 - Any region could be the model, so layouts depended on the order of sweeps, which fusion changes. Two
   sums over 1..3333 and 200..3033 in 7 tiles gave 38.0427013616994 fused and 38.042701361699386 unfused.
