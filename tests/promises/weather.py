@@ -38,6 +38,7 @@ class Setup:
     streamed: bool  # The machines cannot see the output directory.
     lags: list  # Microseconds for a sync, on each machine.
     pace: int  # Microseconds for an iteration.
+    again: bool = False  # The same command is run once more, after the job has finished.
     slowness: int = 1  # Multiplies the harness's own patience.
 
 
@@ -54,7 +55,7 @@ def choose_setup(random, large=False):
     streamed = program != "rereading" and random.random() < 0.25
     processes, threads = random.randint(machines, machines + 2), random.choice([1, 1, 1, 2])
     return Setup(weather, program, machines, spares, processes, random.choice([6, 13]), threads, streamed, lags,
-                 random.choice([2000, 4000]))
+                 random.choice([2000, 4000]), again=random.random() < 0.25)
 
 
 class Weather:
@@ -69,18 +70,25 @@ class Weather:
         world.wait(lambda: world.commands, 1)
         getattr(self, world.setup.weather)()
         world.cure()
-        if not world.findings:
+        if not world.went_wrong():
             self._await(lambda: False, "the end, with every fault cured")
+        if not world.went_wrong() and world.setup.again:
+            world.wait(lambda: not world.client.tessel.processes(), 10)
+            world.submit()
+            self._await(lambda: False, "the end of a second run")
+
+    def _is_over(self):
+        return self.world.finished() or self.world.went_wrong()
 
     def _await(self, condition, what):
         """Returns whether it came while the job still runs."""
         world = self.world
         while True:
             saved = world.saved()
-            if not world.wait(lambda: world.finished() or condition() or world.saved() > saved, self.patience):
+            if not world.wait(lambda: self._is_over() or condition() or world.saved() > saved, self.patience):
                 status = world.status()
                 world.find("goes on", f"no progress while waiting for {what}: {status['state']} {status.get('reason')}")
-            if world.finished() or world.findings:
+            if self._is_over():
                 return False
             if condition():
                 return True
@@ -95,7 +103,7 @@ class Weather:
         return self._await_iteration(self.world.saved() + 101, what)
 
     def _linger(self, seconds):
-        return not self.world.wait(self.world.finished, seconds)
+        return not self.world.wait(self._is_over, seconds)
 
     def calm(self):
         world, random = self.world, self.random
@@ -116,7 +124,7 @@ class Weather:
     def storm(self):
         world, random = self.world, self.random
         self._await_iteration(random.choice([1, random.randint(1, 300)]))
-        while not world.findings and self._gust(random.randint(2, 5)):
+        while not self._is_over() and self._gust(random.randint(2, 5)):
             world.wait(lambda: not world.cures or world.finished(), 30)
             if not self._await_fresh_save("the job to go on after a gust"):
                 break

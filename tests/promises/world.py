@@ -104,6 +104,10 @@ class World:
     def finished(self):
         return bool(self.commands) and self.command.running.process.poll() == self.program.status
 
+    def went_wrong(self):
+        statuses = [(command.running.process.poll(), command.may_end_with) for command in self.commands]
+        return bool(self.findings) or any(status not in {None, *allowed} for status, allowed in statuses)
+
     def _look_at_outputs(self):
         for entry in os.scandir(self.directory / "out"):
             with suppress(FileNotFoundError):
@@ -143,13 +147,18 @@ class World:
         self._next_restart[host] = time.monotonic() + 1
         return True
 
+    def _nodes_may_join(self):
+        if self.setup.weather == "bare":  # Each run has new keys.
+            return "waiting for" in self.command.running.stderr
+        return (self.directory / "job" / "addresses" / "client").exists()
+
     def _restart(self):
-        if self.finished():
+        if self.finished() or self.went_wrong():
             return
         if not self.commands or self.command.running.process.poll() not in (None, self.program.status):
             if self._may_restart(self.client):
                 self.submit()
-        if not (self.directory / "job" / "addresses" / "client").exists():
+        if not self._nodes_may_join():
             return
         for machine in self.machines:
             if (not machine.node or machine.node.process.poll() is not None) and self._may_restart(machine):
