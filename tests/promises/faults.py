@@ -29,7 +29,7 @@ class Faults:
         pid = listed[int(place * len(listed))] if listed else None
         return pid if any(pid in machine.tessel.processes() for machine in self.world.machines) else None
 
-    def _hold_down(self, *hosts):
+    def hold_down(self, *hosts):
         for host in hosts:
             host.held_down += 1
             if host is self.world.client:
@@ -89,7 +89,7 @@ class Faults:
     def kill_machine(self):
         victim = self._victim()
         self._strike(f"kill_machine {victim.name}")
-        return self._hold_down(victim)
+        return self.hold_down(victim)
 
     def freeze_machine(self):
         victim = self._victim()
@@ -111,8 +111,8 @@ class Faults:
         calls += ["output", "rename", "renamed"] * 2 * (self.world.setup.program in ("writing", "rereading"))
         return self.ambush_at(self.random.choice(calls), [self._victim()])
 
-    def ambush_at(self, call, machines, seconds=2):
-        number = self.random.choice([signal.SIGKILL, signal.SIGSTOP])
+    def ambush_at(self, call, machines, seconds=2, number=None):
+        number = number or self.random.choice([signal.SIGKILL, signal.SIGSTOP])
         traps = {machine: machine.dials / f"ambush-{call}" for machine in machines}
         for machine, trap in traps.items():
             machine.set_dial(trap.name, number)
@@ -128,7 +128,7 @@ class Faults:
     def _cut_power(self, hosts):
         """No goodbye is sent, and what was not synced is lost or torn."""
         mends = [self.world.network.cut_off(host.name) for host in hosts if len(hosts) == 1]
-        release = self._hold_down(*hosts)
+        release = self.hold_down(*hosts)
         for host in hosts:
             host.disk.lose_unsynced(self.random)
         return lambda: [cure() for cure in (*mends, release)]
@@ -148,7 +148,7 @@ class Faults:
         world = self.world
         victims = self.random.sample(world.machines, world.setup.spares + 1)
         self._strike(f"shortage {' '.join(victim.name for victim in victims)}")
-        release = self._hold_down(*victims)
+        release = self.hold_down(*victims)
 
         def told():
             return world.finished() or (world.status()["state"] == "paused" and world.events("paused"))
@@ -162,14 +162,14 @@ class Faults:
     def spoil_disk(self, victim=None):
         victim, harm = victim or self._victim(), self.random.choice(["erase", "roll_back", "rot"])
         self._strike(f"{harm} {victim.name}")
-        release = self._hold_down(victim)
+        release = self.hold_down(victim)
         victim.disk.erase() if harm == "erase" else getattr(victim.disk, harm)(self.random)
         return release
 
     def ruin(self):
         """More disks are spoiled at once than the promises allow for."""
         victims = self.random.sample(self.world.machines, self.random.randint(2, len(self.world.machines)))
-        releases = [self._hold_down(*victims), *map(self.spoil_disk, victims)]
+        releases = [self.hold_down(*victims), *map(self.spoil_disk, victims)]
         return lambda: [release() for release in releases]
 
     def failing_disk(self):
@@ -228,7 +228,7 @@ class Faults:
 
     def kill_submitter(self):
         self._strike("kill_submitter")
-        return self._hold_down(self.world.client)
+        return self.hold_down(self.world.client)
 
     def submitter_power_cut(self):
         self._strike("submitter_power_cut")

@@ -1,9 +1,13 @@
 """A small sample of the campaign, and each case that a campaign has found."""
 
+import errno
+import signal
+
 import pytest
 
 from faults.namespaces import Namespaces
 from promises.trial import run_trial
+from promises.weather import Weather
 
 pytestmark = pytest.mark.skipif(not Namespaces.allowed(), reason="this user may not make namespaces")
 SMALL = dict(machines=2, spares=1, processes=3, tiles=6, threads=1, streamed=False, lags=[0, 5000, 0], pace=4000)
@@ -13,7 +17,7 @@ SMALL = dict(machines=2, spares=1, processes=3, tiles=6, threads=1, streamed=Fal
 def trial(shared_directory):
     def run(seed, **options):
         directory = shared_directory / "promises"
-        summary = run_trial(seed, directory, **options)
+        summary = run_trial(seed, directory, **SMALL | {"again": False} | options)
         assert not summary["findings"], (directory / str(seed) / "story").read_text()
         return summary
 
@@ -26,4 +30,66 @@ def trial(shared_directory):
      (5, "ruin", "nested"), (6, "dawn", "ordered")],
 )
 def test_a_sample(trial, seed, weather, program):
-    assert trial(seed, weather=weather, program=program, **SMALL)["faults"]
+    assert trial(seed, weather=weather, program=program)["faults"]
+
+
+# What campaigns have found. The journal tells of each.
+
+
+class MendedSpare(Weather):
+    def calm(self):
+        first, second = self.world.machines[:2]
+        for machine in first, second:
+            self._await_iteration(self.world.saved() + 1)
+            machine.set_dial("error", errno.EIO)
+            self._await_fresh_save("the job to get past a failing disk")
+            machine.set_dial("error", 0)
+
+
+def test_a_mended_disk_is_tried_again_before_the_job_pauses(trial):
+    assert trial(11, script=MendedSpare, weather="calm", program="ordered")["events"].count("resumed") >= 2
+
+
+class Peace(Weather):
+    def calm(self):
+        pass
+
+
+def test_a_finished_job_that_read_its_own_files_runs_again(trial):
+    assert trial(12, script=Peace, weather="calm", program="rereading", again=True)["events"].count("finished") == 2
+
+
+class FrozenWriter(Weather):
+    def _bare_fault(self):
+        return self.faults.ambush_at("rename", self.world.machines, seconds=60, number=signal.SIGSTOP)
+
+
+def test_without_checkpoints_a_lost_machine_leaves_no_partial_file(trial):
+    assert trial(13, script=FrozenWriter, weather="bare", program="writing")["faults"]
+
+
+class DamagedCopies(Weather):
+    def ruin(self):
+        self._await_iteration(100)
+        cure = self.faults.hold_down(self.world.client, *self.world.machines)
+        for machine in self.world.machines:
+            for path in machine.disk.scratch.glob("*/*.copy"):
+                content = bytearray(path.read_bytes())
+                content[8192::64] = bytes(byte ^ 1 for byte in content[8192::64])  # Not the first pages.
+                path.write_bytes(content)
+        cure()
+        self._give_up_if_stuck()
+
+
+def test_a_failure_is_never_placed_before_the_last_save(trial):
+    assert "failed" in trial(14, script=DamagedCopies, weather="ruin", program="ordered")["events"]
+
+
+class KilledReceiver(Weather):
+    def dusk(self):
+        self.world.command.may_end_with.add(-signal.SIGKILL)
+        self.faults.ambush_at("rename", [self.world.client], seconds=60, number=signal.SIGKILL)
+
+
+def test_a_submitter_killed_while_it_receives_an_output_leaves_no_partial_file(trial):
+    assert trial(15, script=KilledReceiver, weather="dusk", program="ordered", streamed=True)["faults"]

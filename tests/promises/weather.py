@@ -160,10 +160,13 @@ class Weather:
             self.world.later(seconds, cure)
 
     def ruin(self):
-        world, random = self.world, self.random
-        if not self._await_iteration(random.randint(1, 400)):
+        if not self._await_iteration(self.random.randint(1, 400)):
             return
         self.faults.ruin()()
+        self._give_up_if_stuck()
+
+    def _give_up_if_stuck(self):
+        world = self.world
         goal, since = world.saved() + 101, len(world.events())
 
         def stuck():
@@ -171,7 +174,7 @@ class Weather:
                 and time.time() > last["time"] + 10
 
         if self._await(lambda: world.saved() >= goal or stuck(), "a pause or progress") and stuck():
-            if stopping.stop(world, random):
+            if stopping.stop(world, self.random):
                 world.went_back, world.extra_options = time.time(), ["--accept-older"]
             stopping.resume(world)
 
@@ -208,15 +211,18 @@ class Weather:
         if not self._await(lambda: world.events("started"), "the start") or not self._linger(random.uniform(0, 1.5)):
             return
         stopping.hold(world)
-        name = random.choice(["kill_worker", "kill_machine", "freeze_machine", "cut_machine", "ambush"])
-        cure = getattr(self.faults, name)()
+        cure = self._bare_fault()
         if not world.wait(lambda: world.command.running.process.poll() is not None, self.patience):
-            world.find("promise 1", f"without checkpoints, the run neither ended nor failed after {name}")
+            world.find("promise 1", "without checkpoints, the run neither ended nor failed")
         elif hidden := [path.name for path in (world.directory / "out").glob(".*")]:
-            world.find("promise 1", f"without checkpoints, {name} left {hidden}")
+            world.find("promise 1", f"without checkpoints, a failure left {hidden}")
         if cure:
             cure()
         stopping.resume(world)
+
+    def _bare_fault(self):
+        names = ["kill_worker", "kill_machine", "freeze_machine", "cut_machine", "ambush"]
+        return getattr(self.faults, self.random.choice(names))()
 
     def large(self):
         names = ["kill_worker", "kill_machine", "spoil_disk", "power_cut", "freeze_machine", "cut_machine"]
