@@ -56,7 +56,7 @@ class Peace(Weather):
 
 
 def test_a_finished_job_that_read_its_own_files_runs_again(trial):
-    assert trial(12, script=Peace, weather="calm", program="rereading", again=True)["events"].count("finished") == 2
+    assert trial(12, script=Peace, weather="calm", program="rereading", again=True)["commands"] == 2
 
 
 class FrozenWriter(Weather):

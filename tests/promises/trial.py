@@ -60,6 +60,7 @@ def run_trial(seed, directory, large=False, script=Weather, **changes):
         "setup": asdict(setup),
         "faults": [note["text"].split()[0] for note in world.notes if note["kind"] == "fault" and note["time"] < ended],
         "events": [event["event"] for event in world.events()],
+        "commands": len(world.commands),
         "verified": world.verified,
         "most_lost": world.most_lost,
         "went_back": bool(world.went_back),
