@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMaxDiagnostics = 20;
 constexpr std::size_t kMaxWork = 1'000'000;
+constexpr std::size_t kWorkPerMistake = 500;  // Looking for a spelling is slow.
 constexpr int kMaxDepth = 500;
 constexpr std::size_t kLongestQuote = 40;
 
@@ -36,6 +37,7 @@ void blame_the_user(const Context& context, Diagnostic& diagnostic, Span stateme
 
 void report(Context& context, Mistake mistake, Span statement) {
   ++context.failures;
+  context.work += kWorkPerMistake;
   Diagnostic& diagnostic = mistake.diagnostic;
   if (diagnostic.code.empty() || context.diagnostics.size() >= kMaxDiagnostics) return;
   blame_the_user(context, diagnostic, statement);
@@ -48,8 +50,9 @@ void report(Context& context, Mistake mistake, Span statement) {
 }
 
 bool is_exhausted(const Context& context) {
+  // Going on after "too-complex" would meet the same limit again at every level of the nesting.
   return context.diagnostics.size() >= kMaxDiagnostics ||
-         (context.work > kMaxWork && !context.diagnostics.empty());
+         std::ranges::count(context.diagnostics, "too-complex", &Diagnostic::code) > 0;
 }
 
 void spend(Context& context, std::size_t work, Span span) {
@@ -64,7 +67,8 @@ Temporarily<int> deeper(Context& context, Span span, int levels) {
     throw Mistake("too-complex", span,
                   "this is nested too deeply, or is defined in terms of itself")
         .help(
-            "a record cannot contain itself, and a recursive call must keep its types and lengths");
+            "a record or a reduction cannot use itself, and a recursive call must keep its types "
+            "and lengths");
   return {context.depth, context.depth + levels};
 }
 

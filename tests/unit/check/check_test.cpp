@@ -121,6 +121,18 @@ TEST(Check, SignaturesThatUseThemselvesAreRefused) {
       testing::HasSubstr("too-complex"));
 }
 
+// The fuzzer found this as a hang: each level of the nesting tried both uses.
+TEST(Check, CheckingStopsAtAReductionThatUsesItself) {
+  EXPECT_THAT(mistake_in(R"(
+    reduction r(x: int) {
+      state { n: int }
+      accumulate { n += r[0..2](1); n += r[0..3](1) }
+      combine(right) { }
+    }
+    print r[0..4](1))"),
+              testing::HasSubstr("defined in terms of itself"));
+}
+
 TEST(Check, ProgramsThatGrowExponentiallyAreRefused) {
   std::string tuples = "let t0 = (1, 1)\n", regions = "region R = [0..4, 0..4]";
   for (int i = 1; i < 60; ++i) {
