@@ -13,7 +13,8 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
       files(team, host),
       faults(team, plan),
       threads(job.threads),
-      benches(job.threads),
+      lending(endpoint),
+      benches(std::max(job.threads, 1 + Lending::kBorrowers)),
       frame(plan, job.parameters),
       instances(team, plan, faults, host.saves()),
       products(team, plan, instances, threads) {

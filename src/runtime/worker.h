@@ -13,6 +13,7 @@
 #include "runtime/faults.h"
 #include "runtime/frame.h"
 #include "runtime/instances.h"
+#include "runtime/lending.h"
 #include "runtime/library.h"
 #include "runtime/products.h"
 #include "runtime/threads.h"
@@ -67,7 +68,8 @@ struct Worker {
   arrays::ArrayFiles files;
   Faults faults;
   Threads threads;
-  std::vector<Bench> benches;  // By thread.
+  Lending lending;
+  std::vector<Bench> benches;  // By thread, be it one of `threads` or a borrower of `lending`.
 
   // A snapshot holds these.
   Progress progress;
