@@ -13,7 +13,7 @@ namespace tessel::arrays {
 /// dimension then p's block does not come after q's.
 class Blocks {
  public:
-  static constexpr std::int64_t kMostElements = 2048, kStripElements = 16384;
+  static constexpr std::int64_t kMostElements = 2048, kStripElements = 16384, kSlabBlocks = 32;
 
   Blocks() = default;
   explicit Blocks(const Box& box, bool ordered = false);
@@ -28,9 +28,9 @@ class Blocks {
   void get_bounds(std::int64_t block, std::int64_t* low, std::int64_t* high) const;
 
   /// Slab s is the blocks first_of_slab(s) <= b < first_of_slab(s + 1).
-  std::int64_t slabs() const { return divide_up(count_, slab_blocks()); }
+  std::int64_t slabs() const { return divide_up(count_, kSlabBlocks); }
   std::int64_t first_of_slab(std::int64_t slab) const {
-    return std::min(count_, slab * slab_blocks());
+    return std::min(count_, slab * kSlabBlocks);
   }
 
   struct Place {
@@ -41,9 +41,6 @@ class Blocks {
   Place locate(const Point& position) const;
 
  private:
-  /// Slabs are what threads share out, so a tile has some dozens if it can.
-  std::int64_t slab_blocks() const { return std::clamp<std::int64_t>(count_ / 32, 4, 32); }
-
   Box box_;
   Point shape_{}, counts_{};  // A whole block's extents, and the blocks along each dimension.
   std::int64_t count_ = 0;

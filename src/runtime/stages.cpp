@@ -12,16 +12,6 @@ using arrays::Box;
 
 /// Less work than this is done before other threads have woken.
 constexpr std::int64_t kLeastForThreads = 8192;
-/// The same, for each worker, before a core has been lent.
-constexpr std::int64_t kLeastForLoans = 32768;
-
-/// The share that has a slab of the binding, and the slab's number there.
-std::pair<const Binding::Share&, std::int64_t> find_slab(const Binding& binding,
-                                                         std::int64_t slab) {
-  const auto shares = binding.shares();
-  const auto& share = std::ranges::upper_bound(shares, slab, {}, &Binding::Share::first_slab)[-1];
-  return {share, slab - share.first_slab};
-}
 
 std::size_t whole_lines(std::size_t bytes) { return (bytes + 63) / 64 * 64; }
 
@@ -72,14 +62,9 @@ void Stages::run(const Binding& binding) {
   begin(binding);
   const std::int64_t tasks = in_any_order_ ? binding.slabs() : std::ssize(binding.shares());
   const bool together = tasks > 1 && binding.elements() >= kLeastForThreads;
-  const bool loans = (in_any_order_ || lead_) && worker_.threads.count() == 1 &&
-                     worker_.lending.is_possible() &&
-                     binding.region().size() >= kLeastForLoans * worker_.team.size();
-  benches_used_ = loans ? 1 + Lending::kBorrowers : together ? worker_.threads.count() : 1;
+  benches_used_ = together ? worker_.benches.size() : 1;
   for (std::size_t i = 0; i < benches_used_; ++i) lay_out(worker_.benches[i], binding);
-  if (loans)
-    run_with_loans(binding);
-  else if (benches_used_ > 1)
+  if (benches_used_ > 1)
     run_together(binding);
   else
     run_alone(binding);
@@ -135,35 +120,14 @@ void Stages::lay_out(Bench& bench, const Binding& binding) const {
     bench.columns.push_back(std::exchange(next, next + room_for(value_bytes)));
 }
 
-/// Whether to go backwards this time.
-bool Stages::turn_round(const Binding& binding) {
-  if (binding.slabs() <= 1) return false;
-  auto& ends = worker_.ended_at_start;
-  bool& ended_at_start = ends[reinterpret_cast<std::uintptr_t>(&binding.layout()) % ends.size()];
-  return ended_at_start = in_any_order_ && !ended_at_start;
-}
-
-/// After a lead the stages need its results in order, so a borrower runs only the lead.
-void Stages::run_with_loans(const Binding& binding) {
-  const bool backwards = turn_round(binding);
-  const std::int64_t slabs = binding.slabs();
-  const std::int64_t ran = worker_.lending.run(slabs, [&](int thread, std::int64_t i) {
-    const auto [share, slab] = find_slab(binding, backwards ? slabs - 1 - i : i);
-    if (lead_ && thread > 0)
-      lead_slab(worker_.benches[thread], binding, share, slab);
-    else
-      run_slab(worker_.benches[thread], binding, share, slab);
-  });
-  for (std::int64_t i = ran; lead_ && i < slabs; ++i) {
-    const auto [share, slab] = find_slab(binding, i);
-    run_slab(worker_.benches.front(), binding, share, slab, Led::already);
-  }
-  worker_.lending.lend_core();
-}
-
 void Stages::run_alone(const Binding& binding) {
   Bench& bench = worker_.benches.front();
-  const bool backwards = turn_round(binding);
+  bool backwards = false;
+  if (binding.slabs() > 1) {
+    auto& ends = worker_.ended_at_start;
+    bool& ended_at_start = ends[reinterpret_cast<std::uintptr_t>(&binding.layout()) % ends.size()];
+    backwards = ended_at_start = in_any_order_ && !ended_at_start;
+  }
   const auto shares = binding.shares();
   for (std::size_t i = 0; i < shares.size(); ++i) {
     const Binding::Share& share = shares[backwards ? shares.size() - 1 - i : i];
@@ -176,9 +140,10 @@ void Stages::run_alone(const Binding& binding) {
 void Stages::run_together(const Binding& binding) {
   const auto shares = binding.shares();
   if (in_any_order_) {
-    worker_.threads.run(binding.slabs(), [&](int thread, std::int64_t i) {
-      const auto [share, slab] = find_slab(binding, i);
-      run_slab(worker_.benches[thread], binding, share, slab);
+    worker_.threads.run(binding.slabs(), [&](int thread, std::int64_t slab) {
+      const auto& share =
+          std::ranges::upper_bound(shares, slab, {}, &Binding::Share::first_slab)[-1];
+      run_slab(worker_.benches[thread], binding, share, slab - share.first_slab);
     });
   } else {
     worker_.threads.run(std::ssize(shares), [&](int thread, std::int64_t i) {
@@ -189,7 +154,7 @@ void Stages::run_together(const Binding& binding) {
 }
 
 void Stages::run_slab(Bench& bench, const Binding& binding, const Binding::Share& share,
-                      std::int64_t slab, Led led) const {
+                      std::int64_t slab) const {
   for (std::size_t i = 0; i < in_lanes_.size(); ++i)
     in_lanes_[i].reducer->open_lanes(&bench.context, bench.lanes[i]);
 
@@ -198,7 +163,7 @@ void Stages::run_slab(Bench& bench, const Binding& binding, const Binding::Share
   const std::int64_t end = share.blocks.first_of_slab(slab + 1);
   for (std::int64_t number = share.blocks.first_of_slab(slab); number < end; ++number) {
     share.blocks.get_bounds(number, block.low, block.high);
-    if (lead_ && led == Led::not_yet) run_lead(bench, binding, share, block);
+    if (lead_) run_lead(bench, binding, share, block);
     for (const Ready& ready : stages_) {
       if (ready.kernel)
         ready.kernel(&bench.context, &block);
@@ -212,16 +177,6 @@ void Stages::run_slab(Bench& bench, const Binding& binding, const Binding::Share
   for (std::size_t i = 0; i < in_lanes_.size(); ++i)
     in_lanes_[i].reducer->close_lanes(&bench.context, bench.lanes[i],
                                       states + in_lanes_[i].state_offset);
-}
-
-void Stages::lead_slab(Bench& bench, const Binding& binding, const Binding::Share& share,
-                       std::int64_t slab) const {
-  kernel::Block block{};
-  const std::int64_t end = share.blocks.first_of_slab(slab + 1);
-  for (std::int64_t number = share.blocks.first_of_slab(slab); number < end; ++number) {
-    share.blocks.get_bounds(number, block.low, block.high);
-    run_lead(bench, binding, share, block);
-  }
 }
 
 /// The blocks' boxes, moved ahead and stretched at the tile's edges, cover the tile and its ghosts.

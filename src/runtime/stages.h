@@ -33,19 +33,13 @@ class Stages {
     std::size_t lanes_bytes, state_offset;  // The offset is among the states of one slab.
   };
 
-  enum class Led { not_yet, already };
-
   void begin(const Binding& binding);
   void begin_products(const Binding& binding);
   void lay_out(Bench& bench, const Binding& binding) const;
   void run_alone(const Binding& binding);
-  void run_with_loans(const Binding& binding);
-  bool turn_round(const Binding& binding);
   void run_together(const Binding& binding);
   void run_slab(Bench& bench, const Binding& binding, const Binding::Share& share,
-                std::int64_t slab, Led led = Led::not_yet) const;
-  void lead_slab(Bench& bench, const Binding& binding, const Binding::Share& share,
-                 std::int64_t slab) const;
+                std::int64_t slab) const;
   void run_lead(Bench& bench, const Binding& binding, const Binding::Share& share,
                 const kernel::Block& behind) const;
   void run_stage(Bench& bench, const Ready& ready, int tile, std::int64_t number,

@@ -13,8 +13,7 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
       files(team, host),
       faults(team, plan),
       threads(job.threads),
-      lending(endpoint),
-      benches(std::max(job.threads, 1 + Lending::kBorrowers)),
+      benches(job.threads),
       frame(plan, job.parameters),
       instances(team, plan, faults, host.saves()),
       products(team, plan, instances, threads) {

@@ -13,7 +13,6 @@
 #include "runtime/faults.h"
 #include "runtime/frame.h"
 #include "runtime/instances.h"
-#include "runtime/lending.h"
 #include "runtime/library.h"
 #include "runtime/products.h"
 #include "runtime/threads.h"
@@ -68,8 +67,7 @@ struct Worker {
   arrays::ArrayFiles files;
   Faults faults;
   Threads threads;
-  Lending lending;
-  std::vector<Bench> benches;  // By thread, be it one of `threads` or a borrower of `lending`.
+  std::vector<Bench> benches;  // By thread.
 
   // A snapshot holds these.
   Progress progress;

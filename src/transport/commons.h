@@ -44,7 +44,6 @@ struct Seat {
   BufferList returned;  // Its own buffers, which others have finished with.
   /// Its process and thread, while it is asleep and nobody has yet undertaken to wake it.
   alignas(kApart) std::atomic<std::uint64_t> sleeper;
-  alignas(kApart) std::byte notice[kApart];
 };
 
 /// Followed by the seats, and then by the heap.

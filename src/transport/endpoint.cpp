@@ -186,11 +186,6 @@ void Endpoint::flush() {
 
 void Endpoint::wake(int rank) { transport::wake(parts_->commons, placement_.seat_of(rank)); }
 
-std::byte* Endpoint::notice_of(int rank) const {
-  static_assert(sizeof(Seat::notice) == kNoticeBytes);
-  return parts_->commons.seat(placement_.seat_of(rank)).notice;
-}
-
 void Endpoint::wake_machine() { wake_all(parts_->commons); }
 
 void Endpoint::wait(Condition done, int rank) {

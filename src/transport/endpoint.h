@@ -102,10 +102,6 @@ class Endpoint {
   std::uint64_t offset_of(const std::byte* shared) const { return shared - shared_; }
   std::byte* at(std::uint64_t offset) const { return shared_ + offset; }
 
-  /// A few bytes that a worker of this machine shows to the others. They begin as zeros.
-  static constexpr std::size_t kNoticeBytes = 128;
-  std::byte* notice_of(int rank) const;
-
   /// Those who pass data through shared memory by themselves count it here.
   Counters& counters() { return counters_; }
 
