@@ -73,25 +73,28 @@ def resumes_from_the_latest(world):
             yield f"{event} came after iteration {saved} was saved"
 
 
-def _held_twice(world, moment):
-    """The (epoch, iteration) of each checkpoint that had been synced whole on two machines. A disk
-    that the harness spoiled is credited with what it held until then."""
+def _held_twice(world, moment, new_since=0):
+    """The (epoch, iteration) of each checkpoint that had been synced whole on two machines, in files
+    made after `new_since`. A disk that the harness spoiled is credited with what it held until then."""
     holders = defaultdict(set)
     for machine in world.machines:
+        old = {name for history in machine.disk.histories for name in history.synced(new_since)}
         for history in machine.disk.histories:
-            for held in history.verify(moment)["checkpoints"]:
+            for held in history.verify(moment, without=old)["checkpoints"]:
                 for tile in held["tiles"]:
                     holders[held["epoch"], held["iteration"], tile].add(machine.name)
     counts = Counter(key[:2] for key, names in holders.items() if len(names) >= 2)
     return {key for key, count in counts.items() if count == world.setup.tiles}
 
 
-def _first_epoch_to_hold(world, iteration):
+def _saved_anew(world, event, last_save):
+    """Exact but slow. Epochs' numbers cannot always tell: two epochs may share one, and a `saved`
+    may be heard when the disks are in a later epoch already."""
     histories = [history for machine in world.machines for history in machine.disk.histories]
     for moment in sorted(moment for history in histories for moment in history.moments()):
-        if epochs := [epoch for epoch, held in _held_twice(world, moment) if held == iteration]:
-            return min(epochs)
-    return float("inf")
+        if any(held == last_save for _, held in _held_twice(world, moment)):
+            return any(held >= event["iteration"] for _, held in _held_twice(world, event["time"], moment))
+    return False
 
 
 def two_copies(world):
@@ -105,13 +108,12 @@ def two_copies(world):
         held = _held_twice(world, event["time"])
         epochs = [key[0] for key in held if key[1] >= needed]
         world.verified += 1
-        if kind == "resumed" and epochs and max(epochs) <= epoch:
-            # The last `saved` may have been heard late, when the disks were in a later epoch already.
-            epoch = _first_epoch_to_hold(world, last_save)
-        if not epochs or (kind == "resumed" and max(epochs) <= epoch):
+        if not epochs:
             yield f"at {event}, two machines had synced only the (epoch, iteration) {sorted(held)}"
         elif kind == "saved":
             epoch, last_save = min(epochs), needed
+        elif kind == "resumed" and max(epochs) <= epoch and not _saved_anew(world, event, last_save):
+            yield f"at {event}, the state had not been saved again"
 
 
 def _trace(world):

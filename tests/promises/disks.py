@@ -39,9 +39,9 @@ class History:
                 files[name] = files.pop(change[-1], None) if change else self.directory / version
         return {name.replace("~", "/"): version for name, version in files.items() if version}
 
-    def verify(self, moment):
-        """What `tessel verify` finds on the disk that such a power cut leaves."""
-        files = self.synced(moment)
+    def verify(self, moment, without=()):
+        """What `tessel verify` finds on the disk that such a power cut leaves, less some files."""
+        files = {name: version for name, version in self.synced(moment).items() if name not in without}
         key = tuple(files.values())
         if key not in self._verified:
             with tempfile.TemporaryDirectory(dir=self.directory.parent) as disk:
