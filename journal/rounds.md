@@ -68,3 +68,10 @@ Two changes to generated code were needed, measured on one busy core with a mill
 that one test guards now makes the test inside the producing loop: minloc went from 1,253 to 293 us and
 top 16 from 677 to 318. Ordered lanes are filled by transposing, which gained less: longest run went
 from 784 to 669 us, where its twin packs 64 signs into a word and takes 300.
+
+## Open: a crowded host
+With 1,000 workers on 32 quiet cores an 8-byte round takes 1.6 to 1.9 ms, and a butterfly took 1.2 ms
+in one run. That is far more than it should be: 31 workers on one core need 80 us, with one yield each.
+On four busy cores 125 workers yielded 6 to 11 times a round, and 3 to 4 times with scheduler slices of
+100 us (`sched_setattr`), so try that on a quiet machine. The fused test has not been timed beside its
+twin at this size; one attempt at the pair ran out of time after 130 s.
