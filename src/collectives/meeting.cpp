@@ -92,7 +92,8 @@ void Meeting::arrive(const Packing& packing) {
 void Meeting::help(const Packing& packing) {
   if (!sharing_) return;
   plan_slices(packing);
-  const auto mine = std::ranges::equal_range(slices_, seat_, {}, &Slice::seat);
+  const std::span mine(std::ranges::lower_bound(slices_, seat_, {}, &Slice::seat),
+                       std::ranges::upper_bound(slices_, seat_, {}, &Slice::seat));
   if (mine.empty()) return;
   const std::span notices(board_->own_forests(ranks_.size()), ranks_.size());
   await_all(notices);

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/version.h"
+#include "files/location.h"
 #include "launch/follower.h"
 #include "launch/identity.h"
 #include "launch/keeper.h"
@@ -56,6 +58,61 @@ void make_keys(const Request& request) {
       .set_site_credentials(request.etcd_urls.empty() ? std::nullopt : std::optional(site));
 }
 
+/// Whether the job has finished and left no checkpoint to repeat its end from. The default scratch
+/// is cleared, and so are the versions of its own files that a checkpoint would read.
+bool is_spent(const Request& request, const Record& record) {
+  const auto state = record.state();
+  const auto summary = record.summary();
+  if (!request.saves() || !state || state->state != "finished" || !summary) return false;
+  const Machines& machines = request.machines;
+  const bool cleared = machines.scratch.empty() && !machines.simulated;
+  return cleared || !summary->leftovers.empty();
+}
+
+bool names_an_array(const fs::path& path) {
+  try {
+    return files::format_of({path}), true;
+  } catch (const UserError&) {
+    return false;
+  }
+}
+
+/// Whether a finished job's outputs are where they are wanted, and no input is newer.
+bool outputs_stand(const Request& request, const Record& record, const Json& earlier) {
+  const job::Job& job = request.job;
+  const job::Summary summary = record.summary().value();
+  std::error_code ignored;
+  std::vector<fs::path> inputs;
+  for (const auto& [name, path] : job.bindings) inputs.push_back(path);
+  for (const auto& entry : fs::directory_iterator(job.input_directory, ignored)) {
+    if (entry.is_regular_file(ignored) && names_an_array(entry.path()))
+      inputs.push_back(entry.path());
+  }
+  const auto finished = fs::last_write_time(record.directory() / "summary.json");
+  return earlier.value("output", "") == job.output_directory &&
+         std::ranges::all_of(summary.outputs, [](auto& path) { return fs::exists(path); }) &&
+         std::ranges::none_of(
+             inputs, [&](auto& path) { return fs::last_write_time(path, ignored) > finished; });
+}
+
+/// Shows a spent job's log if its results stand, for a user who was detached when it finished.
+/// Otherwise forgets the job, so that it runs from the start.
+std::optional<Ending> recall(Request& request, const Record& record) {
+  const std::optional<Json> earlier = record.description();
+  if (!earlier || !is_spent(request, record)) return std::nullopt;
+  settle(request, earlier);
+  Display display(request);
+  if (!outputs_stand(request, record, *earlier)) {
+    display.say("the job finished earlier, but its files have changed, so it runs from the start");
+    forget(record);
+    return std::nullopt;
+  }
+  display.print(read_file(record.log()));
+  display.say(fmt::format("the job finished earlier; remove {} to run it afresh",
+                          record.directory().string()));
+  return Ending{.summary = record.summary().value()};
+}
+
 /// A job without checkpoints has nothing to resume, so its directory may be used for any other.
 void prepare(Request& request, const Record& record) {
   std::optional<Json> earlier = record.description();
@@ -65,10 +122,7 @@ void prepare(Request& request, const Record& record) {
     if (earlier && !earlier->value("checkpoints", false)) earlier.reset();
     settle(request, earlier);
   }
-  // The checkpoint of a job that read its own files is useless once their versions are removed.
-  const auto summary = record.summary();
-  const bool spent = summary && !summary->leftovers.empty();
-  if ((!earlier || spent) && record.description()) forget(record);
+  if (!earlier && record.description()) forget(record);
   // Whatever is left of a finished job will do, since running it again cannot lose anything.
   if (const auto state = record.state()) request.accept_older |= state->state == "finished";
   record.take_order();
@@ -101,6 +155,8 @@ Ending run_in_directory(Request& request) {
       return {ExitStatus::try_later,
               "the command that ran the job was killed, and the job with it"};
     }
+    if (const auto ending = lock && !follower ? recall(request, record) : std::nullopt)
+      return *ending;
     lock ? prepare(request, record) : check_attachment(request, record.description().value());
     if (lock && request.machines.launcher == Launcher::none) return run_locally(request);
     if (!lock) record.give(Order::revive);

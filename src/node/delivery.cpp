@@ -7,6 +7,7 @@
 
 #include "base/encoding.h"
 #include "base/errors.h"
+#include "files/temporary.h"
 
 namespace tessel::node {
 namespace {
@@ -121,8 +122,11 @@ void Receiver::take(Transfer& transfer, const std::string& frame) {
     if (!transfer.heading) throw WorldError("the heading is malformed");
     const fs::path path = transfer.heading->path;
     fs::create_directories(path.parent_path());
+    if (received_.try_emplace(path).second)
+      files::Temporary::remove_earlier(path);  // A dead keeper's.
     transfer.file = FileDescriptor::open(
-        path.parent_path() / fmt::format(".{}.{}", path.filename().string(), unique_suffix()),
+        path.parent_path() /
+            fmt::format(".{}.partial-{}", path.filename().string(), unique_suffix()),
         O_WRONLY | O_CREAT | O_EXCL);
   }
   const auto& [path, number, bytes] = *transfer.heading;

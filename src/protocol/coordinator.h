@@ -75,6 +75,7 @@ class Coordinator {
   void invite(const Peer& peer);
   void try_to_begin();
   bool pardon();
+  std::int64_t patience_before_pause() const;
   void tick_gathering();
   void pause(const std::string& reason);
   void note_iteration(std::int64_t reached);

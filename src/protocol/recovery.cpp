@@ -77,15 +77,18 @@ bool Coordinator::pardon() {
   return any;
 }
 
+std::int64_t Coordinator::patience_before_pause() const {
+  bool more_may_come = !has_worked_ && std::ssize(followers_) < expected_;
+  bool is_new = appointed_ && !known_ && audience_.saved() == 0;
+  if (more_may_come && is_new) return ticks::before_first_pause(job_.pause_limit_s);
+  return more_may_come || shortage_.minority ? ticks::before_unsure_pause : ticks::before_pause;
+}
+
 void Coordinator::tick_gathering() {
   try_to_begin();
   if (conductor_) return;
   std::int64_t waited = now_ - std::max(gathering_since_, last_arrival_);
-  bool unsure = shortage_.minority || (!has_worked_ && std::ssize(followers_) < expected_);
-  if (!shortage_.reason.empty() &&
-      waited >= (unsure ? ticks::before_unsure_pause : ticks::before_pause)) {
-    pause(shortage_.reason);
-  }
+  if (!shortage_.reason.empty() && waited >= patience_before_pause()) pause(shortage_.reason);
   if (!pause_reason_.empty() && paused_for_ > job_.pause_limit_s * ticks::second) {
     return finish({.status = ExitStatus::try_later,
                    .message = fmt::format("the job was paused for more than {} s: {}",

@@ -2,7 +2,9 @@
 // node that wakes does not blame the others for its own silence. No promise rests on these values.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
+#include <cstdint>
 
 namespace tessel::protocol {
 
@@ -32,6 +34,11 @@ inline constexpr int linger = 100;        // For a client to come and hear how t
 inline constexpr int long_linger =
     1200;  // The same, if one went silent and may be frozen or cut off.
 inline constexpr int etcd_change = 150;  // For a new etcd member to work.
+
+/// Until a new job calls the wait for its machines a pause. A loaded cluster starts them slowly.
+constexpr std::int64_t before_first_pause(std::int64_t pause_limit_s) {
+  return std::clamp<std::int64_t>(pause_limit_s * second, before_unsure_pause, 60 * second);
+}
 
 }  // namespace ticks
 }  // namespace tessel::protocol

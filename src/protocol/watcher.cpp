@@ -178,7 +178,9 @@ void Watcher::tick_alone() {
                 "the coordinator was lost. Checkpoints are off, so the job must be run again from "
                 "the start"});
   }
-  std::int64_t paused_for = alone_for_ - ticks::before_unsure_pause;
+  std::int64_t paused_for =
+      alone_for_ -
+      (has_followed_ ? ticks::before_unsure_pause : ticks::before_first_pause(job_.pause_limit_s));
   if (paused_for == 0) pass_on(Event{Event::Kind::paused, 0, nobody_answers});
   if (paused_for > job_.pause_limit_s * ticks::second) {
     end({ExitStatus::try_later, false,

@@ -101,4 +101,8 @@ def test_a_finished_job_that_read_its_own_files_can_be_run_again(tessel):
         "print sum(a)\n"
     )
     command = ["run", program, "-n", 2, "--simulate-machines", 2, "--job", "job", "--output", "out"]
-    assert tessel(*command).stdout == tessel(*command).stdout
+    first, second = tessel(*command), tessel(*command)
+    assert "finished earlier" in second.stderr and "running on" not in second.stderr
+    (tessel.directory / "out" / "latest.npy").unlink()
+    third = tessel(*command)
+    assert "runs from the start" in third.stderr and first.stdout == second.stdout == third.stdout
