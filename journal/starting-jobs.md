@@ -61,6 +61,8 @@ delayed: the starter waits on a socket that closes with the keeper.
   was synced once a second, which is enough while a checkpoint still holds the lines, but not at the end.
 - Fetching outputs from rank 0's machine at the end was the first plan. It would lose a snapshot
   written in mid-run by a machine that later died. Each file is now pushed before the job goes on.
+- A killed zygote closes its two sockets one after the other. Its parent heard of the death on one and
+  asked the other whether it lived; a unit test caught that once, on a very busy machine.
 - etcd refuses a new member for seconds after any start. `--strict-reconfig-check=false` is safe
   here because members join as learners.
 - The Slurm test forced a requeued job to start at once, and failed now and then: in the same second,

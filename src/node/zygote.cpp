@@ -48,7 +48,8 @@ void Zygote::reap_zygote() {
 
 std::vector<Worker> Zygote::start(net::Loop& loop, const Batch& batch, OnEnd on_end) {
   kill_workers();
-  if (pid_ >= 0 && net::readable(control_.get())) reap_zygote();  // Someone has killed it.
+  // A dying process closes its sockets one at a time, so either may be the first to show it.
+  if (std::exchange(ends_closed_, false) || net::readable(control_.get())) reap_zygote();
   if (pid_ < 0) fork_zygote();
 
   net::write_frame(control_.get(),
@@ -91,6 +92,7 @@ void Zygote::read_end() {
     if (report.batch != batch_number_) return;
     end = report.end;
   } else {
+    ends_closed_ = true;
     const auto living = std::ranges::find_if(workers_, [](pid_t pid) { return pid != 0; });
     if (living == workers_.end()) return wait_.reset();
     end = {int(living - workers_.begin()), *living, WorkerEnd::Kind::killed,

@@ -77,6 +77,7 @@ class Zygote {
   Main main_;
   pid_t pid_ = -1;
   int batch_number_ = 0;
+  bool ends_closed_ = false;
   FileDescriptor control_, ends_;
   std::vector<pid_t> workers_;  // By index; 0 once ended.
   OnEnd on_end_;
