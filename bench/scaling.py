@@ -1,0 +1,84 @@
+#!/usr/bin/python3
+"""Fits the cost model of docs/scaling.md to runs on separate machines, and draws its plot.
+
+The runs are in bench/results/machines.json, from bench/machines.py. The model is fitted to those
+with one process a machine, and tried on the others.
+"""
+
+import json
+import math
+import statistics
+from collections import defaultdict
+from pathlib import Path
+
+import numpy as np
+from scipy.optimize import nnls
+
+RESULTS = Path(__file__).resolve().parent / "results" / "machines.json"
+TERMS = ["ns a cell", "ns a nonzero", "ms a stage", "ns a byte"]
+
+
+def stages(machines):
+    """The dependent hops of an iteration: two rounds, each climbing groups of eight machines."""
+    return 2 * math.ceil(math.log(machines, 8) - 1e-9)
+
+
+def terms(run):
+    per_process = [run["cells"] / run["processes"], run["nonzeros"] / run["processes"]]
+    sent = run["sent_bytes"] / run["iterations"]  # By all: the machines share one network.
+    return [*(1e-6 * count for count in per_process), stages(run["machines"]), 1e-6 * sent]
+
+
+def medians(runs, side):
+    """One run for each shape and size, with the median milliseconds of an iteration."""
+    groups = defaultdict(list)
+    for run in runs:
+        if run["side"] == side and run["checkpoints"]:
+            groups[run["machines"], run["shape"]].append(run)
+    return [
+        group[0] | {"ms": statistics.median(1e3 * run["solve_s"] / run["iterations"] for run in group)}
+        for _, group in sorted(groups.items())
+    ]
+
+
+def fit(points):
+    """Least squares on the relative error, with no negative cost."""
+    rows = np.array([np.array(terms(point)) / point["ms"] for point in points])
+    return nnls(rows, np.ones(len(points)))[0]
+
+
+def plot(runs):
+    import matplotlib
+
+    matplotlib.use("svg")
+    matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "tessel"})
+    from matplotlib import pyplot
+
+    titles = {"grid": "Weak: grid, 64³ cells a machine", "latency": "Strong: latency", "skew": "Strong: skew"}
+    figure, panels = pyplot.subplots(1, 3, figsize=(9, 2.9), layout="constrained")
+    for axes, (shape, title) in zip(panels, titles.items()):
+        for side, label in ("mpi", "MPI"), ("tessel", "Tessel"):
+            points = [point for point in medians(runs, side) if point["shape"] == shape]
+            axes.plot([point["processes"] for point in points], [point["ms"] for point in points], "o-", label=label)
+        counts = [point["processes"] for point in points]
+        axes.set(title=title, xscale="log", xlabel="processes", ylim=0)
+        axes.set_xticks(counts, map(str, counts))
+        axes.minorticks_off()
+    panels[0].set_ylabel("ms an iteration")
+    panels[0].legend()
+    figure.savefig(RESULTS.with_suffix(".svg"), metadata={"Date": None})
+
+
+def main():
+    runs = json.loads(RESULTS.read_text())
+    points = medians(runs, "tessel")
+    costs = fit([point for point in points if point["processes"] == point["machines"]])
+    print(", ".join(f"{cost:.1f} {term}" for cost, term in zip(costs, TERMS)))
+    for point in points:
+        model = costs @ terms(point)
+        print(f"{point['shape']:8}{point['processes']:5} processes: {point['ms']:6.1f} ms, model {model:6.1f} ({model / point['ms']:.2f})")
+    plot(runs)
+
+
+if __name__ == "__main__":
+    main()
