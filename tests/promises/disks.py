@@ -94,8 +94,10 @@ class Disk:
 
     def roll_back(self, random):
         """To what it had synced at some earlier moment."""
-        history = self.histories[-1]
-        files = history.synced(random.choice(history.moments() or [0]))
+        self.restore(random.choice(self.histories[-1].moments() or [0]))
+
+    def restore(self, moment):
+        files = self.histories[-1].synced(moment)
         for name in self._files():
             (self.scratch / name).unlink()
         for name, version in files.items():

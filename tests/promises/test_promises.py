@@ -2,6 +2,7 @@
 
 import errno
 import signal
+import time
 
 import pytest
 
@@ -93,3 +94,19 @@ class KilledReceiver(Weather):
 
 def test_a_submitter_killed_while_it_receives_an_output_leaves_no_partial_file(trial):
     assert trial(15, script=KilledReceiver, weather="dusk", program="ordered", streamed=True)["faults"]
+
+
+class OldDisks(Weather):
+    def ruin(self):
+        self._await_iteration(100)
+        moment = time.time()
+        self._await_iteration(350)
+        cure = self.faults.hold_down(*self.world.machines)
+        for machine in self.world.machines:
+            machine.disk.restore(moment)
+        cure()
+        self._give_up_if_stuck()
+
+
+def test_a_job_that_reads_its_own_files_can_accept_an_older_start(trial):
+    assert trial(16, script=OldDisks, weather="ruin", program="rereading")["went_back"]
