@@ -46,11 +46,16 @@ void WrittenFiles::forget_overwritten(std::int64_t iteration, bool remove) {
   overwritten_.erase(overwritten_.begin(), end);
 }
 
-std::vector<std::string> WrittenFiles::all_versions() const {
-  std::vector<std::string> all;
-  for (const auto& [iteration, version] : overwritten_) all.push_back(version);
+std::vector<std::string> WrittenFiles::current_versions() const {
+  std::vector<std::string> current;
   for (const auto& [path, version] : versions_)
-    if (!version.empty()) all.push_back(version);
+    if (!version.empty()) current.push_back(version);
+  return current;
+}
+
+std::vector<std::string> WrittenFiles::all_versions() const {
+  std::vector<std::string> all = current_versions();
+  for (const auto& [iteration, version] : overwritten_) all.push_back(version);
   return all;
 }
 

@@ -31,6 +31,7 @@ class WrittenFiles {
 
   /// Forgets the versions that were overwritten before `iteration`. One worker removes them.
   void forget_overwritten(std::int64_t iteration, bool remove);
+  std::vector<std::string> current_versions() const;
   std::vector<std::string> all_versions() const;
 
   TESSEL_FIELDS(paths_, versions_, overwritten_, writes_)

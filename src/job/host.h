@@ -54,6 +54,10 @@ class Host {
   /// UserError, if the file was different before.
   virtual void read_input(const std::string& path, std::uint64_t hash) = 0;
 
+  /// Rank 0 reports each file of the job's own that the restored state may read. Such files are
+  /// kept only for the latest checkpoint, so a host that may go back further can refuse this one.
+  virtual void depends_on(const std::string& /*path*/) {}
+
   /// Whether the job is ever saved. If not, inputs need not be hashed.
   virtual bool saves() const = 0;
 

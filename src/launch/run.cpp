@@ -96,7 +96,7 @@ bool outputs_stand(const Request& request, const Record& record, const Json& ear
 }
 
 /// Shows a spent job's log if its results stand, for a user who was detached when it finished.
-/// Otherwise forgets the job, so that it runs from the start.
+/// Otherwise the job runs again, and finds that it must do so from the start.
 std::optional<Ending> recall(Request& request, const Record& record) {
   const std::optional<Json> earlier = record.description();
   if (!earlier || !is_spent(request, record)) return std::nullopt;
@@ -104,7 +104,6 @@ std::optional<Ending> recall(Request& request, const Record& record) {
   Display display(request);
   if (!outputs_stand(request, record, *earlier)) {
     display.say("the job finished earlier, but its files have changed, so it runs from the start");
-    forget(record);
     return std::nullopt;
   }
   display.print(read_file(record.log()));
@@ -116,13 +115,15 @@ std::optional<Ending> recall(Request& request, const Record& record) {
 /// A job without checkpoints has nothing to resume, so its directory may be used for any other.
 void prepare(Request& request, const Record& record) {
   std::optional<Json> earlier = record.description();
-  if (earlier && live_status(record)) {
+  const auto live = earlier ? live_status(record) : std::nullopt;
+  if (live && live->state != "waiting") {
     check_attachment(request, *earlier);
   } else {
     if (earlier && !earlier->value("checkpoints", false)) earlier.reset();
     settle(request, earlier);
   }
-  if (!earlier && record.description()) forget(record);
+  // Nodes that are already waiting must keep their keys. Without checkpoints they have no records.
+  if (!earlier && record.description()) live ? record.clear() : forget(record);
   // Whatever is left of a finished job will do, since running it again cannot lose anything.
   if (const auto state = record.state()) request.accept_older |= state->state == "finished";
   record.take_order();

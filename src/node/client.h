@@ -74,7 +74,8 @@ class Client {
 };
 
 /// Asks the coordinator. Nothing if no node is alive; at once if every address refuses, and
-/// otherwise after `patience`. While nodes live but none coordinates, the state is "recovering".
+/// otherwise after `patience`. While nodes live but none coordinates, the state is "recovering",
+/// or "waiting" if none of them has been given the job.
 std::optional<protocol::Status> ask_status(const std::filesystem::path& job_directory,
                                            net::Clock::duration patience = std::chrono::seconds(3));
 

@@ -57,6 +57,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .secret = hash_text(roster.seats[0].dock.token,
                           std::uint64_t{roster.epoch.number} << 32 | roster.epoch.tag),
       .saves = shift_->job.saves,
+      .accept_older = begin.accept_older,
       .from = from,
       .store = setting_.store,
       .archive = shift_->job.archive};

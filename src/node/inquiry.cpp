@@ -29,7 +29,8 @@ class Inquiry {
     net::Wait more = loop_.every(200ms, [this] { ask_more(awaited_.size() + batch); });
     ask_more(batch);
     loop_.run();
-    if (!status_ && node_answered_) return protocol::Status{.state = "recovering"};
+    if (!status_ && node_answered_)
+      return protocol::Status{.state = has_job_ ? "recovering" : "waiting"};
     return status_;
   }
 
@@ -72,6 +73,7 @@ class Inquiry {
         },
         [&](protocol::Elsewhere& hint) {
           node_answered_ |= !hint.from_client;
+          has_job_ |= !hint.from_client && hint.has_job;
           if (!hint.coordinator.empty()) unasked_.insert(unasked_.begin(), hint.coordinator);
         },
         [&](protocol::End&) {
@@ -102,7 +104,7 @@ class Inquiry {
   net::Wait deadline_;
   std::optional<protocol::Status> status_;
   Peer coordinator_;
-  bool node_answered_ = false, stopping_ = false, stopped_ = false;
+  bool node_answered_ = false, has_job_ = false, stopping_ = false, stopped_ = false;
 };
 
 }  // namespace

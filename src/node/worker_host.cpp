@@ -84,6 +84,12 @@ void WorkerHost::read_input(const std::string& path, std::uint64_t hash) {
   throw UserError(text);
 }
 
+void WorkerHost::depends_on(const std::string& path) {
+  if (!order_.accept_older || std::filesystem::exists(path)) return;
+  throw checkpoint::Damaged(fmt::format("the checkpoint of iteration {} needs {}, which is gone",
+                                        order_.from.iteration, path));
+}
+
 void WorkerHost::running(std::int64_t iteration) {
   images_.reset();
   next_write_ = {iteration, 0};

@@ -23,6 +23,7 @@ class WorkerHost final : public job::Host {
 
   std::optional<std::vector<job::SavedImage>> restore() override { return images_; }
   void read_input(const std::string& path, std::uint64_t hash) override;
+  void depends_on(const std::string& path) override;
   bool saves() const override { return order_.saves; }
   void running(std::int64_t iteration) override;
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,

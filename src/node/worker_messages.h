@@ -20,12 +20,12 @@ struct WorkerOrder {
 
   std::string keys;  // Their directory.
 
-  bool saves = false;
+  bool saves = false, accept_older = false;
   checkpoint::CheckpointId from;
   std::string store, archive;             // Directories. The archive's may be empty.
   std::vector<protocol::Source> sources;  // Other machines that have `from`.
   TESSEL_FIELDS(job, job_name, workers_of_seat, seat, first_rank, interface, first_port, last_port,
-                secret, keys, saves, from, store, archive, sources)
+                secret, keys, saves, accept_older, from, store, archive, sources)
 };
 
 namespace says {

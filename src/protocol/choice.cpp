@@ -198,7 +198,7 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
     return Shortage{fit.excuse.empty() ? lack : fit.excuse + ", so " + lack, minority};
   };
 
-  Choice choice{.record = {.epoch = now.epoch}};
+  Choice choice{.record = {.epoch = now.epoch}, .accept_older = now.accept_older};
   if (job.saves) {
     std::string lack = record_lacking(job, record, candidates, fit.all, now);
     bool archive_is_ahead = job.archived.iteration > (record ? record->checkpoint.iteration : 0);

@@ -37,6 +37,7 @@ struct Choice {
   Roster roster;
   Record record;
   std::vector<Source> sources;
+  bool accept_older = false;
   bool resumes = false;  // It is not the job's first epoch.
 };
 

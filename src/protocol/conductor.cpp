@@ -44,7 +44,9 @@ void Conductor::hear(const Peer& child, Report report) {
 void Conductor::begin() {
   // A resumed epoch first saves what it has loaded, which puts every tile on two machines again.
   std::int64_t from = origin().iteration;
-  order(Begin{{from, from > 0 ? from : shortest_interval}, std::move(choice_.sources)});
+  order(Begin{{from, from > 0 ? from : shortest_interval},
+              std::move(choice_.sources),
+              choice_.accept_older});
 }
 
 void Conductor::introduce(std::vector<WorkerContact> workers) {

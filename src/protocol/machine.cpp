@@ -64,7 +64,9 @@ void Machine::receive(const Peer& from, Message message) {
 }
 
 void Machine::point_elsewhere(const Peer& asker) {
-  world_.post.send(asker, Elsewhere{silence_ < ticks::recent ? followed_.coordinator : Peer()});
+  world_.post.send(
+      asker, Elsewhere{.coordinator = silence_ < ticks::recent ? followed_.coordinator : Peer(),
+                       .has_job = job() != nullptr});
 }
 
 void Machine::answer(const Peer& from, const Call& call) {

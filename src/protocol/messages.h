@@ -34,7 +34,8 @@ struct Seek {
 struct Elsewhere {
   Peer coordinator;
   bool from_client = false;
-  TESSEL_FIELDS(coordinator, from_client)
+  bool has_job = true;  // The sender has been given the job.
+  TESSEL_FIELDS(coordinator, from_client, has_job)
 };
 /// From a client that knows of no coordinator: you do.
 struct Appoint {
@@ -134,7 +135,8 @@ struct Adopt {
 struct Begin {
   Gate gate;
   std::vector<Source> sources;
-  TESSEL_FIELDS(gate, sources)
+  bool accept_older = false;  // If this checkpoint is of no use, an older one will be tried.
+  TESSEL_FIELDS(gate, sources, accept_older)
 };
 struct Introduce {
   std::vector<std::string> addresses;  // By rank.

@@ -173,7 +173,10 @@ void Coordinator::handle(Follower& follower, const Fault& fault) {
   constexpr int most_troubles = 3;
   if (fault.kind == Fault::Kind::trouble && ++follower.troubles == most_troubles)
     follower.unfit = what;
-  if (fault.kind == Fault::Kind::unreadable) damaged_.insert(conductor_->origin());
+  if (fault.kind == Fault::Kind::unreadable) {
+    // Whatever this epoch has saved of it again is no better.
+    damaged_.insert({conductor_->origin(), CheckpointId{epoch_, conductor_->origin().iteration}});
+  }
   if (fault.kind == Fault::Kind::unreachable && conductor_->has_seat(fault.other)) {
     Follower& accused = followers_.at(fault.other);
     if (accused.silence >= ticks::recent) return drop(fault.other, "stopped answering");

@@ -252,6 +252,8 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
   const auto control = decode<Control>(from_tile_0(kControlKey));
   worker.progress = control.progress.value;
   worker.written = control.written;
+  if (worker.team.rank() == 0)
+    for (const std::string& path : worker.written.current_versions()) worker.host.depends_on(path);
   const Bytes frame = from_tile_0(kFrameKey);
   TESSEL_CHECK(frame.size() == worker.frame.bytes().size(), "a checkpoint is of another program");
   std::ranges::copy(frame, worker.frame.bytes().begin());

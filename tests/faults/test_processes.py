@@ -132,6 +132,19 @@ def test_a_stopped_job_resumes_on_other_process_counts(job):
     job.finish()
 
 
+def test_nodes_that_wait_for_a_stopped_job_do_not_make_it_a_running_one(integer_job):
+    job = integer_job.start()
+    job.tessel("stop", "job")
+    job.wait_until_gone()
+    for name in list(job.nodes):
+        job.start_node(name)
+    wait_until(lambda: job.status()["state"] == "waiting", "the nodes to answer")
+    job.processes = 3
+    job.submit("--allow-resize")
+    assert job.wait_for("resumed")["processes"] == 3
+    job.finish()
+
+
 def test_a_long_kernel_or_a_slow_disk_is_not_a_failure(integer_job):
     job = integer_job.start()
     for call, part in ("reduction", "at-"), ("sync", ".copy"):
