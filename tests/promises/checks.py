@@ -40,7 +40,8 @@ def each_line_once(world):
 
 def exit_status(world):
     for number, command in enumerate(world.commands):
-        if (status := command.running.process.poll()) not in {None, *command.may_end_with}:
+        status = command.running.process.poll()
+        if command.ended_wrongly():
             yield f"command {number} ended with {status}: {command.running.stderr[-400:]}"
         elif status == 1 and command.running.stderr.count("error[") != 1:
             yield f"command {number} did not report the program's error once: {command.running.stderr[-400:]}"

@@ -235,7 +235,7 @@ class Faults:
         return self._cut_power([self.world.client])
 
     def second_command(self):
-        """Attaches beside the first, which may miss the end if it comes late."""
+        """Attaches beside the first. If it finds no machine, it takes over, and the first ends."""
         if self.world.command.running.process.poll() is None and not self.world.client.held_down:
             self._strike("second_command")
             self.world.submit()

@@ -117,9 +117,12 @@ class Weather:
             going = going and self._await(self._all_present, "every machine to be back")
 
     def _all_present(self):
-        """`status` lists only the machines of the epoch, so give the others time to join."""
-        self.world.wait(lambda: not self.world.cures, 10)
-        return self.world.wait(lambda: all(one.node.process.poll() is None for one in self.world.machines), 5)
+        """A machine that returns must become a spare. Only then is one at hand for the next fault."""
+        world = self.world
+        world.wait(lambda: not world.cures, 10)
+        listed = {machine["name"] for machine in world.status()["machines"]}
+        return all(one.name in listed and one.node.process.poll() is None for one in world.machines) \
+            or world.ended_unattended()
 
     def storm(self):
         world, random = self.world, self.random

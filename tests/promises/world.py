@@ -20,6 +20,12 @@ class Command:
     processes: int
     began: float
     may_end_with: set
+    followed: bool = False  # Another command was given while it ran.
+
+    def ended_wrongly(self):
+        status = self.running.process.poll()
+        superseded = status == 75 and "another command resumes it" in self.running.stderr and self.followed
+        return status not in {None, *self.may_end_with} and not superseded
 
 
 class World:
@@ -66,6 +72,8 @@ class World:
 
     def submit(self):
         began = time.time()
+        for earlier in self.commands:
+            earlier.followed |= earlier.running.process.poll() is None
         self.commands.append(Command(self.run(*self.extra_options), self.processes, began, {self.program.status}))
 
     def ask(self, *words):
@@ -105,8 +113,7 @@ class World:
         return bool(self.commands) and self.command.running.process.poll() == self.program.status
 
     def went_wrong(self):
-        statuses = [(command.running.process.poll(), command.may_end_with) for command in self.commands]
-        return bool(self.findings) or any(status not in {None, *allowed} for status, allowed in statuses)
+        return bool(self.findings) or any(command.ended_wrongly() for command in self.commands)
 
     def _look_at_outputs(self):
         for entry in os.scandir(self.directory / "out"):
