@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "ir/affine.h"
 #include "ir/effects.h"
@@ -37,13 +38,42 @@ bool keeps_zero(const Expr& builtin) {
 }
 
 std::optional<Pattern> combine(Kind kind, Pattern left, Pattern right) {
+  std::vector<Expr> divisors = std::exchange(left.divisors, {});
+  std::ranges::copy(std::exchange(right.divisors, {}), std::back_inserter(divisors));
   if (left.kind == Kind::nonzero && right.kind == Kind::nonzero && same(left.leaf, right.leaf))
-    return left;
-  return Pattern{kind, {}, {std::move(left), std::move(right)}};
+    return Pattern{Kind::nonzero, std::move(left.leaf), {}, std::move(divisors)};
+  return Pattern{kind, {}, {std::move(left), std::move(right)}, std::move(divisors)};
 }
 
 bool is_empty(const Pattern& pattern) {
   return pattern.kind == Kind::either && pattern.parts.empty();
+}
+
+bool follows_fewer(const Expr& expr, std::span<const VariableId> indices) {
+  return std::ranges::any_of(indices, [&](const VariableId& index) {
+    return !uses(expr, {&index, 1});
+  });
+}
+
+std::optional<Pattern> divided(std::optional<Pattern> dividend, const Expr& divisor,
+                               std::span<const VariableId> indices) {
+  if (real_constant(divisor) > 0.0) return dividend;
+  if (!dividend || is_empty(*dividend) || !divisor.type.is_float() ||
+      !follows_fewer(divisor, indices))
+    return std::nullopt;
+  dividend->divisors.push_back(divisor);
+  return dividend;
+}
+
+/// Of a branch that is taken only if `condition` holds: elsewhere its divisors do not matter.
+std::optional<Pattern> only_if(const Expr& condition, std::optional<Pattern> branch,
+                               std::span<const VariableId> indices) {
+  if (!branch) return branch;
+  for (Expr& divisor : branch->divisors)
+    if (Expr used = select(condition, divisor, apply(Op::convert, divisor.type, {integer(1)}));
+        follows_fewer(used, indices))
+      divisor = std::move(used);
+  return branch;
 }
 
 }  // namespace
@@ -52,6 +82,8 @@ std::optional<Pattern> in_both(std::optional<Pattern> left, std::optional<Patter
   // A literal zero is no sparse array: times a NaN, it gives a NaN.
   if (!left || is_empty(*left)) return right && !is_empty(*right) ? right : std::nullopt;
   if (!right || is_empty(*right)) return left;
+  if (left->divisors.empty() != right->divisors.empty())
+    return left->divisors.empty() ? left : right;
   return combine(Kind::both, std::move(*left), std::move(*right));
 }
 
@@ -77,8 +109,8 @@ std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
     case Op::multiply:
     case Op::logical_and:
       return in_both(of(0), of(1));
-    case Op::divide:  // Any other divisor might be zero.
-      return real_constant(expr.operands[1]) > 0.0 ? of(0) : std::nullopt;
+    case Op::divide:
+      return divided(of(0), expr.operands[1], indices);
     case Op::less:
       if (real_constant(expr.operands[0]) >= 0.0) return of(1);
       if (real_constant(expr.operands[1]) <= 0.0) return of(0);
@@ -89,8 +121,9 @@ std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
     case Op::logical_or:
       return in_either(of(0), of(1));
     case Op::select: {
-      const auto if_true = of(1);
-      return in_either(if_true && is_empty(*if_true) ? if_true : in_both(of(0), if_true), of(2));
+      const auto if_true = only_if(expr.operands[0], of(1), indices);
+      return in_either(if_true && is_empty(*if_true) ? if_true : in_both(of(0), if_true),
+                       only_if(negation(expr.operands[0]), of(2), indices));
     }
     case Op::builtin:
       if (expr.name == "min" || expr.name == "max" || expr.name == "complex")

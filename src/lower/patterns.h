@@ -6,7 +6,8 @@
 
 namespace tessel::lower {
 
-/// Outside this pattern the expression is zero or false. Nothing if there is no such pattern.
+/// Outside this pattern the expression is zero or false, provided that the pattern's divisors
+/// pass their test (divisors.h). Nothing if there is no such pattern.
 std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
                                        std::span<const VariableId> indices);
 

@@ -9,6 +9,7 @@
 
 #include "ir/effects.h"
 #include "ir/steps.h"
+#include "lower/divisors.h"
 #include "lower/gaps.h"
 #include "lower/patterns.h"
 #include "lower/values.h"
@@ -47,12 +48,19 @@ void normalise(Builder& builder, Pattern& pattern, const Space& space) {
 void emit_query(Builder& builder, const Space& space, const Pattern& pattern,
                 const std::string& remark, const std::function<void(const Listing&)>& sparse,
                 const std::function<void()>& dense) {
+  auto testable = [&](const Expr& divisor) { return can_test(builder, divisor, space); };
+  if (!std::ranges::all_of(pattern.divisors, testable)) return dense();
   Pattern normal = pattern;
+  normal.divisors.clear();
   normalise(builder, normal, space);
   for (const Expr* leaf : leaves_of(pattern))
     builder.program.arrays[array_of(*leaf)].info.is_queried = true;
   const VariableId listable = builder.new_variable("", Type::boolean());
   builder.emit(TestPattern{space.region, normal, listable});
+  auto test = [&] {
+    builder.assign(listable, lower_divisor_test(builder, pattern.divisors, space));
+  };
+  if (!pattern.divisors.empty()) builder.emit(If{listable, builder.collect(test), {}});
 
   auto list = [&] {
     const Space entries{{builder.new_local("", Type::integer())}, builder.unknown_region(1, true)};

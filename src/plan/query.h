@@ -19,6 +19,8 @@ struct PatternOf {
   Kind kind = Kind::either;
   Leaf leaf{};
   std::vector<PatternOf> parts;
+  /// Only during lowering, and only of a whole pattern: it holds if none of these is zero or NaN.
+  std::vector<Leaf> divisors{};
 
   template <class Visit>
   void for_each_leaf(Visit&& visit) const {

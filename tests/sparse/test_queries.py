@@ -47,6 +47,19 @@ def digest(values):
 # A statement, the array that it sets, and that array's values.
 CASES = {
     "scaled": ("[i in Rows, j in Columns] M = A * w[i]", "M", "A * w[:, None]"),
+    "divided": ("[i in Rows, j in Columns] M = A / (abs(w[i]) + 1)", "M", "A / (abs(w[:, None]) + 1)"),
+    "divided by zeros": ("[i in Rows, j in Columns] M = B + A / w[i]", "M", "B + A / w[:, None]"),
+    "divided by a NaN": ("let s = sqrt(min(w)); M = A / s", "M", "A * np.nan"),
+    "divided with care": (
+        "[i in Rows, j in Columns] M = if w[i] == 0 then 0 else A / w[i]",
+        "M",
+        "np.where(w[:, None] == 0, 0, A / w[:, None])",
+    ),
+    "divided sums": (
+        "[j in Columns] by_column = sum[i in Rows](abs(A[i, j]) / (abs(w[i]) + 1))",
+        "by_column",
+        "(1 / (abs(w) + 1)) @ abs(A)",
+    ),
     "sum": ("M = A - 2 * B", "M", "A - 2 * B"),
     "product": ("M = A * B", "M", "A * B"),
     "shifted": ("M = A@(1, -2) + abs(B)", "M", "np.pad(A, [(0, 1), (2, 0)])[1:, :-2] + abs(B)"),
@@ -110,7 +123,8 @@ def test_meaning(tessel, case, annotation):
         assert "list where" in tessel("explain", program).stdout
     for density, layouts in (0.02, [(1, 1), (3, 3), (2, 50)]), (0, [(3, 3)]), (0.6, [(2, 2)]):
         values = make_inputs(tessel.directory, density)
-        expected = eval(meaning, {"np": np, "digest": digest, **values})
+        with np.errstate(all="ignore"):
+            expected = eval(meaning, {"np": np, "digest": digest, **values})
         for processes, tiles in layouts:
             tessel("run", program, "-n", processes, "--tiles", tiles, "--output", "out")
             found = np.load(tessel.directory / "out" / f"{name}.npy")
@@ -146,3 +160,21 @@ def test_twenty_billion_cells_take_the_memory_of_their_nonzeros(tessel):
     assert list(map(float, printed)) == pytest.approx(
         [3 * 501500 - 100, 2e6, 2e10 - 1009, where, 501500], rel=1e-12)
     assert events_in(tessel.directory / "events")[-1]["peak_memory_bytes"] < 100e6
+
+
+def test_a_vast_matrix_stays_sparse_when_it_is_divided(tessel):
+    n = 1_000_000
+    matrix = sparse.coo_matrix(([2.0, 6.0, 8.0], ([0, 5, n - 1], [7, 7, 3])), (n, n))
+    sparse.save_npz(tessel.directory / "A.npz", matrix)
+    program = """
+        region Line = [0..?]
+        input A: [Line, Line] f64
+        var w, y: [Line] f64
+        var B: [Line, Line] f64
+        [i in Line] w = sum[j in Line](abs(A[i, j]))
+        [i in Line, j in Line] B = if w[i] > 0 then A / w[i] else 0
+        let C = A / max(A)
+        [i in Line] y = sum[j in Line](A[i, j] * w[i] / (w[j] + 2))
+        print sum(B), sum(C), sum(y)
+    """
+    assert tessel("run", tessel.write(program), "-n", 3).stdout == "3 2 52\n"

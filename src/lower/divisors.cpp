@@ -1,0 +1,73 @@
+#include "lower/divisors.h"
+
+#include "ir/effects.h"
+#include "lower/values.h"
+
+namespace tessel::lower {
+namespace {
+
+/// Whether each subscript is an index that runs over just that dimension of the array.
+bool stays_inside(const Builder& builder, const Expr& element, const Space& space) {
+  const Region& region = builder.program.arrays[array_of(element)].region;
+  for (std::size_t d = 0; d < element.operands.size(); ++d) {
+    bool inside = false;
+    for (std::size_t k = 0; k < space.indices.size(); ++k)
+      inside |= is_variable(element.operands[d], space.indices[k]) &&
+                space.region.axes[k] == region.axes[d];
+    if (!inside) return false;
+  }
+  return true;
+}
+
+/// reduction divisors(flag) { state { all: bool }; ... }
+tree::ReductionId declare_all(Builder& builder) {
+  tree::Reduction all{.name = "a test of divisors", .span = builder.span, .commutative = true};
+  all.inputs = {builder.new_local("flag", Type::boolean())};
+  const Type state_type = Type::tuple({Type::boolean()});
+  all.state = builder.new_local("state", state_type);
+  all.right = builder.new_local("right", state_type);
+  all.result = Type::boolean();
+  const Expr so_far = field(builder.read(all.state), 0);
+  all.identity = {{tree::Assign{so_far, boolean(true)}}};
+  all.accumulate = {{tree::Assign{so_far, both(so_far, builder.read(all.inputs[0]))}}};
+  all.combine = {{tree::Assign{so_far, both(so_far, field(builder.read(all.right), 0))}}};
+  all.finalize = {{tree::Return{so_far}}};
+  return builder.program.source.reductions.add(std::move(all));
+}
+
+Expr lower_test(Builder& builder, const Expr& divisor, const Space& space) {
+  Expr usable = apply(Op::less, Type::boolean(),
+                      {zero(divisor.type), builtin("abs", divisor.type, {divisor})});
+  tree::Domain domain;
+  std::vector<std::pair<Region, int>> dimensions;
+  for (int d = 0; const VariableId& index : space.indices) {
+    if (uses(divisor, {&index, 1}))
+      domain.indices.push_back(index), dimensions.emplace_back(space.region, d);
+    ++d;
+  }
+  if (dimensions.empty()) return lower_value(builder, std::move(usable));
+  domain.region = builder.read(builder.product(dimensions).variable);
+  Expr everywhere = apply(Op::reduce, Type::boolean(), {});
+  everywhere.span = builder.span;
+  everywhere.reduce = {{.reduction = declare_all(builder), .domain = domain, .inputs = {usable}}};
+  return lower_dense_reduce(builder, everywhere, {});
+}
+
+}  // namespace
+
+bool can_test(const Builder& builder, const Expr& divisor, const Space& space) {
+  if (EffectAnalysis(builder.program).of(divisor).can_fail) return false;
+  // A whole reduction, as in `A / norm(A)`, is computed before the statement in any case.
+  if (divisor.op == Op::reduce && !uses(divisor, space.indices)) return true;
+  return !contains(divisor, [&](const Expr& part) {
+    return part.op == Op::reduce || (part.op == Op::element && !stays_inside(builder, part, space));
+  });
+}
+
+Expr lower_divisor_test(Builder& builder, const std::vector<Expr>& divisors, const Space& space) {
+  Expr usable = boolean(true);
+  for (const Expr& divisor : divisors) usable = both(usable, lower_test(builder, divisor, space));
+  return usable;
+}
+
+}  // namespace tessel::lower
