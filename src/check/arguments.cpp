@@ -62,7 +62,9 @@ Arguments check_arguments(Context& context, const syntax::Name& callee, Paramete
     if (named && slot == names.size())
       throw Mistake("argument-name", argument.span, "`{}` has no {} called `{}`", callee.text, noun,
                     argument.text)
-          .help(suggest(argument.text, names, listing));
+          .help(argument.text == "axis" && noun == "input"
+                    ? "name the dimension in brackets: `[i in Rows] y = sum[j in Columns](A[i, j])`"
+                    : suggest(argument.text, names, listing));
     if (slot >= names.size())
       throw Mistake("argument-count", argument.span, "`{}` takes {}, but is given {}", callee.text,
                     counted(names.size(), noun), written.size())

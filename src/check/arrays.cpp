@@ -51,6 +51,19 @@ BorderRule border_like(Context& context, const Syntax& model, const Type& elemen
   return border;
 }
 
+/// NumPy's `A @ x`. An array of integers could be a direction for each element.
+void refuse_matrix_product(const Context& context, const Entity& left, const Syntax& shift) {
+  const Syntax& right = shift.operands[1];
+  if (!std::holds_alternative<ArrayView>(left) || right.kind != Syntax::Kind::name) return;
+  const Symbol* symbol = find_symbol(context, right.text, Wanted::anything);
+  const ArrayView* array = symbol ? std::get_if<ArrayView>(&symbol->entity) : nullptr;
+  if (!array) return;
+  if (const Type& element = context.program.arrays[array->id].element;
+      element.is_float() || element.is_complex())
+    throw Mistake("wrong-kind", shift.span, "`@` shifts an array; it does not multiply")
+        .help("write the product as a sum: `[i in Rows] y = sum[j in Columns](A[i, j] * x[j])`");
+}
+
 }  // namespace
 
 ArrayId new_array(Context& context, const syntax::Name& name, Type element, const Region& region,
@@ -153,13 +166,14 @@ Expr subscript_array(Context& context, const ArrayView& array, std::vector<Expr>
       .see(context.program.arrays[array.id].span, "it is declared here")
       .help(small ? "subscript the array first and its element after, as in `a[c][k]`"
             : subscripts.size() == 1
-                ? "`unflatten(n, Grid)` turns a row-major position into an index"
+                ? "write `a[i, j]`; `unflatten(n, Grid)` turns a row-major position into an index"
                 : "");
 }
 
 Expr check_shift(Context& context, const Syntax& written) {
   const Syntax& shifted = written.operands[0];
   const Entity entity = check_entity(context, shifted);
+  refuse_matrix_product(context, entity, written);
   const Expr* earlier = std::get_if<Expr>(&entity);
   const bool again = earlier && earlier->op == Op::element && !is_reshaped(context, shifted);
   const ArrayView array =

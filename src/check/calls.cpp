@@ -166,7 +166,9 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call) {
   if (callee.kind != Syntax::Kind::name)
     throw Mistake("wrong-kind", callee.span, "{} is not the name of a function",
                   quote(context, callee.span))
-        .help("a product needs `*`");
+        .help(callee.kind == Syntax::Kind::field
+                  ? "there are no methods or module prefixes: write `sum(a)`, not `a.sum()`"
+                  : "a product needs `*`");
   const Entity named = look_up(context, name_of(callee), Wanted::callable).entity;
   if (const auto* function = std::get_if<FunctionName>(&named))
     return call_function(context, *function, call);

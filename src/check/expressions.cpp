@@ -107,9 +107,14 @@ Expr check_subscript(Context& context, const Syntax& written) {
     throw Mistake("subscript-count", bracket.span, "subscripts are separated by commas");
   if (const ArrayView* array = std::get_if<ArrayView>(&base)) {
     std::vector<Expr> subscripts;
-    for (const Syntax& item : bracket.operands)
-      for (Expr& subscript : to_integers(context, check_value(context, item), "a subscript"))
+    for (const Syntax& item : bracket.operands) {
+      Expr value = check_value(context, item);
+      if (value.type == Type::boolean())
+        throw Mistake("type-mismatch", item.span, "a subscript must be an `int`, not a mask")
+            .help("a mask goes in brackets before the statement: `[Grid where a < 0] a = 0`");
+      for (Expr& subscript : to_integers(context, std::move(value), "a subscript"))
         subscripts.push_back(std::move(subscript));
+    }
     return subscript_array(context, *array, std::move(subscripts), written);
   }
   Expr value = value_of(context, std::move(base), written.operands[0].span);

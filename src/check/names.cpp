@@ -53,15 +53,39 @@ const syntax::Declare* declaration_at_top(const Module& module, std::string_view
 
 std::string cure_for_unknown(const Context& context, const std::string& name, Wanted wanted) {
   static const std::map<std::string_view, std::string_view> kHabits = {
-      {"float", "f64"},     {"double", "f64"},  {"real", "f64"},        {"float64", "f64"},
-      {"float32", "f32"},   {"i64", "int"},     {"len", "size"},        {"argmin", "min_at"},
-      {"argmax", "max_at"}, {"pow", "x^y"},     {"cumsum", "scan sum"}, {"mod", "x % y"},
-      {"True", "true"},     {"False", "false"}, {"prod", "product"},    {"fabs", "abs"},
-      {"clip", "clamp"}};
+      {"float", "f64"},
+      {"double", "f64"},
+      {"real", "f64"},
+      {"float64", "f64"},
+      {"float32", "f32"},
+      {"i64", "int"},
+      {"len", "size"},
+      {"argmin", "min_at"},
+      {"argmax", "max_at"},
+      {"pow", "x^y"},
+      {"cumsum", "scan sum"},
+      {"mod", "x % y"},
+      {"True", "true"},
+      {"False", "false"},
+      {"prod", "product"},
+      {"fabs", "abs"},
+      {"clip", "clamp"},
+      {"maximum", "max"},
+      {"minimum", "min"},
+      {"range", "0..n"},
+      {"std", "sqrt(variance(x))"},
+      {"bincount", "sum[R per key](x)"}};
+  if (name == "zeros" || name == "ones" || name == "full" || name == "empty")
+    return "declare an array, as in `var a: [0..n] f64` for zeros, and add `= 1` for ones";
+  if (name == "median" || name == "percentile" || name == "sort")
+    return "the library does not sort; `top_k`, `histogram` and `count(x <= limit)` tell about "
+           "ranks";
   if (kHabits.contains(name)) return fmt::format("did you mean `{}`?", kHabits.at(name));
   if (name == "cg" || name == "lsqr" || name == "bicgstab") return "add `import solvers`";
   if (name == "index")
     return "only `accumulate` sees `index`; elsewhere name one, as in `[i in Rays]`";
+  if (wanted == Wanted::anything && !context.frames.empty() && (name == "i" || name == "j"))
+    return "an index is named in brackets, as in `[i in Rows] y = sum[j in Columns](A[i, j])`";
   std::vector<std::string> candidates;
   for (const Scope* scope : visible_scopes(context))
     for (const auto& [candidate, symbol] : *scope)

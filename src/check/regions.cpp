@@ -91,8 +91,15 @@ Region check_extent(Context& context, const Syntax& bracket) {
   if (bracket.kind != Kind::bracket || declares_indices_or_mask(context, bracket))
     return check_region(context, bracket);
   std::vector<Region> regions;
-  for (const Syntax& item : bracket.operands)
-    regions.push_back(region_or_slice(context, check_entity(context, item), item.span));
+  bool only_indices = !bracket.operands.empty();
+  for (const Syntax& item : bracket.operands) {
+    Entity entity = check_entity(context, item);
+    only_indices &= std::holds_alternative<Expr>(entity);
+    regions.push_back(region_or_slice(context, std::move(entity), item.span));
+  }
+  if (only_indices)
+    throw Mistake("not-a-region", bracket.span, "this is one index, not a size")
+        .help("the first n indices are `[0..n]`, and the index n alone is `[n..n + 1]`");
   return multiply_regions(std::move(regions), bracket.span);
 }
 

@@ -12,6 +12,7 @@ constexpr int kMaxNesting = 200;
 
 /// Cures for habits from other languages.
 std::string cure_for(std::string_view token) {
+  constexpr const char* kChoice = "a choice is written `if condition then a else b`";
   static const std::map<std::string_view, std::string> kCures = {
       {"**", "a power is written `x^2`"},
       {":=", "an assignment is written `x = value`"},
@@ -21,6 +22,10 @@ std::string cure_for(std::string_view token) {
       {"&&", "write `and`"},
       {"||", "write `or`"},
       {"!", "write `not`"},
+      {"elif", "write `else if`"},
+      {"?", kChoice},
+      {"if", kChoice},
+      {"where", kChoice},
       {":", "a range is written `low..high`"},
       {".", "a number starts with a digit, as in `0.5`"},
   };
@@ -73,11 +78,19 @@ void Cursor::unexpected(std::string_view wanted, std::string help) const {
   if (token.kind == Token::Kind::unclosed_string)
     fail("unclosed-string", "this text has no closing quote", token.span,
          "end it with `\"` on the same line, and write `\\n` for a new line");
+  if (token.kind == Token::Kind::floor_division)
+    fail("floor-division", "this looks like a division, but `//` starts a comment", token.span,
+         "write `/`, which rounds integers down; or before a comment, put two spaces");
   if (token.kind == Token::Kind::stray)
     fail("stray-character", "this character has no meaning in Tessel", token.span,
          cure_for(token.text));
-  if (const std::string cure = cure_for(token.text); help.empty() || token.text.size() == 2)
+  const bool is_pair = token.kind == Token::Kind::symbol && token.text.size() == 2;
+  if (const std::string cure = cure_for(token.text); is_pair || (help.empty() && continues_line()))
     help = cure.empty() ? help : cure;
+  if (const std::string_view last = position_ > 0 ? tokens_[position_ - 1].text : ""; last == "def")
+    help = "a function is written `fn twice(x: f64) = 2 * x`";
+  else if (last == "f" && token.kind == Token::Kind::string)
+    help = "leave out the `f`: any text can hold `{values}`";
   const std::string found = at_end() ? "the end of the text" : fmt::format("`{}`", token.text);
   Span span = token.span;
   if (position_ > 0 && (at_end() || starts_statement(token)))

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 namespace tessel::syntax {
 namespace {
@@ -22,6 +23,17 @@ bool is_digit(char c) { return c >= '0' && c <= '9'; }
 bool is_letter(char c) { return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || c == '_'; }
 bool is_word(char c) { return is_letter(c) || is_digit(c); }
 
+/// Whether a comment's text is what would follow Python's `//`: a whole number, and then nothing
+/// or more of an expression.
+bool reads_as_divisor(std::string_view comment) {
+  if (comment.starts_with(' ')) comment.remove_prefix(1);
+  const std::size_t digits = std::ranges::find_if_not(comment, is_digit) - comment.begin();
+  const std::string_view rest = comment.substr(digits);
+  auto follows = [&](std::string_view next) { return rest.starts_with(next); };
+  return digits > 0 &&
+         (rest.empty() || std::ranges::any_of(std::array{")", "]", " + ", " - ", " * "}, follows));
+}
+
 class Lexer {
  public:
   Lexer(std::string_view text, Span within)
@@ -31,11 +43,15 @@ class Lexer {
 
   std::vector<Token> run() {
     std::vector<Token> tokens;
+    bool prints = false;  // After a `print`, a number in a comment is what it prints.
     do {
+      if (const auto slashes = tokens.empty() || prints ? std::nullopt : division(tokens.back()))
+        tokens.push_back(*slashes);
       const bool starts_line = skip_space();
       const std::uint32_t begin = at_;
       const Kind kind = scan(!tokens.empty() && tokens.back().text == ".");
       tokens.push_back({kind, text_.substr(begin, at_ - begin), {file_, begin, at_}, starts_line});
+      prints = tokens.back().text == "print" || (prints && !starts_line);
     } while (tokens.back().kind != Kind::end);
     return tokens;
   }
@@ -47,6 +63,15 @@ class Lexer {
   template <class Test>
   void skip_while(Test test) {
     while (at_ < text_.size() && test(text_[at_])) ++at_;
+  }
+
+  /// The `//` of `n // 2`, if one comes next. As a comment it would silently leave `n` whole.
+  std::optional<Token> division(const Token& last) const {
+    const std::uint32_t begin = at_ + (peek() == ' ');
+    if ((last.kind != Kind::name && last.text != ")") || text_.substr(begin, 2) != "//") return {};
+    const std::string_view rest = text_.substr(begin + 2);
+    if (!reads_as_divisor(rest.substr(0, rest.find_first_of("\r\n")))) return {};
+    return Token{Kind::floor_division, text_.substr(begin, 2), {file_, begin, begin + 2}};
   }
 
   /// Returns whether a line ended.

@@ -16,7 +16,8 @@ struct Token {
     real,
     imaginary,
     string,           // With its quotes, escapes and holes as written.
-    unclosed_string,  // The parser reports this and `stray`, when it meets them.
+    unclosed_string,  // The parser reports this and the next two, when it meets them.
+    floor_division,   // The start of a comment that looks like Python's operator.
     stray,
     end,
   };
