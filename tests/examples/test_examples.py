@@ -81,3 +81,77 @@ def test_least_squares_agrees_with_scipy(tessel, way):
     wanted = scipy.sparse.linalg.lsqr(matrix, data, damp=0.3, atol=1e-14, btol=1e-14)[0]
     np.testing.assert_allclose(arrays["x"], wanted, atol=1e-7)
     np.testing.assert_allclose(arrays["misfit"], data - matrix @ wanted, atol=1e-7)
+
+
+def travel_times(crossing, source):
+    times = np.full(crossing.shape, np.inf)
+    times[source] = 0
+    for _ in range(crossing.size):
+        around = np.pad(times, 1, constant_values=np.inf)
+        a = np.minimum(around[:-2, 1:-1], around[2:, 1:-1])
+        b = np.minimum(around[1:-1, :-2], around[1:-1, 2:])
+        with np.errstate(invalid="ignore"):
+            both = (a + b + np.sqrt(2 * crossing**2 - (a - b) ** 2)) / 2
+            one = np.minimum(a, b) + crossing
+            times = np.minimum(times, np.where(abs(a - b) < crossing, both, one))
+    return times
+
+
+@WAYS
+def test_eikonal_times_bend_round_a_slow_body(tessel, way):
+    z, x = np.indices((23, 37))
+    velocity = np.float32(1500 + 50 * z - 1200 * np.exp(-((z - 9) ** 2 + (x - 18) ** 2) / 20))
+    np.save(tessel.directory / "velocity", velocity)
+    np.save(tessel.directory / "stations", [(0, 36), (22, 5), (3, 2)])
+    _, out = run(tessel, "eikonal", way, source="(3, 2)")
+    expected = travel_times(10 / np.float64(velocity), (3, 2))
+    np.testing.assert_allclose(out["times"], expected, atol=1e-8)
+    np.testing.assert_allclose(out["picks"], [expected[0, 36], expected[22, 5], 0], atol=1e-8)
+
+
+def fista(A, b, weight, steps):
+    v = np.ones(A.shape[1])
+    for _ in range(20):
+        v = A.T @ (A @ v)
+        largest = np.linalg.norm(v)
+        v /= largest
+    step, t = 1 / (1.05 * largest), 1
+    x = ahead = np.zeros_like(v)
+    for _ in range(steps):
+        y = ahead - step * (A.T @ (A @ ahead - b))
+        next_x = np.sign(y) * np.maximum(abs(y) - step * weight, 0)
+        next_t = (1 + np.sqrt(1 + 4 * t**2)) / 2
+        x, t, ahead = next_x, next_t, next_x + (t - 1) / next_t * (next_x - x)
+    return x
+
+
+@WAYS
+def test_sparse_inversion_and_its_residuals_by_station(tessel, way):
+    random = np.random.default_rng(5)
+    G = random.random((90, 40)) * (random.random((90, 40)) < 0.1)
+    G[11] = G[:, 7] = 0
+    d = G @ (random.random(40) < 0.2) + 0.01 * random.normal(size=90)
+    station = random.integers(0, 4, 90)
+    scipy.sparse.save_npz(tessel.directory / "G", scipy.sparse.csr_matrix(G))
+    np.save(tessel.directory / "d", d)
+    np.save(tessel.directory / "station", station)
+    _, out = run(tessel, "sparse_inversion", way, steps=60)
+
+    def lengths(matrix, axis):
+        found = np.linalg.norm(matrix, axis=axis)
+        return np.where(found > 0, found, 1)
+
+    row = lengths(G, 1)
+    column = lengths(G / row[:, None], 0)
+    A, b = G / row[:, None] / column, d / row
+    x = fista(A, b, 0.01, 60)
+    np.testing.assert_allclose(out["model"], x / column, atol=1e-10)
+    for s in range(4):
+        e = (b - A @ x)[station == s]
+        assert out["spread"][s].tolist() == pytest.approx((e.mean(), e.var()))
+        assert out["drift"][s] == pytest.approx((np.diff(e) ** 2).sum() / (e**2).sum())
+
+
+@pytest.mark.parametrize("name", ["eikonal", "sparse_inversion"])
+def test_declared_reductions_keep_their_laws(tessel, name):
+    tessel("check", EXAMPLES / f"{name}.tsl", "--laws")
