@@ -22,6 +22,9 @@ class Result(dict):
         super().__init__(outputs)
         self.printed, self.messages, self.figures = printed, messages, figures
 
+    def __missing__(self, name):
+        raise KeyError(f"the program has no output `{name}`; it has {', '.join(self) or 'none'}")
+
 
 def executable():
     """The `tessel` command: $TESSEL, the one that came with this package, or the one on PATH."""
@@ -49,6 +52,8 @@ def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=Fa
                of the job must see it. With `job=`, they are kept in the job's directory instead.
     options    any other options of `tessel run`, such as tiles=64, interpret=True or job="run1"
     """
+    if "n" in options:
+        raise TypeError("the command's -n is called `processes`")
     if "output" in options:
         raise TypeError("outputs are returned; to keep their files too, give job=DIRECTORY")
     with tempfile.TemporaryDirectory(prefix="tessel-", dir=workspace) as temporary:

@@ -190,6 +190,8 @@ ExitStatus parse_and_run(int count, char** words) {
     return ExitStatus::done;
   } catch (const CLI::ParseError& error) {
     const auto chosen = app.get_subcommands();
+    if (chosen.empty() && count > 1 && std::string_view(words[1]).ends_with(".tsl"))
+      throw UserError(fmt::format("a command comes first, as in `tessel run {}`", words[1]));
     throw UserError(fmt::format("{}\nSee `tessel {}--help`.", error.what(),
                                 chosen.empty() ? "" : chosen[0]->get_name() + " "));
   }

@@ -65,8 +65,11 @@ class Explainer {
 
   std::string run() && {
     text_ += "Arrays\n";
+    std::set<std::string> seen;  // Each version of a statement declares its own arrays.
     for_each_statement(program_, [&](const Statement& statement) {
+      const std::size_t before = text_.size();
       if (const auto* declare = statement.as<Declare>()) describe(program_.arrays[declare->array]);
+      if (!seen.insert(text_.substr(before)).second) text_.resize(before);
     });
     for (ProcedureId id : program_.procedures.ids()) {
       text_ += id == kMain ? "\nSteps\n"
@@ -214,7 +217,9 @@ class Explainer {
           static const char* const kQuestions[] = {"if", "if its operands are stored sparsely",
                                                    "if an input is sparse"};
           nested(statement.span, kQuestions[int(s.asks)], s.then);
-          nested(statement.span, "else", s.otherwise);
+          static const char* const kElse[] = {"else", "else, visiting the zeros too",
+                                              "else, the same program for dense inputs"};
+          nested(statement.span, kElse[int(s.asks)], s.otherwise);
         },
         [&](const Repeat& s) {
           const TripCost cost = cost_of(s);

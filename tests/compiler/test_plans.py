@@ -90,6 +90,11 @@ fn peak(x: [Grid] f64) -> f64 = max(abs(x))
     assert "squares" not in explained(tessel, program)
 
 
+def test_an_array_is_listed_once_although_the_program_has_two_versions(tessel):
+    text = tessel("explain", ROOT / "examples/sparse_inversion.tsl").stdout
+    assert "the same program for dense inputs" in text and text.count(" ahead: f64") == 1
+
+
 def test_a_round_says_what_ended_it(tessel):
     text = explained(tessel, in_loop("let s = sum(a)\ntotal += sum(a - s)") + 'print "{total}"')
     assert "the reduction at line 9 waits for the result of line 8" in text

@@ -38,6 +38,10 @@ def test_a_mistake_in_the_options_is_explained(tessel, options, complaint):
     assert not tessel.processes()
 
 
+def test_a_program_without_a_command_is_told_to_run(tessel):
+    assert "tessel run solver.tsl" in tessel("solver.tsl", status=1).stderr
+
+
 def test_one_machine_says_that_nothing_is_saved(tessel, persistent):
     result = tessel(*persistent.command("-n", 2, "--checkpoint", "on", pause=0))
     assert "nothing is saved" in result.stderr

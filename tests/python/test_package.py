@@ -85,3 +85,10 @@ def test_the_cell_magic_in_ipython(tessel):
                               env={"PYTHONPATH": str(ROOT / "python"), "IPYTHONDIR": str(tessel.directory)}).wait()
     assert "deepest 3\nheights [10.  9.  8.  7.]\n" in done.stdout
     assert "3 | let b = c" in done.stdout and "Traceback" not in done.stdout
+
+
+def test_a_wrong_name_of_an_output_or_of_the_process_count_is_explained():
+    with pytest.raises(KeyError, match="no output `A`; it has B"):
+        package.run(SCALE, {"A": [[1.0]]})["A"]
+    with pytest.raises(TypeError, match="processes"):
+        package.run(SCALE, {"A": [[1.0]]}, n=2)
