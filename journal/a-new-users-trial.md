@@ -1,0 +1,56 @@
+# A new user's trial
+
+Those who build a language cannot trip over it. So someone who knew NumPy and seismology, but had not seen Tessel, wrote two
+solvers from the README and `docs/` alone, and made a beginner's mistakes on purpose. Only then was the source opened.
+The solvers are now [`examples/eikonal.tsl`](../examples/eikonal.tsl) and
+[`examples/sparse_inversion.tsl`](../examples/sparse_inversion.tsl), which `tests/examples` checks against NumPy.
+
+## What went well
+
+- Both programs passed `tessel check` as first written. On 3 processes, the travel times on a 400 x 600 grid equalled NumPy's
+  exactly, and the model from a matrix with 3 million nonzeros agreed with SciPy's to 7e-15.
+- `check --laws` found a real mistake: a "largest change, and where" that was declared commutative but did not break ties.
+- With the coordinator's machine killed at iteration 245 of 623, the job resumed from 245, and every output had the same bytes.
+- Messages about files, shapes and parameters said what to do, with the exceptions below.
+
+The machine was very busy throughout (a load of over 100 on 32 cores), so no times are quoted.
+
+## The worst stumble: dividing a sparse matrix
+
+The natural way to normalise rows is `A = G / w[i]`. It made a 100,000 x 40,000 matrix dense, which is 32 GB, and so did
+`G / norm(G)` and `sum[j](G[i, j] * x[j] / w[i])`. The manual did say so, and the reason was sound: `0 / 0` is NaN, and a sparse
+array must mean what its dense declaration says. There were three ways out:
+
+| Option | |
+|---|---|
+| Keep it, and warn | Every user would meet the warning, and then write `* (1 / w[i])`, which rounds differently |
+| Let a sparse zero divided by anything be zero | A second departure from IEEE, and it hides the NaNs that reveal an empty row |
+| **Look at the divisors first** | Exact. Costs a pass over the vector and one round, and only when the matrix is stored sparsely |
+
+Only the last was built (`lower/divisors.h`). A pattern carries its divisors, and the statement lists nonzeros only if none of them
+is zero or NaN; otherwise it runs densely as before. A divisor under `if w[i] > 0` is tested only where that holds. All three
+statements above now run within a limit of 6 GB a process, where before each ran out of memory. Twenty kinds of statement with
+quotients, with and without zeros and NaNs among the divisors and the word `sparse`, agreed with the interpreter.
+
+## The other stumbles
+
+The first three gave a wrong answer in silence, which is why two of them became errors.
+
+| Stumble | Outcome |
+|---|---|
+| `n // 2` is `n` and a comment | Fixed: an error, if a name or `)` is followed closely by `//` and a bare whole number, outside a `print`. `n // k` still gets through, since it looks like any one-word comment |
+| `var z: [10] f64` is one element, at index 10 | Fixed: an error that suggests `[0..n]` |
+| `x = y` and `dot(x, y)` ignore the end of a longer `y` | Not changed, since reading part of a larger array is what regions are for. [Coming from NumPy](../docs/coming-from.md) now warns of it |
+| `A @ x`, `y[y < 0] = 0`, `y.sum()`, `axis = 0`, `A[1][2]` and an unnamed index `j` got advice about something else, such as "a product needs `*`" | Fixed: each shows the Tessel form |
+| `median` suggested `mean` | Fixed. There is still no median or sort |
+| `where(...)`, `a if c else b`, `c ? a : b`, `elif`, `def`, `f"..."`, `zeros`, `range`, `maximum` and `std` got no advice | Fixed |
+| `explain` listed most arrays two or three times, and then the whole program again under a bare `else` | Fixed: each array once, and each `else` says what it is. It is still long for sparse inputs |
+| `tessel solver.tsl` said only that the argument was not expected | Fixed |
+| In Python, `n=2` complained of `--n`, and a wrong output's name was a bare `KeyError` | Fixed |
+| A sum of products with a quotient in it lists nonzeros, and misses the fast product kernel | Not fixed; the manual says to multiply by a reciprocal there |
+| Under `ulimit -v`, running out of memory names no array or line. The check that does knows only the machine's and the control group's limits | Not fixed |
+| "expected the shape (20,), but found (50,)" blames `d`, when it was the matrix that gave the region its size that was transposed | Not fixed |
+| A column of shape `(n, 1)` is refused as a vector, and station names must be turned into numbers | Not changed: the messages are clear |
+| `print y` cannot show even a short distributed array | Not changed: `write` it |
+| An error in a statement on one element, `T[500, 20] = 0`, ends with a meaningless "at index 0" | Not fixed |
+| `-np 2`, from `mpirun`, says "Value p not in range" | Not fixed |
