@@ -74,6 +74,7 @@ class Coordinator {
   void gather();
   void invite(const Peer& peer);
   void try_to_begin();
+  bool is_new() const { return appointed_ && !known_ && audience_.saved() == 0; }
   bool pardon();
   std::int64_t patience_before_pause() const;
   void tick_gathering();

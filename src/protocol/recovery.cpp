@@ -26,7 +26,8 @@ void Coordinator::try_to_begin() {
   if (conductor_ || ending_ || !hold_.empty()) return;
   std::int64_t quiet = now_ - last_arrival_;
   bool complete = std::ssize(followers_) >= expected_;
-  if (!complete && quiet < (appointed_ ? ticks::first_arrivals : ticks::latecomers)) return;
+  int patience = is_new() ? ticks::first_arrivals : appointed_ ? ticks::returns : ticks::latecomers;
+  if (!complete && quiet < patience) return;
   if (unanswered_ > 0 && std::min(quiet, now_ - gathering_since_) < ticks::silence) return;
 
   std::vector<Candidate> candidates;
@@ -79,8 +80,7 @@ bool Coordinator::pardon() {
 
 std::int64_t Coordinator::patience_before_pause() const {
   bool more_may_come = !has_worked_ && std::ssize(followers_) < expected_;
-  bool is_new = appointed_ && !known_ && audience_.saved() == 0;
-  if (more_may_come && is_new) return ticks::before_first_pause(job_.pause_limit_s);
+  if (more_may_come && is_new()) return ticks::before_first_pause(job_.pause_limit_s);
   return more_may_come || shortage_.minority ? ticks::before_unsure_pause : ticks::before_pause;
 }
 

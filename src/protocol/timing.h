@@ -19,9 +19,9 @@ inline constexpr int silence = 50;     // A peer not heard for this long is give
 inline constexpr int call = 5;         // Between attempts to find other nodes.
 inline constexpr int ballot = 15;      // For etcd to answer, and for the winner to call.
 inline constexpr int latecomers = 10;  // For machines that would be welcome but are not needed.
-inline constexpr int first_arrivals =
-    30;                                  // The same, when all the machines have just been started.
-inline constexpr int before_pause = 20;  // A shortage that lasts this long is called a pause.
+inline constexpr int returns = 30;     // The same, when all the machines have just been restarted.
+inline constexpr int first_arrivals = 150;  // For a new job's spares, which vote only if they come.
+inline constexpr int before_pause = 20;     // A shortage that lasts this long is called a pause.
 inline constexpr int before_unsure_pause =
     90;                                   // The same, if machines may be starting or electing.
 inline constexpr int retry = 40;          // Before a machine that failed is tried again.
