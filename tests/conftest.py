@@ -4,6 +4,7 @@ TESSEL names the program to test, by default build/bin/tessel.
 """
 
 import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -23,6 +24,8 @@ def environment():
     """Kernels are cached for the next test run too. Tests run side by side, so none pins cores."""
     os.environ.setdefault("TESSEL_CACHE", str(ROOT / "build" / "test-cache"))
     os.environ.setdefault("TESSEL_PIN", "0")
+    # A shell starts background commands deaf to Ctrl-C, and their children would inherit that.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     for name in [name for name in os.environ if name.startswith("SLURM_")]:
         del os.environ[name]
 

@@ -57,12 +57,13 @@ class Keeper {
  private:
   void start() {
     const Machines& machines = request_.machines;
-    attached_ = live_status(record_).has_value();
+    const auto live = live_status(record_);
+    attached_ = live.has_value();
     reception_.emplace(request_);
     client_.emplace(loop_, client_options(), submission_of(request_, reception_->submitter()),
                     handlers());
     if (attached_) {
-      notice("attached to the running job");
+      if (!live->machines.empty()) notice("attached to the running job");
       ask_revival();
     } else if (machines.launcher == Launcher::user) {
       notice(fmt::format("waiting for {} machines; on each, run: {}",

@@ -186,3 +186,12 @@ def test_a_running_job_is_not_resized(tessel, persistent):
     run = persistent.start(*TWO)
     assert "tessel stop" in tessel(*persistent.command(*TWO, "-n", 3, "--allow-resize"), status=75).stderr
     persistent.check(run.wait())
+
+
+def test_nodes_that_wait_for_a_stopped_job_do_not_make_it_a_running_one(tessel, persistent):
+    INTERRUPTIONS["stop"](tessel, persistent.start(*TWO))
+    for name in "machine0", "machine1":
+        tessel.start("node", "--join", "job", "--name", name, "--scratch", "job/scratch/%n", "--simulated", "--interface", "lo")
+    wait_until(lambda: tessel.status("job")["state"] != "stopped", "the nodes")
+    persistent.check(tessel(*persistent.command("-n", 3, "--allow-resize", "--machines", 2, "--interface", "lo")))
+    assert events_in(persistent.events, "resumed")[-1]["processes"] == 3
