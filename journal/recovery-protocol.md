@@ -53,3 +53,16 @@ Four further classes of alarm were mistakes of the simulator itself. One was a l
 with a client that has heard of no save, start it from the beginning.
 
 Planted bugs are real edits to the protocol's source, compiled by the test, so that the product has no switches for them.
+
+## Where it stands
+The first million schedules gave 15 alarms and the second 3. The million of commit 62cdbc9 gave none: 3,485 simulated hours and 1,013,083 failures, with 999,508 jobs finished and the rest,
+which had lost disks faster than they were replaced, paused with a reason. The parsers of messages, deliveries and manifests took 1.9 million fuzzed inputs under ASan and UBSan.
+
+Real processes found what the simulator's start-up never does: at a load of 1,100 on 32 cores nodes took over 9 s to start, and at a few hundred a spare missed the first epoch.
+So a new job now waits 15 s for its spares, and 60 s before it calls the wait a pause.
+
+Open:
+- The simulator's referee excuses forgetting an unannounced save after any even split, so it sees a missing majority rule in only about one schedule in 3,000.
+- It does not model the archive or `--accept-older`; only real-process tests hold those.
+- If only the workers' own network is cut between two machines, neither is blamed, so the job retries and pauses although a spare might help.
+- Any failure restarts all workers, even the loss of a spare.
