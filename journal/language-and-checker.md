@@ -65,3 +65,13 @@ vectorised sweep. That is an open miss.
 `tests/fuzz/check_fuzz.cpp` does more than look for crashes: every program that the checker accepts is held to the tree's contract
 (scopes, types, purity, who binds which index). Changing bytes mostly makes syntax errors, so its mutator also copies operands and lines.
 Nesting, the checker's recursion and its total work are all bounded, since a few lines can ask for an exponential tree.
+
+It ran for 2.6 CPU-hours under ASan and UBSan, about 650,000 inputs, and never found a tree that broke the contract. It found two faults,
+both in declarations that use themselves, and both are now unit tests:
+
+- `fn f(y: [f(4)] f64)` overflowed the sanitiser's stack before reaching the depth limit, since a call costs far more stack than other
+  expressions. A call now counts as several levels.
+- A reduction used twice in its own steps took exponential time, until the limit on work stopped it (1.8 s; over 25 s when sanitised).
+  Checking now ends at the first `too-complex` (0.04 s).
+
+The last 44 CPU-minutes came after both fixes, and were clean. That is short of an unbroken CPU-hour.
