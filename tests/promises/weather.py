@@ -193,7 +193,7 @@ class Weather:
 
     def dusk(self):
         world, random = self.world, self.random
-        if not self._await_iteration(world.program.iterations - 70):
+        if not self._await_iteration(world.program.iterations - 100):
             return
         victims = random.choice([world.machines, world.machines, [world.client]])
         first = random.choice(["output", "rename", "renamed", "full", "gust"])
