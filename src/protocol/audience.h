@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 
@@ -33,8 +34,9 @@ class Audience {
   /// The latest iteration that any client has been told is saved, or will be.
   std::int64_t saved() const { return saved_.iteration; }
   const Witness& witnessed() const { return saved_; }
-  /// The user has allowed the job to go back to this iteration.
-  void rewind(std::int64_t iteration) { saved_.iteration = iteration; }
+  /// The user has allowed the job to start from this iteration. If that is later than the last
+  /// save, it was found on some disk, and is not saved yet.
+  void rewind(std::int64_t iteration) { saved_.iteration = std::min(saved_.iteration, iteration); }
   std::int64_t logged_lines() const { return logged_; }
 
  private:

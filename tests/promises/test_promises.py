@@ -73,6 +73,7 @@ def test_without_checkpoints_a_lost_machine_leaves_no_partial_file(trial):
 class DamagedCopies(Weather):
     def ruin(self):
         self._await_iteration(100)
+        self._before_the_crash()
         cure = self.faults.hold_down(self.world.client, *self.world.machines)
         for machine in self.world.machines:
             for path in machine.disk.scratch.glob("*/*.copy"):
@@ -82,9 +83,23 @@ class DamagedCopies(Weather):
         cure()
         self._give_up_if_stuck()
 
+    def _before_the_crash(self):
+        pass
+
 
 def test_a_failure_is_never_placed_before_the_last_save(trial):
     assert "failed" in trial(14, script=DamagedCopies, weather="ruin", program="ordered")["events"]
+
+
+class DamagedCopiesOfAnUnfinishedSave(DamagedCopies):
+    def _before_the_crash(self):
+        slow = next(one for one in self.world.machines if one.disk.histories[-1].verify(time.time())["checkpoints"])
+        self.faults.ambush_at("sync", [slow], seconds=60, number=signal.SIGSTOP)
+        self._linger(1)
+
+
+def test_an_older_start_announces_no_save_that_never_was(trial):
+    assert trial(17, script=DamagedCopiesOfAnUnfinishedSave, weather="ruin", program="ordered")["went_back"]
 
 
 class KilledReceiver(Weather):

@@ -195,7 +195,8 @@ class Weather:
         world, random = self.world, self.random
         if not self._await_iteration(world.program.iterations - 100):
             return
-        victims = random.choice([world.machines, world.machines, [world.client]])
+        writers = [world.client] if world.setup.streamed else world.machines
+        victims = random.choice([world.machines, world.machines, writers])
         first = random.choice(["output", "rename", "renamed", "full", "gust"])
         if first == "full":
             self._with_cure(self.faults.full_output())
