@@ -50,14 +50,17 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, const std::vector<int
     auto seated = [&](auto store) { return std::ranges::count(councils.back(), store) > 0; };
     if (2 * std::ranges::count_if(council, seated) == std::ssize(council)) forgetful_ = true;
   }
-  // So it is if no machine that has heard of the job is there.
+  // So it is if strangers start the job afresh, and no machine that saw a save is among them.
   if (first_council_.empty()) first_council_ = councils.back();
   if (councils.size() == 1 && adopt.record.checkpoint.iteration == 0) {
     auto knows = [&](auto store) { return std::ranges::count(first_council_, store) > 0; };
-    forgetful_ |= !std::ranges::all_of(councils.back(), knows);
+    auto saw_a_save = [&](auto store) { return saw_a_save_.contains(store); };
+    forgetful_ |= !std::ranges::all_of(councils.back(), knows) &&
+                  std::ranges::none_of(councils.back(), saw_a_save);
   }
   epochs_.try_emplace(adopt.roster.epoch,
                       EpochFacts{.hosts = {host_of_seat.begin(), host_of_seat.end()},
+                                 .council = councils.back(),
                                  .origin = adopt.record.checkpoint.iteration});
 }
 
@@ -97,6 +100,7 @@ void Referee::called_saved(const CheckpointId& checkpoint) {
             checkpoint.epoch.number, checkpoint.iteration, later->second.origin);
   }
   epoch.saved = checkpoint.iteration;
+  saw_a_save_.insert(epoch.council.begin(), epoch.council.end());
   if (checkpoint.iteration > latest_saved_.iteration) latest_saved_ = checkpoint;
   saving_epoch_ = std::max(saving_epoch_, checkpoint.epoch);
 }

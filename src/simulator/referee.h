@@ -58,6 +58,7 @@ class Referee {
  private:
   struct EpochFacts {
     std::set<int> hosts;
+    std::vector<checkpoint::StoreId> council;
     std::int64_t saved = -1, origin = 0;
   };
   void require_two_copies(const CheckpointId& checkpoint, const char* deed) const;
@@ -71,6 +72,7 @@ class Referee {
   std::map<CheckpointId, std::vector<std::set<int>>> holders_;  // By tile.
   std::map<CheckpointId, std::set<int>> recorders_;
   std::vector<checkpoint::StoreId> first_council_;
+  std::set<checkpoint::StoreId> saw_a_save_;
   CheckpointId latest_saved_;
   Epoch saving_epoch_;
   std::int64_t told_saved_ = 0;
