@@ -71,7 +71,7 @@ bool may_read_border(const Builder& builder, const Match& match, const Space& sp
 }
 
 /// Emits the product, and returns an array that holds its result.
-ArrayId emit_product(Builder& builder, const Match& match, const Site& summed, Expr vector,
+ArrayId emit_product(Builder& builder, const Match& match, const Space& summed, Expr vector,
                      Span span) {
   const Array matrix = builder.program.arrays[match.matrix];
   std::vector<std::pair<Region, int>> dimensions;
@@ -91,7 +91,7 @@ ArrayId emit_product(Builder& builder, const Match& match, const Site& summed, E
                          {},
                          id});
   builder.program.products.add({{match.matrix, match.transposed, {}, span}, result});
-  builder.emit_sweep(summed.space, {Feed{id, select(summed.guard, vector, zero(vector.type))}});
+  builder.emit_sweep(summed, {Feed{id, std::move(vector)}});
   builder.emit(Multiply{id});
   return builder.materialise(name, side, builder.at_index(result, side));
 }
@@ -106,7 +106,8 @@ std::optional<Expr> lower_product(Builder& builder, const Expr& expr, const Site
     return std::nullopt;
   const Space summed = lower_space(builder, reduce.domain);
   auto uses_outer = [&](const Expr& e) { return uses(e, site.space.indices); };
-  if (std::ranges::any_of(reduce.domain.mask, uses_outer)) return std::nullopt;
+  // A mask would become zeros in the vector, which do not keep out a NaN that the matrix stores.
+  if (!reduce.domain.mask.empty()) return std::nullopt;
 
   std::vector<Expr> factors, inside, outside;
   collect_factors(reduce.inputs[0], factors);
@@ -118,14 +119,9 @@ std::optional<Expr> lower_product(Builder& builder, const Expr& expr, const Site
     (varies ? inside : outside).push_back(factor);
   }
   if (!match || may_read_border(builder, *match, site.space)) return std::nullopt;
-  // A mask becomes zeros in the vector, which would not keep out the NaNs of a table with gaps.
-  if (!reduce.domain.mask.empty() &&
-      builder.program.arrays[match->matrix].info.storage != Storage::sparse)
-    return std::nullopt;
 
-  const Site feeding = masked(builder, {summed}, reduce.domain);
-  Expr vector = lower_value(builder, product_of(inside, expr.type), feeding);
-  const ArrayId result = emit_product(builder, *match, feeding, std::move(vector), expr.span);
+  Expr vector = lower_value(builder, product_of(inside, expr.type), {summed});
+  const ArrayId result = emit_product(builder, *match, summed, std::move(vector), expr.span);
   outside.push_back(element(builder.program, result, match->result_subscripts, expr.span));
   return lower_value(builder, product_of(outside, expr.type), site);
 }
