@@ -69,16 +69,15 @@ Expr has_indices(const Builder& builder, const Region& region) {
 }
 
 /// An affine read fetches the box around its indices, which for `table[i * k]` with a border can be
-/// far larger than the table. Going round and round is what `wrap` is for, so it is trusted least.
+/// far larger than the table. A stride that is known only at run time may be any size.
 bool may_stride_far_outside(const Builder& builder, const Expr& element, const Site& site) {
   constexpr std::int64_t kLongestStride = 16;
-  const auto border = constant_of(builder.program.arrays[array_of(element)].border);
-  if (border == int(Border::none)) return false;
+  if (constant_of(builder.program.arrays[array_of(element)].border) == int(Border::none))
+    return false;
   for (const Expr& subscript : element.operands)
     if (const auto affine = affine_in(subscript, site.space.indices))
       for (const Term& factor : affine->factors)
-        if (factor.rest ? border == int(Border::wrap)
-                        : factor.constant < -kLongestStride || factor.constant > kLongestStride)
+        if (factor.rest || factor.constant < -kLongestStride || factor.constant > kLongestStride)
           return true;
   return false;
 }
