@@ -41,7 +41,11 @@ in a loop. `tests/random/solvers.py` makes only such programs, and is now a quar
 
 Reading the compiler and writing programs against it found what neither generator makes: endless
 recursion in a function of scalars (a crash), `table[i * huge]` under a border (a hang), and NaNs in
-masked-out columns reaching a sum of products. Each is now in `tests/language`.
+masked-out columns reaching a sum of products. The first mends of the last two were too narrow: they
+missed strides known only at run time, and matrices annotated `sparse`. Such reads are now gathered
+and such sums are queries; both are slower, by how much we did not measure. Reading also found that a
+product's layout could be forgotten between its feed and its result, if no array held it, which
+stopped the job. Each is now in `tests/language`.
 
 **Still open.** A region borrows its cuts from a similar region that an array has already used
 (`arrays::Registry`). Fusion may change which was used first, and then a float reduction rounds

@@ -52,7 +52,11 @@ SharedLayout Registry::layout_of(const Region& region, bool prefer_order) {
 
 SharedLayout Registry::offer(Layout layout) {
   TESSEL_CHECK(layout.tiles() == tiles_, "a layout has the wrong number of tiles");
-  if (SharedLayout known = find(layout.region())) return known;
+  for (Entry& entry : entries_) {
+    if (entry.layout->region() != layout.region()) continue;
+    if (!entry.kept) entry.kept = true, ++version_;
+    return entry.layout;
+  }
   return add(
       {.layout = std::make_shared<Layout>(std::move(layout)), .is_model = true, .kept = true});
 }

@@ -28,7 +28,8 @@ class Registry {
   SharedLayout find(const Region& region) const;
   /// Makes one if there is none.
   SharedLayout layout_of(const Region& region, bool prefer_order = false);
-  /// Gives its region this layout for good, unless it has one. Returns the region's layout.
+  /// Gives its region this layout, unless it has one. Returns the region's layout, now kept for
+  /// good.
   SharedLayout offer(Layout layout);
 
   /// A layout is remembered for as long as it is held. The oldest of the others are forgotten.
