@@ -1,0 +1,85 @@
+# Checking the promises from outside
+
+**The problem.** The fault tests and the simulator were written with the protocol, and share its blind spots. So someone who
+wrote none of Tessel listed what the documents claim, and built [a harness](../tests/promises/README.md) that knows only the public
+commands. Its checks came from the documents. The code was read later, only to aim faults and to explain findings.
+
+## The result
+
+On commit `4496a9d`, which has the last fix: seeds 0 to 419, 32 at a time, on one 32-core host that other work kept at a load of 130 to 290.
+
+| | |
+|---|---|
+| Runs | 420, of which **402 were struck** before they finished |
+| Weather | 123 storm, 113 calm, 82 dusk, 31 bare, 27 ruin, 23 hail, 21 dawn |
+| Programs | 9, with 42 to 51 runs each; 2 to 6 processes on 2 to 6 machines |
+| Faults | 1,498 of 28 kinds: among them 284 killed workers, 225 spoiled disks, 183 cut or lossy links, 109 power cuts |
+| Events | 5,699 `saved`, 964 `resumed`, 89 `paused` |
+| Disks verified | at 7,701 events, every `saved` among them |
+| Most iterations lost | 50, leaving out runs without checkpoints and those told `--accept-older` |
+| **Findings** | **None** |
+
+Six runs had 1,000 processes on 22 machines, with two faults each, and no finding. Three were on `682609b`, just before the last
+fix, and three on earlier commits; **none was on `4496a9d`**. They are short (210 iterations), and lost 6 iterations at most.
+
+Earlier campaigns made 1,676 small runs. In none did an output file have a wrong byte, or a printed line go missing or come twice.
+This harness has not been run on separate machines.
+
+## What was found
+
+Each has a test in `tests/promises/test_promises.py` that failed before the fix, except 7.
+
+| | Finding | Seeds | Now |
+|---|---|---|---|
+| 1 | The job paused for 2 s, blaming a disk that had been mended | 8, 43 | Fixed in `8ffc916` |
+| 2 | A finished job that had read its own files failed with status 1 whenever its command was run again, which is what a detached user does | 1000, 360 | Fixed in `62cdbc9`. The first fix, `f659314`, silently ran the job from the start and changed its keys; the harness rejected it |
+| 3 | Without checkpoints, a lost machine left a partial output file | 1015 | Fixed in `f659314` |
+| 4 | `failed` gave an iteration before the last save | 312, 376 | Fixed in `f659314` |
+| 5 | A submitter killed while it received an output left a hidden file for ever | 1112, 518 | Fixed in `62cdbc9` |
+| 6 | `--accept-older` chose a checkpoint whose files' old versions were gone, and then always failed | 588 | Fixed in `2f9abcf` |
+| 7 | A node that started just as the job's keys were replaced served the new job from the old job's store | 713, 782 | Not fixed as such. Keys are now replaced only after a job without checkpoints, so there is no store to mistake |
+| 8 | **A false `saved`**: with `--accept-older`, a checkpoint that was only being tried, and was on one machine, was announced | 265 | Fixed in `4496a9d` |
+
+Also, at a load of 1,100 a slow start was called a pause (seed 890); a new job now waits a minute. The harness grew meanwhile, so
+these seeds may no longer give the same faults.
+
+Seven of the eight lie at the edges: the end of a job, a second command, `--accept-older`, no checkpoints. Finding 8 broke promise 3,
+and took about 1,500 runs to appear, in what was meant to be the last campaign. So 420 clean runs do not show that none is left.
+
+## How to verify a save
+
+Running `tessel verify` on the live disks at each `saved` comes too late, since the second copy may arrive meanwhile; it sees the page
+cache; and it must freeze the job. Instead a preloaded library keeps each file as it was at each sync, and `verify` is run afterwards
+on the disk that a power cut at the event's time would have left. The same record gives torn power cuts and old disks.
+
+To see that the checks can fail, four bugs were planted, with 20 runs each:
+
+| Planted | Runs in which the right check failed |
+|---|---|
+| Copies are never synced | 20 |
+| Announcing after one copy | 9 |
+| Workers may go 51 iterations past a save | 3 |
+| The log is not cut back to its synced length | 1 |
+
+## Where the harness was wrong
+
+These raised false alarms, and were changed. The last two accept what was refused before.
+- It told new copies from old by the epoch's number. But a `saved` can be heard late, and two epochs can share a number. It now asks for new files.
+- It started nodes with the keys of a job that had ended without checkpoints, waited for saves from a job that had finished while
+  detached, and counted "Input/output error" as a program's error.
+- It took a spare to be at hand 0.2 s after its link was mended (seed 1034: a pause of 1.6 s). It now waits until `status` lists
+  the machine, and fails if it never does.
+- When every machine is dead, a second command takes the job over, and the first ends with status 75 and says so. That is now accepted,
+  with that message only. The documents do not mention it.
+
+## Fault tests that their authors changed
+
+| Commit | Change | As strict? |
+|---|---|---|
+| `51d3d31`, `3c1151e` | Namespaces mount `/sys`, and use another subnet | Yes: no check changed |
+| `25f40b6` | A trap aims at the next epoch, not at epoch 2; nodes are waited for before they are counted | Yes |
+| `25f40b6` | A job is resized to 2 processes, not 1 | Yes: `-n 1` on two machines is refused by design, and the job still shrinks |
+| `98a83a7` | A planted bug follows the code that it is planted in | Yes: the same bug and complaint |
+| `f659314` | The planted bug "no majority" may draw either of two complaints, not just one | Less specific, but both say that a save was undone, and the bug must still be caught |
+| `62cdbc9` | Running a finished job again has more assertions | Stricter |
+| `82b67c5` | The simulator's referee excuses fewer fresh starts | Stricter |
