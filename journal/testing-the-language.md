@@ -53,6 +53,9 @@ differently with `--no-fusion`. It was seen once, in a mean over a 9 x 9 region 
 Reruns, other process counts and recoveries keep their bits. The cure is to fix layouts in source
 order, before any pass runs.
 
+Also open: a *region* with a huge stride, as in `sum[i in 0..9 * far by far](a[i])`, still fetches
+the whole box around its indices if `a` has a border, and the job stops for lack of memory.
+
 ## Interruptions
 `tests/random/test_recovery.py` puts the same programs in a long loop, kills a worker after a
 checkpoint, and compares with an undisturbed run. It tests the compiler's choice of what is live.
@@ -63,4 +66,8 @@ About 12,800 programs were run while the compiler and the generators were still 
 shapes; the goal was 20,000. After the last mend, 2,700 ran with no difference, the last 600 of them
 at d1c56b1. A program costs one or two core-seconds. With an axis of length
 zero, a run-time error that only the compiled program reports is accepted, as the manual allows.
+Another 3,100 (seeds from 500000) ran at 682609b, which makes about 15,900: still short of the goal.
+Seeds 500749 and 502621 were refused for an ambiguous index, which looks like the generator's fault.
+Seed 502572 differs, and is not mended: the compiled program misses a division by zero in a subscript
+of an empty array with a constant border, probably because an earlier subscript is already outside.
 `tests/random/compare.py FIRST END` runs more.
