@@ -60,10 +60,11 @@ for `skew` and `rays`.
 | 8 processes | 1.02 (0.98-1.06) | 1.11 (1.04-1.12) | 1.19 (1.19-1.20) | 0.85 (0.83-0.95) | 1.1: **missed** |
 | PETSc over the textbook form | 2.3 (1.7-3.2) | 1.2 (0.9-2.0) | 0.9 (0.6-1.9) | 1.7 (1.1-1.8) | 3: **missed** |
 
-The textbook form could not have met its target on this processor, where PETSc is much closer to the rival than on the Xeon of the design.
+Those fixed costs weigh most in the last row, whose runs took about a second; it should be measured again with longer runs on a quiet machine.
 
 At 1,000 processes on the one host, 200 iterations took Tessel 14 s on `latency` and 17 s on `skew`, of which 5.5 s and 9.9 s were solving.
 The rival had not finished when it was stopped at 85 s, so the whole-command ratio is below 0.2, and the ratio of solving times is unknown.
-Those two answers were not checked. Separate machines are in [separate-machines.md](separate-machines.md), and peak memory in the sparse entries.
+Those two answers were not checked. Separate machines are in [separate-machines.md](separate-machines.md). The fullest process peaked at 69 MB on `rays`
+against the rival's 72, and at 44 MB on `grid` against 46.
 
 Not measured: the slowest 1% of iterations with checkpoints on.
