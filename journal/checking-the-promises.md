@@ -83,3 +83,11 @@ These raised false alarms, and were changed. The last two accept what was refuse
 | `f659314` | The planted bug "no majority" may draw either of two complaints, not just one | Less specific, but both say that a save was undone, and the bug must still be caught |
 | `62cdbc9` | Running a finished job again has more assertions | Stricter |
 | `82b67c5` | The simulator's referee excuses fewer fresh starts | Stricter |
+
+## A further campaign, on 8dca4b7
+Seeds 5000 to 5299: 300 runs, 285 of them faulted, with 1,046 faults and the disks verified at 5,591 events. No output byte or line was
+wrong, and at most 50 iterations were lost. Two runs had findings. Both are **open**, and neither is a test yet:
+- Seed 5035: a machine was frozen and woken while an output was being written. The job finished with the right files, but a hidden
+  `.latest.npy.partial-*` stayed beside them, although that output was written again later.
+- Seed 5053: a second command died of SIGINT without a word, where Ctrl-C should end it with a message and a status. The signal probably
+  came before its handler was set.
