@@ -60,6 +60,9 @@ It gave 1.36, 1.13 and 1.52 s; without checkpoints, 0.88, 0.71 and 0.88 s. The s
 |---|---|---|---|
 | 0.47 s | 0.41 s | 0.46 s | 5.33 s, of which 5 are the timeout |
 
+At 8dca4b7 on a quiet Xeon, three runs each: a killed worker 0.57 s (0.57-0.58), a killed machine 0.60 s (0.58-0.60), a frozen worker
+5.5 s (5.3-5.6), and a machine cut off in its network namespace 5.3 s (5.3-7.3).
+
 ## Not done
 The state of `grid` is three vectors, and none can be recomputed to the same bits, so nothing was found to leave out. Taking the copy inside a sweep that already has the data would save half of the
 staging's traffic, but staging is only 20 ms of a save.
