@@ -1,6 +1,7 @@
 #include "transport/endpoint.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <chrono>
@@ -33,18 +34,23 @@ void relax() {
 
 double seconds(Clock::duration time) { return std::chrono::duration<double>(time).count(); }
 
-/// Keeps Options::asleep true for as long as it lives.
-class SleepSign {
- public:
-  explicit SleepSign(std::atomic<std::uint32_t>* sign) : sign_(sign) { show(1); }
-  ~SleepSign() { show(0); }
+long involuntary_switches() {
+  rusage usage;
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nivcsw;
+}
 
- private:
-  void show(std::uint32_t value) {
-    if (sign_) *sign_ = value;
-  }
-  std::atomic<std::uint32_t>* sign_;
-};
+/// A yield is also long when a hypervisor takes the processor away. Sleeping would make that worse,
+/// so only those count in which this kernel ran another thread.
+void yield(Patience& patience) {
+  if (!patience.minds_strangers()) return void(sched_yield());
+  const long switches = involuntary_switches();
+  const Clock::time_point before = Clock::now();
+  sched_yield();
+  const Clock::time_point after = Clock::now();
+  if (patience.is_long(after - before) && involuntary_switches() != switches)
+    patience.note_absence(before, after);
+}
 
 }  // namespace
 
@@ -208,13 +214,11 @@ bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
         }
         now = Clock::now();
         break;
-      case Patience::Way::yield: {
-        const Clock::time_point before = Clock::now();
-        sched_yield();
-        parts_->patience.note_yield(before, now = Clock::now());
+      case Patience::Way::yield:
+        yield(parts_->patience);
         if (done()) return true;
+        now = Clock::now();
         break;
-      }
       case Patience::Way::sleep:
         return false;
     }
@@ -222,7 +226,6 @@ bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
 }
 
 void Endpoint::wait_asleep(Condition done, int rank, Clock::time_point start) {
-  const SleepSign sign(parts_->options.asleep);
   std::optional<Network>& network = parts_->network;
   Sleeper sleeper(parts_->commons, parts_->seat);
   const bool is_far = rank >= 0 && !is_near(rank);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -15,8 +14,6 @@ struct Options {
   int first_port = 0, last_port = 0;
   /// The same for all workers of an epoch. Messages that carry another are never delivered.
   std::uint64_t secret = 0;
-  /// If not null, it is 1 while a wait has gone on long enough to sleep, and otherwise 0.
-  std::atomic<std::uint32_t>* asleep = nullptr;
   /// Called about ten times a second during a long wait, with its length so far in seconds, and
   /// the rank that is waited for, or -1. It may throw to end the wait.
   std::function<void(double seconds, int rank)> while_waiting;

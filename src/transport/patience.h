@@ -9,49 +9,52 @@ using Clock = std::chrono::steady_clock;
 
 /// Decides how a worker waits: it spins, then yields, then sleeps.
 ///
-/// Yielding is best among our own workers, who soon yield back. But a stranger that computes keeps
-/// the core for a whole time slice, and a few strangers would then add milliseconds to every round,
-/// whereas a sleeper that is woken gets its core back at once. So after two long yields close
-/// together, a worker sleeps instead for a while, and for longer if the stranger is then still
-/// there.
+/// Sleep comes late. A virtual processor that halts may take milliseconds to get back from its
+/// host; the others then wait long enough to sleep too, and every round pays again.
+///
+/// But a stranger that computes keeps the core for a whole time slice after a yield, whereas a
+/// sleeper that is woken gets it back at once. So when yields have been giving away most of its
+/// time, a worker sleeps instead for a while, and for longer if the stranger is then still there.
 class Patience {
  public:
   enum class Way { spin, yield, sleep };
 
   /// `threads_per_core` is rounded up.
   explicit Patience(int threads_per_core)
-      : spins_(threads_per_core <= 1),
-        long_yield_(threads_per_core > kMostToTellStrangers
-                        ? Microseconds(std::chrono::hours(1))
-                        : kLongYield * (1 + threads_per_core) / 2) {}
+      : threads_per_core_(threads_per_core), long_yield_(kLongYield * (1 + threads_per_core) / 2) {}
 
   Way way(Clock::time_point start, Clock::time_point now) const {
-    if (spins_ && now - start < kSpin) return Way::spin;
-    return now - start < kYield && now >= wary_until_ ? Way::yield : Way::sleep;
+    const bool has_core = threads_per_core_ <= 1;
+    if (has_core && now - start < kSpin) return Way::spin;
+    const bool is_early = now - start < (has_core ? kYieldAlone : kYieldInCrowd);
+    return is_early && now >= wary_until_ ? Way::yield : Way::sleep;
   }
 
-  void note_yield(Clock::time_point before, Clock::time_point after) {
-    if (after - before < long_yield_) {
-      yielded_ += after - before;
-      return;
-    }
-    const bool again = yielded_ < long_yield_;
-    wariness_ = again ? std::clamp(4 * wariness_, kLeastWariness, kMostWariness) : Microseconds();
+  /// With more to a core, our own workers make yields long, and waking them all is slow.
+  bool minds_strangers() const { return threads_per_core_ <= 4; }
+  bool is_long(Clock::duration yield) const { return yield >= long_yield_; }
+
+  /// Says that a long yield let another thread have the core from `before` until `after`.
+  void note_absence(Clock::time_point before, Clock::time_point after) {
+    lost_ -= std::clamp<Clock::duration>(before - std::max(back_at_, wary_until_), {}, lost_);
+    if (lost_ == Clock::duration()) wariness_ = {};
+    lost_ = std::min<Clock::duration>(lost_ + (after - before), kMostLost);
+    back_at_ = after;
+    if (lost_ < kMostLost) return;
+    wariness_ = std::clamp(4 * wariness_, kLeastWariness, kMostWariness);
     wary_until_ = after + wariness_;
-    yielded_ = {};
   }
 
  private:
   using Microseconds = std::chrono::microseconds;
-  static constexpr Microseconds kSpin{30}, kYield{20'000}, kLongYield{1000};
+  static constexpr Microseconds kSpin{30}, kYieldAlone{200'000}, kYieldInCrowd{20'000};
+  static constexpr Microseconds kLongYield{1000}, kMostLost{16'000};
   static constexpr Microseconds kLeastWariness{30'000}, kMostWariness{2'000'000};
-  /// With more to a core, our own workers make yields long, and waking them all is slow.
-  static constexpr int kMostToTellStrangers = 4;
 
-  bool spins_;
+  int threads_per_core_;
   Microseconds long_yield_, wariness_{};
-  Clock::duration yielded_ = kYield;  // In short yields, since the last long one.
-  Clock::time_point wary_until_;
+  Clock::duration lost_{};  // To strangers, less the time that the worker has had between.
+  Clock::time_point back_at_, wary_until_;
 };
 
 }  // namespace tessel::transport

@@ -23,14 +23,23 @@ TEST(Patience, SeldomYieldsToAStrangerThatStaysButForgetsOneThatLeaves) {
   Clock::time_point now = kStart;
   for (; now < kStart + 10s; now += 200us) {
     if (patience.way(now - 100us, now) != Way::yield) continue;
-    patience.note_yield(now, now + 4ms);
-    ++slices_lost;
+    patience.note_absence(now, now + 4ms);
+    now += 4ms, ++slices_lost;
   }
-  EXPECT_LE(slices_lost, 10);
+  EXPECT_LE(slices_lost, 12);
 
-  for (now += 2s; now < kStart + 13s; now += 200us) patience.note_yield(now, now + 1us);
-  patience.note_yield(now, now + 4ms);
-  EXPECT_EQ(patience.way(now + 19ms, now + 20ms), Way::yield);
+  now += 3s;
+  patience.note_absence(now, now + 4ms);
+  EXPECT_EQ(patience.way(now + 4ms, now + 5ms), Way::yield);
+}
+
+TEST(Patience, StaysAwakeBesideAThreadThatSavesCheckpoints) {
+  Patience patience(1);
+  for (Clock::time_point now = kStart; now < kStart + 10s; now += 12ms) {
+    patience.note_absence(now, now + 2ms);
+    patience.note_absence(now + 2ms, now + 4ms);
+    ASSERT_EQ(patience.way(now + 4ms, now + 100ms), Way::yield);
+  }
 }
 
 }  // namespace
