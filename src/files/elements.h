@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fields.h"
 #include "types/type.h"
 
 namespace tessel::files {
@@ -24,6 +25,7 @@ struct Number {
   int bytes = 8;
   bool big_endian = false;
   bool operator==(const Number&) const = default;
+  TESSEL_FIELDS(kind, bytes, big_endian)
 };
 
 /// NumPy's name for it, such as `float32`.
@@ -35,9 +37,11 @@ struct Element {
     Number number;
     std::size_t offset = 0;
     std::string name;  // Such as `place.x` or `weights[2]`. Empty if the element is one number.
+    TESSEL_FIELDS(number, offset, name)
   };
   std::vector<Field> fields;
   std::size_t bytes = 0;
+  TESSEL_FIELDS(fields, bytes)
 
   static Element of(Number number) { return {{{number}}, std::size_t(number.bytes)}; }
   bool is_record() const { return fields.size() != 1 || !fields[0].name.empty(); }

@@ -17,11 +17,12 @@ namespace tessel::files {
   X(H5Pcreate) X(H5Pset_file_locking) X(H5Pset_cache) X(H5Pset_alloc_time) X(H5Pset_fill_time)     \
   X(H5Pset_obj_track_times) X(H5Pset_create_intermediate_group) X(H5Lget_info)                      \
   X(H5Dopen2) X(H5Dcreate2) X(H5Dread) X(H5Dget_space) X(H5Dget_type) X(H5Dget_offset)             \
-  X(H5Oget_info2) X(H5Screate_simple) X(H5Sselect_hyperslab) X(H5Sget_simple_extent_dims)   \
+  X(H5Oget_info2) X(H5Screate_simple) X(H5Sselect_hyperslab) X(H5Sget_simple_extent_dims)          \
   X(H5Sget_simple_extent_type) X(H5Tget_native_type) X(H5Tget_class) X(H5Tget_size) X(H5Tget_sign) \
   X(H5Tget_super) X(H5Tget_nmembers) X(H5Tget_member_name) X(H5Tget_member_type)                   \
   X(H5Tget_member_offset) X(H5Tget_array_dims2) X(H5Tcreate) X(H5Tcopy) X(H5Tinsert) X(H5Tequal)   \
-  X(H5Tenum_create) X(H5Tenum_insert) X(H5Tarray_create2)
+  X(H5Tenum_create) X(H5Tenum_insert) X(H5Tarray_create2) X(H5Aexists_by_name) X(H5Aopen)          \
+  X(H5Aread) X(H5Aget_space) X(H5Aget_type) X(H5Sget_simple_extent_npoints)
 #define TESSEL_HDF5_CONSTANTS(X)                                                                   \
   X(H5P_CLS_FILE_ACCESS_ID_g) X(H5P_CLS_FILE_CREATE_ID_g) X(H5P_CLS_DATASET_CREATE_ID_g)           \
   X(H5P_CLS_LINK_CREATE_ID_g) X(H5T_STD_I8LE_g) X(H5T_STD_I32LE_g) X(H5T_STD_I64LE_g)              \
@@ -34,6 +35,8 @@ struct Hdf5Library {
   TESSEL_HDF5_CONSTANTS(TESSEL_DECLARE)
 #undef TESSEL_DECLARE
 };
+
+constexpr char kHdf5Name[] = "the HDF5 library";
 
 /// Throws a UserError if the library is not installed.
 const Hdf5Library& hdf5();

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "files/hdf5.h"
 #include "files/hdf5_library.h"
+#include "files/quarantine.h"
 
 namespace tessel::files {
 namespace {
@@ -128,12 +129,14 @@ std::int64_t start_hdf5(const std::string& draft, const Location& output, const 
                             : !output.name.empty()  ? output.name
                                                     : array.name;
   const std::int64_t bytes = volume(array.shape) * packed_bytes(element_of(array.element));
-  std::int64_t offset = 0;
-  {
+  hdf5();  // Loaded once, and not by each child.
+  Quarantine library(kHdf5Name, [&](std::string_view) {
     const Hdf5Id file = open_draft(draft, output.path);
-    offset = place_dataset(file, name.empty() ? "data" : name, array);
+    const auto offset = std::int64_t(place_dataset(file, name.empty() ? "data" : name, array));
     if (hdf5().H5Fflush(file, H5F_SCOPE_LOCAL) < 0) throw_errno("cannot write " + draft);
-  }
+    return std::to_string(offset);
+  });
+  const std::int64_t offset = std::stoll(std::string(library.ask("")));
   if (bytes == 0) return 0;
   fill_with_zeros(FileDescriptor::open(draft, O_WRONLY), offset, bytes);
   return offset;

@@ -99,6 +99,11 @@ Format format_of(const Location& location) {
                               location.path, known_endings()));
 }
 
+bool is_netcdf(const Location& location) {
+  const std::string lower = with_case(location.path, std::tolower);
+  return lower.ends_with(".nc") || lower.ends_with(".nc4");
+}
+
 std::string to_string(const Location& location) {
   return location.dataset.empty() ? location.path : location.path + ":" + location.dataset;
 }

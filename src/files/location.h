@@ -32,6 +32,9 @@ Location place_output(const std::string& name, const std::string& directory, con
 /// By the path's ending. Throws a UserError, listing the known endings, for any other.
 Format format_of(const Location& location);
 
+/// Whether the ending is NetCDF's, and not just HDF5's.
+bool is_netcdf(const Location& location);
+
 /// Whether the format lists nonzero entries, rather than every element.
 inline bool lists_entries(Format format) {
   return format == Format::npz || format == Format::matrix_market;

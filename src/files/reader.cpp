@@ -49,6 +49,12 @@ FileDescriptor open_input(const std::string& path) {
   return file;
 }
 
+bool is_netcdf_3(const FileDescriptor& file) {
+  std::string magic(std::min<std::int64_t>(file.size(), 3), ' ');
+  file.read_at(0, std::as_writable_bytes(std::span(magic)));
+  return magic == "CDF";
+}
+
 std::unique_ptr<Source> open_source(const Location& location, const Declared& array) {
   const Format format = format_of(location);
   if (!location.dataset.empty() && format != Format::npz && format != Format::hdf5)
@@ -62,7 +68,9 @@ std::unique_ptr<Source> open_source(const Location& location, const Declared& ar
     case Format::matrix_market:
       return open_matrix_market(contents_of(std::move(file)));
     case Format::hdf5:
-      return open_hdf5(location);
+      if (is_netcdf_3(file))
+        throw Malformed("expected NetCDF-4, but found NetCDF-3. `nccopy -k nc4` converts it");
+      return open_hdf5(location, array.element);
     case Format::segy:
       return open_segy(std::move(file), array.shape.size());
   }

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fields.h"
 #include "types/type.h"
 
 namespace tessel::files {
@@ -22,6 +23,9 @@ struct Declared {
   Type element;
   Shape shape;
   std::vector<int> factors;  // The ranks of its regions. Empty means one region.
+  /// For messages: none, or for each dimension a phrase such as "the length of `d`" if another file
+  /// gave it its size.
+  std::vector<std::string> size_origins;
 
   /// The array as a matrix. Rows are its first factor, or if it has only one, its first dimension;
   /// columns are all the other dimensions, in row-major order (1 if there are none).
@@ -33,6 +37,7 @@ struct Declared {
 /// The positions begin[d] <= i < begin[d] + count[d].
 struct Box {
   Shape begin, count;
+  TESSEL_FIELDS(begin, count)
 };
 
 /// Part `index` of `count` nearly equal parts.

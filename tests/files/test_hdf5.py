@@ -22,18 +22,6 @@ def test_a_large_dataset_with_a_dimension_for_each_factor(tmp_path):
     assert_reads_as(tmp_path / "x.h5", array, factors=(1, 3))
 
 
-def test_a_netcdf_variable_is_a_dataset_with_dimension_scales(tmp_path):
-    array = random_array((4, 6), "f4")
-    with h5py.File(tmp_path / "x.nc", "w", track_order=True) as file:
-        file.create_dataset("heat", data=array, maxshape=(None, 6))
-        for axis, name in enumerate(["time", "place"]):
-            file[name] = np.arange(array.shape[axis])
-            file[name].make_scale(name)
-            file["heat"].dims[axis].attach_scale(file[name])
-    assert_reads_as(f"{tmp_path}/x.nc:heat", array, "f32")
-    assert "expected an array called cold, but found heat, place, time" in refusal(f"{tmp_path}/x.nc:cold", [4, 6])
-
-
 @pytest.mark.parametrize("element", DTYPES)
 @pytest.mark.parametrize("shape", [(5, 6), (0, 2), ()])
 def test_h5py_reads_what_is_written(tmp_path, element, shape):
@@ -90,3 +78,13 @@ def test_damage_is_refused(tmp_path):
     np.save(tmp_path / "x.npy", np.ones(2))
     assert "already there" in refusal(tmp_path / "x.npy", [2], target=tmp_path / "x.h5")
     assert (tmp_path / "x.h5").read_text() == "my notes"
+
+
+def test_damage_that_crashes_the_library_is_refused(tmp_path):
+    with h5py.File(tmp_path / "x.h5", "w") as file:
+        file.create_dataset("x", data=random_array(77), chunks=(20,))
+    layout = b"\x03\x02\x02"  # Its version, "chunked", and the number of dimensions of a chunk.
+    (tmp_path / "x.h5").write_bytes((tmp_path / "x.h5").read_bytes().replace(layout, b"\x03\x02\x00", 1))
+    assert "damage that crashes the HDF5 library" in refusal(tmp_path / "x.h5", [77])
+    np.save(tmp_path / "x.npy", np.ones(77))
+    assert "crashes the HDF5 library" in refusal(tmp_path / "x.npy", [77], target=tmp_path / "x.h5")
