@@ -116,7 +116,8 @@ void scatter(Context& context, const Frame& frame, Expr target, const std::strin
   close_frame(context, all, context.arrays[array].region, span);
   if (value.type.is_number() == target.type.is_number())
     value = coerce(context, std::move(value), target.type, "this");
-  Expr total = fold_with_library(context, adds ? "sum" : "product", frame, std::move(value), span);
+  Expr total =
+      fold_with_library(context, adds ? "sum" : "product", frame, list(std::move(value)), span);
   make_keyed(context, total, std::move(target.operands), all);
   Expr element = element_at(context, array, read_variables(context, all.indices), span);
   Expr updated = coerce(context, apply_binary(context, operation, element, std::move(total), span),

@@ -87,6 +87,7 @@ Mark::Mark(const Context& context)
       externs(context.program.externs.size()) {}
 
 void Mark::roll_back(Context& context) const {
+  std::erase_if(context.size_uses, [&](const auto& use) { return use.array.value >= arrays; });
   context.program.variables.items.resize(variables);
   context.variables.items.resize(variables);
   context.program.arrays.items.resize(arrays);

@@ -136,6 +136,8 @@ struct Context {
   std::set<InstanceKey> known_impure;
   /// For each `?`, the input that gives its size, once one does.
   std::map<VariableId, std::optional<tree::Measure>> unknown_sizes;
+  /// Each dimension of an input that a `?` is the size of.
+  std::vector<tree::Measure> size_uses;
   std::optional<Settings> settings;
   bool lengths_may_vary = false;  // Some small array's length comes from a parameter or a generic.
   std::vector<Diagnostic> diagnostics;

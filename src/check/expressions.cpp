@@ -6,6 +6,7 @@
 #include "check/arrays.h"
 #include "check/calls.h"
 #include "check/conversions.h"
+#include "check/excerpts.h"
 #include "check/facts.h"
 #include "check/frames.h"
 #include "check/names.h"
@@ -284,12 +285,23 @@ Expr subscript_small(Context& context, Expr small, Expr subscript) {
                                              "a subscript is outside its small array", span));
 }
 
-tree::Text check_text(Context& context, const Syntax& written) {
+namespace {
+
+Expr value_to_show(Context& context, const Syntax& written, ArraysInText arrays) {
+  Whole whole = arrays == ArraysInText::shown ? check_whole(context, written)
+                                              : Whole{check_entity(context, written)};
+  if (arrays == ArraysInText::shown && region_of(context, whole))
+    return excerpt_of(context, to_array(context, std::move(whole)), written.span);
+  if (const Region* region = std::get_if<Region>(&whole.entity))
+    return box_of(*region, written.span);
+  return value_of(context, std::move(whole.entity), written.span);
+}
+
+}  // namespace
+
+tree::Text check_text(Context& context, const Syntax& written, ArraysInText arrays) {
   auto show = [&](const Syntax& shown, const std::string& format, Span span) {
-    Entity entity = check_entity(context, shown);
-    Expr value = std::holds_alternative<Region>(entity)
-                     ? box_of(std::get<Region>(entity), shown.span)
-                     : value_of(context, std::move(entity), shown.span);
+    Expr value = value_to_show(context, shown, arrays);
     require_uniform(context, value, "what is put into text");
     if (const auto problem = check_format(value.type, format))
       throw Mistake("bad-format", span, "{}", *problem)

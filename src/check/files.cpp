@@ -57,6 +57,7 @@ void offer_sizes(Context& context, const Region& region, ArrayId array, const tr
     const tree::Measure measure{VariableId(origin.operands[1].id), file, array, d};
     const auto known = context.unknown_sizes.find(measure.variable);
     if (known == context.unknown_sizes.end()) continue;
+    context.size_uses.push_back(measure);
     // The file is measured where the `?` is, so its path must be known there.
     auto is_later = [&](const Expr& expr) {
       return expr.op == Op::variable && expr.id >= measure.variable.value;
@@ -68,6 +69,26 @@ void offer_sizes(Context& context, const Region& region, ArrayId array, const tr
     if (usable && (!known->second ||
                    (!is_decisive(context, *known->second) && is_decisive(context, measure))))
       known->second = measure;
+  }
+}
+
+std::string describe_size(const Context& context, const tree::Measure& measure) {
+  const tree::Array& array = context.program.arrays[measure.array];
+  if (array.rank == 1) return fmt::format("the length of `{}`", array.name);
+  if (array.rank > 2 && array.factors.size() != 2)
+    return fmt::format("that of dimension {} of `{}`", measure.dimension, array.name);
+  return fmt::format("the number of {0} of `{1}`; is `{1}` transposed?",
+                     measure.dimension == 0 ? "rows" : "columns", array.name);
+}
+
+/// When two files disagree about a size, either may be the wrong one, so messages name both.
+void note_size_origins(Context& context) {
+  for (const tree::Measure& use : context.size_uses) {
+    const auto& giver = context.unknown_sizes.at(use.variable);
+    if (!giver || giver->array == use.array) continue;
+    tree::Array& array = context.program.arrays[use.array];
+    array.size_origins.resize(array.rank);
+    array.size_origins[use.dimension] = describe_size(context, *giver);
   }
 }
 
@@ -114,6 +135,7 @@ void check_transfer(Context& context, const syntax::Transfer& transfer, Span spa
 }
 
 void resolve_unknown_sizes(Context& context) {
+  if (context.failures == 0) note_size_origins(context);
   for_each_statement(context.program.main, [&](tree::Stmt& statement) {
     auto* measure = std::get_if<tree::Measure>(&statement.node);
     if (!measure) return;

@@ -73,13 +73,13 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Wa
       {"maximum", "max"},
       {"minimum", "min"},
       {"range", "0..n"},
+      {"percentile", "quantile(x, p / 100.0)"},
       {"std", "sqrt(variance(x))"},
       {"bincount", "sum[R per key](x)"}};
   if (name == "zeros" || name == "ones" || name == "full" || name == "empty")
     return "declare an array, as in `var a: [0..n] f64` for zeros, and add `= 1` for ones";
-  if (name == "median" || name == "percentile" || name == "sort")
-    return "the library does not sort; `top_k`, `histogram` and `count(x <= limit)` tell about "
-           "ranks";
+  if (name == "sort" || name == "argsort")
+    return "the library does not sort; `median`, `quantile` and `top_k` tell about ranks";
   if (kHabits.contains(name)) return fmt::format("did you mean `{}`?", kHabits.at(name));
   if (name == "cg" || name == "lsqr" || name == "bicgstab") return "add `import solvers`";
   if (name == "index")

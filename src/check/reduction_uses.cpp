@@ -116,7 +116,10 @@ Checked check_use(Context& context, const Syntax& call, Form form) {
   const ReductionName* reduction = std::get_if<ReductionName>(&named);
   if (!reduction)
     throw Mistake("wrong-kind", use.name->span, "`{}` is {}, not a reduction", use.name->text,
-                  describe(named));
+                  describe(named))
+        .help(use.name->text == "median" || use.name->text == "quantile"
+                  ? "it takes a whole array, and skips NaN: `median(if keep then x else nan)`"
+                  : "");
   const syntax::Reduction& written = *reduction->syntax;
   Arguments arguments = check_arguments(context, written.name, written.parameters, use.parameters,
                                         call.operands[0].span, "parameter");
@@ -236,13 +239,13 @@ Expr check_scan(Context& context, const Syntax& scan) {
   return place(context, outer, std::move(checked.fold), in_place);
 }
 
-Expr fold_with_library(Context& context, std::string_view name, const Frame& frame, Expr input,
-                       Span span) {
+Expr fold_with_library(Context& context, std::string_view name, const Frame& frame,
+                       std::vector<Expr> values, Span span) {
+  Arguments arguments;
+  for (Expr& value : values) arguments.push_back(Whole{std::move(value), {}, span});
   const auto reduction = std::get<ReductionName>(context.prelude->scope.find(name)->second.entity);
-  return fold(
-      context, reduction, frame,
-      bind_arguments(context, signature_of(reduction), {Whole{std::move(input), {}, span}}, span),
-      span);
+  return fold(context, reduction, frame,
+              bind_arguments(context, signature_of(reduction), std::move(arguments), span), span);
 }
 
 void make_keyed(const Context& context, Expr& fold, std::vector<Expr> keys, const Frame& outer) {

@@ -84,11 +84,14 @@ void check_jump(Context& context, Span span) {
 }
 
 void check_print(Context& context, const syntax::Print& print, Span span) {
+  // Under a prefix, to show the whole of an array would be to ignore the prefix.
+  const auto arrays = context.frames.empty() ? ArraysInText::shown : ArraysInText::refused;
   Temporarily frames(context.frames, {});
   tree::Text text;
   for (const Syntax& value : print.values) {
     if (&value != &print.values[0]) text.push_back({" "});
-    for (tree::TextPiece& piece : check_text(context, value)) text.push_back(std::move(piece));
+    for (tree::TextPiece& piece : check_text(context, value, arrays))
+      text.push_back(std::move(piece));
   }
   emit(context, tree::Print{std::move(text)}, span);
 }
@@ -98,7 +101,8 @@ void check_assert(Context& context, const syntax::Assert& assertion, Span span) 
   const Syntax& written = assertion.condition;
   Expr failed = negation(check_condition(context, written));
   if (!context.frames.empty())
-    failed = fold_with_library(context, "any", context.frames.back(), std::move(failed), span);
+    failed =
+        fold_with_library(context, "any", context.frames.back(), list(std::move(failed)), span);
   require_uniform(context, with_span(failed, written.span), "this condition");
   tree::Block failure = collect(context, [&] {
     Temporarily frames(context.frames, {});

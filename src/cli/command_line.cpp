@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 
 #include "base/version.h"
 #include "cli/commands.h"
@@ -129,6 +130,7 @@ void add_options(CLI::App& command, ExplainOptions& explain) {
   add_inputs(command, explain.program);
   option(command, "-n,--processes", "N", explain.processes, "With --input")->check(positive);
   option(command, "--tiles", "T", explain.tiles, "With --input")->check(positive);
+  command.add_flag("--all", explain.all, "Also temporaries, and the versions for dense data");
   command.add_flag("--json", explain.json, "For programs to read");
   command.add_flag("--kernels", explain.kernels, "Show the generated C++");
 }
@@ -183,8 +185,10 @@ ExitStatus parse_and_run(int count, char** words) {
   add_command(app, status, "node", "Lend this machine to a job", run_node);
   add_command(app, status, "verify", "Check the checkpoints in a scratch directory",
               verify_scratch);
+  std::vector<const char*> arguments(words, words + count);
+  std::ranges::replace(arguments, std::string_view("-np"), "-n");  // As mpirun spells it.
   try {
-    app.parse(count, words);
+    app.parse(count, arguments.data());
   } catch (const CLI::Success& request) {
     app.exit(request);
     return ExitStatus::done;

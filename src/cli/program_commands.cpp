@@ -48,7 +48,8 @@ ExitStatus explain_program(const ExplainOptions& options) {
       compiler::compile(program.tree, {.fuse = !options.program.no_fusion});
   if (options.kernels) show(compiler::dump_kernels(compiled));
   if (options.kernels) return ExitStatus::done;
-  show(options.json ? compiler::explain_json(compiled) : compiler::explain(compiled));
+  const auto detail = options.all ? compiler::Detail::all : compiler::Detail::brief;
+  show(options.json ? compiler::explain_json(compiled) : compiler::explain(compiled, detail));
   const bool has_inputs = !options.program.input_directory.empty() || !program.bindings.empty();
   if (has_inputs && !options.json) return survey(options, compiled);
   return ExitStatus::done;

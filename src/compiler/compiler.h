@@ -31,8 +31,12 @@ job::Executable build(const Compiled& compiled, Processors processors);
 job::Executable compile_and_build(const tree::Program& program, Options options,
                                   Processors processors);
 
+/// `brief` leaves out the compiler's own arrays, the passes inside a sparse query, and the version
+/// of each query that visits the zeros too.
+enum class Detail { brief, all };
+
 /// What was fused, what is stored how, and what communicates, by source line.
-std::string explain(const Compiled& compiled);
+std::string explain(const Compiled& compiled, Detail detail);
 std::string explain_json(const Compiled& compiled);
 
 std::string dump_kernels(const Compiled& compiled);

@@ -59,9 +59,13 @@ std::string counted(std::size_t count, const char* one, const char* many) {
   return fmt::format("{} {}", count, count == 1 ? one : many);
 }
 
+/// The compiler's own arrays are named by a phrase.
+bool is_temporary(const Array& array) { return array.info.name.find(' ') != std::string::npos; }
+
 class Explainer {
  public:
-  explicit Explainer(const Program& program) : program_(program) {}
+  Explainer(const Program& program, Detail detail)
+      : program_(program), is_brief_(detail == Detail::brief) {}
 
   std::string run() && {
     text_ += "Arrays\n";
@@ -76,6 +80,8 @@ class Explainer {
                            : fmt::format("\nSteps of `{}`\n", program_.procedures[id].name);
       describe(program_.procedures[id].body);
     }
+    if (hid_dense_versions_)
+      text_ += "\nThis is for data that is mostly zeros. `--all` adds what runs if it is not.\n";
     return std::move(text_);
   }
 
@@ -87,17 +93,29 @@ class Explainer {
                          2 * (depth_ + deeper), what);
   }
 
-  std::string name(ArrayId array) const {
-    const std::string& given = program_.arrays[array].info.name;
-    return given.find(' ') == given.npos ? "`" + given + "`" : given;
+  std::string name(ArrayId id) const {
+    const Array& array = program_.arrays[id];
+    return is_temporary(array) ? array.info.name : "`" + array.info.name + "`";
   }
-  std::string name(const Region& region) const {
+  /// Of the first array's region that has these axes and a name. Empty if there is none.
+  std::string name_of_axes(const auto& axes) const {
     for (const Array& array : program_.arrays) {
       const std::string& given = program_.source.variables[array.region.variable].name;
-      if (array.region.axes == region.axes && !given.empty()) return given;
+      if (std::ranges::equal(array.region.axes, axes) && !given.empty()) return given;
     }
-    const std::string& given = program_.source.variables[region.variable].name;
-    return given.empty() ? fmt::format("a region of rank {}", region.rank()) : given;
+    return "";
+  }
+  std::string name(const Region& region) const {
+    const std::span axes(region.axes);
+    for (const std::string& given :
+         {name_of_axes(axes), program_.source.variables[region.variable].name})
+      if (!given.empty()) return given;
+    for (std::size_t cut = 1; cut < axes.size(); ++cut) {
+      const std::string rows = name_of_axes(axes.first(cut)),
+                        rest = name_of_axes(axes.subspan(cut));
+      if (!rows.empty() && !rest.empty()) return fmt::format("[{}, {}]", rows, rest);
+    }
+    return fmt::format("a region of rank {}", region.rank());
   }
   const tree::Reduction& declaration(ReductionId id) const {
     return program_.source.reductions[program_.reductions[id].declaration];
@@ -113,6 +131,7 @@ class Explainer {
   }
 
   void describe(const Array& array) {
+    if (is_brief_ && is_temporary(array)) return;
     const plan::Array& info = array.info;
     std::string how = info.is_operator
                           ? "an operator: placed and stored by the counts of its nonzeros"
@@ -207,20 +226,30 @@ class Explainer {
     if (text_.size() == after_heading) text_.resize(before);
   }
 
+  void describe(const If& branch, Span span) {
+    if (is_brief_ && branch.asks != If::Asks::the_program) {
+      hid_dense_versions_ = true;
+      for (const Statement& statement : branch.then)
+        if (branch.asks != If::Asks::if_listable ||
+            !(statement.as<Sweep>() || statement.as<Swap>()))
+          describe(statement);
+      return;
+    }
+    static const char* const kQuestions[] = {"if", "if its operands are stored sparsely",
+                                             "if an input is sparse"};
+    static const char* const kElse[] = {"else", "else, visiting the zeros too",
+                                        "else, the same program for dense inputs"};
+    nested(span, kQuestions[int(branch.asks)], branch.then);
+    nested(span, kElse[int(branch.asks)], branch.otherwise);
+  }
+
   void describe(const Statement& statement) {
     auto tell = [&](const std::string& what) { say(statement.span, what); };
     const std::string why = statement.remark.empty() ? "" : "; it ends because " + statement.remark;
     match(
         statement.node, [&](const Sweep& s) { describe(s, statement.span); },
         [&](const Scope& s) { describe(s.body); },
-        [&](const If& s) {
-          static const char* const kQuestions[] = {"if", "if its operands are stored sparsely",
-                                                   "if an input is sparse"};
-          nested(statement.span, kQuestions[int(s.asks)], s.then);
-          static const char* const kElse[] = {"else", "else, visiting the zeros too",
-                                              "else, the same program for dense inputs"};
-          nested(statement.span, kElse[int(s.asks)], s.otherwise);
-        },
+        [&](const If& s) { describe(s, statement.span); },
         [&](const Repeat& s) {
           const TripCost cost = cost_of(s);
           nested(statement.span,
@@ -263,13 +292,17 @@ class Explainer {
   }
 
   const Program& program_;
+  const bool is_brief_;
+  bool hid_dense_versions_ = false;
   std::string text_;
   int depth_ = 0;
 };
 
 }  // namespace
 
-std::string explain(const Compiled& compiled) { return Explainer(compiled.program).run(); }
+std::string explain(const Compiled& compiled, Detail detail) {
+  return Explainer(compiled.program, detail).run();
+}
 
 std::string explain_json(const Compiled& compiled) {
   const Program& program = compiled.program;

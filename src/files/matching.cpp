@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <optional>
+#include <ranges>
 
 namespace tessel::files {
 namespace {
@@ -36,6 +36,9 @@ std::vector<Splits> allowed_splits(const Source& source, const Declared& array) 
   }
   std::vector<Splits> allowed{Splits(rank, 1)};
   if (array.factors.size() > 1 && array.factors != allowed[0]) allowed.push_back(array.factors);
+  // One column or one row is as good as a vector.
+  if (rank == 1 && source.shape.size() == 2 && std::ranges::count(source.shape, 1))
+    allowed.push_back(source.shape[1] == 1 ? Splits{1, 0} : Splits{0, 1});
   return allowed;
 }
 
@@ -48,11 +51,27 @@ Shape joined(std::span<const std::int64_t> shape, const Splits& splits) {
   return result;
 }
 
+/// A sentence on why the array's shape is what it is, if that may be the real mistake.
+std::string explain_mismatch(const Source& source, const Declared& array) {
+  if (array.shape.size() > 1 && std::ranges::equal(array.shape, source.shape | std::views::reverse))
+    return ". Is it transposed?";
+  for (std::size_t d = 0; d < array.size_origins.size(); ++d) {
+    const bool agrees = source.shape.size() == array.shape.size()
+                            ? source.shape[d] == array.shape[d]
+                            : std::ranges::count(source.shape, array.shape[d]) > 0;
+    if (!agrees && !array.size_origins[d].empty())
+      return fmt::format(". The size {} is {}", array.shape[d], array.size_origins[d]);
+  }
+  return "";
+}
+
 }  // namespace
 
 Match match_source(const Source& source, const Declared& array) {
   if (source.element.fields.empty())
-    throw Malformed("expected numbers, but found text, dates or other objects");
+    throw Malformed(
+        "expected numbers, but found text, dates or other objects. Number them first, as "
+        "`numpy.unique(names, return_inverse=True)` does");
   Shape inner;
   Match match{.item = unfold(source, array.element, inner), .view = {array.shape}};
   match.view.shape.insert(match.view.shape.end(), inner.begin(), inner.end());
@@ -67,8 +86,8 @@ Match match_source(const Source& source, const Declared& array) {
     }
     expected.push_back(to_string(shape));
   }
-  throw Malformed(fmt::format("expected the shape {}, but found {}", fmt::join(expected, " or "),
-                              to_string(source.shape)));
+  throw Malformed(fmt::format("expected the shape {}, but found {}{}", fmt::join(expected, " or "),
+                              to_string(source.shape), explain_mismatch(source, array)));
 }
 
 std::int64_t measure_source(const Source& source, const Declared& array, int dimension) {

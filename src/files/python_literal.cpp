@@ -2,8 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <charconv>
-
+#include "base/scanner.h"
 #include "files/elements.h"
 
 namespace tessel::files {
@@ -11,14 +10,13 @@ namespace {
 
 using Kind = PythonLiteral::Kind;
 
-class Parser {
+class Parser : Scanner {
  public:
-  explicit Parser(std::string_view text) : rest_(text), length_(text.size()) {}
+  explicit Parser(std::string_view text) : Scanner{text}, length_(text.size()) {}
 
   PythonLiteral whole() {
     PythonLiteral literal = value(0);
-    skip_spaces();
-    if (!rest_.empty()) fail("its end");
+    if (!at_end()) fail("its end");
     return literal;
   }
 
@@ -27,18 +25,7 @@ class Parser {
 
   [[noreturn]] void fail(std::string_view expected) const {
     throw Malformed(fmt::format("the header is damaged: expected {} at its byte {}", expected,
-                                length_ - rest_.size()));
-  }
-
-  void skip_spaces() {
-    rest_.remove_prefix(std::min(rest_.size(), rest_.find_first_not_of(" \t\r\n")));
-  }
-
-  bool take(std::string_view word) {
-    skip_spaces();
-    if (!rest_.starts_with(word)) return false;
-    rest_.remove_prefix(word.size());
-    return true;
+                                length_ - rest.size()));
   }
 
   PythonLiteral value(int depth) {
@@ -55,18 +42,16 @@ class Parser {
 
   PythonLiteral number() {
     std::int64_t number = 0;
-    const auto [end, error] = std::from_chars(rest_.begin(), rest_.end(), number);
-    if (error != std::errc() || number < 0) fail("a value");
-    rest_.remove_prefix(end - rest_.begin());
+    if (!take_number(number) || number < 0) fail("a value");
     take("L");  // From Python 2.
     return {.kind = Kind::number, .number = number};
   }
 
   PythonLiteral text(char quote) {
-    const std::size_t end = rest_.find(quote);
-    if (end == rest_.npos) fail("a closing quote");
-    PythonLiteral literal{.kind = Kind::text, .text = std::string(rest_.substr(0, end))};
-    rest_.remove_prefix(end + 1);
+    const std::size_t end = rest.find(quote);
+    if (end == rest.npos) fail("a closing quote");
+    PythonLiteral literal{.kind = Kind::text, .text = std::string(rest.substr(0, end))};
+    rest.remove_prefix(end + 1);
     return literal;
   }
 
@@ -78,12 +63,11 @@ class Parser {
         if (!take(":")) fail("a colon");
         literal.items.push_back(value(depth + 1));
       }
-      if (!take(",") && !rest_.starts_with(closer)) fail("a comma");
+      if (!take(",") && !rest.starts_with(closer)) fail("a comma");
     }
     return literal;
   }
 
-  std::string_view rest_;
   std::size_t length_;
 };
 

@@ -71,7 +71,8 @@ void Machine::fail(Span span, std::string message, std::string help) {
   Index index;
   for (Frame& owner : frames_)
     for (tree::VariableId id : owner.indices)
-      index.push_back(from_bytes<std::int64_t>(owner.variables.at(id).data()));
+      if (!lone_indices_.contains(id))
+        index.push_back(from_bytes<std::int64_t>(owner.variables.at(id).data()));
   if (!index.empty()) diagnostic.notes.push_back("at index " + to_string(index));
   throw UserError(render(program_.sources, diagnostic));
 }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 
 #include "files/shapes.h"
@@ -128,6 +129,8 @@ class Machine {
   std::vector<ExternAddress> externs_;
   std::deque<Frame> frames_;  // The first is main's.
   Outcome outcome_;
+  /// Those that run over 0..1, as in a statement on a single element. Errors do not mention them.
+  std::set<tree::VariableId> lone_indices_;
 };
 
 }  // namespace tessel::interpret

@@ -33,6 +33,9 @@ void Machine::for_each_index(const tree::Domain& domain,
                              const std::function<void(const Index&)>& visit) {
   const Region region = to_region(evaluate(domain.region));
   const std::int64_t count = files::volume(shape_of(region));
+  lone_indices_.erase(domain.indices[0]);
+  if (region.size() == 1 && region[0].first == 0 && count == 1)
+    lone_indices_.insert(domain.indices[0]);
   std::vector<tree::VariableId>& indices = frame().indices;
   indices.insert(indices.end(), domain.indices.begin(), domain.indices.end());
   for (std::int64_t position = 0; position < count; ++position) {

@@ -147,7 +147,8 @@ files::Location Machine::input_location(const tree::File& file) {
 
 files::Declared Machine::describe(tree::ArrayId id, files::Shape shape) const {
   const tree::Array& declared = program_.arrays[id];
-  return {declared.name, declared.element, std::move(shape), declared.factors};
+  return {declared.name, declared.element, std::move(shape), declared.factors,
+          declared.size_origins};
 }
 
 Flow Machine::run(const tree::Measure& stmt, Span) {

@@ -62,6 +62,7 @@ ArrayId StatementLowering::array(tree::ArrayId source) {
   plan::Array info{declared.name.empty() ? "a temporary array" : declared.name, declared.element,
                    declared.rank, declared.factors, declared.storage};
   info.span = declared.span;
+  info.size_origins = declared.size_origins;
   // [0..rows, 0..columns] is as good a way to declare a matrix as [Rows, Columns].
   if (declared.rank == 2 &&
       (declared.storage == Storage::sparse || survey_.is_read_from_file(source)))
@@ -194,8 +195,10 @@ void StatementLowering::scope(Label label, const std::function<void()>& build) {
 }
 
 void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loop) {
-  const bool counted = loop.iterate || (!in_counted_loop_ && !survey_.holds_iterate(stmt) &&
-                                        survey_.has_parallel_work(stmt));
+  const bool is_users = !source_.sources[stmt.span.file].library;
+  const bool counted =
+      loop.iterate || (is_users && !in_counted_loop_ && !survey_.holds_iterate(stmt) &&
+                       survey_.has_parallel_work(stmt));
   const LoopLabels labels{Label(label_count_++), Label(label_count_++), counted};
   Expr range, trips;
   if (loop.counter) {

@@ -41,7 +41,7 @@ TESSEL_MEMBERS(Lead, kernel, operands, below, above, ahead, written)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, ordered, operands, columns, in_lanes, lead, stages,
                can_fail)
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
-               span, prefers_order, is_queried)
+               span, prefers_order, is_queried, size_origins)
 TESSEL_MEMBERS(Reduction, name, commutative, sees_index, input_bytes, state_bytes, result_bytes,
                lanes_bytes, part_bytes, exact, result, can_fail, span)
 TESSEL_MEMBERS(Product::RoundTrip, back, weights)

@@ -28,7 +28,8 @@ struct Array {
   Span span;
   /// If its region has no layout yet, one whose tiles follow row-major order will serve best.
   bool prefers_order = false;
-  bool is_queried = false;  // It is a leaf of some Pattern.
+  bool is_queried = false;                // It is a leaf of some Pattern.
+  std::vector<std::string> size_origins;  // As in files::Declared.
 };
 
 /// One use of a declared reduction. Its kernel::Reducer finds its parameters in the frame.

@@ -99,14 +99,17 @@ void Binding::refuse_strays(std::span<Instance* const> arrays) const {
   if (!first) return;
   const plan::Operand& operand = sweep_.operands[culprit];
   const arrays::Region& region = arrays[culprit]->region;
+  const std::vector<std::string> notes = index_note(region_, first->position);
   worker_.faults.raise(
       {.code = "run",
        .message = fmt::format("the index {} is outside `{}`, whose region is {}",
                               arrays::to_string(first->index, region.rank),
                               worker_.plan.arrays[operand.access.array].name, to_string(region)),
        .labels = {{operand.span, ""}},
-       .notes = {"at index " + arrays::to_string(region_.index_at(first->position), region_.rank)},
-       .help = operand.writes ? "" : "shrink the statement's region, or give the array a border"});
+       .notes = notes,
+       .help = operand.writes || notes.empty()
+                   ? ""
+                   : "shrink the statement's region, or give the array a border"});
 }
 
 void Binding::share_out() {

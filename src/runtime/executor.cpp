@@ -19,7 +19,7 @@ Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instance
   kept_.items.resize(worker.plan.steps.size());
 }
 
-void Executor::run(Meter& meter) {
+void Executor::run(Meter& meter) try {
   Progress& progress = worker_.progress;
   while (progress.next.value < worker_.plan.steps.size() &&
          !(worker_.job.survey && progress.iterations > 0)) {
@@ -33,6 +33,12 @@ void Executor::run(Meter& meter) {
     if (timed) meter.end_step(current_);
   }
   worker_.faults.check_now();
+} catch (const std::bad_alloc&) {
+  Diagnostic diagnostic = instances_.out_of_memory();
+  if (const std::vector<Span>& spans = worker_.plan.steps[current_].spans; !spans.empty())
+    diagnostic.labels.insert(diagnostic.labels.begin(), {spans.front(), "while running this"});
+  const std::string details = render(worker_.plan.sources, diagnostic);
+  throw WorldError("ran out of memory\n" + details.substr(0, details.size() - 1));
 }
 
 void Executor::fail_here(Diagnostic diagnostic) {

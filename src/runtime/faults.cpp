@@ -36,14 +36,17 @@ Diagnostic describe(const plan::Plan& plan, const Fault& fault) {
     diagnostic.message.insert(
         at, format_value(type, reinterpret_cast<const std::byte*>(&words[i]), format));
   }
-  if (fault.region.rank > 0)
-    diagnostic.notes.push_back(
-        "at index " +
-        arrays::to_string(fault.region.index_at(position_of(fault)), fault.region.rank));
+  diagnostic.notes = index_note(fault.region, position_of(fault));
   return diagnostic;
 }
 
 }  // namespace
+
+std::vector<std::string> index_note(const arrays::Region& region, const arrays::Point& position) {
+  const kernel::Range& first = region.ranges[0];
+  if (region.rank == 0 || (region.rank == 1 && first.first == 0 && first.count == 1)) return {};
+  return {"at index " + arrays::to_string(region.index_at(position), region.rank)};
+}
 
 void Fault::keep_first(const Fault& other) {
   if (order_of(other) < order_of(*this)) *this = other;

@@ -23,6 +23,10 @@ struct Fault {
   void keep_first(const Fault& other);
 };
 
+/// The note that says at which index of a sweep something failed. There is none for 0..1, which is
+/// the region of a statement on a single element.
+std::vector<std::string> index_note(const arrays::Region& region, const arrays::Point& position);
+
 /// Makes all workers report the same first fault, before anything that follows it has an effect.
 ///
 /// A worker that finds one only notes it and carries on, so that it keeps step with the others. A

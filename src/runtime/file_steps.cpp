@@ -31,7 +31,7 @@ files::Location input_location(Worker& worker, const plan::File& file) {
 }
 
 files::Declared describe(const plan::Array& array, files::Shape shape) {
-  return {array.name, array.element, std::move(shape), array.factors};
+  return {array.name, array.element, std::move(shape), array.factors, array.size_origins};
 }
 
 std::string name_of(const std::string& path) { return std::filesystem::path(path).filename(); }

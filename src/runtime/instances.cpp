@@ -28,15 +28,18 @@ std::string show_bytes(double bytes) {
   return fmt::format("{:.3g} PB", bytes);
 }
 
-Diagnostic too_large(const plan::Plan& plan, std::vector<const Instance*> instances, double needed,
-                     double available) {
+/// Names the largest of the arrays.
+Diagnostic too_large(const plan::Plan& plan, std::vector<const Instance*> instances,
+                     std::string message) {
   Diagnostic diagnostic{
       .code = "memory",
-      .message = fmt::format("the job's arrays need {} of memory, but its processes have {}",
-                             show_bytes(needed), show_bytes(available)),
+      .message = std::move(message),
       .help =
           "use more machines, smaller regions or narrower types such as `f32`; or declare an "
           "array that is mostly zeros `sparse`"};
+  if (const auto limit = process_memory_limit())
+    diagnostic.notes = {fmt::format(
+        "`ulimit` allows each process {}, so more processes would help too", show_bytes(*limit))};
   std::ranges::stable_sort(instances, std::greater(), [](auto* one) { return bytes_of(*one); });
   instances.resize(std::min<std::size_t>(instances.size(), 3));
   for (const Instance* instance : instances) {
@@ -160,8 +163,9 @@ void Instances::check_memory(const Instance& added) {
 
   if (!memory_per_worker_) {
     const transport::Placement& placement = team_.endpoint().placement();
-    const double here =
+    double here =
         double(memory_limit()) / placement.ranks_on(placement.machine_of(team_.rank())).size();
+    if (const auto limit = process_memory_limit()) here = std::min(here, double(*limit));
     memory_per_worker_ =
         collectives::combine_all(team_, here, [](double a, double b) { return std::min(a, b); });
   }
@@ -170,7 +174,17 @@ void Instances::check_memory(const Instance& added) {
   std::vector<const Instance*> counted{&added};
   for (const auto& [serial, instance] : all_)
     if (counts(instance)) counted.push_back(instance);
-  faults_.raise(too_large(plan_, std::move(counted), needed, available));
+  faults_.raise(
+      too_large(plan_, std::move(counted),
+                fmt::format("the job's arrays need {} of memory, but its processes have {}",
+                            show_bytes(needed), show_bytes(available))));
+}
+
+Diagnostic Instances::out_of_memory() const {
+  std::vector<const Instance*> held;
+  for (const auto& [serial, instance] : all_)
+    if (instance->layout && (instance->dense || !instance->sparse)) held.push_back(instance);
+  return too_large(plan_, std::move(held), "a process needed more memory than it could get");
 }
 
 arrays::Array& Instances::for_writing(Instance& instance) {

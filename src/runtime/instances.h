@@ -95,6 +95,9 @@ class Instances {
     if (instance.halo) instance.halo->finish(*instance.dense);
   }
 
+  /// What to say when an allocation fails on this worker although the arrays seemed to fit.
+  Diagnostic out_of_memory() const;
+
  private:
   /// Saves planning again for an array that is declared in a loop.
   struct SpareHalo {

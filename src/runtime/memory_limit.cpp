@@ -1,5 +1,6 @@
 #include "runtime/memory_limit.h"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -27,6 +28,14 @@ std::int64_t memory_limit() {
       obey("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes");
   }
   return limit;
+}
+
+std::optional<std::int64_t> process_memory_limit() {
+  rlimit space{}, data{};
+  getrlimit(RLIMIT_AS, &space);
+  getrlimit(RLIMIT_DATA, &data);
+  const rlim_t least = std::min(space.rlim_cur, data.rlim_cur);
+  return least == RLIM_INFINITY ? std::nullopt : std::optional<std::int64_t>(least);
 }
 
 }  // namespace tessel::runtime

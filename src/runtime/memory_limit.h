@@ -1,11 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 namespace tessel::runtime {
 
 /// The bytes of memory that this machine's workers can have between them: all there is, or less if
 /// a control group says so, as under Slurm.
 std::int64_t memory_limit();
+
+/// What `ulimit -v` or `ulimit -d` allows one process, if either is set.
+std::optional<std::int64_t> process_memory_limit();
 
 }  // namespace tessel::runtime

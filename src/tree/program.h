@@ -26,6 +26,8 @@ struct Array {
   std::vector<int> factors;
   Storage storage = Storage::automatic;
   Span span;
+  /// Of an input: for each dimension, which other input gave its size. As in files::Declared.
+  std::vector<std::string> size_origins;
 };
 
 /// Text with values in it. A piece is `literal`, then `value` (if any) as `format` says.

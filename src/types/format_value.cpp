@@ -79,7 +79,8 @@ std::string format_value(const Type& type, const std::byte* value, std::string_v
     case Kind::c128:
       return format_complex(from_bytes<kernel::c128>(value), spec);
     case Kind::tuple:
-      return format_tuple(type, value, spec);
+      return type.name == kExcerptName ? format_excerpt(type, value, spec)
+                                       : format_tuple(type, value, spec);
     case Kind::small:
     case Kind::region:
       return format_list(type, value, spec);
@@ -94,6 +95,7 @@ std::string format_value(const Type& type, const std::byte* value, std::string_v
 std::optional<std::string> check_format(const Type& type, std::string_view spec) {
   if (spec.empty()) return std::nullopt;
   if (type.kind == Kind::region) return "a region takes no format";
+  if (type.name == kExcerptName) return check_format(type.fields.back(), spec);
   if (type.kind == Kind::tuple || type.kind == Kind::small) {
     for (const Type& field : type.fields)
       if (auto problem = check_format(field, spec)) return problem;

@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 
-#include <charconv>
 #include <cmath>
 #include <utility>
 
 #include "base/errors.h"
+#include "base/scanner.h"
 #include "kernel/ranges.h"
 #include "types/values.h"
 
@@ -14,14 +14,9 @@ namespace {
 using Kind = Type::Kind;
 
 /// Each `read` takes a value from the front of the text, and says whether there was one.
-class Reader {
+class Reader : public Scanner {
  public:
-  explicit Reader(std::string_view text) : rest_(text) {}
-
-  bool at_end() {
-    skip_spaces();
-    return rest_.empty();
-  }
+  explicit Reader(std::string_view text) : Scanner{text} {}
 
   bool read(const Type& type, std::byte* out) {
     switch (type.kind) {
@@ -58,25 +53,6 @@ class Reader {
   }
 
  private:
-  void skip_spaces() {
-    rest_.remove_prefix(std::min(rest_.size(), rest_.find_first_not_of(" \t\r\n")));
-  }
-
-  bool take(std::string_view word) {
-    skip_spaces();
-    if (!rest_.starts_with(word)) return false;
-    rest_.remove_prefix(word.size());
-    return true;
-  }
-
-  template <class T>
-  bool take_number(T& value) {
-    if (take("+") && rest_.starts_with('-')) return false;
-    const auto [end, error] = std::from_chars(rest_.begin(), rest_.end(), value);
-    if (error == std::errc()) rest_.remove_prefix(end - rest_.begin());
-    return error == std::errc();
-  }
-
   template <class T>
   bool read_as(std::byte* out) {
     T value{};
@@ -108,7 +84,7 @@ class Reader {
     Reader as_float = *this;
     double whole = 0;
     const bool is_float = as_float.take_number(whole);
-    if (take_number(value) && rest_.size() == as_float.rest_.size()) return true;
+    if (take_number(value) && rest.size() == as_float.rest.size()) return true;
     *this = as_float;
     value = kernel::convert<T>(whole);
     return is_float && double(value) == whole && std::abs(whole) < 0x1p53;
@@ -135,8 +111,6 @@ class Reader {
     range = kernel::range_by(kernel::range_make(low, high), step);
     return true;
   }
-
-  std::string_view rest_;
 };
 
 std::string expectation(const Type& type) {

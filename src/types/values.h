@@ -38,6 +38,15 @@ Bytes parse_value(std::string_view name, const Type& type, std::string_view text
 ///     true  7  0.1  1+2i  (1, 2.5)  Pair{first = 1, second = 2}  [1, 2, 3]  [0..4, 0..7 by 2]
 std::string format_value(const Type& type, const std::byte* value, std::string_view spec = "");
 
+/// An excerpt is what `print` shows of a distributed array. It is a tuple of this name, which no
+/// record can have, with three fields: the array's extents, how many positions of each are shown
+/// (all, or `kExcerptEdge` at either end), and a small array that starts with those elements.
+constexpr std::string_view kExcerptName = "an excerpt";
+constexpr std::int64_t kExcerptEdge = 3;
+
+/// In NumPy's layout. With no spec, a float has at most 8 digits.
+std::string format_excerpt(const Type& type, const std::byte* value, std::string_view spec);
+
 /// What is wrong with showing values of `type` by `spec`, if anything.
 std::optional<std::string> check_format(const Type& type, std::string_view spec);
 

@@ -91,8 +91,13 @@ fn peak(x: [Grid] f64) -> f64 = max(abs(x))
 
 
 def test_an_array_is_listed_once_although_the_program_has_two_versions(tessel):
-    text = tessel("explain", ROOT / "examples/sparse_inversion.tsl").stdout
+    text = tessel("explain", ROOT / "examples/sparse_inversion.tsl", "--all").stdout
     assert "the same program for dense inputs" in text and text.count(" ahead: f64") == 1
+
+
+def test_only_the_version_for_sparse_inputs_is_explained_unless_all_are_asked_for(tessel):
+    text = tessel("explain", ROOT / "examples/sparse_inversion.tsl").stdout
+    assert text.count("iterate:") == 2 and "else" not in text and "--all" in text
 
 
 def test_a_round_says_what_ended_it(tessel):

@@ -110,3 +110,30 @@ def test_a_file_that_the_job_wrote_is_read_as_it_was_after_a_recovery(tessel, na
     assert len(events_in(tessel.directory / "events", "resumed")) == 2
     assert sorted(os.listdir(tessel.directory / "found")) == [name.split(":")[0], "x.npy"]
     assert files_in(tessel.directory / "found") == files_in(tessel.directory / "expected")
+
+
+PRODUCT = """
+region Rays = [0..?]
+region Cells = [0..?]
+input G: [Rays, Cells] f64
+input d: [Rays] f64
+print d
+"""
+
+
+@pytest.mark.parametrize("how", [["-np", 2], ["--interpret"]], ids=str)
+def test_a_wrong_shape_names_the_input_that_gave_the_size(tessel, tmp_path, how):
+    np.save(tmp_path / "G.npy", np.ones((20, 50)))
+    np.save(tmp_path / "d.npy", np.ones(50))
+    said = tessel("run", tessel.write(PRODUCT), *how, status=1).stderr
+    assert "but found (50,). The size 20 is the number of rows of `G`; is `G` transposed?" in said
+
+
+@pytest.mark.parametrize("shape", [(4, 1), (1, 4)])
+@pytest.mark.parametrize("ending", ["npy", "h5"])
+def test_one_row_or_column_is_a_vector(tessel, tmp_path, shape, ending):
+    np.save(tmp_path / "d.npy", np.arange(4.0).reshape(shape))
+    with h5py.File(tmp_path / "d.h5", "w") as file:
+        file["d"] = np.load(tmp_path / "d.npy")
+    program = tessel.write("input d: [0..?] f64\nprint d")
+    assert tessel("run", program, "-n", 3, "--bind", f"d=d.{ending}").stdout == "[0 1 2 3]\n"

@@ -83,3 +83,16 @@ def test_small_arrays_may_be_larger_than_an_ordinary_stack(tessel):
     print "{sum[i in 0..4](weigh(i))}"
     """
     assert tessel("run", tessel.write(text), "-n", 2).stdout == "14000\n"
+
+
+@pytest.mark.parametrize("length, status", [(400_000_000, 1), (180_000_000, 75)], ids=["foreseen", "unforeseen"])
+def test_running_out_of_memory_under_ulimit_names_the_arrays(tessel, length, status):
+    text = f"var a, b: [0..{length}] f64\n[i in 0..{length}] {{ a = i; b = -i }}\noutput a, b"
+    result = tessel("run", tessel.write(text), prefix=["prlimit", "--as=3000000000"], status=status)
+    assert "program.tsl:" in result.stderr and "`a` over" in result.stderr and "ulimit" in result.stderr
+
+
+@pytest.mark.parametrize("how", [[], ["--interpret"]], ids=str)
+@pytest.mark.parametrize("statement", ["a[500, 20] = 0", "print a[500, 20]", "a[1, 1] = 1 / a[0, 0]; print sum(a)"])
+def test_a_statement_on_one_element_has_no_index_of_its_own(tessel, statement, how):
+    assert "at index" not in fail(tessel, f"var a: [0..4, 0..4] int\n{statement}", *how).stderr

@@ -1,0 +1,46 @@
+"""`median` and `quantile` give NumPy's bits, however the values are spread."""
+
+import numpy as np
+import pytest
+
+LEVELS = [0, 0.001, 0.25, 0.5, 0.7, 0.999, 1]
+PROGRAM = f"""
+input x: [0..?] TYPE
+let levels = {LEVELS}
+var found: f64[{len(LEVELS)}]
+for j in 0..size(levels) {{ found[j] = quantile(x, levels[j]) }}
+output found, middle = median(x)
+"""
+RANDOM = np.random.default_rng(1)
+SAMPLES = {
+    "normal": RANDOM.normal(size=20_000),
+    "ties": RANDOM.integers(-3, 7, 3001),
+    "single": RANDOM.normal(size=1000).astype("f4"),
+    "nans": np.where(RANDOM.random(3000) < 0.3, np.nan, RANDOM.normal(size=3000)),
+    "every_magnitude": RANDOM.choice([-1, 1], 500) * 10 ** RANDOM.uniform(-320, 308, 500),
+    "neighbours": 1 + RANDOM.integers(0, 900, 1000) * 2.0**-52,
+    "one": np.array([2.5]),
+}
+HOWS = pytest.mark.parametrize("how", [["--interpret"], ["-n", 3, "--tiles", 11]], ids=["interpreted", "compiled"])
+
+
+def quantiles(tessel, x, how):
+    np.save(tessel.directory / "x.npy", x)
+    tessel("run", tessel.write(PROGRAM.replace("TYPE", {"f8": "f64", "f4": "f32", "i8": "int"}[x.dtype.str[1:]])), *how)
+    return np.load(tessel.directory / "found.npy"), np.load(tessel.directory / "middle.npy")[0]
+
+
+@HOWS
+@pytest.mark.parametrize("name", SAMPLES)
+def test_agree_with_numpy(tessel, name, how):
+    found, middle = quantiles(tessel, SAMPLES[name], how)
+    np.testing.assert_array_equal(found, np.nanquantile(SAMPLES[name].astype(float), LEVELS))
+    assert middle == np.nanmedian(SAMPLES[name].astype(float))
+
+
+@HOWS
+def test_extremes(tessel, how):
+    found, middle = quantiles(tessel, np.array([np.inf, 1.7e308, -np.inf, 1.5e308, -1.7e308, 1.6e308]), how)
+    assert (found[0], found[1], middle, found[-1]) == (-np.inf, -np.inf, 1.55e308, np.inf)
+    assert np.isnan(quantiles(tessel, np.array([np.nan]), how)[1])
+    assert np.isnan(quantiles(tessel, np.zeros(0), how)[1])
