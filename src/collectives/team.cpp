@@ -21,7 +21,7 @@ Team::Ticket Team::enqueue(Field field) {
 
 void Team::await(Ticket ticket) {
   if (has_result(ticket)) return;
-  if (ticket > started_) start_round();
+  if (is_queued(ticket)) start_round();
   finish_round();
 }
 

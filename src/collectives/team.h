@@ -36,6 +36,7 @@ class Team {
   /// written during that round, so both must stay in place, and be left alone, until `has_result`.
   Ticket enqueue(Field field);
   bool has_result(Ticket ticket) const { return ticket <= finished_; }
+  bool is_queued(Ticket ticket) const { return ticket > started_; }
   /// Returns once the result is there. That costs a round only if none has carried the field yet.
   void await(Ticket ticket);
   /// Starts a round for all that is enqueued, if anything is, so that other work can overlap it.

@@ -146,15 +146,17 @@ void Executor::after_combining(std::span<const plan::ReductionId> reductions) {
   worker_.note_fault();
   if (std::ranges::any_of(reductions,
                           [&](auto id) { return worker_.plan.reductions[id].can_fail; }))
-    worker_.faults.check_now();
-  worker_.faults.poll();
+    worker_.faults.suspect();
 }
 
 void Executor::execute(const plan::Round& round) {
   bool suspicious = false;
   for (plan::ReductionId id : round.reductions) suspicious |= worker_.whole(id).finish();
   worker_.note_fault();
-  if (suspicious) worker_.faults.check_now();
+  if (suspicious) {
+    worker_.team.count_round();
+    worker_.faults.check_now();
+  }
   worker_.faults.poll();
 }
 

@@ -60,7 +60,7 @@ void Faults::note(const Fault& fault) {
 void Faults::suspect() {
   poll();
   suspected_ = true;
-  if (ticket_ && team_.rounds() < *ticket_) return;  // The flag has not yet been read.
+  if (ticket_ && team_.is_queued(*ticket_)) return;  // The flag has not yet been read.
   ticket_ = team_.enqueue({.part_bytes = sizeof any_here_,
                            .states = reinterpret_cast<const std::byte*>(&any_here_),
                            .result = reinterpret_cast<std::byte*>(&any_anywhere_),

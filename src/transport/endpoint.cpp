@@ -202,11 +202,11 @@ void Endpoint::wait(Condition done, int rank) {
 }
 
 bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
-  for (Clock::time_point now = start;;) {
+  for (Clock::time_point now = start, resumed = start;;) {
     const bool moved = parts_->poll();
     if (done()) return true;
     if (moved) continue;
-    switch (parts_->patience.way(start, now)) {
+    switch (parts_->patience.way(start, resumed, now)) {
       case Patience::Way::spin:
         for (int spin = 0; spin < kSpinsBetweenPolls; ++spin) {
           relax();
@@ -217,7 +217,7 @@ bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
       case Patience::Way::yield:
         yield(parts_->patience);
         if (done()) return true;
-        now = Clock::now();
+        now = resumed = Clock::now();
         break;
       case Patience::Way::sleep:
         return false;

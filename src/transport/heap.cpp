@@ -11,6 +11,7 @@ namespace tessel::transport {
 namespace {
 
 constexpr std::size_t kChoosyBytes = 8 << 10, kLargeBytes = 64 << 10;
+constexpr int kReprieve = 240;
 constexpr std::align_val_t kAlignment{alignof(BufferHeader)};
 
 /// Capacities go 256, 384, 512, 768, ..., headers included.
@@ -60,6 +61,7 @@ Buffer Heap::allocate_shared(std::size_t bytes, int reader) {
     const auto known = std::ranges::find(mapped, reader, &Spare::reader);
     if (known != mapped.end()) std::rotate(known, known + 1, mapped.end());
   }
+  if (same.free.size() == same.trimmed) same.reprieve = kReprieve;
   BufferHeader* memory = same.free.back().buffer;
   same.free.pop_back();
   same.trimmed = std::min(same.trimmed, same.free.size());
@@ -87,6 +89,7 @@ void Heap::trim() {
   for (std::size_t size_class = class_for(kLargeBytes); size_class < classes_.size();
        ++size_class) {
     SizeClass& same = classes_[size_class];
+    if (same.reprieve > 0 && --same.reprieve > 0) continue;
     for (; same.trimmed < same.idle; ++same.trimmed)
       drop_pages_within(same.free[same.trimmed].buffer, capacity_of(size_class));
     same.idle = same.free.size();

@@ -22,7 +22,9 @@ class Heap {
   /// Takes a buffer that has no holders left.
   void free(BufferHeader* buffer);
 
-  /// Gives the system the pages of large buffers that have lain unused since the last call.
+  /// Gives the system the pages of large buffers that have lain unused since the last call. Sizes
+  /// that were wanted again after that are left alone for many calls: a step that recurs every
+  /// second would otherwise spend more on page faults than on its messages.
   void trim();
 
  private:
@@ -34,6 +36,7 @@ class Heap {
     std::vector<Spare> free;  // Used from the back.
     std::size_t trimmed = 0;  // So many at the front have no pages.
     std::size_t idle = 0;     // So many at the front were there at the last trim.
+    int reprieve = 0;         // So many trims will pass it by.
   };
 
   void collect_returned();

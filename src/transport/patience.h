@@ -23,9 +23,11 @@ class Patience {
   explicit Patience(int threads_per_core)
       : threads_per_core_(threads_per_core), long_yield_(kLongYield * (1 + threads_per_core) / 2) {}
 
-  Way way(Clock::time_point start, Clock::time_point now) const {
+  /// For a wait that began at `start`, and came back from its latest yield (or began) at `resumed`.
+  /// It spins between yields, since system calls take more from a core's other hardware thread.
+  Way way(Clock::time_point start, Clock::time_point resumed, Clock::time_point now) const {
     const bool has_core = threads_per_core_ <= 1;
-    if (has_core && now - start < kSpin) return Way::spin;
+    if (has_core && now - resumed < kSpin) return Way::spin;
     const bool is_early = now - start < (has_core ? kYieldAlone : kYieldInCrowd);
     return is_early && now >= wary_until_ ? Way::yield : Way::sleep;
   }
@@ -47,7 +49,7 @@ class Patience {
 
  private:
   using Microseconds = std::chrono::microseconds;
-  static constexpr Microseconds kSpin{30}, kYieldAlone{200'000}, kYieldInCrowd{20'000};
+  static constexpr Microseconds kSpin{20}, kYieldAlone{200'000}, kYieldInCrowd{20'000};
   static constexpr Microseconds kLongYield{1000}, kMostLost{16'000};
   static constexpr Microseconds kLeastWariness{30'000}, kMostWariness{2'000'000};
 

@@ -11,10 +11,11 @@ using Way = Patience::Way;
 const Clock::time_point kStart = Clock::time_point() + 1h;
 
 TEST(Patience, SpinsOnlyOnACoreOfItsOwn) {
-  EXPECT_EQ(Patience(1).way(kStart, kStart), Way::spin);
-  EXPECT_EQ(Patience(1).way(kStart, kStart + 1ms), Way::yield);
-  EXPECT_EQ(Patience(2).way(kStart, kStart), Way::yield);
-  EXPECT_EQ(Patience(2).way(kStart, kStart + 1s), Way::sleep);
+  EXPECT_EQ(Patience(1).way(kStart, kStart, kStart), Way::spin);
+  EXPECT_EQ(Patience(1).way(kStart, kStart, kStart + 1ms), Way::yield);
+  EXPECT_EQ(Patience(1).way(kStart, kStart + 1ms, kStart + 1ms), Way::spin);
+  EXPECT_EQ(Patience(2).way(kStart, kStart, kStart), Way::yield);
+  EXPECT_EQ(Patience(2).way(kStart, kStart, kStart + 1s), Way::sleep);
 }
 
 TEST(Patience, SeldomYieldsToAStrangerThatStaysButForgetsOneThatLeaves) {
@@ -22,7 +23,7 @@ TEST(Patience, SeldomYieldsToAStrangerThatStaysButForgetsOneThatLeaves) {
   int slices_lost = 0;
   Clock::time_point now = kStart;
   for (; now < kStart + 10s; now += 200us) {
-    if (patience.way(now - 100us, now) != Way::yield) continue;
+    if (patience.way(now - 100us, now - 100us, now) != Way::yield) continue;
     patience.note_absence(now, now + 4ms);
     now += 4ms, ++slices_lost;
   }
@@ -30,7 +31,7 @@ TEST(Patience, SeldomYieldsToAStrangerThatStaysButForgetsOneThatLeaves) {
 
   now += 3s;
   patience.note_absence(now, now + 4ms);
-  EXPECT_EQ(patience.way(now + 4ms, now + 5ms), Way::yield);
+  EXPECT_EQ(patience.way(now + 4ms, now + 4ms, now + 5ms), Way::yield);
 }
 
 TEST(Patience, StaysAwakeBesideAThreadThatSavesCheckpoints) {
@@ -38,7 +39,7 @@ TEST(Patience, StaysAwakeBesideAThreadThatSavesCheckpoints) {
   for (Clock::time_point now = kStart; now < kStart + 10s; now += 12ms) {
     patience.note_absence(now, now + 2ms);
     patience.note_absence(now + 2ms, now + 4ms);
-    ASSERT_EQ(patience.way(now + 4ms, now + 100ms), Way::yield);
+    ASSERT_EQ(patience.way(now + 4ms, now + 4ms, now + 100ms), Way::yield);
   }
 }
 
