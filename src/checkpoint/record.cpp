@@ -14,8 +14,37 @@ std::optional<int> first_gap(std::vector<TileRun> runs, int tiles) {
   return covered < tiles ? std::optional(covered) : std::nullopt;
 }
 
+Council::Council(std::vector<StoreId> voters) {
+  std::ranges::sort(voters);
+  StoreId first = 0;
+  for (std::size_t i = 0; i < voters.size(); ++i) {
+    if (i == 0 || voters[i] != voters[i - 1] + 1) first = voters[i];
+    ++runs_[first];
+  }
+}
+
+bool Council::contains(StoreId store) const {
+  auto after = runs_.upper_bound(store);
+  if (after == runs_.begin()) return false;
+  auto [first, count] = *std::prev(after);
+  return store - first < count;
+}
+
+std::size_t Council::size() const {
+  std::size_t size = 0;
+  for (auto [first, count] : runs_) size += count;
+  return size;
+}
+
+std::vector<StoreId> Council::voters() const {
+  std::vector<StoreId> voters;
+  for (auto [first, count] : runs_) {
+    for (std::uint32_t i = 0; i < count; ++i) voters.push_back(first + i);
+  }
+  return voters;
+}
+
 void Record::settle() {
-  auto& councils = membership.councils;
   if (!councils.empty()) councils.erase(councils.begin(), councils.end() - 1);
   settled = true;
 }

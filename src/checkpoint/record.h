@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -13,7 +14,8 @@
 
 namespace tessel::checkpoint {
 
-/// Drawn at random when a store is made, so a machine whose disk was erased is a new machine.
+/// A store is named by the first coordinator that it promises anything, so a machine whose disk was
+/// erased is a new machine. The names that one coordinator gives are consecutive.
 using StoreId = std::uint64_t;
 
 struct Epoch {
@@ -36,6 +38,7 @@ struct TileRun {
   int begin = 0, end = 0;
   bool empty() const { return begin >= end; }
   bool contains(int tile) const { return begin <= tile && tile < end; }
+  bool overlaps(TileRun other) const { return begin < other.end && other.begin < end; }
   auto operator<=>(const TileRun&) const = default;
   TESSEL_FIELDS(begin, end)
 };
@@ -56,19 +59,20 @@ struct Dock {
 /// The first tile below `tiles` that none of `runs` has.
 std::optional<int> first_gap(std::vector<TileRun> runs, int tiles);
 
-/// The part of a record that grows with the job, and so is written once an epoch, not once a save.
-struct Membership {
-  struct Share {
-    TileRun tiles;
-    int owner = 0, partner = 0;  // The two holders, as places in `names`.
-    TESSEL_FIELDS(tiles, owner, partner)
-  };
-  /// Whoever follows this record needs a majority of each council. The last is the epoch's own
-  /// machines. The others are those of the record before, until this one is on all its machines.
-  std::vector<std::vector<StoreId>> councils;
-  std::vector<std::string> names;  // Of the last council.
-  std::vector<Share> shares;
-  TESSEL_FIELDS(councils, names, shares)
+/// A set of voters, kept as runs of names. Its size follows the machines replaced, not their
+/// number.
+class Council {
+ public:
+  explicit Council(std::vector<StoreId> voters = {});
+
+  bool contains(StoreId store) const;
+  std::size_t size() const;
+  std::vector<StoreId> voters() const;
+  bool operator==(const Council&) const = default;
+  TESSEL_FIELDS(runs_)
+
+ private:
+  std::map<StoreId, std::uint32_t> runs_;  // The first name of each, and how many it has.
 };
 
 /// Says that `checkpoint` is whole on two machines, and who may go on from it.
@@ -76,20 +80,23 @@ struct Record {
   Epoch epoch;
   bool settled = false;  // It is on all the epoch's machines, so one council is left.
   CheckpointId checkpoint;
-  Membership membership;
+  /// Whoever follows this record needs a majority of each council. The last is the epoch's own
+  /// machines. The others are those of the record before, until this one is on all its machines.
+  std::vector<Council> councils;
 
   /// A later record supersedes an earlier one.
   auto order() const { return std::tuple(epoch, settled, checkpoint); }
   void settle();
   /// Names `committed` instead, if that is a later checkpoint of its own epoch.
   void advance(const CheckpointId& committed);
-  TESSEL_FIELDS(epoch, settled, checkpoint, membership)
+  TESSEL_FIELDS(epoch, settled, checkpoint, councils)
 };
 
 struct Pledge {
   Epoch promised;  // The machine takes no part in an earlier epoch.
   std::optional<Record> record;
-  TESSEL_FIELDS(promised, record)
+  StoreId store = 0;  // 0 until its first promise.
+  TESSEL_FIELDS(promised, record, store)
 };
 
 }  // namespace tessel::checkpoint

@@ -15,12 +15,6 @@
 namespace tessel::checkpoint {
 namespace {
 
-struct StoredPledge {
-  StoreId id = 0;
-  Pledge pledge;
-  TESSEL_FIELDS(id, pledge)
-};
-
 void make_directory(const std::filesystem::path& directory) {
   std::error_code ignored;
   std::filesystem::path scratch = directory.parent_path();
@@ -35,10 +29,7 @@ Store::Store(std::filesystem::path directory)
     : directory_(std::move(directory)),
       pledges_(directory_ / "pledge"),
       commits_(directory_ / "commit") {
-  auto stored = encoding::decode<StoredPledge>(pledges_.value().value_or(""));
-  id_ = stored ? stored->id : std::stoull(unique_suffix(), nullptr, 16);
-  if (!stored) return;
-  pledge_ = std::move(stored->pledge);
+  pledge_ = encoding::decode<Pledge>(pledges_.value().value_or("")).value_or(Pledge{});
   auto committed = encoding::decode<CheckpointId>(commits_.value().value_or(""));
   if (committed && pledge_.record) pledge_.record->advance(*committed);
 }
@@ -76,7 +67,7 @@ std::vector<Holding> Store::holdings() const {
 
 void Store::write(const Pledge& pledge) {
   make_directory(directory_);  // It may have been erased under a running node.
-  pledges_.write(encoding::encode(StoredPledge{id_, pledge}));
+  pledges_.write(encoding::encode(pledge));
 }
 
 void Store::commit(const CheckpointId& checkpoint) { commits_.write(encoding::encode(checkpoint)); }

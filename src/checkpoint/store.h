@@ -1,7 +1,7 @@
 // A machine's store for one job, SCRATCH/job-NAME:
 //
-//   pledge.0, pledge.1   the store's id, its promise and its record; written twice or thrice an
-//   epoch commit.0, commit.1   the checkpoint that the record names now; written at each save
+//   pledge.0, pledge.1   its name, its promise and its record; written up to thrice an epoch
+//   commit.0, commit.1   the checkpoint that the record names now; written at each save
 //   epoch-*.copy         see copy.h
 #pragma once
 
@@ -16,7 +16,7 @@ namespace tessel::checkpoint {
 /// For one thread at a time. Writes are synced when they return, or throw a WorldError.
 class Store {
  public:
-  /// Reads what is there, and changes nothing. A store without an intact pledge gets a new id.
+  /// Reads what is there, and changes nothing. A store without an intact pledge is a new one.
   explicit Store(std::filesystem::path directory);
 
   static std::filesystem::path directory_of(const std::filesystem::path& scratch,
@@ -26,7 +26,6 @@ class Store {
   [[nodiscard]] static FileDescriptor occupy(const std::filesystem::path& directory);
 
   const std::filesystem::path& directory() const { return directory_; }
-  StoreId id() const { return id_; }
   /// As it was found.
   const Pledge& pledge() const { return pledge_; }
   std::vector<Holding> holdings() const;
@@ -37,7 +36,6 @@ class Store {
  private:
   std::filesystem::path directory_;
   SlotPair pledges_, commits_;
-  StoreId id_ = 0;
   Pledge pledge_;
 };
 

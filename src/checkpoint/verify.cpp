@@ -34,21 +34,10 @@ void check_copy(CopyReader& reader, const CopyName& name, Survey& survey) {
 }
 
 nlohmann::json describe(const std::string& job, const Record& record) {
-  const auto& names = record.membership.names;
-  nlohmann::json holders = nlohmann::json::array();
-  for (const Membership::Share& share : record.membership.shares) {
-    // Until an epoch's first save, its record names the checkpoint of an earlier one.
-    if (record.checkpoint.epoch != record.epoch) break;
-    holders.push_back(
-        {{"first_tile", share.tiles.begin},
-         {"last_tile", share.tiles.end - 1},
-         {"machines", nlohmann::json::array({names.at(share.owner), names.at(share.partner)})}});
-  }
   return {{"job", job},
           {"epoch", record.epoch.number},
           {"iteration", record.checkpoint.iteration},
-          {"machines", names},
-          {"holders", holders}};
+          {"voters", record.councils.empty() ? 0 : record.councils.back().size()}};
 }
 
 void verify_store(const std::filesystem::path& directory, nlohmann::json& result) {

@@ -8,7 +8,7 @@ namespace tessel::checkpoint {
 /// What the stores under `scratch` really hold, with every checksum recomputed:
 ///
 ///   {"checkpoints": [{"job", "epoch", "iteration", "recorded", "tiles": [...], "damaged": [...]}],
-///    "records": [{"job", "epoch", "iteration", "machines": [...], "holders": [...]}]}
+///    "records": [{"job", "epoch", "iteration", "voters"}]}
 ///
 /// `tiles` are the intact ones. `recorded` says that this store's record names the checkpoint; one
 /// that it does not name is half written or half overwritten, so damage there means nothing.

@@ -29,7 +29,11 @@ FileDescriptor make_file(int workers) {
 struct alignas(64) Board::Notices {
   std::atomic<std::int64_t> saved, next_save, logged_lines;
   std::atomic<std::uint32_t> posts;
-  std::atomic<bool> has_addresses;
+};
+
+/// Where a rank's address is in the file. The offset is 0 until it is there.
+struct Board::Entry {
+  std::atomic<std::uint64_t> offset, bytes;
 };
 
 void Board::Vitals::note_waiting(int rank) {
@@ -39,10 +43,17 @@ void Board::Vitals::note_waiting(int rank) {
 
 bool Board::Vitals::is_waiting() const { return now_ns() - last_waiting_ns < 300'000'000; }
 
-Board::Board(int workers) : Board(make_file(workers), workers) {}
+Board::Board(int workers, int ranks) : Board(make_file(workers), workers, ranks) {}
 
-Board::Board(FileDescriptor file, int workers)
-    : file_(std::move(file)), memory_(file_.get(), 0, sizeof(Notices) + workers * sizeof(Vitals)) {}
+Board::Board(FileDescriptor file, int workers, int ranks)
+    : file_(std::move(file)),
+      workers_(workers),
+      memory_(file_.get(), 0, sizeof(Notices) + workers * sizeof(Vitals) + ranks * sizeof(Entry)),
+      addresses_end_(addresses_offset) {}
+
+Board::Entry& Board::entry(int rank) const {
+  return reinterpret_cast<Entry*>(&vitals(workers_))[rank];
+}
 
 Board::Notices& Board::notices() const {
   return *reinterpret_cast<Notices*>(memory_.bytes().data());
@@ -67,26 +78,23 @@ void Board::post_logged_lines(std::int64_t count) { notices().logged_lines = cou
 
 std::int64_t Board::logged_lines() const { return notices().logged_lines; }
 
-// The region has each address's offset, the offset of the end, and then the addresses.
-void Board::post_addresses(const std::vector<std::string>& addresses) {
-  std::vector<std::uint64_t> offsets{(addresses.size() + 1) * sizeof(std::uint64_t)};
+void Board::post_addresses(int first_rank, const std::vector<std::string>& addresses) {
   std::string text;
-  for (const std::string& address : addresses)
-    offsets.push_back(offsets[0] + (text += address).size());
-  file_.write_at(addresses_offset, std::as_bytes(std::span(offsets)));
-  file_.write_at(addresses_offset + offsets[0], std::as_bytes(std::span(text)));
-  notices().has_addresses = true;
+  for (const std::string& address : addresses) text += address;
+  file_.write_at(addresses_end_, std::as_bytes(std::span(text)));
+  for (std::size_t i = 0; i < addresses.size(); ++i) {
+    Entry& entry = this->entry(first_rank + i);
+    entry.bytes = addresses[i].size();
+    entry.offset = std::exchange(addresses_end_, addresses_end_ + addresses[i].size());
+  }
   wake_workers();
 }
 
-bool Board::has_addresses() const { return notices().has_addresses; }
-
-std::string Board::address_of(int rank) const {
-  std::uint64_t bounds[2];
-  file_.read_at(addresses_offset + rank * sizeof bounds[0],
-                std::as_writable_bytes(std::span(bounds)));
-  std::string address(bounds[1] - bounds[0], '\0');
-  file_.read_at(addresses_offset + bounds[0], std::as_writable_bytes(std::span(address)));
+std::optional<std::string> Board::address_of(int rank) const {
+  const std::uint64_t offset = entry(rank).offset;
+  if (offset == 0) return std::nullopt;
+  std::string address(entry(rank).bytes, '\0');
+  file_.read_at(offset, std::as_writable_bytes(std::span(address)));
   return address;
 }
 

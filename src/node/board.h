@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,8 +13,8 @@
 namespace tessel::node {
 
 /// The memory that a node shares with its workers for one epoch. It is a sparse memory file, with
-/// one region for the notices below, one for the addresses of all ranks, and one for each worker to
-/// stage its checkpoints in. A worker's iteration costs it one store and two loads here.
+/// one region for the notices below, one for the addresses of other ranks, and one for each worker
+/// to stage its checkpoints in. A worker's iteration costs it one store and two loads here.
 class Board {
  public:
   /// Written by one worker, and read by the node.
@@ -26,10 +27,10 @@ class Board {
     bool is_waiting() const;
   };
 
-  /// For the node.
-  explicit Board(int workers);
+  /// For the node. `workers` are its own, and `ranks` those of the whole job.
+  Board(int workers, int ranks);
   /// For a worker.
-  Board(FileDescriptor file, int workers);
+  Board(FileDescriptor file, int workers, int ranks);
 
   int descriptor() const { return file_.get(); }
   Vitals& vitals(int worker) const;
@@ -41,9 +42,9 @@ class Board {
   void post_logged_lines(std::int64_t count);
   std::int64_t logged_lines() const;
 
-  void post_addresses(const std::vector<std::string>& addresses);
-  bool has_addresses() const;
-  std::string address_of(int rank) const;
+  void post_addresses(int first_rank, const std::vector<std::string>& addresses);
+  /// Nothing until it has been posted.
+  std::optional<std::string> address_of(int rank) const;
 
   /// To wait for a post: read `posts`, test, and then `wait` with what was read.
   std::uint32_t posts() const;
@@ -51,11 +52,15 @@ class Board {
 
  private:
   struct Notices;
+  struct Entry;
   Notices& notices() const;
+  Entry& entry(int rank) const;
   void wake_workers();
 
   FileDescriptor file_;
+  int workers_;
   checkpoint::Pages memory_;
+  std::uint64_t addresses_end_;
 };
 
 }  // namespace tessel::node

@@ -17,7 +17,7 @@ void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTer
   shift_.emplace(Shift{roster, seat, job});
   if (!job.saves) return;
   checkpoint::CopyName own{roster.epoch, roster.tiles_of(seat)};
-  shift_->planner.emplace(own, roster.seats[seat].workers());
+  shift_->planner.emplace(own, ranks().size());
   shift_->copier = std::make_unique<Copier>(
       loop_, setting_.store, own, checkpoint::CopyName{roster.epoch, roster.guarded_by(seat)},
       setting_.activity,
@@ -35,8 +35,8 @@ void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& be
   try {
     start_workers(from, begin);
     const protocol::Roster& roster = shift_->roster;
-    const protocol::Dock& partner = roster.seats[roster.partner_of(shift_->seat)].dock;
-    if (shift_->copier) shift_->copier->connect(partner, roster.seats[shift_->seat].workers());
+    const protocol::Dock& partner = roster.seats.at(roster.partner_of(shift_->seat)).dock;
+    if (shift_->copier) shift_->copier->connect(partner, ranks().size());
   } catch (const WorldError& error) {
     shift_->start_failure =
         loop_.after({}, [this, text = std::string(error.what())] { fail(Kind::trouble, text); });
@@ -49,12 +49,13 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
   WorkerOrder order{
       .job = shift_->job.payload,
       .job_name = setting_.job_name,
-      .seat = shift_->seat,
-      .first_rank = rank_of(0),
+      .rows = roster.rows,
+      .first_rank = ranks().begin,
+      .workers = ranks().size(),
       .interface = setting_.interface,
       .first_port = setting_.options.ports.first,
       .last_port = setting_.options.ports.last,
-      .secret = hash_text(roster.seats[0].dock.token,
+      .secret = hash_text(roster.seats.at(0).dock.token,
                           std::uint64_t{roster.epoch.number} << 32 | roster.epoch.tag),
       .saves = shift_->job.saves,
       .accept_older = begin.accept_older,
@@ -62,20 +63,19 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .store = setting_.store,
       .archive = shift_->job.archive};
   order.keys = setting_.options.job_directory / "keys";
-  for (const protocol::Seat& seat : roster.seats) order.workers_of_seat.push_back(seat.workers());
   checkpoint::TileRun own = roster.tiles_of(shift_->seat);
   for (const protocol::Source& source : begin.sources) {
-    bool overlaps = source.tiles.begin < own.end && own.begin < source.tiles.end;
-    if (overlaps && source.peer != roster.seats[shift_->seat].peer) order.sources.push_back(source);
+    bool is_own = source.peer == roster.seats.at(shift_->seat).peer;
+    if (source.tiles.overlaps(own) && !is_own) order.sources.push_back(source);
   }
   return order;
 }
 
 void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {
   const protocol::JobTerms& job = shift_->job;
-  const int count = shift_->roster.seats[shift_->seat].workers();
+  const int count = ranks().size();
   const bool simulated = setting_.options.simulated;
-  Board& board = shift_->board.emplace(count);
+  Board& board = shift_->board.emplace(count, job.processes);
   board.post_gate(begin.gate);
   for (int index = 0; index < count; ++index) board.vitals(index).iteration = from.iteration;
 
@@ -108,6 +108,7 @@ void Crew::hear(int index, WorkerMessage message) {
         all.push_back({rank_of(index), shift_->hands[index].pid, std::move(listening.address)});
         if (all.size() == shift_->hands.size()) member_->workers_listening(std::move(all));
       },
+      [&](says::Seeking& seeking) { member_->locate(seeking.rank); },
       [&](says::Running&) {
         if (++shift_->running == shift_->hands.size()) member_->workers_running();
       },
@@ -162,8 +163,9 @@ void Crew::flush_lines() {
   if (!shift_->lines.lines.empty()) member_->printed(std::exchange(shift_->lines, {}));
 }
 
-void Crew::introduce(const std::vector<std::string>& addresses) {
-  if (shift_->board) shift_->board->post_addresses(addresses);
+void Crew::introduce(const protocol::Listing& listing) {
+  if (!shift_->board) return;
+  shift_->board->post_addresses(shift_->roster.ranks_of(listing.number).begin, listing.addresses);
 }
 
 void Crew::forget_lines(std::int64_t logged) {

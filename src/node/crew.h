@@ -35,7 +35,7 @@ class Crew final : public protocol::Crew {
 
   void open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) override;
   void start(const checkpoint::CheckpointId& from, const protocol::Begin& begin) override;
-  void introduce(const std::vector<std::string>& addresses) override;
+  void introduce(const protocol::Listing& listing) override;
   void release(const protocol::Gate& gate) override;
   void forget_lines(std::int64_t logged) override;
   void close() override;
@@ -77,7 +77,8 @@ class Crew final : public protocol::Crew {
   void ended(const WorkerEnd& end);
   void fail(protocol::Fault::Kind kind, std::string text);
   void watch_disk();
-  int rank_of(int index) const { return shift_->roster.seats[shift_->seat].first_rank + index; }
+  collectives::Run ranks() const { return shift_->roster.ranks_of(shift_->seat); }
+  int rank_of(int index) const { return ranks().begin + index; }
 
   net::Loop& loop_;
   Zygote& zygote_;

@@ -70,10 +70,13 @@ void JobDirectory::withdraw(const std::string& name, const std::string& address)
 }
 
 std::vector<std::string> JobDirectory::addresses(std::size_t limit) const {
+  // Every node looks, so none may read the whole of a large directory.
+  constexpr std::size_t seen_for_each_chosen = 32;
   std::vector<std::filesystem::path> files;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path_ / "addresses", error), end;
-       !error && entry != end; entry.increment(error)) {
+       !error && entry != end && files.size() / seen_for_each_chosen <= limit;
+       entry.increment(error)) {
     if (entry->path().filename() != client_name) files.push_back(entry->path());
   }
   std::ranges::shuffle(files, std::mt19937(std::random_device()()));

@@ -94,7 +94,6 @@ class Node {
   protocol::Profile profile() const {
     return {
         .peer = mesh_.self(),
-        .store = store_.id(),
         .name = options_.name,
         .scratch = options_.scratch,
         .kernel = options_.simulated ? mesh_.self() : read_file("/proc/sys/kernel/random/boot_id"),

@@ -26,8 +26,10 @@ void start_heartbeat(Board::Vitals& vitals) {
 
 transport::Placement placement_of(const WorkerOrder& order) {
   std::vector<int> seat_of_rank;
-  for (std::size_t seat = 0; seat < order.workers_of_seat.size(); ++seat) {
-    seat_of_rank.insert(seat_of_rank.end(), order.workers_of_seat[seat], seat);
+  int seat = 0;
+  for (const protocol::Roster::Row& row : order.rows) {
+    for (int i = 0; i < row.seats; ++i)
+      seat_of_rank.insert(seat_of_rank.end(), row.workers, seat++);
   }
   return transport::Placement(seat_of_rank);
 }
@@ -55,7 +57,7 @@ void run_worker(WorkerStart start) {
   files::Temporary::mark_all(order.job_name);
   const int rank = order.first_rank + start.index;
   // The heartbeat uses it until the process ends.
-  Board& board = *new Board(std::move(start.shared[0]), order.workers_of_seat[order.seat]);
+  Board& board = *new Board(std::move(start.shared[0]), order.workers, job.processes);
   Board::Vitals& vitals = board.vitals(start.index);
   start_heartbeat(vitals);
 
@@ -73,10 +75,7 @@ void run_worker(WorkerStart start) {
   try {
     host.tell(says::Listening{endpoint.address()});
     host.load_checkpoint();
-    host.wait_until([&] { return board.has_addresses(); }, nullptr);
-    if (endpoint.placement().machines() > 1) {
-      endpoint.connect([&board](int other) { return board.address_of(other); });
-    }
+    endpoint.connect([&host](int other) { return host.address_of(other); });
     runtime::run(job, endpoint, host);
   } catch (const checkpoint::Damaged& error) {
     host.tell(says::Failed{protocol::Fault::Kind::unreadable, error.what()});

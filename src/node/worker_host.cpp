@@ -38,6 +38,14 @@ void WorkerHost::tell(const WorkerMessage& message) const {
   net::write_frame(channel_, encode(message));
 }
 
+std::string WorkerHost::address_of(int rank) {
+  std::optional<std::string> address = board_.address_of(rank);
+  if (address) return *address;
+  tell(says::Seeking{rank});
+  wait_until([&] { return (address = board_.address_of(rank)).has_value(); }, nullptr);
+  return *address;
+}
+
 /// The nearest first: this machine's store, the other machines', the archive.
 std::vector<checkpoint::Origin> WorkerHost::origins() const {
   std::vector<checkpoint::Origin> origins;

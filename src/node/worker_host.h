@@ -18,8 +18,8 @@ class WorkerHost final : public job::Host {
   /// Reads this worker's tiles, if the job resumes, and has them saved again meanwhile.
   void load_checkpoint();
   void tell(const WorkerMessage& message) const;
-  /// Sleeps until a post on the board makes `done` true. `progress` may be empty.
-  void wait_until(const std::function<bool()>& done, const std::function<void()>& progress);
+  /// Waits for the node to find it out, if it must.
+  std::string address_of(int rank);
 
   std::optional<std::vector<job::SavedImage>> restore() override { return images_; }
   void read_input(const std::string& path, std::uint64_t hash) override;
@@ -35,6 +35,8 @@ class WorkerHost final : public job::Host {
  private:
   using Clock = std::chrono::steady_clock;
 
+  /// Sleeps until a post on the board makes `done` true. `progress` may be empty.
+  void wait_until(const std::function<bool()>& done, const std::function<void()>& progress);
   std::vector<checkpoint::Origin> origins() const;
   void stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot);
 

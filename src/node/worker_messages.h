@@ -12,8 +12,8 @@ namespace tessel::node {
 struct WorkerOrder {
   std::string job;  // An encoded job::Job.
   std::string job_name;
-  std::vector<int> workers_of_seat;
-  int seat = 0, first_rank = 0;
+  std::vector<protocol::Roster::Row> rows;
+  int first_rank = 0, workers = 0;
   std::string interface;
   int first_port = 0, last_port = 0;
   std::uint64_t secret = 0;
@@ -24,8 +24,8 @@ struct WorkerOrder {
   checkpoint::CheckpointId from;
   std::string store, archive;             // Directories. The archive's may be empty.
   std::vector<protocol::Source> sources;  // Other machines that have `from`.
-  TESSEL_FIELDS(job, job_name, workers_of_seat, seat, first_rank, interface, first_port, last_port,
-                secret, keys, saves, accept_older, from, store, archive, sources)
+  TESSEL_FIELDS(job, job_name, rows, first_rank, workers, interface, first_port, last_port, secret,
+                keys, saves, accept_older, from, store, archive, sources)
 };
 
 namespace says {
@@ -33,6 +33,11 @@ namespace says {
 struct Listening {
   std::string address;
   TESSEL_FIELDS(address)
+};
+/// It waits for the address of this rank to be put on the board.
+struct Seeking {
+  int rank = 0;
+  TESSEL_FIELDS(rank)
 };
 struct Running {
   TESSEL_NO_FIELDS
@@ -59,8 +64,8 @@ struct Failed {
 
 }  // namespace says
 
-using WorkerMessage = std::variant<says::Listening, says::Running, says::Staged, says::Line,
-                                   says::Finished, says::Failed>;
+using WorkerMessage = std::variant<says::Listening, says::Seeking, says::Running, says::Staged,
+                                   says::Line, says::Finished, says::Failed>;
 
 std::string encode(const WorkerOrder& order);
 std::string encode(const WorkerMessage& message);

@@ -11,7 +11,7 @@ namespace tessel::protocol {
 namespace {
 
 using Candidates = std::span<const Candidate>;
-using Council = std::vector<StoreId>;
+using checkpoint::Council;
 
 /// The latest record, passing over those of a side that fell behind during an even split.
 std::optional<Record> latest_record(Candidates candidates, const Circumstances& now) {
@@ -23,10 +23,7 @@ std::optional<Record> latest_record(Candidates candidates, const Circumstances& 
     const auto& record = candidate.promise->record;
     if (record && (!latest || worth(*record) > worth(*latest))) latest = &*record;
   }
-  if (!latest) return std::nullopt;
-  Record whole = *latest;
-  if (whole.membership.councils.empty() && now.known) whole.membership = now.known->membership;
-  return whole;
+  return latest ? std::optional(*latest) : std::nullopt;
 }
 
 /// Empty if `fit` may speak for `council`, and otherwise why not.
@@ -35,10 +32,9 @@ std::optional<Record> latest_record(Candidates candidates, const Circumstances& 
 /// client, which knows what was announced, or when all are there and one has run throughout. An
 /// even split is decided by the client, which follows one side at a time.
 std::string quorum_lacking(const Council& council, Candidates fit, const Circumstances& now) {
-  std::set<StoreId> voters(council.begin(), council.end());
   std::size_t present = 0, current = 0;
   for (const auto& [profile, promise, unfit] : fit) {
-    bool votes = voters.contains(profile->store);
+    bool votes = council.contains(profile->store);
     present += votes;
     current += votes && promise->current;
   }
@@ -54,7 +50,7 @@ std::string quorum_lacking(const Council& council, Candidates fit, const Circums
 std::string quorum_lacking(const Record& record, Candidates fit, Circumstances now) {
   // A client that has seen a later epoch save does not side with this one.
   now.watched &= record.epoch.number >= now.witnessed.epoch;
-  for (const Council& council : record.membership.councils) {
+  for (const Council& council : record.councils) {
     if (std::string lack = quorum_lacking(council, fit, now); !lack.empty()) return lack;
   }
   return {};
@@ -148,8 +144,8 @@ Fit fit_ones(Candidates candidates, const std::optional<Record>& record) {
     return one.promise->record ? one.promise->record->epoch : Epoch{};
   });
   auto votes = [&](StoreId store) {
-    return record && std::ranges::any_of(record->membership.councils, [&](const Council& council) {
-             return std::ranges::count(council, store) > 0;
+    return record && std::ranges::any_of(record->councils, [&](const Council& council) {
+             return council.contains(store);
            });
   };
   Fit fit;
@@ -173,19 +169,12 @@ Fit fit_ones(Candidates candidates, const std::optional<Record>& record) {
   return fit;
 }
 
-void describe(const Roster& roster, Candidates fit, checkpoint::Membership& membership) {
-  std::map<Peer, StoreId> stores;
-  for (const Candidate& one : fit) stores[one.profile->peer] = one.profile->store;
-  Council council;
-  for (int seat = 0; seat < roster.size(); ++seat) {
-    council.push_back(stores[roster.seats[seat].peer]);
-    membership.names.push_back(roster.seats[seat].name);
-    if (roster.tiles_of(seat).empty()) continue;
-    membership.shares.push_back({roster.tiles_of(seat), seat, roster.partner_of(seat)});
-  }
-  std::ranges::sort(council);
-  std::erase(membership.councils, council);
-  membership.councils.push_back(std::move(council));
+void add_council(Record& record, Candidates seated) {
+  std::vector<StoreId> voters;
+  for (const Candidate& one : seated) voters.push_back(one.profile->store);
+  Council council(std::move(voters));
+  std::erase(record.councils, council);
+  record.councils.push_back(std::move(council));
 }
 
 }  // namespace
@@ -210,7 +199,7 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
       return shortage(lack, record && !quorum_lacking(*record, fit.all, now).empty());
     } else if (record) {
       choice.record.checkpoint = record->checkpoint;
-      choice.record.membership.councils = record->membership.councils;
+      choice.record.councils = record->councils;
     }
     choice.resumes = record || start;
     choice.sources = sources_of(choice.record.checkpoint, candidates);
@@ -226,10 +215,10 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
         job.processes, machines_needed(job), fit.holders));
   }
   for (const auto& [twin, promise, unfit] : Candidates(fit.all).subspan(fit.holders)) {
-    roster->seats.push_back({twin->peer, twin->name, twin->dock, job.processes, job.processes});
+    roster->add({twin->peer, twin->name, twin->dock}, 0);
   }
   choice.roster = std::move(*roster);
-  describe(choice.roster, fit.all, choice.record.membership);
+  add_council(choice.record, fit.all);
   return choice;
 }
 

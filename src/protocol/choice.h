@@ -23,7 +23,6 @@ struct Candidate {
 
 struct Circumstances {
   Epoch epoch;
-  std::optional<Record> known;  // Has the membership that promises leave out.
   /// A client is attached, so `witnessed` is up to date.
   bool watched = false;
   Witness witnessed;

@@ -1,22 +1,19 @@
 #include "protocol/conductor.h"
 
+#include "protocol/orders.h"
 #include "protocol/timing.h"
 
 namespace tessel::protocol {
 
 Conductor::Conductor(Post& post, Audience& audience, const JobTerms& job, Choice choice)
     : post_(post), audience_(audience), job_(job), choice_(std::move(choice)) {
-  for (int seat = 0; seat < roster().size(); ++seat) seat_of_[roster().seats[seat].peer] = seat;
+  for (const auto& [number, seat] : roster().seats) seat_of_[seat.peer] = number;
   tally_ = Tally(roster().children_of(root_seat).size());
   order(Adopt{roster(), choice_.record, job_});
 }
 
 void Conductor::order(decltype(Order::what) what) {
-  Order order{roster().epoch, std::move(what)};
-  collectives::Run children = roster().children_of(root_seat);
-  for (int seat = children.begin; seat < children.end; ++seat) {
-    post_.send(roster().seats[seat].peer, order);
-  }
+  pass_down(post_, roster(), root_seat, {roster().epoch, std::move(what)});
 }
 
 void Conductor::hear(const Peer& child, Report report) {
@@ -50,11 +47,16 @@ void Conductor::begin() {
 }
 
 void Conductor::introduce(std::vector<WorkerContact> workers) {
-  Introduce introduce{std::vector<std::string>(job_.processes)};
+  Introduce introduce;
+  for (const auto& [number, seat] : roster().seats) {
+    introduce.listings.push_back({number, seat});
+    introduce.listings.back().addresses.resize(roster().ranks_of(number).size());
+  }
   pids_.resize(job_.processes);
   for (WorkerContact& worker : workers) {
     if (worker.rank < 0 || worker.rank >= job_.processes) continue;
-    introduce.addresses[worker.rank] = std::move(worker.address);
+    int seat = roster().seat_with(worker.rank), index = worker.rank - roster().ranks_of(seat).begin;
+    introduce.listings[seat].addresses[index] = std::move(worker.address);
     pids_[worker.rank] = worker.pid;
   }
   order(std::move(introduce));
@@ -105,10 +107,8 @@ void Conductor::tick() {
 std::vector<Status::Worker> Conductor::workers_of(const Peer& peer) const {
   std::vector<Status::Worker> workers;
   if (!has_seat(peer) || pids_.empty()) return workers;
-  const Seat& seat = roster().seats[seat_of_.at(peer)];
-  for (int rank = seat.first_rank; rank < seat.end_rank; ++rank) {
-    workers.push_back({rank, pids_[rank]});
-  }
+  collectives::Run ranks = roster().ranks_of(seat_of_.at(peer));
+  for (int rank = ranks.begin; rank < ranks.end; ++rank) workers.push_back({rank, pids_[rank]});
   return workers;
 }
 

@@ -14,6 +14,7 @@ Coordinator::Coordinator(Post& post, Mandate mandate)
       term_(mandate.term),
       epoch_{0, mandate.tag},
       highest_promised_(std::max(mandate.pledge.promised.number, job_.archived.epoch.number)),
+      has_record_(mandate.pledge.record && mandate.pledge.record->settled),
       contacts_(std::move(mandate.contacts)),
       audience_(post),
       etcd_(post, self_, std::move(mandate.etcd)),
@@ -21,7 +22,6 @@ Coordinator::Coordinator(Post& post, Mandate mandate)
       appointed_(mandate.succession.empty()),
       iteration_(mandate.iteration),
       furthest_saved_(mandate.saved) {
-  if (mandate.pledge.record && mandate.pledge.record->settled) known_ = mandate.pledge.record;
   audience_.tell_saved({mandate.saved});
   if (!appointed_) audience_.tell({Event::Kind::failed, iteration_, mandate.succession});
   gather();
@@ -99,6 +99,7 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
       },
       [&](Promise& promise) {
         if (promise.epoch != epoch_ || follower.answered) return;
+        follower.profile.store = promise.store;
         follower.promise = std::move(promise);
         follower.answered = true;
         if (--unanswered_ == 0) try_to_begin();

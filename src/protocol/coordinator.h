@@ -74,7 +74,7 @@ class Coordinator {
   void gather();
   void invite(const Peer& peer);
   void try_to_begin();
-  bool is_new() const { return appointed_ && !known_ && audience_.saved() == 0; }
+  bool is_new() const { return appointed_ && !has_record_ && audience_.saved() == 0; }
   bool pardon();
   std::int64_t patience_before_pause() const;
   void tick_gathering();
@@ -93,7 +93,7 @@ class Coordinator {
   std::uint32_t term_;
   Epoch epoch_;  // Being gathered for, or running.
   std::uint32_t highest_promised_;
-  std::optional<Record> known_;
+  bool has_record_;  // It knows of an epoch that has begun.
   std::map<Peer, Follower> followers_;
   std::set<Peer> contacts_, stoppers_;
   Audience audience_;

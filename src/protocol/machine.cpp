@@ -23,6 +23,7 @@ Machine::Machine(World world, Profile profile, checkpoint::Pledge pledge, std::u
     : world_(world),
       profile_(std::move(profile)),
       tag_(tag),
+      last_named_(StoreId{tag} << 32),
       patience_s_(patience_s),
       member_(world, profile_.peer, std::move(pledge)) {}
 
@@ -33,6 +34,7 @@ const JobTerms* Machine::job() const {
 void Machine::receive(const Peer& from, Message message) {
   if (ended_) return;
   if (auto* order = std::get_if<Order>(&message)) return member_.obey(*order);
+  if (auto* locate = std::get_if<Locate>(&message)) return member_.hear(from, *locate);
   if (auto* call = std::get_if<Call>(&message)) return answer(from, *call);
   if (auto* ping = std::get_if<Ping>(&message)) {
     return ping->answer ? member_.answered_ping(from) : world_.post.send(from, Ping{true});
@@ -54,6 +56,8 @@ void Machine::receive(const Peer& from, Message message) {
   }
 
   if (coordinator_) {
+    auto* join = std::get_if<Join>(&message);
+    if (join && join->profile.store == 0) join->profile.store = ++last_named_;
     coordinator_->receive(from, std::move(message));
     ended_ = coordinator_->ended();
   } else if (auto* elsewhere = std::get_if<Elsewhere>(&message)) {
@@ -91,6 +95,7 @@ void Machine::follow(const Claim& claim) {
   alone_for_ = 0;
   ++vacancy_;
   joining_ = true;
+  profile_.store = member_.pledge().store;
   world_.post.send(claim.coordinator, Join{profile_, member_.pledge().promised});
 }
 
@@ -143,10 +148,9 @@ void Machine::lost(const Peer& peer) {
 }
 
 void Machine::lose_coordinator(const std::string& why) {
-  const auto& seats = member_.roster().seats;
-  auto old = std::ranges::find(seats, followed_.coordinator, &Seat::peer);
-  succession_ = fmt::format("the coordinator{} {}",
-                            old == seats.end() ? "" : ", machine " + old->name + ",", why);
+  std::optional<int> old = member_.roster().seat_of(followed_.coordinator);
+  std::string name = old ? ", machine " + member_.roster().seats.at(*old).name + "," : "";
+  succession_ = fmt::format("the coordinator{} {}", name, why);
   followed_ = {};
   member_.leave();
   ballots_ = 0;
@@ -216,7 +220,7 @@ void Machine::coordinate(JobTerms job, std::uint32_t term) {
                   .saved = std::max(last_beat_.saved, member_.saved())};
   mandate.iteration = std::max(mandate.iteration, mandate.saved);
   mandate.job = std::move(job);
-  for (const Seat& seat : member_.roster().seats) mandate.contacts.insert(seat.peer);
+  for (const auto& [number, seat] : member_.roster().seats) mandate.contacts.insert(seat.peer);
   if (!mandate.contacts.empty()) mandate.expected = member_.roster().size() - 1;
   coordinator_ = std::make_unique<Coordinator>(world_.post, std::move(mandate));
   follow(coordinator_->claim());

@@ -48,6 +48,7 @@ class Machine {
   World world_;
   Profile profile_;
   std::uint32_t tag_;
+  StoreId last_named_;  // Of the names that it gives to new stores when it coordinates.
   std::int64_t patience_s_;
   Member member_;
   std::unique_ptr<Coordinator> coordinator_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/orders.h"
 #include "protocol/timing.h"
 
 namespace tessel::protocol {
@@ -11,15 +12,13 @@ void Member::invited(const Peer& coordinator, const Invite& invite) {
   leave();
   coordinator_ = coordinator;
   pledge_.promised = invite.epoch;
+  if (pledge_.store == 0) pledge_.store = invite.store;
   phase_ = Phase::promised;
-  world_.disk.write_pledge(
-      pledge_, once_written([this, invite](Disk::Written written) {
-        Promise promise{invite.epoch, pledge_.record, std::move(written.holdings), current_};
-        if (promise.record && promise.record->settled && promise.record->epoch == invite.known) {
-          promise.record->membership = {};
-        }
-        world_.post.send(coordinator_, std::move(promise));
-      }));
+  world_.disk.write_pledge(pledge_, once_written([this, invite](Disk::Written written) {
+                             world_.post.send(coordinator_, Promise{invite.epoch, pledge_.record,
+                                                                    std::move(written.holdings),
+                                                                    current_, pledge_.store});
+                           }));
 }
 
 void Member::leave() {
@@ -41,27 +40,25 @@ void Member::obey(const Order& order) {
   if (order.epoch != pledge_.promised) return;  // The fence.
   const auto* adopt = std::get_if<Adopt>(&order.what);
   if (phase_ != (adopt ? Phase::promised : Phase::seated)) return;
-  if (adopt && !adopt->roster.valid()) return;
-  const Roster& roster = adopt ? adopt->roster : roster_;
-  if (adopt) seat_ = std::ranges::find(roster.seats, self_, &Seat::peer) - roster.seats.begin();
-  if (seat_ == roster.size()) return leave();
-
-  collectives::Run children = roster.children_of(seat_);
-  for (int child = children.begin; child < children.end; ++child) {
-    world_.post.send(roster.seats[child].peer, order);
+  if (adopt) {
+    std::optional<int> seat = adopt->roster.seat_of(self_);
+    if (!seat || !adopt->roster.serves(*seat)) return leave();
+    roster_ = adopt->roster;
+    seat_ = *seat;
   }
+  if (!std::holds_alternative<Introduce>(order.what)) pass_down(world_.post, roster_, seat_, order);
   std::visit([this](const auto& what) { take(what); }, order.what);
 }
 
 void Member::take(const Adopt& adopt) {
   phase_ = Phase::seated;
   job_ = adopt.job;
-  roster_ = adopt.roster;
+  addresses_ = {};
   tally_ = Tally(1 + roster_.children_of(seat_).size());
   awaited_copies_.clear();
   early_copies_.clear();
   pruned_ = false;
-  next_probed_ = seat_;
+  last_probed_ = seat_;
   world_.crew.open(roster_, seat_, *job_);
   if (!job_->saves) return report(Stage::adopted);
 
@@ -83,15 +80,38 @@ void Member::take(const Begin& begin) {
     world_.disk.prune(from.epoch, roster_.epoch);
     expect_copies(begin.gate.next_save);
   }
-  if (roster_.seats[seat_].workers() > 0) return world_.crew.start(from, begin);
+  if (roster_.ranks_of(seat_).size() > 0) return world_.crew.start(from, begin);
   report(Stage::listening);
   report(Stage::running);
 }
 
-void Member::take(const Introduce& introduce) {
-  if (std::ssize(introduce.addresses) == roster_.processes) {
-    world_.crew.introduce(introduce.addresses);
+void Member::take(const Introduce& introduction) {
+  for (const Listing& listing : introduction.listings) {
+    if (!roster_.has(listing.number)) continue;
+    if (std::ssize(listing.addresses) != roster_.ranks_of(listing.number).size()) continue;
+    roster_.seats.emplace(listing.number, listing.seat);
+    world_.crew.introduce(listing);
+    for (int asker : addresses_.add(listing)) {
+      if (asker != seat_) introduce(listing, asker);
+    }
   }
+}
+
+void Member::hear(const Peer& child, const Locate& locate) {
+  std::optional<int> asker = child_seat(child, locate.epoch);
+  if (asker && roster_.has(locate.seat)) look_up(locate.seat, *asker);
+}
+
+void Member::look_up(int seat, int asker) {
+  if (const Listing* listing = addresses_.find(seat)) {
+    if (asker != seat_) introduce(*listing, asker);
+  } else if (addresses_.await(seat, asker) && roster_.parent_of(seat_) != root_seat) {
+    world_.post.send(roster_.seats.at(roster_.parent_of(seat_)).peer, Locate{roster_.epoch, seat});
+  }
+}
+
+void Member::introduce(const Listing& listing, int child) {
+  world_.post.send(roster_.seats.at(child).peer, Order{roster_.epoch, Introduce{{listing}}});
 }
 
 void Member::take(const Commit& commit) {
@@ -159,11 +179,16 @@ void Member::report(Stage stage, Report details) {
 }
 
 void Member::hear(const Peer& child, Report report) {
-  if (phase_ != Phase::seated || report.epoch != roster_.epoch) return;
+  if (std::optional<int> seat = child_seat(child, report.epoch)) pass_up(*seat, std::move(report));
+}
+
+std::optional<int> Member::child_seat(const Peer& peer, Epoch epoch) const {
+  if (phase_ != Phase::seated || epoch != roster_.epoch) return std::nullopt;
   collectives::Run children = roster_.children_of(seat_);
   for (int seat = children.begin; seat < children.end; ++seat) {
-    if (roster_.seats[seat].peer == child) return pass_up(seat, std::move(report));
+    if (roster_.seats.at(seat).peer == peer) return seat;
   }
+  return std::nullopt;
 }
 
 void Member::pass_up(int seat, Report report) {
@@ -171,7 +196,8 @@ void Member::pass_up(int seat, Report report) {
   if (!merged) return;
   int parent = roster_.parent_of(seat_);
   merged->to_root = parent == root_seat;
-  world_.post.send(merged->to_root ? coordinator_ : roster_.seats[parent].peer, std::move(*merged));
+  world_.post.send(merged->to_root ? coordinator_ : roster_.seats.at(parent).peer,
+                   std::move(*merged));
 }
 
 Disk::OnWritten Member::once_written(std::function<void(Disk::Written)> then) {
@@ -204,8 +230,9 @@ void Member::lost(const Peer& peer) {
     return;
   }
   for (int seat : neighbours()) {
-    if (roster_.seats[seat].peer != peer) continue;
-    return failed(Fault::Kind::trouble, "its connection to " + roster_.seats[seat].name + " broke");
+    if (roster_.seats.at(seat).peer != peer) continue;
+    return failed(Fault::Kind::trouble,
+                  "its connection to " + roster_.seats.at(seat).name + " broke");
   }
 }
 
@@ -218,21 +245,24 @@ void Member::tick() {
   }
 }
 
-/// Tests the links that are likeliest to matter, and a few others in turn. To test all at once
-/// would take a connection for each pair of machines.
+/// Tests the links that are likeliest to matter, and in turn a few of the others that it knows of,
+/// which include all that its workers use. To test all at once would take too many connections.
 void Member::probe() {
   constexpr int others = 4;
   for (int seat : neighbours()) ping(seat);
   if (seat_ >= roster_.holders) return;
   for (int rank : world_.crew.awaited_ranks()) {
-    auto owner = std::ranges::upper_bound(roster_.seats, rank, {}, &Seat::end_rank);
-    if (owner != roster_.seats.end()) ping(owner - roster_.seats.begin());
+    if (int seat = roster_.seat_with(rank); roster_.seats.contains(seat)) ping(seat);
   }
-  for (int i = 0; i < others; ++i) ping(next_probed_ = (next_probed_ + 1) % roster_.holders);
+  for (int i = 0; i < others; ++i) {
+    auto next = roster_.seats.upper_bound(last_probed_);
+    bool wraps = next == roster_.seats.end() || next->first >= roster_.holders;
+    ping(last_probed_ = wraps ? 0 : next->first);
+  }
 }
 
 void Member::ping(int seat) {
-  const Peer& peer = roster_.seats[seat].peer;
+  const Peer& peer = roster_.seats.at(seat).peer;
   // The link to the coordinator has heartbeats.
   if (seat == seat_ || peer == coordinator_) return;
   if (pings_.emplace(peer, 0).second) world_.post.send(peer, Ping{});

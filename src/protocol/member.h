@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "protocol/address_book.h"
 #include "protocol/tally.h"
 #include "protocol/world.h"
 
@@ -32,6 +33,7 @@ class Member {
   // From other nodes.
   void obey(const Order& order);
   void hear(const Peer& child, Report report);
+  void hear(const Peer& child, const Locate& locate);
   void answered_ping(const Peer& peer) { pings_.erase(peer); }
   void lost(const Peer& peer);
   void tick();
@@ -39,6 +41,8 @@ class Member {
   // From the crew.
   void workers_listening(std::vector<WorkerContact> workers);
   void workers_running();
+  /// Has the crew introduced to the seat with this rank, unless it has been.
+  void locate(int rank) { look_up(roster_.seat_with(rank), seat_); }
   /// One of its two copies is synced. Only its own workers' copy comes with a pace.
   void copy_synced(TileRun tiles, std::int64_t iteration, const Pace& pace);
   void printed(Lines lines);
@@ -53,6 +57,10 @@ class Member {
   void take(const Introduce& introduce);
   void take(const Commit& commit);
   void take(const Release& release);
+
+  std::optional<int> child_seat(const Peer& peer, Epoch epoch) const;
+  void look_up(int seat, int asker);
+  void introduce(const Listing& listing, int child);
 
   void archive();
   void expect_copies(std::int64_t iteration);
@@ -76,6 +84,7 @@ class Member {
   std::optional<JobTerms> job_;
   Roster roster_;
   int seat_ = 0;
+  AddressBook addresses_;
   Tally tally_;
   Gate gate_;
   std::vector<TileRun> awaited_copies_;  // Of `gate_.next_save`.
@@ -89,7 +98,7 @@ class Member {
   };
   std::optional<Doubt> doubt_;
   std::map<Peer, int> pings_;  // The age of each that is unanswered.
-  int next_probed_ = 0;
+  int last_probed_ = 0;
 };
 
 }  // namespace tessel::protocol

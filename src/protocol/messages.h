@@ -99,15 +99,16 @@ struct HostEtcd {
 /// End any earlier epoch for good, and say what you have.
 struct Invite {
   Epoch epoch;
-  Epoch known;  // The coordinator has the membership of this epoch's settled record.
-  TESSEL_FIELDS(epoch, known)
+  StoreId store = 0;  // Your name, if you have none yet.
+  TESSEL_FIELDS(epoch, store)
 };
 struct Promise {
   Epoch epoch;
-  std::optional<Record> record;  // Without its membership, if the coordinator has that.
+  std::optional<Record> record;
   std::vector<Holding> holdings;
   bool current = false;  // The node wrote that record since it started, so its disk is not old.
-  TESSEL_FIELDS(epoch, record, holdings, current)
+  StoreId store = 0;
+  TESSEL_FIELDS(epoch, record, holdings, current, store)
 };
 
 // An epoch. Orders go down its tree, and reports come up, one from each child.
@@ -138,9 +139,17 @@ struct Begin {
   bool accept_older = false;  // If this checkpoint is of no use, an older one will be tried.
   TESSEL_FIELDS(gate, sources, accept_older)
 };
-struct Introduce {
+/// How to reach a seat's node and workers.
+struct Listing {
+  int number = 0;
+  Seat seat;
   std::vector<std::string> addresses;  // By rank.
-  TESSEL_FIELDS(addresses)
+  TESSEL_FIELDS(number, seat, addresses)
+};
+/// From the root, all listings; from any other parent, one that was asked for. It is not passed on.
+struct Introduce {
+  std::vector<Listing> listings;
+  TESSEL_FIELDS(listings)
 };
 /// Every tile of this iteration is on two machines: record that. Answered by `Stage::recorded`.
 struct Commit {
@@ -157,6 +166,13 @@ struct Order {
   Epoch epoch;
   std::variant<Adopt, Begin, Introduce, Commit, Release> what;
   TESSEL_FIELDS(epoch, what)
+};
+
+/// To a seat's parent, who answers with `Introduce`.
+struct Locate {
+  Epoch epoch;
+  int seat = 0;
+  TESSEL_FIELDS(epoch, seat)
 };
 
 enum class Stage : std::uint8_t { adopted, listening, running, stored, recorded };
@@ -246,8 +262,8 @@ struct Ask {
 };
 
 using Message = std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, HostEtcd,
-                             Invite, Promise, Order, Report, Fault, Lines, Finished, Halt, End,
-                             Attach, Attached, Logged, Event, Farewell, Stop, Ask, Status>;
+                             Invite, Promise, Order, Locate, Report, Fault, Lines, Finished, Halt,
+                             End, Attach, Attached, Logged, Event, Farewell, Stop, Ask, Status>;
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.

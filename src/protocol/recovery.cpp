@@ -19,7 +19,7 @@ void Coordinator::invite(const Peer& peer) {
   Follower& follower = followers_.at(peer);
   follower.promise.reset();
   unanswered_ += std::exchange(follower.answered, false);
-  post_.send(peer, Invite{epoch_, known_ ? known_->epoch : Epoch{}});
+  post_.send(peer, Invite{epoch_, follower.profile.store});
 }
 
 void Coordinator::try_to_begin() {
@@ -37,7 +37,6 @@ void Coordinator::try_to_begin() {
   }
   auto result = choose(job_, candidates,
                        {.epoch = epoch_,
-                        .known = known_,
                         .watched = !audience_.empty(),
                         .witnessed = audience_.witnessed(),
                         .accept_older = accept_older_,
@@ -58,8 +57,7 @@ void Coordinator::try_to_begin() {
   iteration_ = std::min(iteration_, from);
   if (accept_older_) audience_.rewind(from);
   furthest_saved_ = accept_older_ ? from : std::max(furthest_saved_, from);
-  known_ = choice.record;
-  known_->settle();
+  has_record_ = true;
   shortage_ = {};
   expected_ = 0;
   epoch_since_ = now_;
@@ -140,8 +138,8 @@ void Coordinator::note_progress() {
 /// A long kernel or a slow disk keeps some machine busy. If all are idle, each is waiting for
 /// another, and some message between them is not getting through.
 void Coordinator::watch_for_stall() {
-  bool all_idle = std::ranges::all_of(conductor_->roster().seats, [&](const Seat& seat) {
-    const Pulse& pulse = followers_.at(seat.peer).pulse;
+  bool all_idle = std::ranges::all_of(conductor_->roster().seats, [&](const auto& seat) {
+    const Pulse& pulse = followers_.at(seat.second.peer).pulse;
     return pulse.epoch != epoch_ || pulse.idle;
   });
   stalled_for_ = all_idle ? stalled_for_ + 1 : 0;

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -39,7 +41,7 @@ struct JobTerms {
 /// How a node introduces itself.
 struct Profile {
   Peer peer;
-  StoreId store = 0;
+  StoreId store = 0;  // 0 until a coordinator has named it.
   std::string name, scratch;
   std::string kernel;  // Nodes with the same kernel die together, so they are one machine.
   int pid = 0, slots = 0;
@@ -52,10 +54,7 @@ struct Seat {
   Peer peer;
   std::string name;
   Dock dock;
-  int first_rank = 0, end_rank = 0;
-
-  int workers() const { return end_rank - first_rank; }
-  TESSEL_FIELDS(peer, name, dock, first_rank, end_rank)
+  TESSEL_FIELDS(peer, name, dock)
 };
 
 /// A place in the tree above all seats: the coordinator's.
@@ -63,24 +62,46 @@ inline constexpr int root_seat = -1;
 
 /// The first `holders` seats form a ring, in which each keeps its own workers' tiles and those of
 /// the seat before. The other seats are spares, which keep only the record.
+///
+/// Orders go down a tree of the seats. The root's children have the whole roster; every other seat
+/// has an excerpt, which names only its own subtree and a few more.
 struct Roster {
+  /// Consecutive seats with as many workers each. Ranks follow the order of the seats.
+  struct Row {
+    int seats = 0, workers = 0;
+    TESSEL_FIELDS(seats, workers)
+  };
+
   Epoch epoch;
-  std::vector<Seat> seats;
+  std::vector<Row> rows;
+  std::map<int, Seat> seats;  // Those that are known here.
   int holders = 0;
   int processes = 1, tiles = 1, fan_out = 32;
 
-  int size() const { return static_cast<int>(seats.size()); }
-  /// Whether it can be used without further checks. It may have come over the network.
-  bool valid() const;
+  void add(Seat seat, int workers);
+  Roster excerpt_for(int seat) const;
+  /// Whether `seat` can use it without further checks. It may have come over the network.
+  bool serves(int seat) const;
+
+  int size() const;
+  bool has(int seat) const { return 0 <= seat && seat < size(); }
+  /// Nothing unless it is among the known seats.
+  std::optional<int> seat_of(const Peer& peer) const;
+  collectives::Run ranks_of(int seat) const;
+  int seat_with(int rank) const;
 
   int partner_of(int seat) const;
-  /// The tiles of this seat's workers, and those that it keeps for another. Either may be empty.
-  TileRun tiles_of(int seat) const;
+  /// The tiles of these seats' workers, and those that a seat keeps for another. They may be none.
+  TileRun tiles_of(collectives::Run run) const;
+  TileRun tiles_of(int seat) const { return tiles_of({seat, seat + 1}); }
   TileRun guarded_by(int seat) const;
 
   int parent_of(int seat) const { return seat / fan_out - 1; }
-  collectives::Run children_of(int seat) const;
-  TESSEL_FIELDS(epoch, seats, holders, processes, tiles, fan_out)
+  collectives::Run children_of(collectives::Run run) const;
+  collectives::Run children_of(int seat) const { return children_of({seat, seat + 1}); }
+  /// The seat, its children, their children and so on.
+  std::vector<collectives::Run> subtree_of(int seat) const;
+  TESSEL_FIELDS(epoch, rows, seats, holders, processes, tiles, fan_out)
 };
 
 }  // namespace tessel::protocol

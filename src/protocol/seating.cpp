@@ -78,12 +78,9 @@ std::optional<Roster> seat_machines(const JobTerms& job, Epoch epoch,
                 .processes = job.processes,
                 .tiles = job.tiles,
                 .fan_out = job.fan_out};
-  int rank = 0;
   for (int seat = 0; seat < available; ++seat) {
     const Profile& machine = *machines[seat];
-    roster.seats.push_back(
-        {machine.peer, machine.name, machine.dock, rank, rank + (*workers)[seat]});
-    rank += (*workers)[seat];
+    roster.add({machine.peer, machine.name, machine.dock}, (*workers)[seat]);
   }
   return roster;
 }

@@ -50,7 +50,8 @@ class Crew {
   /// From now on, takes copies from the seat before.
   virtual void open(const Roster& roster, int seat, const JobTerms& job) = 0;
   virtual void start(const CheckpointId& from, const Begin& begin) = 0;
-  virtual void introduce(const std::vector<std::string>& addresses) = 0;
+  /// Comes at most once for each seat, asked for or not, and for a seat with workers after `start`.
+  virtual void introduce(const Listing& listing) = 0;
   virtual void release(const Gate& gate) = 0;
   virtual void forget_lines(std::int64_t logged) = 0;
   /// Kills the workers.

@@ -38,7 +38,6 @@ Node::Node(Cluster& cluster, int host, Drive& drive)
       etcd(clock_, network_, *this, cluster.etcd_clusters),
       machine({*this, disk, crew, etcd},
               {.peer = peer(),
-               .store = disk.id(),
                .name = peer(),
                .kernel = std::to_string(host),
                .slots = clock_.one_in(6) ? cluster.shape.job.processes : 0},
@@ -151,8 +150,10 @@ void Cluster::observe(const Process& from, const Peer& to, const Message& messag
   if (const auto* release = std::get_if<Release>(&order->what)) {
     referee.called_saved({order->epoch, release->gate.saved});
   } else if (const auto* adopt = std::get_if<Adopt>(&order->what)) {
+    if (std::ssize(adopt->roster.seats) < adopt->roster.size()) return;  // The root sent all of it.
     std::vector<int> seated;
-    for (const Seat& seat : adopt->roster.seats) seated.push_back(network.find(seat.peer)->host());
+    for (const auto& [number, seat] : adopt->roster.seats)
+      seated.push_back(network.find(seat.peer)->host());
     referee.epoch_proposed(*adopt, seated);
   }
 }

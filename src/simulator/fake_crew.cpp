@@ -29,6 +29,7 @@ void FakeCrew::kill_a_worker() {
 
 void FakeCrew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms&) {
   shift_ = Shift{roster, seat, roster.tiles_of(seat)};
+  workshop_.seats[{roster.epoch, seat}] = this;
 }
 
 void FakeCrew::start(const CheckpointId& from, const protocol::Begin& begin) {
@@ -36,6 +37,7 @@ void FakeCrew::start(const CheckpointId& from, const protocol::Begin& begin) {
   shift_->started = true;
   shift_->gate = begin.gate;
   shift_->image.checkpoint = {shift_->roster.epoch, from.iteration};
+  meet_neighbours();
   soon(workshop_.clock.about(30ms), [this] { member_->workers_listening({}); });
   soon(workshop_.clock.about(50ms), [this, from, begin] { load(from, begin.sources); });
 }
@@ -65,13 +67,23 @@ void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::Source
   run_if_ready();
 }
 
-void FakeCrew::introduce(const std::vector<std::string>&) {
-  shift_->introduced = true;
-  run_if_ready();
+/// It talks to every seat of a small job, and to those nearby in a large one.
+void FakeCrew::meet_neighbours() {
+  constexpr int reach = 8;
+  for (int seat = std::max(0, shift_->seat - reach); seat <= shift_->seat + reach; ++seat) {
+    collectives::Run ranks = shift_->roster.ranks_of(seat);
+    if (ranks.size() == 0) continue;
+    shift_->strangers.insert(seat);
+    soon(1ms, [=, this] { member_->locate(ranks.begin); });
+  }
+}
+
+void FakeCrew::introduce(const protocol::Listing& listing) {
+  if (shift_->strangers.erase(listing.number) > 0) run_if_ready();
 }
 
 void FakeCrew::run_if_ready() {
-  if (!shift_->loaded || !shift_->introduced) return;
+  if (!shift_->loaded || !shift_->strangers.empty()) return;
   soon(workshop_.clock.about(20ms), [this] {
     shift_->running = true;
     member_->workers_running();
@@ -100,7 +112,7 @@ void FakeCrew::stage() {
 void FakeCrew::ship(const Image& image) {
   soon(workshop_.clock.about(5ms), [this, image] {
     const protocol::Roster& roster = shift_->roster;
-    FakeCrew& partner = *workshop_.crews.at(roster.seats[roster.partner_of(shift_->seat)].peer);
+    FakeCrew& partner = *workshop_.crews.at(roster.seats.at(roster.partner_of(shift_->seat)).peer);
     if (!workshop_.network.connects(process_.host(), partner.process_.host())) {
       return soon(300ms, [=, this] { ship(image); });
     }
@@ -121,9 +133,9 @@ void FakeCrew::store(TileRun tiles, const Image& image) {
 std::vector<FakeCrew*> FakeCrew::ready_crews() const {
   std::vector<FakeCrew*> crews;
   std::set<int> hosts;
-  for (const protocol::Seat& seat : shift_->roster.seats) {
-    if (seat.workers() == 0) continue;
-    FakeCrew* crew = workshop_.crews.at(seat.peer);
+  for (int seat = 0; shift_->roster.ranks_of(seat).begin < shift_->roster.processes; ++seat) {
+    if (shift_->roster.ranks_of(seat).size() == 0) continue;
+    FakeCrew* crew = workshop_.seats.at({shift_->roster.epoch, seat});
     if (!crew->serves(shift_->roster.epoch) || !crew->process_.awake()) return {};
     const Shift& shift = *crew->shift_;
     bool awaits_first_save = shift.gate.next_save == shift.gate.saved;

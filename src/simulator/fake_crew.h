@@ -15,6 +15,7 @@ struct Workshop {
   Program program;
   Time iteration_time;
   std::map<Peer, FakeCrew*> crews;
+  std::map<std::pair<Epoch, int>, FakeCrew*> seats;
 };
 
 /// A machine's workers as one. Every iteration has a reduction, so the crews of an epoch move in
@@ -29,7 +30,7 @@ class FakeCrew final : public protocol::Crew {
 
   void open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) override;
   void start(const CheckpointId& from, const protocol::Begin& begin) override;
-  void introduce(const std::vector<std::string>& addresses) override;
+  void introduce(const protocol::Listing& listing) override;
   void release(const protocol::Gate& gate) override;
   void forget_lines(std::int64_t logged) override;
   void close() override { shift_.reset(); }
@@ -45,13 +46,15 @@ class FakeCrew final : public protocol::Crew {
     protocol::Gate gate;
     Image image;
     std::int64_t at_last_pulse = -1;
-    bool started = false, loaded = false, introduced = false, running = false;
+    std::set<int> strangers;  // Seats that it talks to, and has not been introduced to.
+    bool started = false, loaded = false, running = false;
   };
 
   bool serves(Epoch epoch) const;
   /// Does `action` later, unless the epoch has ended here by then.
   void soon(Time delay, Action action);
   void load(const CheckpointId& from, const std::vector<protocol::Source>& sources);
+  void meet_neighbours();
   void run_if_ready();
   void stage();
   void ship(const Image& image);

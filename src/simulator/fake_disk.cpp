@@ -11,11 +11,7 @@ checkpoint::Pledge Platter::read_pledge() const {
 }
 
 FakeDisk::FakeDisk(Clock& clock, Process& process, Drive& drive, Referee& referee)
-    : clock_(clock),
-      process_(process),
-      drive_(drive),
-      referee_(referee),
-      id_(drive.platter.id.value_or(clock.draw())) {}
+    : clock_(clock), process_(process), drive_(drive), referee_(referee) {}
 
 void FakeDisk::in_order(Action write, OnWritten then) {
   // The write lasts a little before the node hears so, and a crash may come between.
@@ -23,7 +19,7 @@ void FakeDisk::in_order(Action write, OnWritten then) {
   Time heard = lasts + clock_.up_to(drive_.latency);
   free_at_ = clock_.now() + heard;
   // Overwriting needs no room, unless there is nothing to overwrite yet.
-  bool fails = drive_.full && (!drive_.platter.id || clock_.one_in(2));
+  bool fails = drive_.full && (drive_.platter.pledge.store == 0 || clock_.one_in(2));
   if (!fails) process_.after(lasts, std::move(write));
   ++pending_;
   process_.after(heard, [this, fails, then = std::move(then)] {
@@ -40,12 +36,7 @@ void FakeDisk::in_order(Action write, OnWritten then) {
 }
 
 void FakeDisk::write_pledge(const checkpoint::Pledge& pledge, OnWritten then) {
-  in_order(
-      [this, pledge] {
-        drive_.platter.id = id_;
-        drive_.platter.pledge = pledge;
-      },
-      std::move(then));
+  in_order([this, pledge] { drive_.platter.pledge = pledge; }, std::move(then));
 }
 
 void FakeDisk::write_commit(const CheckpointId& checkpoint, OnWritten then) {

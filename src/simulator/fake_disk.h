@@ -18,7 +18,6 @@ struct Image {
 
 /// All that survives a node. It may be copied, to be put back later as an old disk.
 struct Platter {
-  std::optional<checkpoint::StoreId> id;
   checkpoint::Pledge pledge;
   CheckpointId committed;
   std::map<checkpoint::CopyName, std::array<Image, 2>> copies;
@@ -38,7 +37,6 @@ class FakeDisk final : public protocol::Disk {
  public:
   FakeDisk(Clock& clock, Process& process, Drive& drive, Referee& referee);
 
-  checkpoint::StoreId id() const { return id_; }
   void write_pledge(const checkpoint::Pledge& pledge, OnWritten then) override;
   void write_commit(const CheckpointId& checkpoint, OnWritten then) override;
   void archive(const protocol::JobTerms&, const CheckpointId&, TileRun, OnWritten then) override;
@@ -56,7 +54,6 @@ class FakeDisk final : public protocol::Disk {
   Process& process_;
   Drive& drive_;
   Referee& referee_;
-  checkpoint::StoreId id_;
   Time free_at_{};
   int pending_ = 0;
 };

@@ -41,11 +41,14 @@ Referee::Referee(Program program, int processes) : program_(program), processes_
 
 void Referee::epoch_proposed(const protocol::Adopt& adopt, const std::vector<int>& host_of_seat) {
   int workers = 0;
-  for (const protocol::Seat& seat : adopt.roster.seats) workers += seat.workers();
+  for (const auto& [number, seat] : adopt.roster.seats)
+    workers += adopt.roster.ranks_of(number).size();
   require(workers == processes_, "an epoch has {} of the {} processes", workers, processes_);
 
   // An even split is decided by a client, and then only what it was told must survive.
-  const auto& councils = adopt.record.membership.councils;
+  std::vector<std::vector<checkpoint::StoreId>> councils;
+  for (const checkpoint::Council& council : adopt.record.councils)
+    councils.push_back(council.voters());
   for (const auto& council : councils) {
     auto seated = [&](auto store) { return std::ranges::count(councils.back(), store) > 0; };
     if (2 * std::ranges::count_if(council, seated) == std::ssize(council)) forgetful_ = true;

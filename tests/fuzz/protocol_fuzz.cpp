@@ -17,12 +17,12 @@ void read_message(std::string_view bytes) {
   TESSEL_CHECK(protocol::decode(protocol::encode(*message)), "a message cannot be passed on");
   const auto* order = std::get_if<protocol::Order>(&*message);
   const auto* adopt = order ? std::get_if<protocol::Adopt>(&order->what) : nullptr;
-  if (!adopt || !adopt->roster.valid()) return;
-  for (int seat = 0; seat < adopt->roster.size(); ++seat) {
-    TESSEL_CHECK(adopt->roster.guarded_by(seat).end <= adopt->roster.tiles &&
-                     adopt->roster.children_of(seat).end <= adopt->roster.size(),
-                 "a valid roster leads outside itself");
-  }
+  if (!adopt || adopt->roster.seats.empty()) return;
+  const protocol::Roster& roster = adopt->roster;
+  const int seat = roster.seats.rbegin()->first;
+  if (!roster.serves(seat)) return;
+  TESSEL_CHECK(roster.guarded_by(seat).end <= roster.tiles && roster.has(roster.partner_of(seat)),
+               "a roster leads outside itself");
 }
 
 void read_delivery(std::string_view bytes) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "temporary_directory.h"
 
 namespace tessel::checkpoint {
@@ -28,9 +30,9 @@ TEST(Store, RemembersItsPromiseAndItsLatestCommit) {
   TemporaryDirectory directory;
   Store store(directory.path / "job-x");
   const Epoch first{1, 7}, second{2, 9};
-  store.write({first, Record{first}});
+  store.write({first, Record{first}, 12});
   store.commit({first, 50});
-  EXPECT_EQ(Store(store.directory()).id(), store.id());
+  EXPECT_EQ(Store(store.directory()).pledge().store, 12);
   EXPECT_EQ(Store(store.directory()).pledge().record->checkpoint.iteration, 50);
 
   // A commit of an earlier epoch, which its successor passed over, does not come back.
@@ -42,9 +44,18 @@ TEST(Store, RemembersItsPromiseAndItsLatestCommit) {
 TEST(Store, OneThatHasLostItsPledgeIsAnotherMachine) {
   TemporaryDirectory directory;
   Store store(directory.path / "job-x");
-  store.write({{1, 7}});
+  store.write({.promised = {1, 7}, .store = 12});
   write_file_atomically(store.directory() / "pledge.1", "garbage, and more than a header of it");
-  EXPECT_NE(Store(store.directory()).id(), store.id());
+  EXPECT_EQ(Store(store.directory()).pledge().store, 0);
+}
+
+TEST(Council, HasExactlyItsVoters) {
+  const std::vector<StoreId> voters{3, 4, 5, 7, 20, 21};
+  const Council council({21, 4, 7, 3, 20, 5});
+  EXPECT_EQ(council.voters(), voters);
+  EXPECT_EQ(council.size(), voters.size());
+  for (StoreId store = 0; store < 25; ++store)
+    EXPECT_EQ(council.contains(store), std::ranges::count(voters, store) == 1) << store;
 }
 
 }  // namespace

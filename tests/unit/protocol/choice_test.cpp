@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <numeric>
 
 namespace tessel::protocol {
 namespace {
@@ -20,10 +21,10 @@ class Choosing : public testing::Test {
     profiles_.push_back({.peer = name, .store = store, .name = name, .kernel = name});
     Promise& promise = promises_.emplace_back();
     if (store <= voters) {
-      promise = {.record = Record{old_epoch, true, saved, {{{}}}}, .current = current};
-      for (StoreId voter = 1; voter <= voters; ++voter) {
-        promise.record->membership.councils[0].push_back(voter);
-      }
+      std::vector<StoreId> council(voters);
+      std::iota(council.begin(), council.end(), 1);
+      promise = {.record = Record{old_epoch, true, saved, {checkpoint::Council(council)}},
+                 .current = current};
       if (store <= 2) promise.holdings = {{saved, {0, 2}}, {saved, {2, 4}}};
     }
     candidates_.push_back({&profiles_.back(), &promise});
@@ -51,7 +52,7 @@ TEST_F(Choosing, NewcomersDoNotVote) {
   EXPECT_THAT(shortage(), HasSubstr("only 1 of the 3"));
   add(3);
   EXPECT_EQ(choice().record.checkpoint, saved);
-  EXPECT_EQ(choice().record.membership.councils.size(), 2);
+  EXPECT_EQ(choice().record.councils.size(), 2);
 }
 
 TEST_F(Choosing, ARestartedNodeVotesOnlyBesideAClient) {
@@ -87,11 +88,11 @@ TEST_F(Choosing, RanksGoToTheMachinesThatHoldTheirTiles) {
   Roster roster = choice().roster;
   EXPECT_EQ(roster.seats[0].name, "m2");
   EXPECT_EQ(roster.seats[1].name, "m1");
-  EXPECT_EQ(roster.seats[2].workers(), 0);
+  EXPECT_EQ(roster.ranks_of(2).size(), 0);
 }
 
 TEST(Roster, TheTreeReachesTwoThousandMachinesInThreeSteps) {
-  Roster roster{.seats = std::vector<Seat>(2000)};
+  Roster roster{.rows = {{2000, 1}}};
   std::vector<int> depth(2000);
   for (int seat = root_seat; seat < roster.size(); ++seat) {
     collectives::Run children = roster.children_of(seat);
@@ -105,8 +106,24 @@ TEST(Roster, TheTreeReachesTwoThousandMachinesInThreeSteps) {
   EXPECT_EQ(std::ranges::max(depth), 3);
 }
 
+TEST(Roster, AnExcerptServesItsSeatAndYieldsThoseOfItsChildren) {
+  Roster whole{.holders = 1998, .processes = 3 * 1990 + 8, .tiles = 6000};
+  for (int seat = 0; seat < 2000; ++seat)
+    whole.add({std::to_string(seat)}, seat < 1990 ? 3 : seat < 1998 ? 1 : 0);
+  std::map<int, Roster> excerpts{{root_seat, whole}};
+  for (int seat = 0; seat < whole.size(); ++seat) {
+    const Roster& own = excerpts[seat] = excerpts.at(whole.parent_of(seat)).excerpt_for(seat);
+    EXPECT_TRUE(own.serves(seat));
+    EXPECT_EQ(own.seat_of(std::to_string(seat)), seat);
+    EXPECT_LE(own.seats.size(), seat < whole.fan_out ? 2000 : 50);
+    const collectives::Run ranks = own.ranks_of(seat);
+    for (int rank = ranks.begin; rank < ranks.end; ++rank) EXPECT_EQ(own.seat_with(rank), seat);
+  }
+  EXPECT_FALSE(excerpts[100].serves(101));
+}
+
 TEST(Messages, NoPrefixOfAMessageIsOne) {
-  std::string bytes = encode(Order{{1, 2}, Introduce{{"a", "bc"}}});
+  std::string bytes = encode(Order{{1, 2}, Introduce{{{.addresses = {"a", "bc"}}}}});
   EXPECT_TRUE(decode(bytes));
   for (std::size_t length = 0; length < bytes.size(); ++length) {
     EXPECT_FALSE(decode(bytes.substr(0, length)));

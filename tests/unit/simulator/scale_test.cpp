@@ -49,5 +49,41 @@ TEST(Scale, NoMachineOfHundredsSendsMoreThanItsShareOfASaveOrTalksToAll) {
   EXPECT_LT(links.size(), 30 * machines);
 }
 
+/// The bytes of all messages, from a start through the loss of the coordinator.
+std::size_t bytes_to_start_and_recover(int machines) {
+  Clock clock(1);
+  Shape shape{{.processes = 4 * machines,
+               .tiles = 4 * machines,
+               .machines = machines,
+               .spares = 1,
+               .fan_out = 8},
+              {.tiles = 4 * machines, .iterations = 1000},
+              100us,
+              100us,
+              1ms};
+  Cluster cluster(clock, shape, nullptr);
+  std::size_t bytes = 0;
+  cluster.network.tap = [&, referee = cluster.network.tap](const Process& from, const Peer& to,
+                                                           const Message& message) {
+    referee(from, to, message);
+    bytes += protocol::encode(message).size();
+  };
+  cluster.start_client();
+  for (int i = 0; i <= machines; ++i) cluster.start_node(cluster.add_host());
+  while (cluster.events[Kind::saved] < 2 && clock.now() < 60s) clock.step();
+  for (Cluster::Host& host : cluster.hosts) {
+    if (host.node->machine.coordinates()) host.node->kill(false);
+  }
+  while (cluster.events[Kind::resumed] < 1 && clock.now() < 60s) clock.step();
+  EXPECT_EQ(cluster.events[Kind::resumed], 1);
+  return bytes;
+}
+
+TEST(Scale, StartingAndRecoveringCostEachMachineNoMoreWhenThereAreMore) {
+  const std::size_t few = bytes_to_start_and_recover(100), many = bytes_to_start_and_recover(800);
+  RecordProperty("bytes", std::to_string(few) + " and " + std::to_string(many));
+  EXPECT_LT(many / 800, 3 * few / 100 / 2);
+}
+
 }  // namespace
 }  // namespace tessel::simulator
