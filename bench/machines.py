@@ -2,17 +2,19 @@
 """Times Tessel and its MPI rivals on separate machines that share no file system.
 
 Start the same command on every machine, by any launcher, changing only --index. Each machine then
-goes through the same list of runs. Machine 0 submits the jobs and prints a JSON line for each run.
-The others ask it only for the address that a run meets at, which is also the signal to start.
+goes through the same list of runs. Machine 0 submits the jobs, and prints a JSON line for each run
+and then one for each answer that it has checked. The others ask it only for the address that a run
+meets at, which is also the signal to start, and send it their pieces of the rival's outputs.
 
 A run is SIDE:SHAPE:OUTER:INNER, where SIDE is `tessel` or `mpi`; or SIDE:reductions:VALUES:REPEATS.
 Reductions are timed by printed lines, which arrive up to 0.1 s late, so repeat them for seconds.
-Add :off for no checkpoints. Tessel's outputs are hashed, to compare with a checked run on one
-machine with as many tiles. The rivals must be built for MPICH; see yardstick/README.md.
+Add :off for no checkpoints. Tessel is timed to its exit, and the rival only to its last line,
+because MPICH may hang after that. The rivals must be built for MPICH; see yardstick/README.md.
 """
 
 import argparse
 import hashlib
+import io
 import json
 import os
 import shutil
@@ -24,6 +26,10 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
+import numpy as np
+
+from reductions import NUMBER, agree, in_twins_order
+
 HERE = Path(__file__).resolve().parent
 
 
@@ -32,7 +38,7 @@ def start(*words, **options):
 
 
 class Meeting:
-    """Machine 0 waits for all the others, and then tells them one address."""
+    """Machine 0 waits for all the others, takes what they bring, and then tells them one address."""
 
     def __init__(self, args):
         self.args, self.guests = args, []
@@ -41,21 +47,40 @@ class Meeting:
 
     def gather(self):
         self.guests = [self.server.accept()[0] for _ in range(self.args.machines - 1)]
+        return [guest.makefile("rb").read() for guest in self.guests]
 
-    def announce(self, address):
+    def announce(self, address=""):
         for guest in self.guests:
             with guest:
                 guest.sendall(address.encode())
         return address
 
-    def attend(self):
+    def attend(self, brought=b""):
         for _ in range(600):
             try:
                 with socket.create_connection((self.args.leader, self.args.port)) as leader:
+                    leader.sendall(brought)
+                    leader.shutdown(socket.SHUT_WR)
                     return leader.makefile().read()
             except OSError:
                 time.sleep(0.2)
         sys.exit("machine 0 does not answer")
+
+
+def pack_pieces(directory):
+    """What this machine's ranks have written of each file: the words that are not zero."""
+    pieces = {}
+    for path in directory.iterdir():
+        words = np.fromfile(path, np.uint64)
+        pieces[path.name] = np.stack([np.flatnonzero(words).astype(np.uint64), words[words != 0]])
+    np.savez(packed := io.BytesIO(), **pieces)
+    return packed.getvalue()
+
+
+def merge_pieces(directory, packs):
+    for pack in packs:
+        for name, (places, words) in np.load(io.BytesIO(pack)).items():
+            np.memmap(directory / name, np.uint64, "r+")[places] = words
 
 
 class Run:
@@ -63,14 +88,16 @@ class Run:
         self.args, self.text = args, text
         self.side, self.shape, self.first, self.second, *rest = text.split(":")
         self.saves = rest != ["off"] and self.shape != "reductions"
+        self.problem = self.shape, self.first, self.second
         self.home = args.work / f"{args.name}-{number}"
         self.inputs, self.outputs = args.inputs / self.shape, self.home / "out"
         self.processes = (args.machines - args.spares) * args.each
+        self.reductions = {}  # The microseconds and the result of each.
         self.outputs.mkdir(parents=True, exist_ok=True)
 
     def tessel_program(self):
         if self.shape == "reductions":
-            settings = [f"n={int(self.first) * self.processes}", f"repeats={self.second}", "batches=3"]
+            settings = [f"n={int(self.first) * self.processes}", f"repeats={self.second}", "batches=4"]
             settings.append(f"histogram_repeats={self.second}")
             return [HERE / "reductions.tsl", *(f"--set={setting}" for setting in settings)]
         files = ["--input", self.inputs, "--params", self.inputs / "params.json"]
@@ -90,6 +117,8 @@ class Run:
             return start(*node).wait()
 
         events = args.results / f"{self.home.name}.events"
+        meeting.gather()
+        began = time.monotonic()
         client = start(
             *[args.tessel, "run", *self.tessel_program(), "-n", self.processes, "--job", job, *network],
             *["--machines", args.machines - args.spares, "--spares", args.spares, "--output", self.outputs],
@@ -100,30 +129,25 @@ class Run:
             time.sleep(0.005)
         meeting.announce(address.read_text())
         own = start(*node)
-        arrivals = defaultdict(list)
-        for line in client.stdout:
-            arrivals[line.split()[0]].append((time.monotonic(), line))
-        figures = {"status": client.wait(), "ended": time.monotonic()}
+        lines = [(time.monotonic(), line) for line in client.stdout]
+        figures = {"status": client.wait(), "wall_s": time.monotonic() - began}
         own.wait()
-        figures |= json.loads(events.read_text().splitlines()[-1])
-        figures["files"] = hashlib.sha256(b"".join(map(Path.read_bytes, sorted(self.outputs.iterdir())))).hexdigest()
-        return figures | (self.reduction_times(arrivals) if self.shape == "reductions" else {})
+        if self.shape == "reductions":
+            self.time_reductions(lines)
+        return figures | json.loads(events.read_text().splitlines()[-1])
 
-    def reduction_times(self, arrivals):
-        times = {}
-        for name, lines in arrivals.items():
-            gap = statistics.median(after[0] - before[0] for before, after in zip(lines, lines[1:]))
-            times[name] = {"microseconds": round(1e6 * gap / int(self.second)), "result": lines[-1][1][:100]}
-        return times
+    def time_reductions(self, lines):
+        arrivals = defaultdict(list)
+        for arrived, line in lines:
+            name, result = line.split(" ", 1)
+            arrivals[name].append((arrived, result))
+        for name, batches in arrivals.items():
+            gap = statistics.median(after[0] - before[0] for before, after in zip(batches, batches[1:]))
+            numbers = [float(number) for number in NUMBER.findall(batches[-1][1])]
+            self.reductions[name] = 1e6 * gap / int(self.second), in_twins_order(name, numbers)
 
-    def mpi(self, meeting):
+    def start_ranks(self, address):
         args = self.args
-        if args.index:
-            address = meeting.attend()
-        else:
-            server = [HERE / "yardstick" / "pmi_server.py", self.processes, "--bind", args.leader, "--port", args.port + 1]
-            server = start(*server, stdout=subprocess.PIPE)
-            address = meeting.announce(server.stdout.readline().strip().partition("=")[2])
         if self.shape == "reductions":
             words = [args.rivals / "reductions_mpi", self.first, "--repeats", self.second]
         else:
@@ -131,15 +155,66 @@ class Run:
             words += ["--checkpoint", self.home / "scratch"] if self.saves else []
             (self.home / "scratch").mkdir(exist_ok=True)
         network = {"UCX_TLS": "tcp,self,sm", "UCX_NET_DEVICES": args.interface, "UCX_TCP_PORT_RANGE": args.ports}
-        ranks = [
-            start(*words, env=os.environ | network | {"PMI_PORT": address, "PMI_ID": str(rank)}, stdout=subprocess.PIPE)
+        return [
+            start("stdbuf", "-oL", *words, env=os.environ | network | {"PMI_PORT": address, "PMI_ID": str(rank)}, stdout=subprocess.PIPE)
             for rank in range(args.index * args.each, (args.index + 1) * args.each)
         ]
-        printed = [rank.communicate()[0] for rank in ranks][0]
-        figures = {"status": ranks[0].returncode, "ended": time.monotonic()}
-        if args.index == 0:
-            server.kill()
-        return figures | {"printed": [json.loads(line) for line in printed.splitlines() if line.startswith("{")]}
+
+    def mpi(self, meeting):
+        args = self.args
+        if args.index:
+            ranks = self.start_ranks(meeting.attend())
+            meeting.attend()
+            end(ranks)
+            return meeting.attend(pack_pieces(self.outputs))
+
+        meeting.gather()
+        began = time.monotonic()
+        server = [HERE / "yardstick" / "pmi_server.py", self.processes, "--bind", args.leader, "--port", args.port + 1]
+        server = start(*server, stdout=subprocess.PIPE)
+        ranks = self.start_ranks(meeting.announce(server.stdout.readline().strip().partition("=")[2]))
+        meeting.gather()
+        figures = self.read_rival(ranks[0].stdout) | {"wall_s": time.monotonic() - began}
+        meeting.announce()
+        end([*ranks, server])
+        merge_pieces(self.outputs, meeting.gather())
+        meeting.announce()
+        return figures
+
+    def read_rival(self, lines):
+        for figures in (json.loads(line) for line in lines if line.startswith("{")):
+            if self.shape != "reductions":
+                return figures
+            self.reductions[figures["name"]] = figures["microseconds"], figures["result"]
+            if figures["name"] == "histogram_few":
+                return {}
+        return {"status": "the rival ended too soon"}
+
+    def digest(self):
+        return hashlib.sha256(b"".join(map(Path.read_bytes, sorted(self.outputs.iterdir())))).hexdigest()[:16]
+
+    def check(self, other):
+        """Where check.py cannot afford to replay the job, the other side's answer is its reference."""
+        if self.shape == "reductions":
+            same = other and all(agree(self.reductions[name][1], theirs[1]) for name, theirs in other.reductions.items() if name != "triad")
+            return "PASS" if same else "FAIL" if other else "nothing to compare with"
+        words = [HERE / "yardstick" / "check.py", self.inputs, self.outputs, "--outer", self.first, "--inner", self.second]
+        words += ["--reference", other.outputs] if other else []
+        lines = start(*words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).communicate()[0].splitlines()
+        return "; ".join(line for line in lines if not line.startswith("ok"))
+
+
+def end(processes):
+    for process in processes:
+        process.kill()
+        process.communicate()
+
+
+def check_all(runs):
+    answers = {(run.problem, run.side, run.digest(), str([result for _, result in run.reductions.values()])): run for run in runs}
+    for (problem, side, digest, _), run in answers.items():
+        other = next((one for one in runs if one.problem == problem and one.side != side), None)
+        print(json.dumps({"checked": run.text, "files": digest, "verdict": run.check(other)}), flush=True)
 
 
 def main():
@@ -164,15 +239,15 @@ def main():
     args = parser.parse_args()
 
     meeting = Meeting(args)
-    for number, text in enumerate(args.runs):
-        run = Run(args, number, text)
-        if args.index == 0:
-            meeting.gather()
-        began = time.monotonic()
+    runs = [Run(args, number, text) for number, text in enumerate(args.runs)]
+    for run in runs:
         figures = getattr(run, run.side)(meeting)
         if args.index == 0:
-            wall = round(figures.pop("ended") - began, 2)
-            print(json.dumps({"run": text, "processes": run.processes, "wall_s": wall} | figures), flush=True)
+            figures |= {"microseconds": {name: round(time) for name, (time, _) in run.reductions.items()}}
+            about = {"run": run.text, "processes": run.processes, "machines": args.machines - args.spares}
+            print(json.dumps(about | figures | {"files": run.digest()}), flush=True)
+    if args.index == 0:
+        check_all(runs)
 
 
 if __name__ == "__main__":
