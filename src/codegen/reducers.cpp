@@ -92,7 +92,6 @@ class ReducerWriter {
     add("accumulate", "char* states, Inputs inputs, int64_t count", columns() + accumulate());
     if (Lanes::is_inline(writer_.program, id_)) add_lanes(info);
     if (Sifter::is_inline(writer_.program, id_)) add_single_lane(info);
-    add_parts(info);
     if (use_.form != Reduction::Form::whole) add_grouped();
     if (use_.form == Reduction::Form::scan || use_.form == Reduction::Form::exclusive_scan)
       add_scan();
@@ -120,15 +119,17 @@ class ReducerWriter {
     if (use_.form == Reduction::Form::whole) info.result = writer_.slot(use_.result);
     info.exact = is_exact(writer_.program.source, reduction_);
     info.can_fail = writer_.effects.of(use_.declaration).can_fail;
+    info.strands = use_.strands;
     info.span = use_.span;
     return info;
   }
 
-  void add(const char* name, const char* parameters, const std::string& body) {
+  void add(const char* name, const char* parameters, const std::string& body,
+           const char* result = "void") {
     const auto needed = with_globals(writer_, use_.declaration, use_.parameters);
     functions_ += fmt::format(
-        "static void {}(const tk::Context* context, {}) {{\ntk::Careful k{{context}};\n{}{}}}\n",
-        name, parameters, writer_.load({needed.begin(), needed.end()}), body);
+        "static {} {}(const tk::Context* context, {}) {{\ntk::Careful k{{context}};\n{}{}}}\n",
+        result, name, parameters, writer_.load({needed.begin(), needed.end()}), body);
     members_ += fmt::format(".{0} = reducer{1}::{0},\n", name, id_.value);
   }
 
@@ -240,25 +241,21 @@ class ReducerWriter {
         "*(State*)states = *(const State*)memory;\n");
   }
 
-  /// The body names only state.array[counter], so it can be given any stretch of the array.
-  void add_parts(plan::Reduction& info) {
-    const auto parts = elementwise_combine(writer_.program.source, reduction_);
-    if (!parts) return;
-    info.part_bytes = size_of(parts->element);
-    add("combine_parts", "char* left, const char* right, int64_t count",
-        fmt::format("struct Row {{ struct {{ {0}* __restrict at; }} f0; }};\n"
-                    "const Row {1}{{{{({0}*)left}}}}, {2}{{{{({0}*)right}}}};\n"
-                    "for (int64_t {3} = 0; {3} < count; ++{3}) {{\n{4}}}\n",
-                    writer_.type(parts->element), Writer::name(reduction_.state),
-                    Writer::name(reduction_.right), Writer::name(parts->counter),
-                    writer_.block(*parts->body, "")));
-  }
-
   void add_grouped() {
     add("accumulate_each", "char* states, Inputs inputs, int64_t count",
         columns() + each(step("accumulate", "((State*)states)[i]" + inputs("i"))));
     add("accumulate_at", "char* states, const int64_t* slots, Inputs inputs, int64_t count",
         columns() + each(step("accumulate", "((State*)states)[slots[i]]" + inputs("i"))));
+    add("accumulate_while_ready",
+        "char* states, const int64_t* slots, const char* ready, Inputs inputs, int64_t first, "
+        "int64_t count",
+        fmt::format("{}#pragma GCC unroll {}\nfor (int64_t i = first; i < count; ++i) {{\n"
+                    "const uint64_t slot = slots[i];\n"
+                    "if (!ready[slot / tk::kKeysPerGroup]) [[unlikely]] return i;\n{}}}\n"
+                    "return count;\n",
+                    columns(), flat_ ? 4 : 1,
+                    step("accumulate", "((State*)states)[slot]" + inputs("i"))),
+        "int64_t");
     add("combine_at", "char* left, const int64_t* slots, const char* right, int64_t count",
         each(step("combine", "((State*)left)[slots[i]], ((const State*)right)[i]")));
   }

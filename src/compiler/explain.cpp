@@ -165,8 +165,15 @@ class Explainer {
         [&](const Store& s) {
           return (s.kept ? "store " : "keep in registers ") + name(array_of(s.target));
         },
-        [&](const Fold& s) { return names({s.reduction}) + ", " + method(s.reduction); },
+        [&](const Fold& s) {
+          return names({s.reduction}) + ", " + method(s.reduction) +
+                 (program_.reductions[s.reduction].strands.empty()
+                      ? ""
+                      : "; its state is combined in slices, and everyone gets the result");
+        },
         [&](const Group& s) {
+          if (!program_.reductions[s.reduction].strands.empty())
+            return names({s.reduction}) + ", whose result stays spread over the tiles";
           return names({s.reduction}) + (s.key.index() == 0 ? " by key" : " along dimensions");
         },
         [&](const Feed& s) {

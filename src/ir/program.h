@@ -51,12 +51,13 @@ struct Array {
 
 /// One use of a declared reduction.
 struct Reduction {
-  enum class Form { whole, grouped, scan, exclusive_scan };
+  enum class Form { whole, grouped, scan, exclusive_scan, part };
   Form form = Form::whole;
   tree::ReductionId declaration;
   std::vector<VariableId> parameters;
   VariableId result;  // If whole.
   ArrayId target;     // If grouped.
+  std::vector<plan::Strand> strands;
   Span span;
 };
 

@@ -96,37 +96,4 @@ const tree::If* sifting_test(const tree::Reduction& reduction) {
   return test && test->otherwise.empty() ? test : nullptr;
 }
 
-std::optional<ElementwiseCombine> elementwise_combine(const tree::Program& source,
-                                                      const tree::Reduction& reduction) {
-  const Type& state = source.variables[reduction.state].type;
-  const auto* loop = only<tree::Loop>(reduction.combine);
-  if (state.fields.size() != 1 || state.fields[0].kind != Type::Kind::small || !loop ||
-      !loop->counter || loop->condition)
-    return std::nullopt;
-  const Expr& range = loop->counter->range;
-  if (range.op != Op::range || constant_of(range.operands[0]) != 0 ||
-      constant_of(range.operands[1]) != state.fields[0].length)
-    return std::nullopt;
-
-  // The counter and the two states may appear only together, as state.array[counter].
-  const VariableId counter = loop->counter->variable;
-  int elements = 0, counters = 0, states = 0;
-  bool leaves_loop = false;
-  walk(loop->body, [&](const tree::Stmt& stmt) {
-    leaves_loop |= std::holds_alternative<tree::Break>(stmt.node) ||
-                   std::holds_alternative<tree::Return>(stmt.node);
-    for_each_expression(stmt, [&](const Expr& expr) {
-      walk(expr, [&](const Expr& part) {
-        counters += is_variable(part, counter);
-        states += is_variable(part, reduction.state) || is_variable(part, reduction.right);
-        elements += part.op == Op::small_element && is_variable(part.operands[1], counter) &&
-                    (is_first_field(part.operands[0], reduction.state) ||
-                     is_first_field(part.operands[0], reduction.right));
-      });
-    });
-  });
-  if (leaves_loop || counters != elements || states != elements) return std::nullopt;
-  return ElementwiseCombine{state.fields[0].fields[0], counter, &loop->body};
-}
-
 }  // namespace tessel::ir

@@ -18,14 +18,4 @@ bool has_flat_state(const tree::Program& source, const tree::Reduction& reductio
 /// If `accumulate` does nothing unless one test passes, that If. It may follow constants.
 const tree::If* sifting_test(const tree::Reduction& reduction);
 
-/// If the state is small arrays that `combine` joins element by element, and those elements all
-/// combine alike, the statements that do so for one element.
-struct ElementwiseCombine {
-  Type element;
-  VariableId counter;
-  const tree::Block* body;
-};
-std::optional<ElementwiseCombine> elementwise_combine(const tree::Program& source,
-                                                      const tree::Reduction& reduction);
-
 }  // namespace tessel::ir

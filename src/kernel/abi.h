@@ -14,6 +14,8 @@ constexpr int kDeepestCalls = 10000;
 
 /// Reductions keep this many states side by side, whatever the processor's vectors hold.
 constexpr int kLanes = 8;
+/// A table of states is set up this many at a time.
+constexpr int kKeysPerGroup = 64;
 
 /// One dimension of a region: the indices first + position * stride, for 0 <= position < count.
 /// `stride` is positive and `count` is not negative.
@@ -71,15 +73,16 @@ struct Reducer {
   void (*open_lanes)(const Context*, char* lanes);
   void (*close_lanes)(const Context*, const char* lanes, char* state);  // Overwrites `state`.
 
-  // Only for reductions with `part_bytes`: combines `count` parts from any one place in a state.
-  void (*combine_parts)(const Context*, char* left, const char* right, int64_t count);
-
   // Only for keyed reductions and scans.
   /// Element i goes into states[i].
   void (*accumulate_each)(const Context*, char* states, Inputs inputs, int64_t count);
   /// Element i goes into states[slots[i]].
   void (*accumulate_at)(const Context*, char* states, const int64_t* slots, Inputs inputs,
                         int64_t count);
+  /// The same from element `first` on, until one's slot is in a group that is not `ready`. Returns
+  /// where it stopped.
+  int64_t (*accumulate_while_ready)(const Context*, char* states, const int64_t* slots,
+                                    const char* ready, Inputs inputs, int64_t first, int64_t count);
   /// left[slots[i]] = left[slots[i]] followed by right[i].
   void (*combine_at)(const Context*, char* left, const int64_t* slots, const char* right,
                      int64_t count);

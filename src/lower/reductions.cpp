@@ -6,6 +6,7 @@
 
 #include "ir/affine.h"
 #include "ir/columns.h"
+#include "lower/strands.h"
 #include "lower/values.h"
 
 namespace tessel::lower {
@@ -53,6 +54,28 @@ class ReduceLowering {
       : builder_(builder), expr_(expr), reduce_(expr.reduce[0]), outer_(outer) {}
 
   Expr run() {
+    begin();
+    if (reduce_.form == Form::keyed) return by_key();
+    if (reduce_.form != Form::fold) return scan();
+    return kept_.empty() ? whole() : along_dimensions();
+  }
+
+  /// Takes each part of a whole reduction's result to its owner in a new array.
+  ArrayId spread(const Strand& strand) {
+    begin();
+    add(strand);
+    use().form = Reduction::Form::grouped;
+    const ArrayId target =
+        builder_.temporary(result_name(), builder_.program.source.reductions[strand.part].result,
+                           builder_.region(region_from(strand.shape)));
+    use().target = target;
+    emit_sweep({Group{id_, inputs_, std::vector<int>()}, site_.guard}, inputs_);
+    builder_.emit(Deliver{{id_}});
+    return target;
+  }
+
+ private:
+  void begin() {
     choose_space();
     Reduction use{.declaration = reduce_.reduction, .span = expr_.span};
     for (const Expr& parameter : reduce_.parameters)
@@ -64,12 +87,20 @@ class ReduceLowering {
                       : uniform_part(outer_.guard, outer_.space.indices);
     site_ = masked(builder_, site_, reduce_.domain);
     for (const Expr& input : reduce_.inputs) inputs_.push_back(lower_value(builder_, input, site_));
-    if (reduce_.form == Form::keyed) return by_key();
-    if (reduce_.form != Form::fold) return scan();
-    return kept_.empty() ? whole() : along_dimensions();
   }
 
- private:
+  void add(const Strand& strand) {
+    const ReductionId part = builder_.program.reductions.add({.form = Reduction::Form::part,
+                                                              .declaration = strand.part,
+                                                              .parameters = use().parameters,
+                                                              .span = expr_.span});
+    const Type& state = builder_.program.source.variables[declaration().state].type;
+    use().strands.push_back(
+        {offset_of(state, strand.field),
+         std::reduce(strand.shape.begin(), strand.shape.end(), std::int64_t{1}, std::multiplies()),
+         part});
+  }
+
   const tree::Reduction& declaration() const {
     return builder_.program.source.reductions[reduce_.reduction];
   }
@@ -136,6 +167,7 @@ class ReduceLowering {
   }
 
   Expr whole() {
+    for (const Strand& strand : strands_of(builder_.program.source, reduce_.reduction)) add(strand);
     const VariableId result = use().result = builder_.new_variable(declaration().name, expr_.type);
     emit_sweep({Fold{id_, inputs_}, site_.guard}, inputs_);
     builder_.emit(Round{{id_}});
@@ -228,6 +260,22 @@ Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site) {
 
 Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site) {
   return ReduceLowering(builder, expr, site).run();
+}
+
+std::optional<Expr> lower_spread_element(Builder& builder, const Expr& expr, const Site& site) {
+  const Subscripted read(expr);
+  const Expr& whole = *read.base;
+  const auto is_sparse = [&](const Expr& part) {
+    return part.op == Op::element && builder.may_be_sparse(array_of(part));
+  };
+  if (whole.op != Op::reduce || whole.reduce[0].form != Form::fold ||
+      uses(whole, site.space.indices) || contains(whole, is_sparse) ||
+      std::ranges::any_of(read.subscripts, names_array))
+    return std::nullopt;
+  const auto strand = spreadable_result(builder.program.source, whole.reduce[0].reduction);
+  if (!strand || strand->shape.size() != read.subscripts.size()) return std::nullopt;
+  const ArrayId parts = ReduceLowering(builder, whole, site).spread(*strand);
+  return lower_value(builder, element(builder.program, parts, read.subscripts, expr.span), site);
 }
 
 Expr lower_single_element(Builder& builder, Expr element) {

@@ -4,10 +4,14 @@
 
 #include "base/overloaded.h"
 #include "lower/lower.h"
+#include "lower/strands.h"
 
 namespace tessel::lower {
 
-ir::Program lower(tree::Program program) { return StatementLowering(program).run(); }
+ir::Program lower(tree::Program program) {
+  spread_large_results(program);
+  return StatementLowering(program).run();
+}
 
 StatementLowering::StatementLowering(const tree::Program& source)
     : source_(source), survey_(source), builder_(source) {}

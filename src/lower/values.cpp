@@ -57,6 +57,8 @@ Expr lower_sparse_product(Builder& builder, Expr product, const Site& site) {
 
 Expr lower_value(Builder& builder, Expr expr, const Site& site) {
   if (expr.op == Op::reduce) return lower_reduce(builder, expr, site);
+  if (expr.op == Op::small_element)
+    if (auto element = lower_spread_element(builder, expr, site)) return std::move(*element);
   if (expr.op == Op::select || expr.op == Op::logical_and || expr.op == Op::logical_or)
     return lower_lazy(builder, std::move(expr), site);
   if (expr.op == Op::multiply && !expr.type.is_integer() && is_sparse(builder.program, expr))

@@ -32,6 +32,13 @@ struct Array {
   std::vector<std::string> size_origins;  // As in files::Declared.
 };
 
+/// A stretch of a large state: a row of parts, each of which combines by itself.
+struct Strand {
+  std::uint64_t offset = 0;
+  std::int64_t parts = 0;
+  ReductionId part;  // Its state is one part.
+};
+
 /// One use of a declared reduction. Its kernel::Reducer finds its parameters in the frame.
 struct Reduction {
   std::string name;
@@ -42,8 +49,9 @@ struct Reduction {
   /// If not 0, it accumulates in lanes inside a Compute stage. Lanes are opened and closed for each
   /// slab of blocks, and the slabs' states combine in order, so slabs may be visited in any order.
   std::uint32_t lanes_bytes = 0;
-  /// If not 0, the state is a row of parts this long, each of which combines by itself.
-  std::uint32_t part_bytes = 0;
+  /// If there are any, a whole reduction's states combine strand by strand. A keyed one has at most
+  /// one, whose parts are its keys.
+  std::vector<Strand> strands;
   bool exact = false;     // Whether states combine to the same bits in any order and grouping.
   bool can_fail = false;  // Whether a step may record a fault.
   Slot result;            // Of a whole reduction.

@@ -86,6 +86,7 @@ struct Group {
   ArrayId target;
   /// Either a column of ints, each a row-major position in the target (valid wherever the mask is
   /// true), or the sweep's dimensions whose indices subscript the target, in the target's order.
+  /// With no dimensions, the target holds the parts of the reduction's one strand.
   std::variant<ColumnId, std::vector<int>> key;
 };
 

@@ -18,6 +18,7 @@ constexpr std::int64_t kFewOwners = 16;
 
 std::unique_ptr<Table> make_table(Table::Kind kind) {
   if (kind == Table::Kind::box) return make_box_table();
+  if (kind == Table::Kind::strand) return make_strand_table();
   return kind == Table::Kind::direct ? make_direct_table() : make_hashed_table();
 }
 
@@ -33,6 +34,7 @@ bool is_large_and_spread(const Bins& bins, const Operation& operation, int worke
 bool all_serve_few(collectives::Team& team, const Courier& courier, std::span<const Piece> pieces) {
   std::set<int> owners;
   for (const Piece& piece : pieces) owners.insert(courier.owner_of(piece));
+  team.count_round();
   return collectives::max_of_all(team, std::ssize(owners)) <= kFewOwners;
 }
 
@@ -46,8 +48,8 @@ std::span<const Piece> those_with(std::span<const Piece> pieces, Value Piece::La
 
 }  // namespace
 
-Keyed::Keyed(collectives::Team& team, Operation operation)
-    : team_(&team), operation_(operation), merger_(std::make_unique<Merger>()) {}
+Keyed::Keyed(collectives::Team& team, Operation operation, std::optional<Operation> whole)
+    : team_(&team), operation_(operation), whole_(whole), merger_(std::make_unique<Merger>()) {}
 Keyed::Keyed(Keyed&&) noexcept = default;
 Keyed::~Keyed() = default;
 
@@ -57,7 +59,7 @@ void Keyed::begin(arrays::SharedLayout target, const Source& source) {
   by_dimensions_ = !source.dimensions.empty();
   tables_.resize(source.boxes.size());
   for (std::size_t i = 0; i < tables_.size(); ++i) {
-    const Table::Shape shape{bins_.get(), source.boxes[i], &source.dimensions};
+    const Table::Shape shape{bins_.get(), source.boxes[i], &source.dimensions, whole_};
     const Table::Kind kind = Table::kind_for(operation_, shape);
     if (shape.elements.empty()) {
       tables_[i].reset();
@@ -92,8 +94,10 @@ void Keyed::deliver(collectives::Team& team, std::span<const Delivery> deliverie
   Courier courier(team, std::move(cargoes), *deliveries.front().reduction->merger_, arena);
   if (travels) {
     team.count_round();
-    may_go_directly&& all_serve_few(team, courier, pieces) ? courier.carry_directly(pieces)
-                                                           : courier.carry(pieces);
+    if (may_go_directly && all_serve_few(team, courier, pieces))
+      courier.carry_directly(pieces);
+    else
+      courier.carry(pieces);
   }
   pieces.insert(pieces.end(), complete.begin(), complete.end());
   sort_pieces(pieces);

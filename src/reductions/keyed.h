@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,7 +24,8 @@ struct Piece;
 /// combine along the fixed tree. Calls that name different tiles may run on different threads.
 class Keyed {
  public:
-  Keyed(collectives::Team& team, Operation operation);
+  /// If there is a `whole`, it takes the elements, and the keys are the parts of its one strand.
+  Keyed(collectives::Team& team, Operation operation, std::optional<Operation> whole = {});
   Keyed(Keyed&&) noexcept;
   ~Keyed();
 
@@ -37,7 +39,8 @@ class Keyed {
   };
   void begin(arrays::SharedLayout target, const Source& source);
 
-  /// The Group stage. `keys` are row-major positions in the target, or null if dimensions are keys.
+  /// The Group stage. `keys` are row-major positions in the target, or null if there is no such
+  /// column.
   void add(const kernel::Context& context, int tile, const arrays::Box& block,
            const Elements& elements, const std::int64_t* keys);
 
@@ -57,6 +60,7 @@ class Keyed {
 
   collectives::Team* team_;
   Operation operation_;
+  std::optional<Operation> whole_;
   std::unique_ptr<Bins> bins_;
   std::unique_ptr<Merger> merger_;
   bool replicated_ = false, by_dimensions_ = false;

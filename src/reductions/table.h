@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "arrays/box.h"
@@ -18,11 +19,13 @@ class Table {
     box,     // Keys are dimensions of the sweep: a state for each that the tile has.
     direct,  // Keys are computed, and few beside the tile's elements: a place for each.
     hashed,  // Keys are computed, and many: a state for each that occurs.
+    strand,  // Keys are the parts of an array in the one state of a whole reduction.
   };
   struct Shape {
     const Bins* bins;
     arrays::Box elements;  // The tile's positions in the sweep.
     const std::vector<int>* dimensions;
+    std::optional<Operation> whole;
   };
 
   static Kind kind_for(const Operation& operation, const Shape& shape);
@@ -40,6 +43,7 @@ class Table {
 std::unique_ptr<Table> make_box_table();
 std::unique_ptr<Table> make_direct_table();
 std::unique_ptr<Table> make_hashed_table();
+std::unique_ptr<Table> make_strand_table();
 
 /// Leaves out what the mask does, of both the elements and their keys.
 class KeyedSieve {

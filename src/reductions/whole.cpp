@@ -22,9 +22,10 @@ bool fails(const kernel::Context& context, auto step) {
 
 }  // namespace
 
-Whole::Whole(collectives::Team& team, Operation operation)
+Whole::Whole(collectives::Team& team, Operation operation, std::vector<Operation> parts)
     : team_(&team),
       operation_(operation),
+      parts_(std::move(parts)),
       first_tile_(team.own_tiles().begin),
       stride_(std::max<std::size_t>(
                   1, (operation.state_bytes() + has_flag() + kCacheLine - 1) / kCacheLine) *
@@ -49,27 +50,33 @@ void Whole::append(const kernel::Context& context, int tile, const char* next) {
   operation_.reducer->combine(&context, state(tile), next, 1);
 }
 
+collectives::Field Whole::field_of(const Operation& part, std::size_t offset, std::size_t count) {
+  auto* states = reinterpret_cast<std::byte*>(states_.data()) + offset;
+  return {count,
+          part.state_bytes(),
+          states,
+          stride_,
+          states,
+          [&part](std::byte* left, const std::byte* right, std::size_t parts) {
+            part.combine(as_chars(left), as_chars(right), parts);
+          }};
+}
+
 void Whole::end() {
   if (replicated_) return;
-  auto* states = reinterpret_cast<std::byte*>(states_.data());
-  collectives::Field field{1, operation_.state_bytes(), states, stride_, states};
-  auto combine = operation_.reducer->combine;
-  if (const std::size_t part_bytes = operation_.plan->part_bytes) {
-    field.parts = operation_.state_bytes() / part_bytes;
-    field.part_bytes = part_bytes;
-    combine = operation_.reducer->combine_parts;
+  for (std::size_t i = 0; i < parts_.size(); ++i) {
+    const plan::Strand& strand = operation_.plan->strands[i];
+    ticket_ = team_->enqueue(field_of(parts_[i], strand.offset, strand.parts));
   }
-  field.combine = [combine, context = operation_.context](std::byte* left, const std::byte* right,
-                                                          std::size_t count) {
-    combine(context, as_chars(left), as_chars(right), count);
-  };
+  if (!parts_.empty()) return;
+
+  collectives::Field field = field_of(operation_, 0, 1);
   if (has_flag()) {
     const std::size_t flag = field.part_bytes++;
-    for (int i = 0; i < team_->own_tiles().size(); ++i) states[i * stride_ + flag] = std::byte{0};
-    field.combine = [combine, context = operation_.context, flag](
-                        std::byte* left, const std::byte* right, std::size_t) {
-      const bool failed = fails(*context, [&](const kernel::Context* own) {
-        combine(own, as_chars(left), as_chars(right), 1);
+    for (int i = 0; i < team_->own_tiles().size(); ++i) states_.data()[i * stride_ + flag] = 0;
+    field.combine = [this, flag](std::byte* left, const std::byte* right, std::size_t) {
+      const bool failed = fails(*operation_.context, [&](const kernel::Context* own) {
+        operation_.reducer->combine(own, as_chars(left), as_chars(right), 1);
       });
       left[flag] |= right[flag] | std::byte{failed};
     };
@@ -83,9 +90,9 @@ bool Whole::finish() {
     operation_.reducer->finalize(own, states_.data(), own->frame + operation_.plan->result.value,
                                  1);
   });
-  if (replicated_) return failed;
-  return has_flag() ? failed || states_.data()[operation_.state_bytes()]
-                    : operation_.plan->can_fail;
+  if (replicated_ || failed) return failed;
+  if (has_flag()) return states_.data()[operation_.state_bytes()];
+  return std::ranges::any_of(parts_, [](const Operation& part) { return part.plan->can_fail; });
 }
 
 }  // namespace tessel::reductions

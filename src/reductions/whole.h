@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "arrays/memory.h"
 #include "collectives/team.h"
@@ -14,7 +15,8 @@ namespace tessel::reductions {
 /// Calls that name different tiles may run on different threads, each with a context of its own.
 class Whole {
  public:
-  Whole(collectives::Team& team, Operation operation);
+  /// `parts` has the operation of each of its strands.
+  Whole(collectives::Team& team, Operation operation, std::vector<Operation> parts = {});
 
   /// Makes the state of each of this worker's tiles the identity. If the sweep is `replicated`,
   /// every worker gives all the elements to its first tile, and no round is needed.
@@ -38,10 +40,13 @@ class Whole {
  private:
   /// Only the worker that combines two states sees that fail. So that the others need no second
   /// round to ask, such a state is followed by a byte that says whether it came of a failure.
-  bool has_flag() const { return operation_.plan->can_fail && operation_.plan->part_bytes == 0; }
+  bool has_flag() const { return operation_.plan->can_fail && parts_.empty(); }
+  /// The states' bytes from `offset` on, as `count` states of `part`.
+  collectives::Field field_of(const Operation& part, std::size_t offset, std::size_t count);
 
   collectives::Team* team_;
   Operation operation_;
+  std::vector<Operation> parts_;
   int first_tile_;
   std::size_t stride_;
   arrays::Buffer states_;

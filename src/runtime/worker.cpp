@@ -35,13 +35,19 @@ reductions::Operation Worker::operation(plan::ReductionId id) const {
 }
 
 reductions::Whole& Worker::whole(plan::ReductionId id) {
-  if (!wholes_[id]) wholes_[id] = std::make_unique<reductions::Whole>(team, operation(id));
-  return *wholes_[id];
+  if (wholes_[id]) return *wholes_[id];
+  std::vector<reductions::Operation> parts;
+  for (const plan::Strand& strand : plan.reductions[id].strands)
+    parts.push_back(operation(strand.part));
+  return *(wholes_[id] = std::make_unique<reductions::Whole>(team, operation(id), parts));
 }
 
 reductions::Keyed& Worker::keyed(plan::ReductionId id) {
-  if (!keyeds_[id]) keyeds_[id] = std::make_unique<reductions::Keyed>(team, operation(id));
-  return *keyeds_[id];
+  if (keyeds_[id]) return *keyeds_[id];
+  const std::vector<plan::Strand>& strands = plan.reductions[id].strands;
+  return *(keyeds_[id] = strands.empty() ? std::make_unique<reductions::Keyed>(team, operation(id))
+                                         : std::make_unique<reductions::Keyed>(
+                                               team, operation(strands[0].part), operation(id)));
 }
 
 }  // namespace tessel::runtime

@@ -57,6 +57,13 @@ inline reductions::Operation digest_operation() {
           [](const Context*, char* states, const int64_t* slots, Inputs inputs, int64_t count) {
             for (int64_t i = 0; i < count; ++i) at(states, slots[i]).add(value(inputs, i));
           },
+      .accumulate_while_ready =
+          [](const Context*, char* states, const int64_t* slots, const char* ready, Inputs inputs,
+             int64_t i, int64_t count) {
+            for (; i < count && ready[slots[i] / kernel::kKeysPerGroup]; ++i)
+              at(states, slots[i]).add(value(inputs, i));
+            return i;
+          },
       .combine_at =
           [](const Context*, char* left, const int64_t* slots, const char* right, int64_t count) {
             for (int64_t i = 0; i < count; ++i) at(left, slots[i]).append(at(right, i));

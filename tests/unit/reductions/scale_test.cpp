@@ -45,6 +45,13 @@ const kernel::Reducer kCount{
         [](const Context*, char* states, const int64_t* slots, Inputs, int64_t count) {
           for (int64_t i = 0; i < count; ++i) ++counts(states)[slots[i]];
         },
+    .accumulate_while_ready =
+        [](const Context*, char* states, const int64_t* slots, const char* ready, Inputs, int64_t i,
+           int64_t count) {
+          for (; i < count && ready[slots[i] / kernel::kKeysPerGroup]; ++i)
+            ++counts(states)[slots[i]];
+          return i;
+        },
     .combine_at =
         [](const Context*, char* left, const int64_t* slots, const char* right, int64_t count) {
           for (int64_t i = 0; i < count; ++i) counts(left)[slots[i]] += counts(right)[i];
