@@ -122,8 +122,10 @@ def _save(value, stem):
         import scipy.sparse
 
         scipy.sparse.save_npz(draft, value.tocsr(), compressed=False)
+    elif np.ma.is_masked(value):  # As NetCDF gives them.
+        np.save(draft, value.astype(np.result_type(value, np.float32)).filled(np.nan), allow_pickle=False)
     else:
-        np.save(draft, value, allow_pickle=False)
+        np.save(draft, np.asarray(value), allow_pickle=False)
     if path.exists() and not filecmp.cmp(path, draft, shallow=False):
         draft.unlink()
         raise Mistake(f"the input `{stem.name}` differs from the job's {path}; choose another job directory")

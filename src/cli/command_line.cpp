@@ -30,6 +30,10 @@ constexpr char run_examples[] = R"(Examples:
 The same command with the same --job attaches to the job if it is running, and otherwise resumes it.
 Results depend on the program, its inputs and the number of tiles, and on nothing else.)";
 
+constexpr char explain_examples[] = R"(Examples:
+  tessel explain solver.tsl                       passes, exchanges and rounds
+  tessel explain solver.tsl -n 8 --input data     also how the inputs are stored)";
+
 const CLI::Range positive(1, 100'000'000, "POSITIVE"), natural(0, 100'000'000, "NATURAL");
 
 /// Gives each option's value a name in the help, in place of its C++ type.
@@ -123,6 +127,7 @@ void add_options(CLI::App& command, RunOptions& run) {
 void add_options(CLI::App& command, CheckOptions& check) {
   add_program(command, check.program);
   command.add_flag("--laws", check.laws, "Try each reduction's laws on random inputs");
+  command.footer("Example:\n  tessel check solver.tsl --laws");
 }
 
 void add_options(CLI::App& command, ExplainOptions& explain) {
@@ -133,6 +138,7 @@ void add_options(CLI::App& command, ExplainOptions& explain) {
   command.add_flag("--all", explain.all, "Also temporaries, and the versions for dense data");
   command.add_flag("--json", explain.json, "For programs to read");
   command.add_flag("--kernels", explain.kernels, "Show the generated C++");
+  command.footer(explain_examples);
 }
 
 void add_options(CLI::App& command, NodeOptions& node) {
@@ -159,6 +165,8 @@ void add_options(CLI::App& command, DirectoryOptions& options) {
 void add_options(CLI::App& command, ReportOptions& options) {
   option(command, "DIRECTORY", " ", options.directory, "The job's")->required();
   option(command, "-o,--output", "FILE", options.page, "By default DIRECTORY/report.html");
+  command.footer(
+      "Example:\n  tessel run solver.tsl -n 8 --job job1 --profile && tessel report job1");
 }
 
 template <class Options>
@@ -168,6 +176,38 @@ void add_command(CLI::App& app, ExitStatus& status, const char* name, const char
   CLI::App& command = *app.add_subcommand(name, help)->footer("");
   add_options(command, *options);
   command.callback([options, action, &status] { status = action(*options); });
+}
+
+/// Of a command line that could not be parsed: what its writer is likely to have meant.
+std::string describe_misuse(const CLI::App& app, const CLI::ParseError& error) {
+  const auto chosen = app.get_subcommands();
+  const std::vector<std::string> extras = app.remaining(/*recurse=*/true);
+  const std::string first = extras.empty() ? "" : extras[0];
+  if (chosen.empty() && first.ends_with(".tsl"))
+    return fmt::format("a command comes first, as in `tessel run {}`", first);
+  if (chosen.empty())
+    return fmt::format(
+        "{}\nSee `tessel --help`.",
+        first.empty() ? error.what() : fmt::format("there is no command `{}`", first));
+  std::string problem = error.what();
+  if (dynamic_cast<const CLI::ExtrasError*>(&error) && !first.empty()) {
+    problem = first.starts_with('-') ? fmt::format("there is no option {}", first)
+                                     : fmt::format("`{}` was not expected", first);
+    if (chosen[0]->get_option_no_throw("--set"))
+      problem += ". A program's parameter is given as `--set NAME=VALUE`";
+  }
+  return fmt::format("{}\nSee `tessel {} --help`.", problem, chosen[0]->get_name());
+}
+
+/// Takes mpirun's `-np` for `-n`, and `tessel help run` for `tessel run --help`.
+std::vector<const char*> usual_spelling(int count, char** words) {
+  std::vector<const char*> arguments(words, words + count);
+  std::ranges::replace(arguments, std::string_view("-np"), "-n");
+  if (count > 1 && words[1] == std::string_view("help")) {
+    arguments.erase(arguments.begin() + 1);
+    arguments.push_back("--help");
+  }
+  return arguments;
 }
 
 ExitStatus parse_and_run(int count, char** words) {
@@ -185,19 +225,13 @@ ExitStatus parse_and_run(int count, char** words) {
   add_command(app, status, "node", "Lend this machine to a job", run_node);
   add_command(app, status, "verify", "Check the checkpoints in a scratch directory",
               verify_scratch);
-  std::vector<const char*> arguments(words, words + count);
-  std::ranges::replace(arguments, std::string_view("-np"), "-n");  // As mpirun spells it.
   try {
-    app.parse(count, arguments.data());
+    app.parse(count, usual_spelling(count, words).data());
   } catch (const CLI::Success& request) {
     app.exit(request);
     return ExitStatus::done;
   } catch (const CLI::ParseError& error) {
-    const auto chosen = app.get_subcommands();
-    if (chosen.empty() && count > 1 && std::string_view(words[1]).ends_with(".tsl"))
-      throw UserError(fmt::format("a command comes first, as in `tessel run {}`", words[1]));
-    throw UserError(fmt::format("{}\nSee `tessel {}--help`.", error.what(),
-                                chosen.empty() ? "" : chosen[0]->get_name() + " "));
+    throw UserError(describe_misuse(app, error));
   }
   if (app.get_subcommands().empty()) fmt::print(stderr, "{}", app.help());
   return status;

@@ -4,8 +4,8 @@
 #include <unistd.h>
 
 #include <fstream>
-#include "base/file.h"
 
+#include "base/file.h"
 #include "base/version.h"
 #include "checkpoint/verify.h"
 #include "cli/program.h"

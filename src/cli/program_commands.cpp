@@ -13,16 +13,6 @@ void show(const std::string& text) {
   fmt::print("{}{}", text, text.empty() || text.ends_with('\n') ? "" : "\n");
 }
 
-}  // namespace
-
-ExitStatus check_program(const CheckOptions& options) {
-  const LoadedProgram program = load(options.program, Purpose::look);
-  if (options.laws) show(interpret::check_laws(program.tree, {.parameters = program.parameters}));
-  return ExitStatus::done;
-}
-
-namespace {
-
 /// Storage is chosen from the inputs, so this runs the program's beginning.
 ExitStatus survey(const ExplainOptions& options, const compiler::Compiled& compiled) {
   const LoadedProgram program = load(options.program, Purpose::run);
@@ -41,6 +31,12 @@ ExitStatus survey(const ExplainOptions& options, const compiler::Compiled& compi
 }
 
 }  // namespace
+
+ExitStatus check_program(const CheckOptions& options) {
+  const LoadedProgram program = load(options.program, Purpose::look);
+  if (options.laws) show(interpret::check_laws(program.tree, {.parameters = program.parameters}));
+  return ExitStatus::done;
+}
 
 ExitStatus explain_program(const ExplainOptions& options) {
   const LoadedProgram program = load(options.program, Purpose::look);

@@ -126,7 +126,7 @@ ExitStatus run_program(RunOptions options) {
                                                   : compile_and_run(options, program.tree);
   if (ending.status != ExitStatus::done) complain(ending.status, ending.message);
   if (options.request.job.profile && !ending.summary.steps.empty())
-    fmt::print(stderr, "{}", report::profile_table(ending.summary));
+    fmt::print(stderr, "{}", report::profile_table(ending.summary, launch::terminal_width()));
   return ending.status;
 }
 

@@ -53,6 +53,7 @@ struct StepProfile {
 /// The figures of the `finished` event, taken over all processes.
 struct Summary {
   std::int64_t iterations = 0, rounds = 0;
+  std::int64_t resumed_from = 0;  // Times and bytes cover only the iterations since this one.
   double setup_s = 0, solve_s = 0;
   std::int64_t sent_bytes = 0, max_received_bytes = 0, peak_memory_bytes = 0;
   double nonzero_imbalance = 1;
@@ -61,7 +62,7 @@ struct Summary {
   std::vector<std::string> outputs;  // The paths written.
   /// Files that only a recovery needs. The launcher removes them once the end is recorded.
   std::vector<std::string> leftovers;
-  TESSEL_FIELDS(iterations, rounds, setup_s, solve_s, sent_bytes, max_received_bytes,
+  TESSEL_FIELDS(iterations, rounds, resumed_from, setup_s, solve_s, sent_bytes, max_received_bytes,
                 peak_memory_bytes, nonzero_imbalance, steps, busy_s, outputs, leftovers)
 };
 

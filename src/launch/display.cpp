@@ -1,9 +1,11 @@
 #include "launch/display.h"
 
 #include <fmt/format.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <cstdio>
+#include <limits>
 
 namespace tessel::launch {
 namespace {
@@ -52,6 +54,12 @@ std::string started_sentence(const Json& event, const Request& request) {
 
 }  // namespace
 
+int terminal_width() {
+  winsize size{};
+  ::ioctl(STDERR_FILENO, TIOCGWINSZ, &size);
+  return size.ws_col > 0 ? size.ws_col : std::numeric_limits<int>::max();
+}
+
 Display::Display(const Request& request)
     : request_(request),
       terminal_(::isatty(STDERR_FILENO)),
@@ -59,8 +67,9 @@ Display::Display(const Request& request)
 
 void Display::print(std::string_view text) {
   if (text.empty()) return;
-  erase_progress();
+  std::string progress = erase_progress();
   write_to(stdout, text);
+  draw_progress(std::move(progress));
 }
 
 void Display::say(const std::string& sentence) {
@@ -111,30 +120,33 @@ void Display::progress(std::int64_t iteration, std::int64_t saved) {
   if (now < next_progress_) return;
   next_progress_ = now + (terminal_ ? redraw_period : log_period);
   if (!terminal_) return say(progress_line(iteration, saved));
-  // Wrapping is off while it is drawn, or a narrow terminal would scroll.
-  write_to(stderr, "\r\x1b[K\x1b[?7l" + progress_line(iteration, saved) + "\x1b[?7h");
-  progress_shown_ = true;
+  draw_progress(progress_line(iteration, saved));
 }
 
 std::string Display::progress_line(std::int64_t iteration, std::int64_t saved) const {
-  std::string line = fmt::format("iteration {}", iteration);
   const std::int64_t total = request_.expected_iterations;
-  if (iteration <= total) {
-    constexpr int width = 20;
-    const int filled = width * iteration / total;
-    if (terminal_) line = fmt::format("[{:-<{}}] {}", std::string(filled, '#'), width, line);
-    line += fmt::format(" of {}", total);
-  }
-  if (rate_ > 0) line += fmt::format(", {:.{}f} a second", rate_, rate_ < 10 ? 2 : 0);
-  if (rate_ > 0 && iteration <= total) {
+  const bool knows_end = iteration <= total;
+  std::string line = fmt::format("iteration {}", iteration);
+  if (knows_end) line += fmt::format(" of {}", total);
+  if (rate_ > 0) line += fmt::format(", {:.{}f}/s", rate_, rate_ < 10 ? 2 : 0);
+  if (rate_ > 0 && knows_end)
     line += fmt::format(", {} left", duration_text((total - iteration) / rate_));
-  }
   if (request_.saves()) line += fmt::format(", saved {}", saved);
-  return line;
+  // The bar has what room the longest line would leave, so that its width is steady.
+  const int width = std::min(40, terminal_width() - 53 - 3 * int(std::to_string(total).size()));
+  if (!terminal_ || !knows_end || width < 5) return line;
+  return fmt::format("[{:-<{}}] {}", std::string(width * iteration / total, '#'), width, line);
 }
 
-void Display::erase_progress() {
-  if (std::exchange(progress_shown_, false)) write_to(stderr, "\r\x1b[K");
+void Display::draw_progress(std::string line) {
+  // Wrapping is off while it is drawn, or a narrow terminal would scroll.
+  if (!line.empty()) write_to(stderr, "\r\x1b[K\x1b[?7l" + line + "\x1b[?7h");
+  progress_shown_ = std::move(line);
+}
+
+std::string Display::erase_progress() {
+  if (!progress_shown_.empty()) write_to(stderr, "\r\x1b[K");
+  return std::exchange(progress_shown_, "");
 }
 
 }  // namespace tessel::launch

@@ -4,6 +4,9 @@
 
 namespace tessel::launch {
 
+/// How many characters fit on a line of standard error. Very many if it is not a terminal.
+int terminal_width();
+
 /// Shows a run to a person: printed lines on standard output, and all else on standard error.
 /// On a terminal, progress is one line that is redrawn; elsewhere it is a line now and then.
 class Display {
@@ -22,10 +25,13 @@ class Display {
 
   std::string sentence_for(const Json& event) const;
   std::string progress_line(std::int64_t iteration, std::int64_t saved) const;
-  void erase_progress();
+  void draw_progress(std::string line);
+  /// Returns the line that was shown, if any.
+  std::string erase_progress();
 
   const Request& request_;
-  bool terminal_, progress_shown_ = false;
+  bool terminal_;
+  std::string progress_shown_;
   Clock::time_point next_progress_, measured_at_;
   std::optional<std::int64_t> measured_iteration_;
   double rate_ = 0;  // Iterations a second, smoothed.

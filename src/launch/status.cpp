@@ -79,10 +79,10 @@ std::string status_text(const Json& status) {
   if (status["reason"] != "") text += status.value("reason", "") + "\n";
   for (const Json& machine : status["machines"]) {
     const std::size_t workers = machine["workers"].size();
-    text +=
-        fmt::format("  {:<16} pid {:<8} {:<12} {:<12} {}\n", machine.value("name", ""),
-                    machine["pid"].dump(), workers ? fmt::format("{} workers", workers) : "idle",
-                    machine["coordinator"] ? "coordinator" : "", machine.value("scratch", ""));
+    text += fmt::format(
+        "  {:<16} pid {:<8} {:<12} {:<12} {}\n", machine.value("name", ""), machine["pid"].dump(),
+        workers ? fmt::format("{} worker{}", workers, workers > 1 ? "s" : "") : "idle",
+        machine["coordinator"] ? "coordinator" : "", machine.value("scratch", ""));
   }
   return text;
 }

@@ -102,6 +102,7 @@ json facts_of(const launch::Record& record) {
           {"outputs", outputs_of(summary, description->value("bindings", files::Bindings{}))},
           {"output_count", summary.outputs.size()},
           {"profile", profile_of(summary)},
+          {"resumed_from", summary.resumed_from},
           {"busy_s", summary.busy_s}};
 }
 

@@ -12,6 +12,8 @@
 namespace tessel::report {
 namespace {
 
+constexpr int kCostsWidth = 64, kNumberWidth = 7, kLeastSourceWidth = 30, kMostSourceWidth = 80;
+
 /// Three digits and a metric prefix, or a dash for nothing.
 std::string brief(double count) {
   if (count == 0) return "-";
@@ -30,22 +32,34 @@ std::string shortened(std::string text, std::size_t width) {
   return text.substr(0, end) + "...";
 }
 
-void add_row(std::string& table, const job::StepProfile& row, double total_s) {
+/// Where source lines go.
+struct Margins {
+  explicit Margins(int width)
+      : is_beside(width >= kCostsWidth + kNumberWidth + kLeastSourceWidth),
+        indent(is_beside ? kCostsWidth : 4),
+        source_width(
+            std::clamp(width - indent - kNumberWidth, kLeastSourceWidth, kMostSourceWidth)) {}
+  bool is_beside;
+  int indent, source_width;
+};
+
+void add_row(std::string& table, const job::StepProfile& row, double total_s, Margins margins) {
   constexpr std::size_t kMostLines = 8;
   table += fmt::format("{:9.4f} {:5.1f} {:8.2f} {:6.0f}% {:>6} {:>8} {:>6} {:8}", row.mean_s,
                        100 * row.mean_s / total_s, row.mean_s > 0 ? row.max_s / row.mean_s : 1,
                        row.mean_s > 0 ? 100 * row.waiting_s / row.mean_s : 0, brief(row.calls),
                        brief(row.messages), brief(row.sent_bytes), row.kind);
-  if (row.lines.empty()) table += "\n";
+  if (row.lines.empty() || !margins.is_beside) table += "\n";
   for (std::size_t i = 0; i < row.lines.size(); ++i) {
-    if (i > 0) table += std::string(64, ' ');
+    if (i > 0 || !margins.is_beside) table += std::string(margins.indent, ' ');
     if (i == kMostLines) {
       table +=
           fmt::format("       and {}\n", line_ranges({row.lines.begin() + i, row.lines.end()}));
       break;
     }
-    table += fmt::format("{:5} {}{}\n", row.lines[i], i > 0 ? '+' : ' ',
-                         shortened(i < row.source.size() ? row.source[i] : "", 48));
+    table +=
+        fmt::format("{:5} {}{}\n", row.lines[i], i > 0 ? '+' : ' ',
+                    shortened(i < row.source.size() ? row.source[i] : "", margins.source_width));
   }
 }
 
@@ -90,7 +104,8 @@ std::string line_ranges(const std::vector<int>& lines) {
   return fmt::format("{}", fmt::join(ranges, ","));
 }
 
-std::string profile_table(const job::Summary& summary) {
+std::string profile_table(const job::Summary& summary, int width) {
+  const Margins margins(width);
   constexpr double kLeastShare = 0.002;
   const std::vector<job::StepProfile> rows = by_source_line(summary);
   double total_s = 1e-12, rest_s = 0;
@@ -98,9 +113,13 @@ std::string profile_table(const job::Summary& summary) {
 
   std::string table = fmt::format(
       "Profile: {} iterations, {} rounds, {:.3g} s of set-up and {:.3g} s of solving\n"
-      "  seconds     % max/mean waiting  calls messages  bytes mostly    line  source (+ fused "
-      "with the above)\n",
-      summary.iterations, summary.rounds, summary.setup_s, summary.solve_s);
+      "{}  seconds     % max/mean waiting  calls messages  bytes mostly{}\n",
+      summary.iterations, summary.rounds, summary.setup_s, summary.solve_s,
+      summary.resumed_from > 0
+          ? fmt::format("The times are since the job resumed from iteration {}.\n",
+                        summary.resumed_from)
+          : "",
+      margins.is_beside ? "    line  source (+ fused)" : "");
   std::string file;
   for (const auto& row : rows) {
     if (row.mean_s < kLeastShare * total_s && row.messages == 0) {
@@ -108,12 +127,12 @@ std::string profile_table(const job::Summary& summary) {
       continue;
     }
     if (row.file != std::exchange(file, row.file))
-      table += fmt::format("{:71}{}:\n", "", std::filesystem::path(file).filename().string());
-    add_row(table, row, total_s);
+      table += fmt::format("{:{}}{}:\n", "", margins.indent + kNumberWidth,
+                           std::filesystem::path(file).filename().string());
+    add_row(table, row, total_s, margins);
   }
   if (rest_s > 0)
-    table +=
-        fmt::format("{:9.4f} {:5.1f}{:56}(all other lines)\n", rest_s, 100 * rest_s / total_s, "");
+    table += fmt::format("{:9.4f} {:5.1f} (all other lines)\n", rest_s, 100 * rest_s / total_s);
   return table + "Seconds are a mean over processes; messages and bytes are totals.\n" +
          balance(summary.busy_s);
 }

@@ -16,7 +16,8 @@ std::vector<job::StepProfile> by_source_line(const job::Summary& summary);
 /// Such as "4,7-9".
 std::string line_ranges(const std::vector<int>& lines);
 
-/// What `--profile` prints.
-std::string profile_table(const job::Summary& summary);
+/// What `--profile` prints. If `width` leaves no room for the source beside its costs, it goes
+/// below.
+std::string profile_table(const job::Summary& summary, int width);
 
 }  // namespace tessel::report

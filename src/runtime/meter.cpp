@@ -10,11 +10,10 @@ namespace tessel::runtime {
 namespace {
 
 /// In the order of plan::Step::action.
-constexpr const char* kKinds[] = {"scalars", "jump",    "branch",  "call",   "return",  "iteration",
-                                  "declare", "release", "alias",   "swap",   "sweep",   "halo",
-                                  "round",   "deliver", "scan",    "gather", "scatter", "multiply",
-                                  "print",   "fail",    "measure", "read",   "write",   "test",
-                                  "list",    "clear"};
+constexpr const char* kKinds[] = {
+    "scalars", "jump",  "branch",  "call",  "return",  "saving", "declare", "release", "alias",
+    "swap",    "sweep", "halo",    "round", "deliver", "scan",   "gather",  "scatter", "multiply",
+    "print",   "fail",  "measure", "read",  "write",   "test",   "list",    "clear"};
 static_assert(std::size(kKinds) == std::variant_size_v<decltype(plan::Step::action)>);
 
 bool reads_a_file(const plan::Step& step) {
@@ -95,6 +94,7 @@ job::Summary Meter::summary() {
 
   job::Summary summary{.iterations = worker_.progress.iterations,
                        .rounds = worker_.progress.earlier_rounds + worker_.team.rounds(),
+                       .resumed_from = resumed_from_,
                        .setup_s = all.setup_s,
                        .solve_s = all.solve_s,
                        .sent_bytes = all.sent_bytes,

@@ -33,6 +33,7 @@ class Meter {
   void add_profile(job::Summary& summary);
 
   Worker& worker_;
+  const std::int64_t resumed_from_ = worker_.progress.iterations;
   Clock::time_point start_, first_step_, step_start_;
   transport::Counters at_step_start_;
   IdVector<plan::StepId, Cost> costs_;

@@ -84,3 +84,14 @@ def test_a_cached_plan_follows_the_parameters_that_size_small_arrays(tessel):
 def test_printed_lines_that_cannot_be_written_are_an_error(tessel):
     command = f"exec {TESSEL} run {tessel.write(PROGRAM)} --set size=1 > /dev/full"
     assert "standard output" in tessel.start_other("sh", "-c", command).wait(75).stderr
+
+
+@pytest.mark.parametrize("words, advice", [(["rn", "a.tsl"], "there is no command `rn`"),
+                                           (["run", "a.tsl", "--steps", "3"], "no option --steps. A program's parameter"),
+                                           (["run", "a.tsl", "steps=3"], "--set NAME=VALUE")])
+def test_misuse_gets_advice(tessel, words, advice):
+    assert advice in tessel(*words, status=1).stderr
+
+
+def test_help_is_also_a_command(tessel):
+    assert tessel("help", "run").stdout == tessel("run", "--help").stdout

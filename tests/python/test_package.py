@@ -92,3 +92,9 @@ def test_a_wrong_name_of_an_output_or_of_the_process_count_is_explained():
         package.run(SCALE, {"A": [[1.0]]})["A"]
     with pytest.raises(TypeError, match="processes"):
         package.run(SCALE, {"A": [[1.0]]}, n=2)
+
+
+def test_masked_elements_become_nan():
+    x = np.ma.masked_equal([1, 2, 3], 2)
+    y = package.run("input x: [0..?] f64; output y = x", inputs={"x": x}, interpret=True)["y"]
+    np.testing.assert_array_equal(y, [1, np.nan, 3])

@@ -5,6 +5,7 @@ import re
 import shutil
 from urllib.parse import unquote
 
+import numpy as np
 import pytest
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
@@ -41,6 +42,11 @@ const seen = {text: document.querySelector("main").innerText, bold: document.que
 for (const value of document.querySelector("input") ? [5, 15] : []) {
   Object.assign(document.querySelector("input"), {value}).dispatchEvent(new Event("input"));
   seen.slices.push(pixels(document.querySelector("canvas")).slice(4 * (5 * 40 + 5)).slice(0, 3));
+}
+for (const canvas of [...document.querySelectorAll("canvas")].slice(0, 1)) {
+  const {left, top} = canvas.getBoundingClientRect();
+  canvas.dispatchEvent(new PointerEvent("pointermove", {clientX: left + 2, clientY: top + 2}));
+  seen.readout = document.getElementById("readout").textContent;
 }
 document.body.textContent = "SEEN" + encodeURIComponent(JSON.stringify(seen)) + "SEEN";
 </script>"""
@@ -83,6 +89,8 @@ def test_a_finished_job(tessel):
     assert len(heights) == 40 and heights == sorted(heights), "the energy falls"
     (red, _, blue), (next_red, _, next_blue) = seen["slices"]
     assert red > blue and next_red < next_blue, "neighbouring squares have opposite colours"
+    name, value = seen["readout"].split(" = ")
+    assert name == "u[15, 0, 0]" and float(value) == pytest.approx(np.load(tessel.directory / "out/u.npy")[15, 0, 0], rel=1e-5)
 
 
 @needs_chromium

@@ -1,7 +1,7 @@
 // Output arrays, from the samples of report/samples.h.
 
 const DIVERGING = [[5, 48, 97], [67, 147, 195], [247, 247, 247], [214, 96, 77], [103, 0, 31]];
-const RISING = [[255, 255, 229], [161, 218, 180], [65, 182, 196], [34, 94, 168], [8, 29, 88]];
+const RISING = [[247, 249, 244], [161, 218, 180], [65, 182, 196], [34, 94, 168], [8, 29, 88]];
 
 /** Decodes a sample, and drops the dimensions that have only one value. */
 function decode(sample) {
@@ -49,10 +49,23 @@ function paint(canvas, width, height, valueAt, {colour}) {
 const legend = scale => html("div", {class: "scale note"}, brief(scale.low),
   paint(html("canvas"), 100, 1, (_, i) => scale.low + i / 99 * (scale.high - scale.low), scale), brief(scale.high));
 
-function plane(canvas, array, [down, across], start, scale) {
-  canvas.style.aspectRatio = Math.min(3, Math.max(1, across.extent / down.extent));
-  return paint(canvas, across.count, down.count,
-               (row, column) => array.values[start + row * down.stride + column * across.stride], scale);
+/** Paints the two axes `down` and `across`. `fixed` is the third, if there is one, and the place along it. */
+function plane(canvas, array, [down, across], scale, fixed = null) {
+  const valueAt = (row, column) => array.values[(fixed ? fixed.at * fixed.axis.stride : 0) + row * down.stride + column * across.stride];
+  canvas.style.aspectRatio = Math.min(2, Math.max(1, across.extent / down.extent));
+  return withReadout(paint(canvas, across.count, down.count, valueAt, scale), (right, below) => {
+    const row = Math.floor(below * down.count), column = Math.floor(right * across.count);
+    return `${subscripted(array, [{axis: down, at: row}, {axis: across, at: column}, fixed])} = ${brief(valueAt(row, column), 6)}`;
+  });
+}
+
+/** Such as "model[17, :, :]". */
+function subscripted(array, places) {
+  const subscript = d => {
+    const place = places.find(place => place?.axis.d === d);
+    return place ? place.axis.positions[place.at] : array.counts[d] > 1 ? ":" : array.position(d, 0);
+  };
+  return `${array.name}[${range(array.shape.length).map(subscript).join(", ")}]`;
 }
 
 /** The slice in which most happens, so that the first view is worth seeing. */
@@ -71,9 +84,9 @@ function slicer(array, axis, scale) {
   const canvas = html("canvas"), caption = html("code");
   const slider = html("input", {type: "range", min: 0, max: axis.count - 1, value: liveliest(array, axis, scale)});
   slider.oninput = () => {
-    plane(canvas, array, array.axes.filter(other => other !== axis), slider.value * axis.stride, scale);
-    const subscript = d => d === axis.d ? axis.positions[slider.value] : array.counts[d] > 1 ? ":" : array.position(d, 0);
-    caption.textContent = `${array.name}[${range(array.shape.length).map(subscript).join(", ")}]`;
+    const fixed = {axis, at: +slider.value};
+    plane(canvas, array, array.axes.filter(other => other !== axis), scale, fixed);
+    caption.textContent = subscripted(array, [fixed]);
   };
   slider.oninput();
   return html("div", {}, canvas, html("label", {}, caption, slider));
@@ -96,7 +109,7 @@ function arrayCard(array) {
   if (axes.length === 1) return card(name, detail, lineChart(axes[0].positions, values, "index"));
   if (isTable(array)) return columnPicker(array);
   const scale = colourScale(values);
-  if (axes.length === 2) return card(name, detail, plane(html("canvas"), array, axes, 0, scale), legend(scale));
+  if (axes.length === 2) return card(name, detail, plane(html("canvas"), array, axes, scale), legend(scale));
   return wide(card(name, detail, html("div", {class: "slices"}, axes.map(axis => slicer(array, axis, scale))), legend(scale)));
 }
 

@@ -14,6 +14,20 @@ const card = (title, detail, ...body) =>
   html("div", {class: "card"}, html("h3", {}, title, html("small", {}, detail)), body);
 const wide = element => fill(element, {class: "card wide"}, []);
 
+/** While the pointer is over `element`, shows beside it what `describe` says of the place, given as shares of its width and height. */
+function withReadout(element, describe) {
+  const readout = document.getElementById("readout");
+  element.onpointermove = ({clientX, clientY}) => {
+    const box = element.getBoundingClientRect(), share = value => Math.min(0.9999, Math.max(0, value));
+    readout.textContent = describe(share((clientX - box.left) / box.width), share((clientY - box.top) / box.height));
+    readout.hidden = false;
+    readout.style.left = `${Math.min(clientX + 14, innerWidth - readout.offsetWidth - 20)}px`;
+    readout.style.top = `${clientY + 16}px`;
+  };
+  element.onpointerleave = () => readout.hidden = true;
+  return element;
+}
+
 const range = count => Array.from({length: count}, (_, i) => i);
 const total = values => values.reduce((sum, value) => sum + value, 0);
 const extremes = values =>
@@ -35,7 +49,8 @@ function bytes(count) {
 }
 
 function duration(seconds) {
-  if (seconds > 0 && seconds < 1e-3) return `${brief(seconds * 1e6)} µs`;
+  if (seconds === 0) return "0 s";
+  if (seconds < 1e-3) return `${brief(seconds * 1e6)} µs`;
   if (seconds < 1) return `${brief(seconds * 1000)} ms`;
   if (seconds < 120) return `${brief(seconds)} s`;
   return seconds < 7200 ? `${brief(seconds / 60)} min` : `${brief(seconds / 3600)} h`;
@@ -58,11 +73,11 @@ function chart(xRange, yRange, {xName, logarithmic = false, wholeX = true, width
   const root = svg("svg", {viewBox: `0 0 ${width} ${height}`, role: "img"},
     ticks(y0, y1, logarithmic ? 1 : 0).map(tick => [
       svg("line", {class: "grid", x1: x(x0), x2: x(x1), y1: y(tick), y2: y(tick)}),
-      svg("text", {x: x(x0) - 6, y: y(tick) + 4, "text-anchor": "end"}, logarithmic ? `1e${tick}` : brief(tick, 4))]),
+      svg("text", {x: x(x0) - 6, y: y(tick) + 4, "text-anchor": "end"}, logarithmic ? brief(10 ** tick) : brief(tick, 4))]),
     ticks(x0, x1, wholeX ? 1 : 0).map(tick =>
       svg("text", {x: x(tick), y: height - 20, "text-anchor": "middle"}, brief(tick, 4))),
     svg("text", {x: (x(x0) + x(x1)) / 2, y: height - 4, "text-anchor": "middle"}, xName));
-  return {root, x, y};
+  return {root, x, y, width};
 }
 
 /** Whether values are best seen on a logarithmic scale. Zeros are then left out. */
@@ -76,8 +91,13 @@ function lineChart(xs, values, xName) {
   const logarithmic = spansDecades(values);
   const ys = values.map(value => logarithmic ? Math.log10(value) : value);
   if (!ys.some(Number.isFinite)) return note("No value is finite.");
-  const {root, x, y} = chart(extremes(xs), extremes(ys.filter(Number.isFinite)), {xName, logarithmic});
+  const {root, x, y, width} = chart(extremes(xs), extremes(ys.filter(Number.isFinite)), {xName, logarithmic});
   const path = ys.map((value, i) =>
     Number.isFinite(value) ? `${Number.isFinite(ys[i - 1]) ? "L" : "M"}${x(xs[i])},${y(value)}` : "");
-  return fill(root, {}, [svg("path", {class: "curve", d: path.join("")})]);
+  const dot = svg("circle", {class: "dot", r: 3.5, cx: -9, cy: -9});
+  return withReadout(fill(root, {}, [svg("path", {class: "curve", d: path.join("")}), dot]), across => {
+    const distances = xs.map(value => Math.abs(x(value) - across * width)), i = distances.indexOf(extremes(distances)[0]);
+    fill(dot, {cx: x(xs[i]), cy: Number.isFinite(ys[i]) ? y(ys[i]) : -9}, []);
+    return `${xName} ${counted(xs[i])}: ${brief(values[i], 6)}`;
+  });
 }

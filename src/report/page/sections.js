@@ -15,19 +15,19 @@ function heading() {
   const figures = [[counted(facts.iteration), "iterations"]].concat(finished ? [
     [duration(finished.total_s), "in all"],
     [duration(finished.setup_s), "to set up"],
-    // A resumed job's `solve_s` covers only the iterations since then.
-    finished.iterations > 0 && eventsOf("resumed").length === 0 &&
-      [duration(finished.solve_s / finished.iterations), "an iteration"],
+    finished.iterations > facts.resumed_from &&
+      [duration(finished.solve_s / (finished.iterations - facts.resumed_from)), "an iteration"],
     [counted(finished.rounds), "reduction rounds"],
     [bytes(finished.sent_bytes), "sent"],
     [bytes(finished.peak_memory_bytes), "largest process"]] : []);
-  const started = facts.events.length ? `, started ${new Date(1000 * facts.events[0].time).toLocaleString()}` : "";
+  const started = facts.events.length ? `, started ${new Date(1000 * facts.events[0].time).toLocaleString("en-GB", {dateStyle: "long", timeStyle: "short"})}` : "";
   document.title = `${baseName(job.program)} · Tessel report`;
   return html("header", {},
     html("h1", {}, baseName(job.program), html("span", {class: `state ${facts.state}`}, facts.state)),
     note(`${plural(job.processes, "process", "processes")} and ${plural(job.tiles, "tile")} on ` +
          `${plural(Math.max(1, job.machines), "machine")}${started}`),
     facts.state !== "finished" && facts.reason !== "" && html("pre", {class: "card"}, facts.reason),
+    facts.resumed_from > 0 && note(`It last resumed from iteration ${counted(facts.resumed_from)}; all costs but the whole time count from there.`),
     html("div", {class: "figures"}, figures.filter(Boolean).map(([value, name]) =>
       html("div", {class: "card"}, html("b", {}, value), html("small", {}, name)))));
 }
@@ -48,27 +48,39 @@ function convergence() {
       })));
 }
 
+/** What the kinds of step that can take time are doing. */
+const KINDS = {sweep: "loop over arrays", round: "combine results", deliver: "send to keys", multiply: "sparse product",
+               halo: "halo exchange", saving: "checkpoint", measure: "read", list: "list nonzeros", test: "find nonzeros"};
+
 function profileRow(row, allSeconds, mostSeconds) {
-  const bar = seconds => html("span", {style: `width: ${100 * seconds / mostSeconds}%`});
-  const line = (number, i) => html("code", {title: `${row.file}:${number} (${row.kind})`},
+  const bar = (kind, seconds) => html("span", {class: kind, style: `width: ${100 * seconds / mostSeconds}%`, title: `${kind} ${duration(seconds)}`});
+  const line = (number, i) => html("code", {title: (row.source[i] ?? "").trim()},
                                    html("i", {}, number), (row.source[i] ?? "").trim().replace(/  +\/\/.*/, ""));
-  const cells = [row.kind, duration(row.mean_s), `${(100 * row.mean_s / allSeconds).toFixed(1)}%`,
-                 (row.max_s / row.mean_s).toFixed(2), counted(row.messages), bytes(row.sent_bytes)];
+  const cells = [duration(row.mean_s), `${(100 * row.mean_s / allSeconds).toFixed(1)}%`, (row.max_s / row.mean_s).toFixed(2),
+                 ...row.messages > 0 ? [counted(row.messages), bytes(row.sent_bytes)] : ["–", "–"]];
   return html("tr", {},
     html("td", {class: "source"}, baseName(row.file) !== baseName(facts.job.program) && note(baseName(row.file) || row.kind),
          row.lines.map(line)),
-    html("td", {}, html("div", {class: "share"}, bar(row.mean_s - row.waiting_s), bar(row.waiting_s))),
+    html("td", {class: "kind"}, KINDS[row.kind] ?? row.kind),
+    html("td", {}, html("div", {class: "share"}, bar("working", row.mean_s - row.waiting_s), bar("waiting", row.waiting_s))),
     cells.map(text => html("td", {class: "number"}, text)));
 }
 
+/** The rows that take a hundredth of the time, and on request the smaller ones. */
 function profile() {
-  const seconds = facts.profile.map(row => row.mean_s), allSeconds = total(seconds);
-  const rows = facts.profile.filter(row => row.mean_s > 0.002 * allSeconds).sort((a, b) => b.mean_s - a.mean_s);
-  const headings = [html("th", {}, "lines (fused ones share a row)"), html("th", {}, "working, waiting"),
-                    ...["mostly", "time", "share", "max/mean", "messages", "sent"].map(text => html("th", {class: "number"}, text))];
-  return section("profile", "Time by source line", rows.length === 0
-    ? note("Run with --profile to see this, and the balance across processes.")
-    : html("div", {class: "card"}, table(headings, rows.map(row => profileRow(row, allSeconds, rows[0].mean_s)))));
+  const allSeconds = total(facts.profile.map(row => row.mean_s));
+  const rows = facts.profile.filter(row => row.mean_s > 0).sort((a, b) => b.mean_s - a.mean_s);
+  if (rows.length === 0)
+    return section("profile", "Time by source line", note("Run with --profile to see this, and the balance across processes."));
+  const key = kind => [html("span", {class: `key ${kind}`}), kind];
+  const headings = [html("th", {}, "lines (fused ones share a row)"), html("th", {}, "mostly"), html("th", {}, key("working"), key("waiting")),
+                    ...["time", "share", "max/mean", "messages", "sent"].map(text => html("th", {class: "number"}, text))];
+  const elements = rows.map(row => profileRow(row, allSeconds, rows[0].mean_s));
+  const small = elements.filter((_, i) => rows[i].mean_s < 0.01 * allSeconds);
+  const more = html("button", {}, `Show ${plural(small.length, "smaller row")}`);
+  for (const element of small) element.hidden = true;
+  more.onclick = () => [more, ...small].forEach(element => element.hidden = !element.hidden);
+  return section("profile", "Time by source line", html("div", {class: "card"}, table(headings, elements), small.length > 0 && more));
 }
 
 function balance() {
@@ -110,7 +122,7 @@ function timeline() {
     html("td", {class: `mark ${event.event}`}, event.event), html("td", {style: "width: 85%"}, story(event))));
   return section("timeline", "Checkpoints and faults", card(
     saves.length ? "Latest saved iteration" : "Nothing was saved",
-    plural(eventsOf("failed").length, "failure"), saves.length > 0 && root, table(false, rows)));
+    plural(eventsOf("failed").length, "failure") + (facts.job.machines < 2 ? "; a checkpoint needs two machines" : ""), saves.length > 0 && root, table(false, rows)));
 }
 
 function details() {
