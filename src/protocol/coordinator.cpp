@@ -227,9 +227,9 @@ void Coordinator::stop() {
   std::string saved = std::to_string(audience_.saved());
   finish({.status = ExitStatus::try_later,
           .stopped = true,
-          .message = audience_.saved() > 0
-                         ? "the job was stopped with iteration " + saved + " saved"
-                         : "the job was stopped with nothing saved"});
+          .message = audience_.saved() > 0 ? "the job was stopped with iteration " + saved +
+                                                 " saved; the same command resumes it"
+                                           : "the job was stopped with nothing saved"});
   if (audience_.empty()) dismiss();
 }
 

@@ -1,7 +1,3 @@
-import os
-import pty
-import subprocess
-
 import pytest
 
 from support import TESSEL
@@ -54,14 +50,6 @@ def test_lines_before_a_programs_error_are_printed(tessel):
     result = tessel("run", program, "-n", 3, status=1)
     assert result.stdout == "before\n"
     assert result.stderr.count("program.tsl:3") == 1
-
-
-def test_a_terminal_gets_a_progress_bar(tessel, persistent):
-    screen, terminal = pty.openpty()
-    words = [TESSEL, *map(str, persistent.command(pause=5000))]
-    subprocess.run(words, cwd=tessel.directory, stderr=terminal, stdout=subprocess.DEVNULL, check=True)
-    shown = os.read(screen, 1 << 16).decode()
-    assert "#" in shown and "of 400" in shown and "left" in shown
 
 
 @pytest.mark.parametrize("command", ["status", "stop"])

@@ -109,7 +109,7 @@ def test_a_recovery_is_on_the_timeline_and_a_lost_output_is_noted(tessel):
     job.wait()
     os.remove(tessel.directory / "x.npy")
     seen = view(tessel, "job")
-    assert seen["marks"] == 1 and "resumed" in seen["text"] and "found none" in seen["text"]
+    assert seen["marks"] == 1 and "last resumed from iteration" in seen["text"] and "found none" in seen["text"]
 
 
 def test_a_directory_with_no_job(tessel):

@@ -13,7 +13,7 @@ const table = (headings, rows) => html("table", {}, headings && html("tr", {}, h
 function heading() {
   const {job} = facts, finished = facts.state === "finished" && eventsOf("finished").at(-1);
   const figures = [[counted(facts.iteration), "iterations"]].concat(finished ? [
-    [duration(finished.total_s), "in all"],
+    [duration(Math.max(finished.total_s, finished.time - facts.events[0].time)), "in all"],
     [duration(finished.setup_s), "to set up"],
     finished.iterations > facts.resumed_from &&
       [duration(finished.solve_s / (finished.iterations - facts.resumed_from)), "an iteration"],
@@ -101,7 +101,7 @@ function balance() {
 function story(event) {
   switch (event.event) {
     case "started": return `${plural(event.processes, "process", "processes")} on ${plural(event.machines, "machine")}`;
-    case "failed": return `${event.what}, after iteration ${counted(event.iteration)}`;
+    case "failed": return `${event.what}, near iteration ${counted(event.iteration)}`;
     case "resumed": return `from iteration ${counted(event.iteration)}`;
     case "finished": return plural(event.iterations, "iteration");
     default: return event.reason ?? event.text ?? event.message ?? "";
@@ -117,7 +117,9 @@ function timeline() {
   fill(root, {}, [
     svg("path", {class: "curve", d: `M${x(0)},${y(0)}` + saves.map(save => `H${x(since(save))}V${y(save.iteration)}`).join("")}),
     told.filter(event => event.event !== "notice").map(event => svg("line",
-      {class: `mark ${event.event}`, x1: x(since(event)), x2: x(since(event)), y1: y(0), y2: 10}, svg("title", {}, story(event))))]);
+      {class: `mark ${event.event}`, x1: x(since(event)), x2: x(since(event)), y1: y(0), y2: 10}, svg("title", {}, story(event)))),
+    eventsOf("failed").map(event => svg("circle", {class: "failure", r: 5, cx: x(since(event)), cy: y(event.iteration)},
+                                        svg("title", {}, story(event))))]);
   const rows = told.slice(-200).map(event => html("tr", {}, html("td", {class: "number"}, duration(since(event))),
     html("td", {class: `mark ${event.event}`}, event.event), html("td", {style: "width: 85%"}, story(event))));
   return section("timeline", "Checkpoints and faults", card(
