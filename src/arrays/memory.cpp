@@ -11,10 +11,12 @@
 #include <new>
 #include <vector>
 
+#include "base/huge_pages.h"
+
 namespace tessel::arrays {
 namespace {
 
-constexpr std::size_t kLine = 64, kPage = 4096, kHugePage = 2 << 20;
+constexpr std::size_t kLine = 64;
 constexpr std::size_t kLeastMapped = 64 << 10;  // Below this, malloc does better.
 constexpr std::size_t kSpareMappings = 1024;
 
@@ -22,25 +24,8 @@ std::size_t round_up(std::size_t bytes, std::size_t unit) {
   return (bytes + unit - 1) / unit * unit;
 }
 
-/// Leaves a page for the stagger. A last huge page that would be mostly full is taken whole.
-std::size_t mapped_length(std::size_t bytes) {
-  const std::size_t length = round_up(bytes + kPage, kPage), huge = round_up(length, kHugePage);
-  return huge - length <= std::min(length / 4, kHugePage / 2) ? huge : length;
-}
-
-char* map(std::size_t length) {
-  const std::size_t slack = length >= kHugePage ? kHugePage : 0;
-  void* const mapping = mmap(nullptr, length + slack, PROT_READ | PROT_WRITE,
-                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (mapping == MAP_FAILED) throw std::bad_alloc();
-  char* const start = static_cast<char*>(mapping);
-  if (slack == 0) return start;
-  const std::size_t skipped = -reinterpret_cast<std::uintptr_t>(start) % kHugePage;
-  if (skipped > 0) munmap(start, skipped);
-  munmap(start + skipped + length, slack - skipped);
-  madvise(start + skipped, length, MADV_HUGEPAGE);
-  return start + skipped;
-}
+/// Leaves a page for the stagger.
+std::size_t mapped_length(std::size_t bytes) { return length_to_map(bytes + kPageBytes); }
 
 /// Freed mappings, newest last.
 ///
@@ -66,11 +51,11 @@ class Pool {
       return {data, true};
     }
     const bool regretted = std::ranges::count(given_up_, length) > 0;
-    const std::size_t allowed = most_in_use_ + (regretted ? most_in_use_ / 4 + kHugePage : 0);
+    const std::size_t allowed = most_in_use_ + (regretted ? most_in_use_ / 4 + kHugePageBytes : 0);
     while (mapped_ + length > allowed && !spare_.empty()) unmap_oldest();
     mapped_ += length;
     // Steps of 9 lines visit all 64 offsets in a page, and keep neighbours far apart.
-    return {map(length) + (mappings_++ * 9 * kLine) % kPage, false};
+    return {map_zeros(length) + (mappings_++ * 9 * kLine) % kPageBytes, false};
   }
 
   void give_back(char* data, std::size_t length) {
@@ -88,7 +73,7 @@ class Pool {
 
   void unmap_oldest() {
     const auto [data, length] = spare_.front();
-    munmap(data - reinterpret_cast<std::uintptr_t>(data) % kPage, length);
+    munmap(data - reinterpret_cast<std::uintptr_t>(data) % kPageBytes, length);
     spare_.erase(spare_.begin());
     mapped_ -= length;
     given_up_[unmappings_++ % given_up_.size()] = length;

@@ -1,4 +1,4 @@
-pkg_check_modules(zip REQUIRED IMPORTED_TARGET GLOBAL libzip zlib)
+pkg_check_modules(zip REQUIRED IMPORTED_TARGET GLOBAL libdeflate libzip zlib)
 find_library(SEGYIO_LIBRARY segyio REQUIRED)
 tessel_component(files tessel_types PkgConfig::zip ${SEGYIO_LIBRARY})
 target_compile_options(tessel_files PRIVATE -fopenmp-simd)

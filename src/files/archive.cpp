@@ -1,6 +1,7 @@
 #include "files/archive.h"
 
 #include <fmt/core.h>
+#include <libdeflate.h>
 #include <zip.h>
 #include <zlib.h>
 
@@ -131,11 +132,11 @@ std::uint32_t Archive::checksum_share(Share share) const {
     const auto member = open(name);
     if (!member->seeks_cheaply()) continue;
     const std::int64_t size = member->size(), end = share.end(size);
-    uLong part = 0;
+    std::uint32_t part = 0;
     for (std::int64_t at = share.begin(size); at < end; at += piece.size()) {
       piece.resize(std::min<std::int64_t>(end - at, 256 << 10));
       member->read_at(at, piece);
-      part = crc32_z(part, reinterpret_cast<const Bytef*>(piece.data()), piece.size());
+      part = libdeflate_crc32(part, piece.data(), piece.size());  // Several times zlib's speed.
     }
     difference ^= crc32_combine(part, 0, size - end);
     if (share.index == 0) difference ^= static_cast<const MemberContents&>(*member).checksum();

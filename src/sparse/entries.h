@@ -82,6 +82,9 @@ class EntryList {
   /// Removes all but the entries begin <= i < end.
   void keep(std::size_t begin, std::size_t end);
 
+  /// Leaves only the keys.
+  LargeVector<std::byte> take_values() { return std::move(values_); }
+
   /// Calls `visit(key, address of the value)` for each entry in turn.
   template <class Visit>
   void for_each(Visit&& visit) const {

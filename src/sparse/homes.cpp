@@ -19,18 +19,25 @@ constexpr double kFullness = 1.1;
 /// A tile's nonzeros over the mean, when they are evened out by themselves.
 constexpr double kEvenness = 1.2;
 
-Bins owners_of_entries(const Sorted& matrix, Side side, const arrays::Layout& layout) {
-  if (layout.tiles() == 1) return Bins(matrix.held(), 0);
-  Bins owners(matrix.held());
-  std::uint32_t* next = owners.data();
+/// Sends each entry home, and adds to the count that each tile is sent.
+Bins homes_of_entries(const Sorted& matrix, Side side, const arrays::Layout& layout,
+                      std::vector<std::int64_t>& counts) {
+  Bins bins(matrix.held());
+  std::uint32_t* next = bins.data();
   for (Locator locator(layout); const EntryList& list : matrix.tiles) {
-    if (side == Side::columns)
-      for (std::int64_t column : list.columns()) *next++ = locator.owner(column);
-    else
-      for (const EntryList::Run& run : list.runs())
-        next = std::fill_n(next, run.size(), locator.owner(run.row));
+    if (side == Side::columns && layout.tiles() > 1) {
+      for (std::int64_t column : list.columns()) {
+        const int owner = locator.owner(column);
+        *next++ = bin_of(owner, kHome), ++counts[owner];
+      }
+    } else {
+      for (const EntryList::Run& run : list.runs()) {
+        const int owner = layout.tiles() > 1 ? locator.owner(run.row) : 0;
+        next = std::fill_n(next, run.size(), bin_of(owner, kHome)), counts[owner] += run.size();
+      }
+    }
   }
-  return owners;
+  return bins;
 }
 
 /// How many nonzeros each tile may hold, given how many are at its positions.
@@ -77,16 +84,12 @@ std::int64_t most_guests(const std::vector<std::int64_t>& counts,
 Bins send_home(collectives::Team& team, const Sorted& matrix, Side side,
                const arrays::Layout& layout) {
   const int tiles = team.tiles();
-  Bins bins = owners_of_entries(matrix, side, layout);
   std::vector<std::int64_t> held(tiles);
-  for (std::uint32_t owner : bins) ++held[owner];
+  Bins bins = homes_of_entries(matrix, side, layout, held);
   std::vector<std::int64_t> counts = held;
   collectives::combine_each(team, std::span(counts), std::plus{});
   const std::vector<std::int64_t> quotas = quotas_for(counts, matrix.count, layout);
-  if (quotas == counts) {
-    for (std::uint32_t& bin : bins) bin = bin_of(bin, kHome);
-    return bins;
-  }
+  if (quotas == counts) return bins;
 
   // All the excesses stand in one line, and all the room in another beside it.
   const std::int64_t most = most_guests(counts, quotas);
@@ -98,14 +101,11 @@ Bins send_home(collectives::Team& team, const Sorted& matrix, Side side,
   }
   std::vector<std::int64_t> next = collectives::exclusive_sums(team, held);
   for (std::uint32_t& bin : bins) {
-    const std::uint32_t owner = bin;
+    const std::uint32_t owner = bin / kBinsPerTile;
     const std::int64_t beyond = next[owner]++ - quotas[owner];
-    if (beyond < 0) {
-      bin = bin_of(owner, kHome);
-    } else {
-      const auto after = std::ranges::upper_bound(room_before, excess_before[owner] + beyond);
-      bin = bin_of(std::uint32_t(after - room_before.begin() - 1), kGuests);
-    }
+    if (beyond < 0) continue;
+    const auto after = std::ranges::upper_bound(room_before, excess_before[owner] + beyond);
+    bin = bin_of(std::uint32_t(after - room_before.begin() - 1), kGuests);
   }
   return bins;
 }

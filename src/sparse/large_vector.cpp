@@ -2,7 +2,7 @@
 
 #include <sys/mman.h>
 
-#include <new>
+#include "base/huge_pages.h"
 
 namespace tessel::sparse {
 namespace {
@@ -12,18 +12,14 @@ constexpr std::size_t kLeastMapped = 256 << 10;
 }  // namespace
 
 void* allocate_large(std::size_t bytes) {
-  if (bytes < kLeastMapped) return ::operator new(bytes);
-  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) throw std::bad_alloc();
-  madvise(memory, bytes, MADV_HUGEPAGE);
-  return memory;
+  return bytes < kLeastMapped ? ::operator new(bytes) : map_zeros(length_to_map(bytes));
 }
 
 void free_large(void* memory, std::size_t bytes) {
   if (bytes < kLeastMapped)
     ::operator delete(memory);
   else
-    munmap(memory, bytes);
+    munmap(memory, length_to_map(bytes));
 }
 
 }  // namespace tessel::sparse

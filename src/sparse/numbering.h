@@ -1,38 +1,40 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
+#include <span>
+
+#include "sparse/large_vector.h"
 
 namespace tessel::sparse {
 
 /// Numbers positions from 0, in the order in which they are first seen.
 class Numbering {
  public:
+  /// It will be asked about `uses` times, for positions from `low` to `high`.
+  Numbering(std::int64_t low, std::int64_t high, std::size_t uses);
+
+  void number(std::span<const std::int64_t> positions, std::uint32_t* numbers);
   std::uint32_t operator()(std::int64_t position) {
-    for (std::size_t at = home(position);; at = (at + 1) & (table_.size() - 1)) {
-      if (table_[at].position == position) return table_[at].number;
-      if (table_[at].position < 0) return add(position, at);
-    }
+    std::uint32_t its;
+    number({&position, 1}, &its);
+    return its;
   }
 
   /// By number.
-  const std::vector<std::int64_t>& positions() const { return positions_; }
+  std::span<const std::int64_t> positions() const { return positions_; }
 
  private:
-  struct Entry {
-    std::int64_t position = -1;
-    std::uint32_t number = 0;
-  };
+  static constexpr std::uint32_t kNone = UINT32_MAX;
 
-  /// Keeps neighbouring positions in one cache line.
-  std::size_t home(std::int64_t position) const {
-    return (std::uint64_t(position >> 2) * 0x9e3779b97f4a7c15 >> shift_) ^ (position & 3);
-  }
-  std::uint32_t add(std::int64_t position, std::size_t at);
+  std::uint32_t add(std::int64_t position);
+  std::uint32_t& hashed(std::int64_t position);
+  void grow();
 
-  int shift_ = 64 - 6;
-  std::vector<Entry> table_ = std::vector<Entry>(64);
-  std::vector<std::int64_t> positions_;
+  /// Numbers, at position - `low_` if there is room for all of those, or else at a hash.
+  LargeVector<std::uint32_t> table_;
+  bool is_hashed_;
+  std::int64_t low_;
+  LargeVector<std::int64_t> positions_;
 };
 
 }  // namespace tessel::sparse

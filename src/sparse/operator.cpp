@@ -41,14 +41,14 @@ class SlotFinder {
     for (int tile = 0; tile < std::ssize(link.owners); ++tile) {
       const Link::Owner& owner = link.owners[tile];
       for (std::int64_t block = 0; block < owner.blocks.count(); ++block)
-        if (link.layout->is_replicated() || !owner.in_block(block).empty())
+        if (link.layout->is_replicated() || !link.copies->owners[tile].in_block(block).empty())
           spread_.pack(
               tile, block,
               reinterpret_cast<const char*>(positions_in(owner.blocks[block], whole).data()));
     }
     spread_.send();
     spread_.wait();
-    for (int tile = 0; tile < std::ssize(link.holders); ++tile) spread_.unpack(tile);
+    for (int tile = 0; tile < std::ssize(link.owners); ++tile) spread_.unpack(tile);
   }
 
   std::int64_t position(int tile, std::uint32_t slot) const {
@@ -78,9 +78,9 @@ Operator::Operator(Team& team, Sorted matrix, arrays::Registry& registry,
   std::vector<EntryList> bins =
       ship(team, element_bytes_, std::move(matrix.tiles), std::move(placement.bins), kBinsPerTile);
 
-  std::vector<std::vector<std::int64_t>> rows, columns;
+  std::vector<TravelOrder> rows, columns;
   for (int i = 0; i < team.own_tiles().size(); ++i) {
-    SlotPositions slots;
+    Slots slots;
     shards_.push_back(build_shard(placement, team.own_tiles().begin + i,
                                   std::move(bins[bin_of(i, kHome)]),
                                   std::move(bins[bin_of(i, kGuests)]), cut, slots));
@@ -104,7 +104,7 @@ void Operator::count(Team& team) {
     own.fullest_tile = std::max(own.fullest_tile, shard.counts().nonzeros());
     own.guests += shard.counts().nonzeros() - shard.home.counts().nonzeros();
     own.in_cut_rows += shard.cut_rows.counts().nonzeros();
-    own.slots += rows_.holders[i].slots + columns_.holders[i].slots;
+    own.slots += rows_.slot_counts[i] + columns_.slot_counts[i];
     ++i;
   }
   counts_ = collectives::combine_all(team, own, [](const Counts& a, const Counts& b) {

@@ -2,11 +2,10 @@
 
 #include <cstdint>
 #include <functional>
-#include <span>
 #include <vector>
 
 #include "arrays/memory.h"
-#include "sparse/kernels/kernels.h"
+#include "sparse/formats.h"
 
 namespace tessel::sparse {
 
@@ -28,14 +27,8 @@ struct FormatCounts {
 /// Some of a tile's nonzeros, in the formats of kernels.h.
 class Panels {
  public:
-  /// What to do with a panel's long lines.
-  enum class Order { as_given, by_length };
-
   Panels() = default;
-  /// Panel p is nonzeros[starts[p]] up to nonzeros[starts[p + 1]], and its majors span at most
-  /// 65,536. Each line's nonzeros are together.
-  Panels(std::span<const Nonzero> nonzeros, std::span<const std::size_t> starts,
-         std::size_t element_bytes, Order order);
+  Panels(const Nonzeros& nonzeros, const Draft& draft, LineOrder order);
 
   bool empty() const { return counts_.lines == 0; }
   std::size_t size() const { return panels_.size(); }

@@ -1,10 +1,16 @@
 #include "sparse/product.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/errors.h"
 
 namespace tessel::sparse {
+namespace {
+
+constexpr std::size_t kBlock = arrays::Blocks::kMostElements;
+
+}  // namespace
 
 Product::Product(collectives::Team& team, std::shared_ptr<const Operator> matrix, bool transposed)
     : team_(team),
@@ -15,15 +21,22 @@ Product::Product(collectives::Team& team, std::shared_ptr<const Operator> matrix
       tiles_(team.own_tiles().size()),
       feeds_home_(matrix_->home() == from_),
       emits_home_(matrix_->home() == to_),
-      turns_(tiles_) {
+      work_(tiles_) {
   const bool has_guests = matrix_->counts().guests > 0;
   if (!feeds_home_ || has_guests)
     spread_.emplace(team, matrix_->link(from_), matrix_->element_bytes());
   if (!emits_home_ || has_guests)
     collect_.emplace(team, matrix_->link(to_), matrix_->element_bytes());
-  for (const Shard& shard : matrix_->shards())
-    by_factor_.emplace_back(shard.factor_count() * matrix_->element_bytes(),
-                            arrays::Buffer::Start::zeros);
+  for (int tile = 0; const Shard& shard : matrix_->shards()) {
+    Work& work = work_[tile++];
+    work.by_factor = arrays::Buffer(shard.factor_count() * matrix_->element_bytes(),
+                                    arrays::Buffer::Start::zeros);
+    work.interior.reserve(shard.interior.size() * kBlock * matrix_->element_bytes());
+  }
+}
+
+char* Product::interior_column(int tile, std::size_t i) const {
+  return work_[tile].interior.data() + i * kBlock * matrix_->element_bytes();
 }
 
 void Product::begin_feed(Last last) {
@@ -32,7 +45,7 @@ void Product::begin_feed(Last last) {
   collect_->begin(last);
   for (int tile = 0; tile < tiles_; ++tile) {
     collect_->clear(tile);
-    turns_[tile] = {};
+    work_[tile].next = 0, work_[tile].set_aside = 0;
   }
 }
 
@@ -42,24 +55,42 @@ void Product::feed(int tile, std::int64_t block, const char* column) {
 }
 
 void Product::feed_home(int tile, std::int64_t block, const char* column) {
-  const Panels& panels = matrix_->shards()[tile].home;
-  char* sums = by_factor_[tile].data() ? by_factor_[tile].data() : collect_->slots(tile);
-  Turn& turn = turns_[tile];
-  if (block != turn.next) {
+  Work& work = work_[tile];
+  if (block != work.next) {
     const std::int64_t count = matrix_->link(from_).owners[tile].sizes[block];
-    turn.early[block].assign(column, column + count * matrix_->element_bytes());
+    work.early[block].assign(column, column + count * matrix_->element_bytes());
     return;
   }
-  kernels_.update(panels[turn.next++], column, sums);
-  for (auto first = turn.early.begin(); first != turn.early.end() && first->first == turn.next;
-       first = turn.early.erase(first))
-    kernels_.update(panels[turn.next++], first->second.data(), sums);
-  if (turn.next == std::ssize(panels)) contract(tile);
+  feed_in_turn(tile, column);
+  for (auto first = work.early.begin(); first != work.early.end() && first->first == work.next;
+       first = work.early.erase(first))
+    feed_in_turn(tile, first->second.data());
+  if (work.next == std::ssize(matrix_->shards()[tile].home)) contract(tile);
+}
+
+void Product::feed_in_turn(int tile, const char* column) {
+  const Shard& shard = matrix_->shards()[tile];
+  Work& work = work_[tile];
+  const std::int64_t block = work.next++;
+  if (work.by_factor.data()) {  // Setting blocks aside would take a second pass over the factors.
+    kernels_.update(shard.home[block], column, work.by_factor.data());
+  } else if (work.set_aside < shard.interior.size() && shard.interior[work.set_aside] == block) {
+    std::memcpy(interior_column(tile, work.set_aside++), column,
+                matrix_->link(from_).owners[tile].sizes[block] * matrix_->element_bytes());
+  } else {
+    kernels_.update(shard.home[block], column, collect_->slots(tile));
+  }
+}
+
+void Product::feed_interior(int tile) {
+  const Shard& shard = matrix_->shards()[tile];
+  for (std::size_t i = 0; i < work_[tile].set_aside; ++i)
+    kernels_.update(shard.home[shard.interior[i]], interior_column(tile, i), collect_->slots(tile));
 }
 
 /// Takes the sums for a tile's factors to its slots, and leaves zeros for the next time.
 void Product::contract(int tile) {
-  const arrays::Buffer& sums = by_factor_[tile];
+  const arrays::Buffer& sums = work_[tile].by_factor;
   if (sums.size() == 0) return;
   for (const Panel& panel : matrix_->shards()[tile].factors)
     kernels_.update(panel, sums.data(), collect_->slots(tile));
@@ -68,7 +99,7 @@ void Product::contract(int tile) {
 
 /// Multiplies a tile's slots by its factors.
 void Product::expand(int tile) {
-  const arrays::Buffer& terms = by_factor_[tile];
+  const arrays::Buffer& terms = work_[tile].by_factor;
   if (!emits_home_ || terms.size() == 0) return;
   std::memset(terms.data(), 0, terms.size());
   for (const Panel& panel : matrix_->shards()[tile].factors)
@@ -77,7 +108,7 @@ void Product::expand(int tile) {
 
 void Product::multiply(const ForEachTile& for_each_tile, RoundTrip round_trip) {
   for (int tile = 0; feeds_home_ && tile < tiles_; ++tile)
-    TESSEL_CHECK(turns_[tile].next == std::ssize(matrix_->shards()[tile].home),
+    TESSEL_CHECK(work_[tile].next == std::ssize(matrix_->shards()[tile].home),
                  "a product was not fed every block of its vector");
   const bool spreading = spreads();
   if (spreading) spread_->send();
@@ -99,8 +130,12 @@ void Product::multiply(const ForEachTile& for_each_tile, RoundTrip round_trip) {
     if (round_trip.back) round_trip.back->whole_rows_done_ = true;
   }
   whole_rows_done_ = false;
-  if (collect_) collect_->send();
   collected_ = !collect_;
+  if (!collect_) return;
+  collect_->send();
+  if (std::ranges::any_of(work_, &Work::set_aside))
+    for_each_tile(tiles_, [&](int tile) { feed_interior(tile); });
+  collect_->send_own();
 }
 
 void Product::apply_guests(int tile, RoundTrip round_trip) {
@@ -148,24 +183,43 @@ void Product::fetch_weights(const arrays::Array& weights) {
 
 void Product::begin_emit(const ForEachTile& for_each_tile) {
   if (!std::exchange(unpacked_, true)) {
+    work_ahead();
     spread_->wait();
     for_each_tile(tiles_, [&](int tile) { spread_->unpack(tile), expand(tile); });
   }
   if (!std::exchange(collected_, true)) collect_->wait();
 }
 
+/// Goes on only until the messages are there, so it costs nothing if they come in time.
+void Product::work_ahead() {
+  for (Work& work : work_) work.set_aside = 0;
+  for (int tile = 0; tile < tiles_; ++tile)
+    for (const std::int64_t block : matrix_->shards()[tile].interior) {
+      if (spread_->has_arrived()) return;
+      Work& work = work_[tile];
+      if (work.set_aside == 0) spread_->unpack_own(tile), expand(tile);
+      emit(tile, block, interior_column(tile, work.set_aside));
+      ++work.set_aside;
+    }
+}
+
 void Product::emit(int tile, std::int64_t block, char* column) const {
+  const std::size_t bytes = matrix_->link(to_).owners[tile].sizes[block] * matrix_->element_bytes();
+  for (std::size_t i = 0; emits_home_ && i < work_[tile].set_aside; ++i)
+    if (matrix_->shards()[tile].interior[i] == block)
+      return void(std::memcpy(column, interior_column(tile, i), bytes));
   if (collect_)
     collect_->sum_into(tile, block, column);
   else
-    std::memset(column, 0, matrix_->link(to_).owners[tile].sizes[block] * matrix_->element_bytes());
-  const Panels& panels = matrix_->shards()[tile].home;
-  if (!emits_home_ || panels.empty()) return;
-  const char* vector = by_factor_[tile].data() ? by_factor_[tile].data() : spread_->slots(tile);
-  kernels_.dot(panels[block], vector, column, collect_.has_value());
+    std::memset(column, 0, bytes);
+  if (!emits_home_ || matrix_->shards()[tile].home.empty()) return;
+  const char* by_factor = work_[tile].by_factor.data();
+  kernels_.dot(matrix_->shards()[tile].home[block], by_factor ? by_factor : spread_->slots(tile),
+               column, collect_.has_value());
 }
 
 void Product::settle() {
+  if (!unpacked_) spread_->wait();
   if (collect_) collect_->begin();
 }
 

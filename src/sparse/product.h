@@ -19,6 +19,9 @@ using ForEachTile = std::function<void(int count, const std::function<void(int)>
 ///   begin_feed;  feed each block of x;  multiply;  then any number of times: begin_emit, and emit
 ///   blocks of y in any order.
 ///
+/// Messages travel during whatever comes between `multiply` and `begin_emit`, and during the work
+/// on a shard's interior blocks.
+///
 /// `feed` and `emit` may run at once for different tiles; the rest are collective. Tiles count from
 /// this worker's first, and blocks are the arrays::Blocks of a tile's box. A replicated vector is
 /// fed and emitted whole, as tile 0.
@@ -50,12 +53,22 @@ class Product {
   void settle();
 
  private:
-  struct Turn {
-    std::int64_t next = 0;
-    std::map<std::int64_t, std::vector<char>> early;
+  /// What a tile keeps between the calls of one product.
+  struct Work {
+    std::int64_t next = 0;                            // The block that is to be fed.
+    std::map<std::int64_t, std::vector<char>> early;  // Blocks that were fed before their turn.
+    arrays::Buffer by_factor;                         // An element for each factor.
+    /// Columns of the first `set_aside` interior blocks: of x until the sums of all other blocks
+    /// are on their way, or of y if they were done while waiting for x.
+    arrays::Buffer interior;
+    std::size_t set_aside = 0;
   };
 
+  char* interior_column(int tile, std::size_t i) const;
   void feed_home(int tile, std::int64_t block, const char* column);
+  void feed_in_turn(int tile, const char* column);
+  void feed_interior(int tile);
+  void work_ahead();
   void contract(int tile);
   void expand(int tile);
   void apply_guests(int tile, RoundTrip round_trip);
@@ -74,8 +87,7 @@ class Product {
 
   std::optional<Spread> spread_;    // Unless all nonzeros are at home with the vector.
   std::optional<Collect> collect_;  // Unless all are at home with the result.
-  std::vector<Turn> turns_;
-  std::vector<arrays::Buffer> by_factor_;  // For each tile, an element for each of its factors.
+  std::vector<Work> work_;
   bool unpacked_ = true, collected_ = true;
 
   bool whole_rows_done_ = false;  // By a round trip.

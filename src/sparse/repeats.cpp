@@ -2,48 +2,90 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 
 namespace tessel::sparse {
+namespace {
 
-LargeVector<Nonzero> factor_out_values(std::span<Nonzero> nonzeros, std::size_t minors) {
+/// Numbers pairs of a minor and a value, in the order of first use.
+template <class Real>
+class Pairs {
+ public:
+  struct Pair {
+    Real value;
+    std::uint32_t minor, earlier;  // The last pair before it with that minor.
+  };
+
+  Pairs(std::size_t minors, std::size_t most) : latest_(minors, kNone) { pairs_.reserve(most + 1); }
+
+  std::uint32_t number(std::uint32_t minor, Real value) {
+    std::uint32_t& guess = guesses_[(bits_of(value) + minor) * 0x9e3779b97f4a7c15 >> 54];
+    if (guess >= pairs_.size() || pairs_[guess].minor != minor || pairs_[guess].value != value)
+      guess = search(minor, value);
+    return guess;
+  }
+  const LargeVector<Pair>& all() const { return pairs_; }
+
+ private:
+  static constexpr std::uint32_t kNone = UINT32_MAX;
+
+  /// A pair that is not among its minor's latest is just numbered again.
+  std::uint32_t search(std::uint32_t minor, Real value) {
+    constexpr int kMostSearched = 32;
+    std::uint32_t number = latest_[minor];
+    for (int left = kMostSearched; number != kNone && left > 0; --left) {
+      if (pairs_[number].value == value) return number;
+      number = pairs_[number].earlier;
+    }
+    pairs_.push_back({value, minor, latest_[minor]});
+    return latest_[minor] = std::uint32_t(pairs_.size() - 1);
+  }
+
+  LargeVector<Pair> pairs_;
+  LargeVector<std::uint32_t> latest_;
+  std::array<std::uint32_t, 1024> guesses_{};  // By a hash. They spare a search that mispredicts.
+};
+
+template <class Real>
+Nonzeros factor_out(Nonzeros& nonzeros, std::size_t minors) {
   // A factor costs each product about 28 bytes, and a nonzero saves it 8.
   constexpr std::size_t kLeastUses = 5;
-  // A pair that is not among its minor's latest is just numbered again.
-  constexpr int kMostSearched = 32;
-  constexpr std::uint32_t kNone = UINT32_MAX;
-  const std::size_t most = std::min<std::size_t>(nonzeros.size() / kLeastUses, INT32_MAX);
-  if (minors > most) return {};
+  const std::size_t count = nonzeros.minors.size();
+  const std::size_t most = std::min<std::size_t>(count / kLeastUses, INT32_MAX);
+  const Real* values = nonzeros.values_as<Real>();
+  if (!values || minors > most) return {};
 
-  LargeVector<Nonzero> factors;
-  factors.reserve(most);
-  std::vector<std::uint32_t> latest(minors, kNone), earlier;
-  LargeVector<std::uint32_t> numbers(nonzeros.size());
-  for (std::size_t i = 0; const auto& [major, minor, value] : nonzeros) {
-    std::uint32_t number = latest[minor];
-    for (int left = kMostSearched; number != kNone && factors[number].value != value;)
-      number = --left > 0 ? earlier[number] : kNone;
-    if (number == kNone) {
-      // Multiplying a sum by these would not give what summing their multiples does.
-      if (factors.size() == most || value == 0 || !std::isfinite(value)) return {};
-      number = std::uint32_t(factors.size());
-      factors.push_back({number, minor, value});
-      earlier.push_back(std::exchange(latest[minor], number));
-    }
-    numbers[i++] = number;
+  Pairs<Real> pairs(minors, most);
+  LargeVector<std::uint32_t> numbers(count);
+  for (std::size_t i = 0; i < count; ++i) {
+    numbers[i] = pairs.number(nonzeros.minors[i], values[i]);
+    if (pairs.all().size() > most) return {};
   }
-  for (std::size_t i = 0; Nonzero & nonzero : nonzeros) nonzero = {nonzero.major, numbers[i++], 1};
+  Nonzeros factors{sizeof(Real), LargeVector<std::uint32_t>(pairs.all().size()),
+                   LargeVector<std::byte>(pairs.all().size() * sizeof(Real))};
+  for (std::size_t i = 0; const auto& pair : pairs.all()) {
+    // Multiplying a sum by these would not give what summing their multiples does.
+    if (pair.value == 0 || !std::isfinite(pair.value)) return {};
+    std::memcpy(&factors.values[i * sizeof(Real)], &pair.value, sizeof(Real));
+    factors.minors[i++] = pair.minor;
+  }
+  nonzeros = {sizeof(Real), std::move(numbers)};
   return factors;
 }
 
-std::vector<double> dictionary_of(std::span<const Nonzero> line) {
-  std::vector<double> values;
-  for (const Nonzero& nonzero : line) {
-    if (std::ranges::any_of(values, [&](double known) { return same_bits(known, nonzero.value); }))
-      continue;
-    if (values.size() == kMostCodes) return {};
-    values.push_back(nonzero.value);
-  }
-  return values;
+}  // namespace
+
+void drop_ones(Nonzeros& nonzeros) {
+  with_real(nonzeros.element_bytes, [&]<class Real>(Real) {
+    const std::span values(nonzeros.values_as<Real>(), nonzeros.values.size() / sizeof(Real));
+    if (std::ranges::all_of(values, [](Real value) { return value == 1; }))
+      nonzeros.values = LargeVector<std::byte>();
+  });
+}
+
+Nonzeros factor_out_values(Nonzeros& nonzeros, std::size_t minors) {
+  return with_real(nonzeros.element_bytes,
+                   [&]<class Real>(Real) { return factor_out<Real>(nonzeros, minors); });
 }
 
 }  // namespace tessel::sparse

@@ -27,10 +27,10 @@ std::vector<Value> sample_entries(collectives::Team& team, const Sorted& matrix,
   std::vector<Value> values;
   std::int64_t first = matrix.before, next = first / stride;
   if (pick(next) < first) ++next;
-  for (const EntryList& list : matrix.tiles) {
+  for (std::int64_t picked = pick(next); const EntryList& list : matrix.tiles) {
     for (const EntryList::Run& run : list.runs())
-      for (; pick(next) < first + std::int64_t(run.end); ++next)
-        values.push_back(describe(list, run, std::size_t(pick(next) - first)));
+      for (; picked < first + std::int64_t(run.end); picked = pick(++next))
+        values.push_back(describe(list, run, std::size_t(picked - first)));
     first += list.size();
   }
 

@@ -1,13 +1,15 @@
+// Positions get provisional numbers as they are met. Once the lines are in their final order, those
+// become slots.
 #include "sparse/shard.h"
 
 #include <algorithm>
 #include <cstring>
-#include <numeric>
 
+#include "base/radix_sort.h"
 #include "sparse/clusters.h"
-#include "sparse/locator.h"
 #include "sparse/numbering.h"
 #include "sparse/repeats.h"
+#include "sparse/transpose.h"
 
 namespace tessel::sparse {
 namespace {
@@ -15,172 +17,224 @@ namespace {
 using Run = EntryList::Run;
 constexpr std::uint32_t kBlock = arrays::Blocks::kMostElements;
 
-double value_of(const EntryList& list, std::size_t i) {
-  const std::byte* value = list.value(i);
-  return list.element_bytes() == sizeof(float) ? *reinterpret_cast<const float*>(value)
-                                               : *reinterpret_cast<const double*>(value);
+/// For the positions that these lists have on one side.
+Numbering numbering_for(Side side, std::initializer_list<const EntryList*> lists) {
+  std::int64_t low = INT64_MAX, high = 0;
+  std::size_t uses = 0;
+  for (const EntryList* list : lists) {
+    if (!list) continue;
+    uses += side == Side::rows ? list->runs().size() : list->size();
+    for (const Run& run : list->runs()) {
+      low = std::min(low, side == Side::rows ? run.row : list->columns()[run.begin]);
+      high = std::max(high, side == Side::rows ? run.row : list->columns()[run.end - 1]);
+    }
+  }
+  return {std::min(low, high), high, uses};
 }
 
-/// Nonzeros on their way into panels.
-struct Draft {
-  LargeVector<Nonzero> nonzeros;
-  std::vector<std::size_t> starts{0};
-};
-
-/// Orders one block's nonzeros by major, and otherwise leaves their order.
-void sort_block(std::span<Nonzero> nonzeros, LargeVector<Nonzero>& spare) {
-  if (std::ranges::is_sorted(nonzeros, {}, &Nonzero::major)) return;
-  std::array<std::size_t, kBlock> next{};
-  for (const Nonzero& nonzero : nonzeros) ++next[nonzero.major];
-  std::exclusive_scan(next.begin(), next.end(), next.begin(), std::size_t{0});
-  spare.assign(nonzeros.begin(), nonzeros.end());
-  for (const Nonzero& nonzero : spare) nonzeros[next[nonzero.major]++] = nonzero;
-}
-
-Draft draft_home(EntryList list, Side side, const arrays::Layout& layout, int tile,
-                 Numbering& minors) {
-  Locator locator(layout);
-  const arrays::Blocks blocks = addressable_blocks(layout.box(tile));
-  const auto address = [&](std::int64_t at) { return Address(locator.place(at)); };
-  LargeVector<Address> addresses;
-  addresses.reserve(list.size());
-  if (side == Side::rows)
-    for (const Run& run : list.runs())
-      addresses.insert(addresses.end(), run.size(), address(run.row));
+/// The minors are the numbers of the entries' positions on `side`.
+Nonzeros nonzeros_of(EntryList& list, Side side, Numbering& numbering) {
+  Nonzeros nonzeros{list.element_bytes(), LargeVector<std::uint32_t>(list.size()),
+                    list.take_values()};
+  if (side == Side::columns)
+    numbering.number(list.columns(), nonzeros.minors.data());
   else
-    for (std::int64_t column : list.columns()) addresses.push_back(address(column));
+    for (const Run& run : list.runs())
+      std::fill_n(&nonzeros.minors[run.begin], run.size(), numbering(run.row));
+  drop_ones(nonzeros);
+  return nonzeros;
+}
 
-  Draft draft{LargeVector<Nonzero>(list.size()), std::vector<std::size_t>(blocks.count() + 1)};
-  for (Address at : addresses) ++draft.starts[at / kBlock + 1];
-  std::partial_sum(draft.starts.begin(), draft.starts.end(), draft.starts.begin());
-  std::vector<std::size_t> next = draft.starts;
-  for (const Run& run : list.runs()) {
-    const std::uint32_t row = side == Side::columns ? minors(run.row) : 0;
-    for (std::size_t i = run.begin; i < run.end; ++i)
-      draft.nonzeros[next[addresses[i] / kBlock]++] = {
-          addresses[i] % kBlock, side == Side::columns ? row : minors(list.columns()[i]),
-          value_of(list, i)};
+/// A panel for each of a tile's blocks, whose lines are rows.
+Draft rows_by_block(std::span<const Run> runs, Locator& locator, std::int64_t blocks) {
+  Draft draft;
+  draft.lines.reserve(runs.size());
+  for (const Run& run : runs)
+    draft.lines.push_back({Address(locator.place(run.row)), std::uint32_t(run.size()), run.begin});
+  radix_sort(draft.lines, [](const Line& line) { return line.major; });
+  std::size_t end = 0;
+  for (std::int64_t block = 0; block < blocks; ++block) {
+    for (; end < draft.lines.size() && draft.lines[end].major / kBlock == block; ++end)
+      draft.lines[end].major %= kBlock;
+    draft.starts.push_back(end);
   }
-  LargeVector<Nonzero> spare;
-  for (std::int64_t block = 0; block < blocks.count(); ++block)
-    sort_block({draft.nonzeros.data() + draft.starts[block], draft.nonzeros.data() + next[block]},
-               spare);
   return draft;
 }
 
-Draft draft_guests(const EntryList& list, const std::vector<Run>& runs, Numbering& rows,
-                   Numbering& columns) {
-  Draft draft;
-  std::size_t count = 0;
-  for (const Run& run : runs) count += run.size();
-  draft.nonzeros.reserve(count);
-  for (const Run& run : runs) {
-    const std::uint32_t row = rows(run.row);
-    for (std::size_t i = run.begin; i < run.end; ++i)
-      draft.nonzeros.push_back({row, columns(list.columns()[i]), value_of(list, i)});
-  }
-  return draft;
+Draft draft_home(EntryList list, Nonzeros& nonzeros, Side side, const arrays::Layout& layout,
+                 int tile) {
+  Locator locator(layout);
+  const std::int64_t blocks = addressable_blocks(layout.box(tile)).count();
+  if (side == Side::rows) return rows_by_block(list.runs(), locator, blocks);
+  LargeVector<Address> addresses(list.size());
+  std::ranges::transform(list.columns(), addresses.begin(),
+                         [&](std::int64_t column) { return Address(locator.place(column)); });
+  list = EntryList();
+  return transpose(nonzeros, std::move(addresses), blocks);
 }
 
 /// Once the majors are final.
 void cut_into_panels(Draft& draft) {
   constexpr std::uint32_t kPanelRows = 1024;
-  for (std::size_t i = 1; i < draft.nonzeros.size(); ++i)
-    if (draft.nonzeros[i].major / kPanelRows != draft.nonzeros[i - 1].major / kPanelRows)
+  for (std::size_t i = 1; i < draft.lines.size(); ++i)
+    if (draft.lines[i].major / kPanelRows != draft.lines[i - 1].major / kPanelRows)
       draft.starts.push_back(i);
-  draft.starts.push_back(draft.nonzeros.size());
+  draft.end_panel();
 }
 
-/// One index of a draft's nonzeros.
-struct Indices {
-  Draft* draft;
-  std::uint32_t Nonzero::*index;
+/// Gives final numbers to provisional ones. Those that are not fixed follow the order of first use.
+class Renumbering {
+ public:
+  explicit Renumbering(std::size_t count) : final_(count, kNone) {}
+
+  void fix(std::uint32_t number, std::uint32_t final) { final_[number] = final; }
+  void apply(std::uint32_t& number) {
+    std::uint32_t& final = final_[number];
+    if (final == kNone) final = next_++;
+    number = final;
+  }
+  void apply_to_minors(const Draft& draft, Nonzeros& nonzeros) {
+    for (const Line& line : draft.lines)
+      for (std::uint32_t& minor : std::span(&nonzeros.minors[line.begin], line.size)) apply(minor);
+  }
+
+ private:
+  static constexpr std::uint32_t kNone = UINT32_MAX;
+  LargeVector<std::uint32_t> final_;
+  std::uint32_t next_ = 0;
 };
+
+/// A line for each factor, numbered in the order in which the home panels use them.
+Draft draft_factors(std::size_t count, const Draft& home, Nonzeros& pattern) {
+  Draft draft{LargeVector<Line>(count)};
+  if (count == 0) return draft;
+  Renumbering numbers(count);
+  numbers.apply_to_minors(home, pattern);
+  for (std::uint32_t i = 0; i < count; ++i) {
+    std::uint32_t major = i;
+    numbers.apply(major);
+    draft.lines[major] = {major, 1, i};
+  }
+  return draft;
+}
 
 enum class SlotOrder {
   first_use,  // Keeps the slots that a line touches in few cache lines.
   travel,     // Keeps what order the positions have, and lets messages be copied whole.
 };
 
-/// Turns one side's provisional numbers into slots, and returns their positions.
-std::vector<std::int64_t> assign_slots(const Numbering& numbering, const arrays::Layout& layout,
-                                       SlotOrder order, const std::vector<Indices>& users) {
-  constexpr std::uint32_t kNone = UINT32_MAX;
-  const std::vector<std::int64_t>& numbered = numbering.positions();
-  std::vector<std::uint32_t> slots(numbered.size(), kNone);
-  std::vector<std::int64_t> positions;
-  if (layout.is_replicated()) {
-    Locator locator(layout);
-    std::ranges::transform(numbered, slots.begin(), [&](auto at) { return locator.place(at); });
-  } else if (order == SlotOrder::travel) {
-    std::vector<std::pair<std::uint64_t, std::uint32_t>> sorted;
-    for (Locator locator(layout); std::int64_t position : numbered)
-      sorted.emplace_back(locator.place(position), sorted.size());
-    std::ranges::sort(sorted);
-    for (const auto& [key, number] : sorted) {
-      slots[number] = std::uint32_t(positions.size());
-      positions.push_back(numbered[number]);
-    }
-  }
-  for (const auto& [draft, index] : users)
-    for (Nonzero& nonzero : draft->nonzeros) {
-      std::uint32_t& slot = slots[nonzero.*index];
-      if (slot == kNone) {
-        slot = std::uint32_t(positions.size());
-        positions.push_back(numbered[nonzero.*index]);
-      }
-      nonzero.*index = slot;
-    }
-  return positions;
+/// Turns one side's provisional numbers into slots. `renumber` must apply a Renumbering to them
+/// all.
+TravelOrder assign_slots(Numbering numbering, const arrays::Layout& layout, SlotOrder order,
+                         auto renumber) {
+  Renumbering slots(numbering.positions().size());
+  TravelOrder travel(layout, numbering.positions());
+  for (std::uint32_t i = 0; i < travel.numbers.size(); ++i)
+    if (layout.is_replicated() || order == SlotOrder::travel)
+      slots.fix(travel.numbers[i], layout.is_replicated() ? travel.addresses[i] : i);
+  renumber(slots);
+  if (layout.is_replicated()) return {};
+  for (std::uint32_t& number : travel.numbers) slots.apply(number);
+  return travel;
 }
+
+/// The last few blocks that have nonzeros, and no slot of another tile's position. `slot_of` takes
+/// a minor.
+std::vector<std::int64_t> interior_blocks(const Draft& home, const Nonzeros& nonzeros,
+                                          const TravelOrder& slots, int tile, auto slot_of) {
+  // About 100 us of work, whose elements stay in the L2 cache.
+  constexpr std::size_t kMostBlocks = 8;
+  const auto own = std::ranges::find(slots.owners, tile, &TravelOrder::Owner::tile);
+  if (own == slots.owners.end()) return {};
+  std::vector<char> is_own(slots.numbers.size());
+  for (std::size_t i = own->begin; i < own->end; ++i) is_own[slots.numbers[i]] = true;
+  const auto is_interior = [&](const Line& line) {
+    return std::ranges::all_of(std::span(&nonzeros.minors[line.begin], line.size),
+                               [&](std::uint32_t minor) { return is_own[slot_of(minor)]; });
+  };
+  std::vector<std::int64_t> blocks;
+  for (std::size_t block = home.panels(); block-- > 0 && blocks.size() < kMostBlocks;)
+    if (!home[block].empty() && std::ranges::all_of(home[block], is_interior))
+      blocks.insert(blocks.begin(), block);
+  return blocks;
+}
+
+/// A shard before it is filed.
+struct Drafts {
+  Nonzeros at_home, of_factors, of_guests;
+  Draft home, factors, whole_rows, cut_rows;
+
+  bool has_factors() const { return !factors.lines.empty(); }
+
+  void add_home(EntryList list, Side side, const arrays::Layout& layout, int tile,
+                Numbering& minors) {
+    at_home = nonzeros_of(list, side == Side::rows ? Side::columns : Side::rows, minors);
+    of_factors = factor_out_values(at_home, minors.positions().size());
+    home = draft_home(std::move(list), at_home, side, layout, tile);
+    factors = draft_factors(of_factors.minors.size(), home, at_home);
+  }
+
+  void renumber_home(Renumbering& slots) {
+    has_factors() ? slots.apply_to_minors(factors, of_factors)
+                  : slots.apply_to_minors(home, at_home);
+  }
+
+  Shard file() && {
+    for (Draft* draft : {&factors, &whole_rows, &cut_rows}) cut_into_panels(*draft);
+    return {Panels(at_home, home, LineOrder::by_length),
+            Panels(of_factors, factors, LineOrder::as_given),
+            Panels(of_guests, whole_rows, LineOrder::as_given),
+            Panels(of_guests, cut_rows, LineOrder::as_given)};
+  }
+};
 
 }  // namespace
 
-Shard build_shard(const Placement& placement, int tile, EntryList home_list, EntryList guests,
-                  const std::vector<std::int64_t>& cut, SlotPositions& slots) {
-  const std::size_t element_bytes = guests.element_bytes();
+Shard build_shard(const Placement& placement, int tile, EntryList home, EntryList guests,
+                  const std::vector<std::int64_t>& cut, Slots& slots) {
   const std::optional<Side> side = home_of(placement.policy);
-  Numbering rows, columns;
-  Draft home;
-  if (!home_list.empty())
-    home = side == Side::rows
-               ? draft_home(std::move(home_list), *side, *placement.rows, tile, columns)
-               : draft_home(std::move(home_list), *side, *placement.columns, tile, rows);
+  const bool by_rows = side == Side::rows;
+  Numbering rows = numbering_for(Side::rows, {&guests, by_rows ? nullptr : &home});
+  Numbering columns = numbering_for(Side::columns, {&guests, by_rows ? &home : nullptr});
 
-  Draft factors{
-      factor_out_values(home.nonzeros, (side == Side::rows ? columns : rows).positions().size())};
-
-  std::vector<Run> whole_runs, cut_runs;
-  if (side) {
-    cut_runs.assign(guests.runs().begin(), guests.runs().end());
-  } else {
-    for (const Run& run : in_local_order(guests, placement.columns->region()))
-      (std::ranges::binary_search(cut, run.row) ? cut_runs : whole_runs).push_back(run);
-  }
-  Draft whole_rows = draft_guests(guests, whole_runs, rows, columns);
-  Draft cut_rows = draft_guests(guests, cut_runs, rows, columns);
+  Drafts drafts;
+  if (!home.empty())
+    drafts.add_home(std::move(home), *side, by_rows ? *placement.rows : *placement.columns, tile,
+                    by_rows ? columns : rows);
+  const std::vector<Run> runs = side ? std::vector(guests.runs().begin(), guests.runs().end())
+                                     : in_local_order(guests, placement.columns->region());
+  for (const Run& run : runs)
+    (side || std::ranges::binary_search(cut, run.row) ? drafts.cut_rows : drafts.whole_rows)
+        .lines.push_back({rows(run.row), std::uint32_t(run.size()), run.begin});
+  drafts.of_guests = nonzeros_of(guests, Side::columns, columns);
   guests = EntryList();
 
-  std::vector<Indices> row_users{{&whole_rows, &Nonzero::major}, {&cut_rows, &Nonzero::major}};
-  std::vector<Indices> column_users{{&whole_rows, &Nonzero::minor}, {&cut_rows, &Nonzero::minor}};
-  (side == Side::rows ? column_users : row_users)
-      .push_back({factors.nonzeros.empty() ? &home : &factors, &Nonzero::minor});
   const bool square = placement.rows->region() == placement.columns->region();
-  const SlotOrder order =
-      square || !factors.nonzeros.empty() ? SlotOrder::travel : SlotOrder::first_use;
-  slots.rows = assign_slots(rows, *placement.rows, side ? order : SlotOrder::first_use, row_users);
-  slots.columns = assign_slots(columns, *placement.columns, order, column_users);
+  const SlotOrder order = square || drafts.has_factors() ? SlotOrder::travel : SlotOrder::first_use;
+  slots.rows = assign_slots(std::move(rows), *placement.rows, side ? order : SlotOrder::first_use,
+                            [&](Renumbering& numbers) {
+                              for (Draft* draft : {&drafts.whole_rows, &drafts.cut_rows})
+                                for (Line& line : draft->lines) numbers.apply(line.major);
+                              if (!by_rows) drafts.renumber_home(numbers);
+                            });
+  slots.columns =
+      assign_slots(std::move(columns), *placement.columns, order, [&](Renumbering& numbers) {
+        for (const Draft* draft : {&drafts.whole_rows, &drafts.cut_rows})
+          numbers.apply_to_minors(*draft, drafts.of_guests);
+        if (by_rows) drafts.renumber_home(numbers);
+      });
 
-  cut_into_panels(factors);
-  cut_into_panels(whole_rows);
-  cut_into_panels(cut_rows);
-  const auto file = [&](Draft draft, Panels::Order lines) {
-    return Panels(draft.nonzeros, draft.starts, element_bytes, lines);
-  };
-  return {file(std::move(home), Panels::Order::by_length),
-          file(std::move(factors), Panels::Order::as_given),
-          file(std::move(whole_rows), Panels::Order::as_given),
-          file(std::move(cut_rows), Panels::Order::as_given)};
+  std::vector<std::int64_t> interior;
+  if (placement.rows->tiles() > 1)
+    interior = interior_blocks(
+        drafts.home, drafts.at_home, by_rows ? slots.columns : slots.rows, tile,
+        [&](std::uint32_t minor) {
+          return drafts.has_factors() ? drafts.of_factors.minors[drafts.factors.lines[minor].begin]
+                                      : minor;
+        });
+  Shard shard = std::move(drafts).file();
+  shard.interior = std::move(interior);
+  return shard;
 }
 
 }  // namespace tessel::sparse

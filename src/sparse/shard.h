@@ -4,6 +4,7 @@
 
 #include "sparse/panels.h"
 #include "sparse/placement.h"
+#include "sparse/travel_order.h"
 
 namespace tessel::sparse {
 
@@ -18,6 +19,9 @@ struct Shard {
   /// Guests, whose majors are row slots and whose minors are column slots: the rows that this tile
   /// has all of, and pieces of other rows.
   Panels whole_rows, cut_rows;
+  /// Some of the blocks, in order, whose nonzeros touch only the tile's own positions. They are the
+  /// work that can overlap an exchange.
+  std::vector<std::int64_t> interior;
 
   std::size_t factor_count() const { return factors.counts().nonzeros(); }
   FormatCounts counts() const {
@@ -26,14 +30,14 @@ struct Shard {
   }
 };
 
-/// The position of each of a tile's slots.
-struct SlotPositions {
-  std::vector<std::int64_t> rows, columns;
+/// A tile's slots on each side, numbered as its shard does. None on a replicated side.
+struct Slots {
+  TravelOrder rows, columns;
 };
 
 /// Files the entries of a tile's two bins. `cut` lists, in order, the rows that may have entries on
 /// other tiles too; it matters only to a placement without a home.
 Shard build_shard(const Placement& placement, int tile, EntryList home, EntryList guests,
-                  const std::vector<std::int64_t>& cut, SlotPositions& slots);
+                  const std::vector<std::int64_t>& cut, Slots& slots);
 
 }  // namespace tessel::sparse

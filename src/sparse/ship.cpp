@@ -40,6 +40,73 @@ struct Packed {
   std::byte* values = nullptr;
 };
 
+/// Knows beforehand how much each sender has for each bin, so it stores entries in their places.
+class Receiver {
+ public:
+  Receiver(const Team& team, std::size_t element_bytes, int bins_per_tile,
+           const std::vector<Parcel>& notices)
+      : element_bytes_(element_bytes),
+        first_bin_(std::size_t(team.own_tiles().begin) * bins_per_tile),
+        bins_(std::size_t(team.own_tiles().size()) * bins_per_tile) {
+    std::vector<Place> totals(bins_.size());
+    for (const Parcel& notice : notices) {
+      const Header& header = notice.as<Header>().front();
+      Place& total = totals[header.bin - first_bin_];
+      bins_[header.bin - first_bin_].next[notice.rank] = total;
+      total.runs += header.runs, total.entries += header.entries;
+    }
+    for (std::size_t i = 0; i < bins_.size(); ++i) {
+      bins_[i].runs.resize(totals[i].runs);
+      bins_[i].columns.resize(totals[i].entries);
+      bins_[i].values.resize(totals[i].entries * element_bytes);
+    }
+  }
+
+  void store(Parcel& parcel) {
+    const Packed packed(parcel.bytes);
+    store(packed.header->bin, parcel.rank, {packed.runs, packed.header->runs},
+          {packed.columns, packed.header->entries}, packed.values);
+  }
+
+  void store(std::size_t which, int sender, std::span<const PackedRun> runs,
+             std::span<const std::int64_t> columns, const std::byte* values) {
+    Bin& bin = bins_[which - first_bin_];
+    Place& next = bin.next[sender];
+    std::ranges::copy(columns, &bin.columns[next.entries]);
+    std::copy_n(values, columns.size() * element_bytes_,
+                bin.values.data() + next.entries * element_bytes_);
+    for (const PackedRun& run : runs) {
+      // A wave may end inside a run.
+      if (!std::exchange(next.begun, true) || bin.runs[next.runs - 1].row != run.row)
+        bin.runs[next.runs++] = {run.row, next.entries};
+      bin.runs[next.runs - 1].end = next.entries += run.size;
+    }
+  }
+
+  std::vector<EntryList> lists() && {
+    std::vector<EntryList> lists;
+    for (Bin& bin : bins_)
+      lists.emplace_back(element_bytes_, std::move(bin.runs), std::move(bin.columns),
+                         std::move(bin.values));
+    return lists;
+  }
+
+ private:
+  struct Place {
+    std::size_t runs = 0, entries = 0;
+    bool begun = false;
+  };
+  struct Bin {
+    std::vector<Run> runs;
+    LargeVector<std::int64_t> columns;
+    LargeVector<std::byte> values;
+    std::map<int, Place> next;  // By sender.
+  };
+
+  std::size_t element_bytes_, first_bin_;
+  std::vector<Bin> bins_;
+};
+
 class Sender {
  public:
   Sender(const Team& team, std::size_t element_bytes, std::vector<EntryList> lists, Bins bins,
@@ -59,11 +126,12 @@ class Sender {
     return parcels;
   }
 
-  std::vector<Parcel> pack(std::size_t begin, std::size_t end) const {
+  /// Returns the parcels for other workers. This one's entries go straight to its receiver.
+  std::vector<Parcel> pack(std::size_t begin, std::size_t end, Receiver& own) const {
     std::vector<Parcel> parcels;
     std::vector<Packed> cursors(all_bins_);
     for (const Header& header : count(begin, end)) {
-      if (header.entries == 0) continue;
+      if (header.entries == 0 || rank_of(header) == team_.rank()) continue;
       Bytes bytes(sizeof header + header.runs * sizeof(PackedRun) +
                   header.entries * (sizeof(std::int64_t) + element_bytes_));
       std::memcpy(bytes.data(), &header, sizeof header);
@@ -73,6 +141,11 @@ class Sender {
     std::vector<std::int64_t> last_row(all_bins_, -1);
     for_each_piece(begin, end, [&](std::uint32_t bin, const EntryList& list, const Run& piece) {
       Packed& cursor = cursors[bin];
+      if (!cursor.header) {
+        const PackedRun run{piece.row, piece.size()};
+        return own.store(bin, team_.rank(), {&run, 1}, list.columns(piece),
+                         list.value(piece.begin));
+      }
       if (std::exchange(last_row[bin], piece.row) != piece.row) *cursor.runs++ = {piece.row, 0};
       cursor.runs[-1].size += piece.size();
       cursor.columns = std::ranges::copy(list.columns(piece), cursor.columns).out;
@@ -124,78 +197,23 @@ class Sender {
   std::size_t all_bins_;
 };
 
-/// Knows beforehand how much each sender has for each bin, so it stores entries in their places.
-class Receiver {
- public:
-  Receiver(const Team& team, std::size_t element_bytes, int bins_per_tile,
-           const std::vector<Parcel>& notices)
-      : element_bytes_(element_bytes),
-        first_bin_(std::size_t(team.own_tiles().begin) * bins_per_tile),
-        bins_(std::size_t(team.own_tiles().size()) * bins_per_tile) {
-    std::vector<Place> totals(bins_.size());
-    for (const Parcel& notice : notices) {
-      const Header& header = notice.as<Header>().front();
-      Place& total = totals[header.bin - first_bin_];
-      bins_[header.bin - first_bin_].next[notice.rank] = total;
-      total.runs += header.runs, total.entries += header.entries;
-    }
-    for (std::size_t i = 0; i < bins_.size(); ++i) {
-      bins_[i].runs.resize(totals[i].runs);
-      bins_[i].columns.resize(totals[i].entries);
-      bins_[i].values.resize(totals[i].entries * element_bytes);
-    }
-  }
-
-  void store(Parcel& parcel) {
-    const Packed packed(parcel.bytes);
-    Bin& bin = bins_[packed.header->bin - first_bin_];
-    Place& next = bin.next[parcel.rank];
-    const std::size_t count = packed.header->entries;
-    std::copy_n(packed.columns, count, &bin.columns[next.entries]);
-    std::copy_n(packed.values, count * element_bytes_,
-                bin.values.data() + next.entries * element_bytes_);
-    for (const PackedRun& run : std::span(packed.runs, packed.header->runs)) {
-      // A wave may end inside a run.
-      if (!std::exchange(next.begun, true) || bin.runs[next.runs - 1].row != run.row)
-        bin.runs[next.runs++] = {run.row, next.entries};
-      bin.runs[next.runs - 1].end = next.entries += run.size;
-    }
-  }
-
-  std::vector<EntryList> lists() && {
-    std::vector<EntryList> lists;
-    for (Bin& bin : bins_)
-      lists.emplace_back(element_bytes_, std::move(bin.runs), std::move(bin.columns),
-                         std::move(bin.values));
-    return lists;
-  }
-
- private:
-  struct Place {
-    std::size_t runs = 0, entries = 0;
-    bool begun = false;
-  };
-  struct Bin {
-    std::vector<Run> runs;
-    LargeVector<std::int64_t> columns;
-    LargeVector<std::byte> values;
-    std::map<int, Place> next;  // By sender.
-  };
-
-  std::size_t element_bytes_, first_bin_;
-  std::vector<Bin> bins_;
-};
-
 }  // namespace
 
 std::vector<EntryList> ship(Team& team, std::size_t element_bytes, std::vector<EntryList> lists,
                             Bins bins, int bins_per_tile) {
+  if (team.tiles() == 1 && lists.size() == 1 && !bins.empty() &&
+      std::ranges::count(bins, bins[0]) == std::ssize(bins)) {
+    std::vector<EntryList> own(bins_per_tile, EntryList(element_bytes));
+    own[bins[0]] = std::move(lists[0]);
+    return own;
+  }
   const std::int64_t most = collectives::max_of_all(team, std::ssize(bins));
   const Sender sender(team, element_bytes, std::move(lists), std::move(bins), bins_per_tile);
   Receiver receiver(team, element_bytes, bins_per_tile,
                     collectives::all_to_all(team, sender.notices()));
   for (std::int64_t first = 0; first < most; first += kWaveEntries)
-    for (Parcel& parcel : collectives::all_to_all(team, sender.pack(first, first + kWaveEntries)))
+    for (Parcel& parcel :
+         collectives::all_to_all(team, sender.pack(first, first + kWaveEntries, receiver)))
       receiver.store(parcel);
   return std::move(receiver).lists();
 }

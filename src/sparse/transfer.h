@@ -1,11 +1,11 @@
 // The two ways along a Link. Tiles are counted from this worker's first. Functions that take a tile
-// may run at once for different tiles; the others are collective.
+// may run at once for different tiles; the others are collective, unless they say otherwise.
 #pragma once
 
 #include <vector>
 
 #include "arrays/memory.h"
-#include "sparse/kernels/kernels.h"
+#include "sparse/link.h"
 #include "sparse/mail.h"
 
 namespace tessel::sparse {
@@ -22,25 +22,32 @@ class Spread {
   void begin(Last last = Last::finished_with);
   void pack(int tile, std::int64_t block, const char* column);
   void send();
+  /// Fills the slots of the positions that this worker owns. It need not follow `wait`.
+  void unpack_own(int tile);
+  /// Whether `wait` would return at once. Not collective.
+  bool has_arrived();
   void wait();
   void unpack(int tile);
 
   const char* slots(int tile) const { return slots_.data() + offsets_[tile]; }
 
  private:
+  void relay();
+
   const Link& link_;
+  const Wiring& wiring_;
   std::size_t element_bytes_;
-  const Kernels& kernels_;
   std::vector<std::size_t> offsets_;
   arrays::Buffer slots_;
   Mail mail_;
+  int leg_ = 1;  // The one that was sent last. They are sent from the owners down to leg 1.
   bool takes_shortcut_ = false;
 };
 
-/// Adds up the slots of each position: `clear` and fill each tile's slots, `send`, `wait`, and
-/// `sum_into` each block. Until the next `begin`, that can be repeated.
+/// Adds up the slots of each position: `clear` and fill each tile's slots, `send`, `send_own`,
+/// `wait`, and `sum_into` each block. Until the next `begin`, that can be repeated.
 ///
-/// The slots of a replicated vector are added along the fixed tree instead, in the next round.
+/// The slots of a replicated vector are added up in the next round.
 class Collect {
  public:
   Collect(collectives::Team& team, const Link& link, std::size_t element_bytes);
@@ -51,17 +58,20 @@ class Collect {
   void clear(int tile);
   char* slots(int tile) { return slots_.data() + offsets_[tile]; }
 
+  /// The slots of the positions that this worker owns may still change until `send_own`.
   void send();
+  void send_own();
   void wait();
   void sum_into(int tile, std::int64_t block, char* column) const;
 
  private:
+  void take_slots(int leg);
   void join_round();
 
   collectives::Team& team_;
   const Link& link_;
+  const Wiring& wiring_;
   std::size_t element_bytes_;
-  const Kernels& kernels_;
   std::vector<std::size_t> offsets_;
   arrays::Buffer slots_;
 

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/radix_sort.h"
 #include "sparse/sample.h"
 
 namespace tessel::sparse {
@@ -28,7 +29,7 @@ class Profile {
     coordinates_.reserve(points.size());
     if (high_ - low_ > std::ssize(points)) {
       for (const Point& point : points) coordinates_.push_back(point[dimension]);
-      std::ranges::sort(coordinates_);
+      radix_sort(coordinates_, std::identity());
       return;
     }
     std::vector<std::size_t> counts(high_ - low_);
@@ -131,12 +132,12 @@ Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side)
       points.push_back(whole.position_at(position));
     const Weights weights{double(matrix.count) / double(points.size()),
                           element_cost(region.size(), tiles)};
-    Layout weighted = bisect(region, tiles, points, weights);
-    // The weighted layout has been fitted to the sample's noise too.
+    // A weighted layout is fitted to the sample's noise too.
     const double nonzeros_share = 1 / (1 + weights.per_element * region.size() / matrix.count);
     const double noise = 2 * nonzeros_share * std::sqrt(double(tiles) / double(points.size()));
     const double mean = (matrix.count + weights.per_element * region.size()) / tiles;
-    if (most_work(layout, points, weights) > (1.03 + noise) * mean) layout = std::move(weighted);
+    if (most_work(layout, points, weights) > (1.03 + noise) * mean)
+      layout = bisect(region, tiles, points, weights);
   }
   return Layout::from_cuts(region, announce(team, layout.cuts()), false);
 }

@@ -83,6 +83,10 @@ struct Kernels {
   void (*add32)(const char* from, const uint32_t* at, size_t count, char* to);
   /// to[i] += from[i].
   void (*add)(const char* from, size_t count, char* to);
+  /// to[at[i]] += from[at[i]], which becomes zero.
+  void (*drain16)(char* from, const uint16_t* at, size_t count, char* to);
+  /// to[i] += from[i], which becomes zero.
+  void (*drain)(char* from, size_t count, char* to);
 };
 
 enum class Instructions { baseline, avx2, avx512 };

@@ -168,6 +168,20 @@ struct Loops {
       (Lanes::load(out(to) + i) + Lanes::load(in(from) + i)).store(out(to) + i);
     for (; i < count; ++i) out(to)[i] += in(from)[i];
   }
+  static void drain_at(char* from, const uint16_t* at, size_t count, char* to) {
+    for (size_t i = 0; i < count; ++i) {
+      const size_t place = at[i];
+      out(to)[place] += in(from)[place], out(from)[place] = 0;
+    }
+  }
+  static void drain(char* from, size_t count, char* to) {
+    size_t i = 0;
+    for (; i + kLanes <= count; i += kLanes) {
+      (Lanes::load(out(to) + i) + Lanes::load(in(from) + i)).store(out(to) + i);
+      Lanes::all(0).store(out(from) + i);
+    }
+    for (; i < count; ++i) out(to)[i] += in(from)[i], out(from)[i] = 0;
+  }
 
   static constexpr Kernels kTable{dot,
                                   update,
@@ -177,7 +191,9 @@ struct Loops {
                                   put,
                                   add_at<uint16_t>,
                                   add_at<uint32_t>,
-                                  add};
+                                  add,
+                                  drain_at,
+                                  drain};
 };
 
 template <template <class> class Lanes>

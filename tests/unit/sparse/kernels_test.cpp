@@ -10,20 +10,26 @@ namespace {
 constexpr std::uint32_t kLines = 300;
 
 /// Lines of every format: short and long, dense, and banded.
-std::vector<Nonzero> assorted_lines(std::uint32_t minors, bool ones, std::mt19937& random) {
-  std::vector<Nonzero> nonzeros;
+template <class Real>
+Panels assorted_lines(std::uint32_t minors, bool ones) {
+  std::mt19937 random(minors);
+  Nonzeros nonzeros{sizeof(Real)};
+  Draft draft;
   for (std::uint32_t major = 0; major < kLines; ++major) {
     const bool banded = major < 40, dense = major % 7 == 0;
     const std::uint32_t length = banded ? 5 : random() % 60;
     std::uint32_t minor = banded ? major : random() % 100;
+    if (length > 0) draft.lines.push_back({major, length, nonzeros.minors.size()});
     for (std::uint32_t i = 0; i < length; ++i) {
-      nonzeros.push_back(
-          {major, minor,
-           ones ? 1 : float(random() % (major % 2 ? 1000 : major % 19 + 1)) / 333 - 1});
+      nonzeros.minors.push_back(minor);
+      const Real value = float(random() % (major % 2 ? 1000 : major % 19 + 1)) / 333 - 1;
+      if (!ones)
+        std::ranges::copy(std::as_bytes(std::span(&value, 1)), std::back_inserter(nonzeros.values));
       minor += banded ? 3 : dense ? 1 : 1 + random() % (minors / 70);
     }
   }
-  return nonzeros;
+  draft.end_panel();
+  return {nonzeros, draft, LineOrder::by_length};
 }
 
 template <class Real>
@@ -43,10 +49,7 @@ std::vector<Real> run_all(const Panel& panel, std::uint32_t minors, Instructions
 
 template <class Real>
 void expect_agreement(std::uint32_t minors, bool ones) {
-  std::mt19937 random(minors);
-  const std::vector<Nonzero> nonzeros = assorted_lines(minors, ones, random);
-  const std::size_t starts[] = {0, nonzeros.size()};
-  const Panels panels(nonzeros, starts, sizeof(Real), Panels::Order::by_length);
+  const Panels panels = assorted_lines<Real>(minors, ones);
   const FormatCounts& counts = panels.counts();
   ASSERT_TRUE(counts.banded > 0 && counts.grouped > 0 && counts.single > 0 && counts.dense > 0 &&
               counts.points > 0 && counts.without_values > 0);

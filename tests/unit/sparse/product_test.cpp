@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <thread>
 
 #include "arrays/transfer.h"
 #include "base/hash.h"
@@ -162,39 +163,88 @@ TEST(Product, IsRightUnderEveryPolicyAndItsBitsDependOnlyOnTheTiles) {
 TEST(Product, GivesTheSameBitsThroughRelays) {
   for (const Matrix& matrix : assorted_matrices()) {
     SCOPED_TRACE(matrix.name);
-    const std::uint64_t expected = hash_of_products<double>({.workers = 2, .tiles = 8}, matrix, {});
-    for (const bool shuffled : {false, true})
-      EXPECT_EQ(
-          hash_of_products<double>({.workers = 8, .machines = 2, .shuffled = shuffled}, matrix, {}),
-          expected);
+    const std::uint64_t expected =
+        hash_of_products<double>({.workers = 2, .tiles = 16}, matrix, {});
+    for (const Crew& crew : {Crew{.workers = 8, .tiles = 16, .machines = 2},
+                             Crew{.workers = 7, .tiles = 16, .machines = 3},
+                             Crew{.workers = 8, .tiles = 16, .machines = 2, .shuffled = true}})
+      EXPECT_EQ(hash_of_products<double>(crew, matrix, {}), expected);
   }
 }
 
-TEST(Product, TakesTwoStepsRatherThanAMessageForEveryWorker) {
+TEST(Product, TakesMoreLegsRatherThanAMessageForEveryWorker) {
   const Matrix matrix = scattered("", {arrays::Region::of({20000, 20000})}, 100000);
-  EXPECT_EQ(hash_of_products<double>({.workers = 130}, matrix, {}),
-            hash_of_products<double>({.workers = 2, .tiles = 130}, matrix, {}));
-  testing::run_workers({.workers = 130}, [&](Team& team) {
-    arrays::Registry registry(team.tiles());
-    const Operator prepared(team, matrix.distribute(team), registry, Policy::with_rows);
-    std::size_t messages = 0;
-    for (const Link::Peers& peers : prepared.link(Side::columns).peers)
-      messages += peers.owning.size();
-    EXPECT_LT(collectives::sum_of_all(team, messages), 130 * 45);
-  });
+  const std::uint64_t expected = hash_of_products<double>({.workers = 2, .tiles = 130}, matrix, {});
+  for (const int machines : {1, 65}) {
+    const Crew crew{.workers = 130, .machines = machines};
+    EXPECT_EQ(hash_of_products<double>(crew, matrix, {}), expected);
+    testing::run_workers(crew, [&](Team& team) {
+      arrays::Registry registry(team.tiles());
+      const Operator prepared(team, matrix.distribute(team), registry, Policy::with_rows);
+      std::size_t messages = 0;
+      for (const Wiring::Leg& leg : prepared.link(Side::columns).copies->legs)
+        messages += leg.owning.size();
+      EXPECT_LT(collectives::sum_of_all(team, messages), 130 * 30);
+    });
+  }
 }
 
-TEST(Link, SendsAValueToAnotherMachineOnlyOnce) {
-  testing::run_workers({.workers = 8, .machines = 2}, [](Team& team) {
-    const auto layout =
-        std::make_shared<arrays::Layout>(arrays::Layout::balanced(arrays::Region::of({8000}), 8));
+/// How many values cross between machines, as copies and as sums, if every tile touches all 8,000.
+std::array<std::int64_t, 2> values_between_machines(const Crew& crew) {
+  const testing::Shared<std::array<std::int64_t, 2>> result;
+  testing::run_workers(crew, [&](Team& team) {
+    const auto layout = std::make_shared<arrays::Layout>(
+        arrays::Layout::balanced(arrays::Region::of({8000}), team.tiles()));
     std::vector<std::int64_t> all(8000);
     std::iota(all.begin(), all.end(), 0);
-    std::int64_t from_afar = 0;
-    for (const Link link(team, layout, {all}); const Link::Peers& peers : link.peers)
-      for (const Link::Peer& peer : peers.owning)
-        from_afar += team.endpoint().is_near(peer.rank) ? 0 : peer.count;
-    EXPECT_EQ(collectives::sum_of_all(team, from_afar), 8000);
+    const Link link(team, layout, std::vector(team.own_tiles().size(), TravelOrder(*layout, all)));
+    std::array<std::int64_t, 2> counts{};
+    for (int i = 0; const auto& wiring : {link.copies, link.sums}) {
+      for (const Wiring::Leg& leg : wiring->legs)
+        for (const Wiring::Peer& peer : leg.owning)
+          counts[i] += team.endpoint().is_near(peer.rank) ? 0 : peer.count;
+      ++i;
+    }
+    collectives::combine_each(team, std::span<std::int64_t>(counts), std::plus{});
+    if (team.rank() == 0) result[0] = counts;
+  });
+  return result[0];
+}
+
+TEST(Link, SendsAValueToEachOtherMachineOnceHoweverTilesArePlaced) {
+  for (const Crew& crew : {Crew{.workers = 7, .machines = 3}, Crew{.workers = 40, .machines = 2},
+                           Crew{.workers = 3, .tiles = 50, .machines = 3},
+                           Crew{.workers = 9, .tiles = 20, .machines = 3, .shuffled = true},
+                           Crew{.workers = 130, .machines = 65}})
+    EXPECT_EQ(values_between_machines(crew)[0], 8000 * (crew.machines - 1));
+}
+
+TEST(Link, SendsOneSumForEachNodeOfTheFixedTreeOnAMachine) {
+  EXPECT_EQ(values_between_machines({.workers = 12, .machines = 3})[1], 8000 * 2);
+  EXPECT_EQ(values_between_machines({.workers = 4, .tiles = 128, .machines = 2})[1], 8000);
+  // Tiles 0 to 4 are two nodes, and tiles 5 to 9 are three.
+  EXPECT_EQ(values_between_machines({.workers = 10, .machines = 2})[1], 4000 * 2 + 4000 * 3);
+}
+
+TEST(Product, WorksOnItsInteriorWhileItsMessagesAreLate) {
+  const Matrix matrix =
+      random_matrix("", {arrays::Region::of({30000, 30000})}, 90000, [](auto&, int i) {
+        return Key{i / 3, (i / 3 + i % 3 * 7) % 30000};
+      });
+  testing::run_workers({.workers = 2}, [&](Team& team) {
+    arrays::Registry registry(team.tiles());
+    const auto prepared =
+        std::make_shared<Operator>(team, matrix.distribute(team), registry, Policy::with_rows);
+    EXPECT_GE(prepared->shards()[0].interior.size(), 6);
+    for (const bool transposed : {false, true}) {
+      Product product(team, prepared, transposed);
+      const std::vector<double> x = wave<double>(30000), y = multiply(team, product, transposed, x);
+      expect_product(matrix, transposed, x, y);
+      for (int late = 0; late < 2; ++late) {
+        if (team.rank() == late) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+        EXPECT_TRUE(multiply(team, product, transposed, x) == y);
+      }
+    }
   });
 }
 
