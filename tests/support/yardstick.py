@@ -25,5 +25,5 @@ def command(inputs, outputs, outer=40, inner=200):
     return ["run", PROGRAM, *files, "--set", f"outer={outer}", "--set", f"inner={inner}"]
 
 
-def check(inputs, outputs, outer=40, inner=200):
-    _run("check.py", inputs, outputs, "--outer", outer, "--inner", inner)
+def check(inputs, outputs, outer=40, inner=200, replay=False):
+    _run("check.py", inputs, outputs, "--outer", outer, "--inner", inner, *(["--replay"] if replay else []))
