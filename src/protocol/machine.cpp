@@ -63,6 +63,7 @@ void Machine::receive(const Peer& from, Message message) {
   } else if (auto* elsewhere = std::get_if<Elsewhere>(&message)) {
     hint(from, *elsewhere);
   } else if (is<Seek, Ask, Stop, Join, Pulse, Attach, Logged>(message)) {
+    if (is<Seek>(message) && followed_.coordinator.empty()) seekers_.insert(from);
     point_elsewhere(from);
   }
 }
@@ -94,6 +95,7 @@ void Machine::follow(const Claim& claim) {
   silence_ = 0;
   alone_for_ = 0;
   ++vacancy_;
+  seekers_.clear();
   joining_ = true;
   profile_.store = member_.pledge().store;
   world_.post.send(claim.coordinator, Join{profile_, member_.pledge().promised});
@@ -222,6 +224,7 @@ void Machine::coordinate(JobTerms job, std::uint32_t term) {
   mandate.job = std::move(job);
   for (const auto& [number, seat] : member_.roster().seats) mandate.contacts.insert(seat.peer);
   if (!mandate.contacts.empty()) mandate.expected = member_.roster().size() - 1;
+  mandate.contacts.merge(seekers_);
   coordinator_ = std::make_unique<Coordinator>(world_.post, std::move(mandate));
   follow(coordinator_->claim());
 }

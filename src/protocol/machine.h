@@ -60,6 +60,7 @@ class Machine {
   int silence_ = 0;
   std::int64_t alone_for_ = 0;
   std::set<Peer> hinted_;
+  std::set<Peer> seekers_;  // Who asked lately in vain. One may outrun the client's `Appoint`.
   std::optional<JobTerms> handed_job_;  // From a client.
 
   std::string succession_;
