@@ -12,21 +12,7 @@ using nlohmann::json;
 
 constexpr long ok = 200, not_found = 404, precondition_failed = 412;
 
-/// The first key after all those that start with `prefix`.
-std::string range_end(std::string prefix) {
-  while (prefix.ends_with('\xff')) prefix.pop_back();
-  if (prefix.empty()) return std::string(1, '\0');
-  ++prefix.back();
-  return prefix;
-}
-
-json put_request(const std::string& prefix, const Put& put) {
-  return {{"key", to_base64(prefix + put.key)},
-          {"value", to_base64(put.value)},
-          {"lease", std::to_string(put.lease)}};
-}
-
-json id_request(auto id) { return {{"ID", std::to_string(id)}}; }
+json id_request(MemberId id) { return {{"ID", std::to_string(id)}}; }
 
 }  // namespace
 
@@ -56,65 +42,19 @@ Client::Client(Endpoints endpoints, std::chrono::milliseconds patience)
 
 Client::~Client() = default;
 
-void Client::set_urls(std::vector<std::string> urls) {
-  if (!gateway_->urls.empty()) {
-    const auto answering = std::ranges::find(urls, gateway_->urls[0]);
-    if (answering != urls.end()) std::rotate(urls.begin(), answering, urls.end());
-  }
-  gateway_->urls = std::move(urls);
+std::optional<std::string> Client::get(const std::string& key) {
+  return value_in(gateway_->call("kv/range", {{"key", to_base64(prefix_ + key)}}));
 }
 
-void Client::cancel() { gateway_->http.cancel(); }
-
-std::optional<Entry> Client::get(const std::string& key) {
-  const auto found =
-      entries_in(gateway_->call("kv/range", {{"key", to_base64(prefix_ + key)}}), prefix_);
-  return found.empty() ? std::nullopt : std::optional(found[0]);
+std::string Client::put_if_absent(const std::string& key, const std::string& value) {
+  const std::string encoded = to_base64(prefix_ + key);
+  json request;
+  request["compare"].push_back(
+      {{"key", encoded}, {"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", "0"}});
+  request["success"].push_back({{"request_put", {{"key", encoded}, {"value", to_base64(value)}}}});
+  request["failure"].push_back({{"request_range", {{"key", encoded}}}});
+  return obstacle_in(gateway_->call("kv/txn", request)).value_or(value);
 }
-
-std::vector<Entry> Client::list(const std::string& prefix) {
-  const std::string first = prefix_ + prefix;
-  const json request = {{"key", to_base64(first.empty() ? std::string(1, '\0') : first)},
-                        {"range_end", to_base64(range_end(first))}};
-  return entries_in(gateway_->call("kv/range", request), prefix_);
-}
-
-std::int64_t Client::put(const Put& put) {
-  return outcome_in(gateway_->call("kv/put", put_request(prefix_, put)), prefix_).revision;
-}
-
-Outcome Client::put_if(const std::vector<Unchanged>& conditions, const std::vector<Put>& puts) {
-  json request = json::object();
-  for (const auto& [key, modified] : conditions) {
-    const std::string encoded = to_base64(prefix_ + key);
-    request["compare"].push_back({{"key", encoded},
-                                  {"target", "MOD"},
-                                  {"result", "EQUAL"},
-                                  {"mod_revision", std::to_string(modified)}});
-    request["failure"].push_back({{"request_range", {{"key", encoded}}}});
-  }
-  for (const Put& put : puts) {
-    request["success"].push_back({{"request_put", put_request(prefix_, put)}});
-  }
-  return outcome_in(gateway_->call("kv/txn", request), prefix_);
-}
-
-void Client::erase(const std::string& key) {
-  gateway_->call("kv/deleterange", {{"key", to_base64(prefix_ + key)}});
-}
-
-LeaseId Client::grant(std::chrono::seconds life) {
-  return number_in(gateway_->call("lease/grant", {{"TTL", life.count()}}), "ID");
-}
-
-bool Client::renew(LeaseId lease) {
-  // This is a stream, so a failure has status 200 too. An expired lease has a result with no TTL.
-  const json reply = gateway_->call("lease/keepalive", id_request(lease));
-  if (!reply.contains("result")) throw Unavailable("etcd did not renew a lease");
-  return number_in(field(reply, "result"), "TTL") > 0;
-}
-
-void Client::revoke(LeaseId lease) { gateway_->call("lease/revoke", id_request(lease), not_found); }
 
 std::vector<MemberInfo> Client::members() {
   return members_in(gateway_->call("cluster/member/list", json::object()));

@@ -1,4 +1,4 @@
-// A client of etcd's JSON gateway.
+// A client of etcd's JSON gateway, for as much as ballots and changes of members need.
 #pragma once
 
 #include <chrono>
@@ -13,35 +13,11 @@
 
 namespace tessel::etcd {
 
-using LeaseId = std::int64_t;  // 0 is no lease.
 using MemberId = std::uint64_t;
 
 /// No member answered in time, or the one that did refused. A write may still have happened.
 struct Unavailable : WorldError {
   using WorldError::WorldError;
-};
-
-struct Entry {
-  std::string key, value;
-  std::int64_t created = 0, modified = 0;  // Revisions.
-  LeaseId lease = 0;
-};
-
-/// Holds if `key` was last modified at this revision. An absent key has revision 0.
-struct Unchanged {
-  std::string key;
-  std::int64_t modified = 0;
-};
-
-struct Put {
-  std::string key, value;
-  LeaseId lease = 0;
-};
-
-struct Outcome {
-  bool succeeded = false;
-  std::int64_t revision = 0;
-  std::vector<Entry> found;  // If it failed, those of the conditions' keys that exist.
 };
 
 struct MemberInfo {
@@ -66,24 +42,9 @@ class Client {
                   std::chrono::milliseconds patience = std::chrono::milliseconds(1000));
   ~Client();
 
-  void set_urls(std::vector<std::string> urls);
-  /// Makes the call in hand, and all later ones, fail at once. Any thread may call this.
-  void cancel();
-
-  std::optional<Entry> get(const std::string& key);
-  /// The entries whose keys start with `prefix`, by key.
-  std::vector<Entry> list(const std::string& prefix);
-  /// Returns the new revision.
-  std::int64_t put(const Put& put);
-  /// Makes all the writes if all the conditions hold, and otherwise none.
-  Outcome put_if(const std::vector<Unchanged>& conditions, const std::vector<Put>& puts);
-  void erase(const std::string& key);
-
-  LeaseId grant(std::chrono::seconds life);
-  /// False if the lease has expired.
-  bool renew(LeaseId lease);
-  /// Erases the lease's keys. An expired lease is not an error.
-  void revoke(LeaseId lease);
+  std::optional<std::string> get(const std::string& key);
+  /// Writes `value` unless the key has one, and returns what it has then.
+  std::string put_if_absent(const std::string& key, const std::string& value);
 
   std::vector<MemberInfo> members();
   /// Adds a member that does not vote, and returns all members, itself among them.

@@ -26,14 +26,6 @@ const unsigned char* raw(const std::string& text) {
   return reinterpret_cast<const unsigned char*>(text.data());
 }
 
-}  // namespace
-
-std::string to_base64(const std::string& bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4 + 1, '\0');
-  text.resize(EVP_EncodeBlock(raw(text), raw(bytes), bytes.size()));
-  return text;
-}
-
 std::string from_base64(const std::string& text) {
   std::string bytes(text.size(), '\0');
   const int padding = text.ends_with("==") ? 2 : text.ends_with("=");
@@ -41,6 +33,22 @@ std::string from_base64(const std::string& text) {
   if (size < padding) malformed();
   bytes.resize(size - padding);
   return bytes;
+}
+
+std::uint64_t number_in(const json& object, const char* name) {
+  const std::string text = text_of(field(object, name));
+  std::uint64_t number = 0;
+  const char* end = text.data() + text.size();
+  if (std::from_chars(text.data(), end, number).ptr != end) malformed();
+  return number;
+}
+
+}  // namespace
+
+std::string to_base64(const std::string& bytes) {
+  std::string text((bytes.size() + 2) / 3 * 4 + 1, '\0');
+  text.resize(EVP_EncodeBlock(raw(text), raw(bytes), bytes.size()));
+  return text;
 }
 
 json parse_reply(const std::string& text) {
@@ -59,38 +67,17 @@ const json& field(const json& object, const char* name) {
   return found == object.end() ? absent : *found;
 }
 
-std::uint64_t number_in(const json& object, const char* name) {
-  const std::string text = text_of(field(object, name));
-  std::uint64_t number = 0;
-  const char* end = text.data() + text.size();
-  if (std::from_chars(text.data(), end, number).ptr != end) malformed();
-  return number;
+std::optional<std::string> value_in(const json& reply) {
+  for (const json& entry : field(reply, "kvs")) return from_base64(text_of(field(entry, "value")));
+  return std::nullopt;
 }
 
-std::vector<Entry> entries_in(const json& reply, const std::string& prefix) {
-  std::vector<Entry> entries;
-  for (const json& each : field(reply, "kvs")) {
-    const std::string key = from_base64(text_of(field(each, "key")));
-    if (!key.starts_with(prefix)) malformed();
-    entries.push_back({.key = key.substr(prefix.size()),
-                       .value = from_base64(text_of(field(each, "value"))),
-                       .created = static_cast<std::int64_t>(number_in(each, "create_revision")),
-                       .modified = static_cast<std::int64_t>(number_in(each, "mod_revision")),
-                       .lease = static_cast<LeaseId>(number_in(each, "lease"))});
-  }
-  return entries;
-}
-
-Outcome outcome_in(const json& reply, const std::string& prefix) {
-  Outcome outcome{
-      .succeeded = field(reply, "succeeded") == true,
-      .revision = static_cast<std::int64_t>(number_in(field(reply, "header"), "revision"))};
+std::optional<std::string> obstacle_in(const json& reply) {
+  if (field(reply, "succeeded") == true) return std::nullopt;
   for (const json& response : field(reply, "responses")) {
-    for (Entry& entry : entries_in(field(response, "response_range"), prefix)) {
-      outcome.found.push_back(std::move(entry));
-    }
+    if (auto value = value_in(field(response, "response_range"))) return value;
   }
-  return outcome;
+  malformed();
 }
 
 std::vector<MemberInfo> members_in(const json& reply) {

@@ -9,18 +9,17 @@
 namespace tessel::etcd {
 
 std::string to_base64(const std::string& bytes);
-std::string from_base64(const std::string& text);
 
 /// Its depth is bounded.
 nlohmann::json parse_reply(const std::string& text);
 
 /// Null if `object` has no such field.
 const nlohmann::json& field(const nlohmann::json& object, const char* name);
-std::uint64_t number_in(const nlohmann::json& object, const char* name);
 
-/// From the reply to a range request. `prefix` is taken off the keys.
-std::vector<Entry> entries_in(const nlohmann::json& reply, const std::string& prefix);
-Outcome outcome_in(const nlohmann::json& reply, const std::string& prefix);
+/// From the reply to a request for one key.
+std::optional<std::string> value_in(const nlohmann::json& reply);
+/// From the reply to a transaction: nothing if it succeeded, or else the value that it found.
+std::optional<std::string> obstacle_in(const nlohmann::json& reply);
 std::vector<MemberInfo> members_in(const nlohmann::json& reply);
 
 }  // namespace tessel::etcd

@@ -30,14 +30,7 @@ struct Curl {
   TESSEL_CURL(easy_getinfo);
   TESSEL_CURL(easy_strerror);
   TESSEL_CURL(easy_cleanup);
-  TESSEL_CURL(multi_init);
-  TESSEL_CURL(multi_add_handle);
-  TESSEL_CURL(multi_perform);
-  TESSEL_CURL(multi_poll);
-  TESSEL_CURL(multi_wakeup);
-  TESSEL_CURL(multi_info_read);
-  TESSEL_CURL(multi_remove_handle);
-  TESSEL_CURL(multi_cleanup);
+  TESSEL_CURL(easy_perform);
 #undef TESSEL_CURL
 };
 
@@ -59,14 +52,11 @@ Http::Http(net::Credentials credentials, std::chrono::milliseconds patience)
     : credentials_(std::move(credentials)), patience_(patience) {}
 
 Http::~Http() {
-  if (!request_) return;
-  curl().easy_cleanup(request_);
-  curl().multi_cleanup(driver_);
+  if (request_) curl().easy_cleanup(request_);
 }
 
 void Http::open() {
   request_ = curl().easy_init();
-  driver_ = curl().multi_init();
   const auto set = [&](CURLoption name, auto value) { curl().easy_setopt(request_, name, value); };
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_PROXY, "");
@@ -90,30 +80,11 @@ Http::Response Http::post(const std::string& url, const std::string& body) {
   received_.clear();
   curl().easy_setopt(request_, CURLOPT_URL, url.c_str());
   curl().easy_setopt(request_, CURLOPT_POSTFIELDS, body.c_str());
-  curl().multi_add_handle(driver_, request_);
-  Response response = await_response();
-  curl().multi_remove_handle(driver_, request_);
+  const CURLcode result = curl().easy_perform(request_);
+  if (result != CURLE_OK) return {0, curl().easy_strerror(result)};
+  Response response{.body = std::move(received_)};
+  curl().easy_getinfo(request_, CURLINFO_RESPONSE_CODE, &response.status);
   return response;
-}
-
-Http::Response Http::await_response() {
-  while (!cancelled_) {
-    int count = 0;
-    curl().multi_perform(driver_, &count);
-    if (const CURLMsg* done = curl().multi_info_read(driver_, &count)) {
-      if (done->data.result != CURLE_OK) return {0, curl().easy_strerror(done->data.result)};
-      Response response{.body = std::move(received_)};
-      curl().easy_getinfo(request_, CURLINFO_RESPONSE_CODE, &response.status);
-      return response;
-    }
-    curl().multi_poll(driver_, nullptr, 0, 1000, nullptr);
-  }
-  return {0, "cancelled"};
-}
-
-void Http::cancel() {
-  cancelled_ = true;
-  if (void* driver = driver_) curl().multi_wakeup(driver);
 }
 
 }  // namespace tessel::etcd

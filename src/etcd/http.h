@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <chrono>
 #include <string>
 
@@ -21,18 +20,13 @@ class Http {
   ~Http();
 
   Response post(const std::string& url, const std::string& body);
-  /// Any thread may call this. All requests fail from then on.
-  void cancel();
 
  private:
   void open();
-  Response await_response();
 
   net::Credentials credentials_;
   std::chrono::milliseconds patience_;
   void* request_ = nullptr;
-  std::atomic<void*> driver_ = nullptr;
-  std::atomic<bool> cancelled_ = false;
   std::string received_;
 };
 

@@ -10,7 +10,7 @@
 namespace tessel::net {
 namespace {
 
-// One turn moves at most this much each way, so a checkpoint never holds up a heartbeat for long.
+// One turn moves at most this much each way, so an output file never holds up a heartbeat for long.
 constexpr std::size_t turn_bytes = 1 << 20, turn_reads = 512;
 constexpr std::size_t write_bytes = 256 << 10;  // Encrypted at a time; it stays in the cache.
 
@@ -21,7 +21,8 @@ class Link : public std::enable_shared_from_this<Link> {
 
   void start(Clock::duration patience) {
     deadline_ = loop_.after(patience, guarded([] { throw WorldError("no answer in time"); }));
-    resume_reading();
+    readable_ = loop_.while_readable(stream_->socket(), guarded([this] { turn(); }));
+    come_back();
   }
 
   void fail_soon(const std::string& why) {
@@ -32,25 +33,15 @@ class Link : public std::enable_shared_from_this<Link> {
     handlers_ = std::make_shared<Connection::Handlers>(std::move(handlers));
   }
 
-  void send(std::string head, std::string_view body, std::shared_ptr<const void> owner) {
+  void send(std::string frame) {
     if (!stream_ || unwritable_) return;
-    queue(frame_header(head.size() + body.size()));
-    queue(std::move(head));
-    if (!body.empty()) parts_.push_back({body, std::move(owner)});
-    queued_ += body.size();
+    queue(frame_header(frame.size()));
+    queue(std::move(frame));
     if (open_ && !writable_) write();
     if (handlers_->on_drained && !writable_) come_back();
   }
 
   std::size_t queued_bytes() const { return stream_ ? queued_ + stream_->unsent_bytes() : 0; }
-
-  void pause_reading() { readable_.reset(); }
-
-  void resume_reading() {
-    if (!stream_ || readable_) return;
-    readable_ = loop_.while_readable(stream_->socket(), guarded([this] { turn(); }));
-    come_back();  // TLS may hold bytes that the socket no longer shows.
-  }
 
   void drop() {
     readable_ = writable_ = deadline_ = next_turn_ = nullptr;
@@ -60,8 +51,8 @@ class Link : public std::enable_shared_from_this<Link> {
 
  private:
   struct Part {
-    std::string_view rest;
-    std::shared_ptr<const void> owner;
+    std::string bytes;
+    std::size_t passed = 0;
   };
 
   /// A WorldError out of `action` closes the connection, unless a handler threw it.
@@ -94,8 +85,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void queue(std::string bytes) {
     if (bytes.empty()) return;
     queued_ += bytes.size();
-    const auto owner = std::make_shared<const std::string>(std::move(bytes));
-    parts_.push_back({*owner, owner});
+    parts_.push_back({std::move(bytes)});
     undrained_ = true;
   }
 
@@ -149,12 +139,11 @@ class Link : public std::enable_shared_from_this<Link> {
   std::size_t pass_to_stream() {
     std::size_t passed = 0;
     while (!parts_.empty() && passed < write_bytes) {
-      std::string_view& rest = parts_.front().rest;
-      const std::string_view bytes = rest.substr(0, write_bytes);
+      Part& part = parts_.front();
+      const auto bytes = std::string_view(part.bytes).substr(part.passed, write_bytes);
       stream_->write(bytes);
       passed += bytes.size();
-      rest.remove_prefix(bytes.size());
-      if (rest.empty()) parts_.pop_front();
+      if ((part.passed += bytes.size()) == part.bytes.size()) parts_.pop_front();
     }
     queued_ -= passed;
     return passed;
@@ -176,15 +165,8 @@ class LinkOwner final : public Connection {
   ~LinkOwner() override { link_->drop(); }
 
   void handle(Handlers handlers) override { link_->handle(std::move(handlers)); }
-  void send(std::string frame) override { link_->send(std::move(frame), {}, nullptr); }
-  void send(std::string head, std::span<const std::byte> body,
-            std::shared_ptr<const void> owner) override {
-    link_->send(std::move(head), {reinterpret_cast<const char*>(body.data()), body.size()},
-                std::move(owner));
-  }
+  void send(std::string frame) override { link_->send(std::move(frame)); }
   std::size_t queued_bytes() const override { return link_->queued_bytes(); }
-  void pause_reading() override { link_->pause_reading(); }
-  void resume_reading() override { link_->resume_reading(); }
 
  private:
   std::shared_ptr<Link> link_;

@@ -3,7 +3,6 @@
 
 #include <cstddef>
 #include <memory>
-#include <span>
 #include <string>
 
 #include "base/file.h"
@@ -50,15 +49,7 @@ class Connection {
 
   /// Queues a frame. It never blocks or throws, and does nothing once the connection has closed.
   virtual void send(std::string frame) = 0;
-  /// Queues one frame made of `head` and `body`, without copying the body. `owner` is held for as
-  /// long as the body is needed.
-  virtual void send(std::string head, std::span<const std::byte> body,
-                    std::shared_ptr<const void> owner) = 0;
   virtual std::size_t queued_bytes() const = 0;
-
-  /// Stops and restarts the delivery of frames, so that a slow reader holds its sender back.
-  virtual void pause_reading() = 0;
-  virtual void resume_reading() = 0;
 };
 
 /// Starts to connect. If the peer has not proved itself within `patience`, the connection closes.

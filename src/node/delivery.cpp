@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include <cereal/types/utility.hpp>
-
 #include "base/encoding.h"
 #include "base/errors.h"
 #include "files/temporary.h"
@@ -17,14 +15,6 @@ using namespace std::chrono_literals;
 
 constexpr std::int64_t part_bytes = 4 << 20;
 constexpr auto patience = 30s;
-
-/// The first frame. The file's bytes follow, and the answer is empty or says what went wrong.
-struct Heading {
-  std::string path;
-  WriteNumber number;
-  std::int64_t bytes = 0;
-  TESSEL_FIELDS(path, number, bytes)
-};
 
 /// Returns what went wrong, if anything did.
 std::string send_file(const net::Security& security, const net::Address& address,

@@ -17,6 +17,14 @@ namespace tessel::node {
 /// A replay, or a worker that wakes after it was replaced, cannot then undo a later write.
 using WriteNumber = std::pair<std::int64_t, std::int64_t>;
 
+/// The first frame. The file's bytes follow, and the answer is empty or says what went wrong.
+struct Heading {
+  std::string path;
+  WriteNumber number;
+  std::int64_t bytes = 0;
+  TESSEL_FIELDS(path, number.first, number.second, bytes)
+};
+
 /// Does nothing if this machine shares the submitter's directory. Throws a WorldError if the
 /// submitter stays out of reach, or cannot write the file.
 void deliver(const job::Submitter& submitter, const std::filesystem::path& keys,

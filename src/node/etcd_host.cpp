@@ -47,9 +47,7 @@ void EtcdHost::vote(const std::vector<std::string>& urls, const std::string& key
     // etcd may be electing a leader of its own.
     for (auto end = net::Clock::now() + 1s; winner.empty() && net::Clock::now() < end;) {
       try {
-        etcd::Outcome outcome = client.put_if({{key}}, {{key, candidate}});
-        if (outcome.succeeded) winner = candidate;
-        if (!outcome.found.empty()) winner = outcome.found.front().value;
+        winner = client.put_if_absent(key, candidate);
       } catch (const WorldError&) {
         std::this_thread::sleep_for(50ms);
       }

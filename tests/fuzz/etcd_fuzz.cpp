@@ -5,9 +5,9 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   using namespace tessel::etcd;
   try {
     const nlohmann::json reply = parse_reply(std::string(data, size));
-    entries_in(reply, "j");
-    outcome_in(reply, "");
+    value_in(reply);
     members_in(reply);
+    obstacle_in(reply);
   } catch (const Unavailable&) {
   }
   return 0;

@@ -1,5 +1,6 @@
 // Whatever a node or a worker reads from another machine gives a value or an error: the protocol's
-// messages, the stream that delivers tiles, and the manifest of a copy.
+// messages, both ends of the streams that carry tiles, and the root and manifest of a copy.
+#include <fcntl.h>
 #include <sys/socket.h>
 
 #include "base/hash.h"
@@ -25,10 +26,29 @@ void read_message(std::string_view bytes) {
                "a roster leads outside itself");
 }
 
-void read_delivery(std::string_view bytes) {
+/// A socket from which these bytes come, and then the end.
+FileDescriptor socket_with(std::string_view bytes, FileDescriptor& other_end) {
   auto [sender, receiver] = net::socket_pair();
   ::send(sender.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
-  sender.close();
+  ::shutdown(sender.get(), SHUT_WR);
+  ::fcntl(receiver.get(), F_SETFL, O_NONBLOCK);  // Nobody reads its answers.
+  other_end = std::move(sender);
+  return std::move(receiver);
+}
+
+void serve_requests(std::string_view bytes) {
+  struct Zeros final : checkpoint::CopyReader {
+    bool read(std::uint64_t offset, std::span<std::byte>) override { return offset % 2 == 0; }
+  } copy;
+  FileDescriptor caller;
+  try {
+    checkpoint::bulk::serve(socket_with(bytes, caller), copy);
+  } catch (const WorldError&) {
+  }
+}
+
+void read_delivery(std::string_view bytes) {
+  FileDescriptor sender, receiver = socket_with(bytes, sender);
   static checkpoint::Pages buffer;
   try {
     while (true) checkpoint::bulk::receive_write(receiver, buffer);
@@ -41,8 +61,11 @@ void read_delivery(std::string_view bytes) {
 extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   if (size == 0) return 0;
   const std::string_view bytes(data + 1, size - 1);
-  if (data[0] % 3 == 0) read_message(bytes);
-  if (data[0] % 3 == 1) read_delivery(bytes);
-  if (data[0] % 3 == 2) checkpoint::decode_manifest(bytes, {.hash = hash_text(bytes)});
+  const int kind = static_cast<unsigned char>(data[0]) % 5;
+  if (kind == 0) read_message(bytes);
+  if (kind == 1) read_delivery(bytes);
+  if (kind == 2) checkpoint::decode_manifest(bytes, {.hash = hash_text(bytes)});
+  if (kind == 3) checkpoint::Root::parse(std::as_bytes(std::span(bytes)));
+  if (kind == 4) serve_requests(bytes);
   return 0;
 }

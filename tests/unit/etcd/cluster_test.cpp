@@ -26,8 +26,12 @@ void until(auto succeeds) {
 struct Etcd : testing::Test {
   Etcd() {
     make_member().found("test");
-    client.set_urls({members[0]->client_url()});
-    until([&] { return client.put({"ready", "yes"}); });
+    until([&] { return client().put_if_absent("ready", "yes") == "yes"; });
+  }
+
+  /// It is given lost members' addresses too.
+  Client client(const std::string& prefix = "job/") {
+    return Client({urls, keys("ours"), prefix}, 5s);
   }
 
   net::Credentials keys(const char* name) {
@@ -37,49 +41,34 @@ struct Etcd : testing::Test {
 
   Member& make_member() {
     const std::string name = "member" + std::to_string(members.size());
-    return *members.emplace_back(std::make_unique<Member>(
+    keys("ours");
+    members.push_back(std::make_unique<Member>(
         MemberOptions{name, directory.path / name, directory.path / "ours"}));
+    urls.push_back(members.back()->client_url());
+    return *members.back();
   }
 
   void add_member() {
     Member& member = make_member();
     std::vector<MemberInfo> all;
-    until([&] { return !(all = client.add_learner(member.peer_url())).empty(); });
+    until([&] { return !(all = client().add_learner(member.peer_url())).empty(); });
     member.join(all);
     const MemberId id = std::ranges::find(all, member.peer_url(), &MemberInfo::peer_url)->id;
-    until([&] { return client.promote(id); });
+    until([&] { return client().promote(id); });
   }
 
   TemporaryDirectory directory;
-  Client client{{.credentials = keys("ours"), .prefix = "job/"}, 5s};
+  std::vector<std::string> urls;
   std::vector<std::unique_ptr<Member>> members;
 };
 
-TEST_F(Etcd, KeepsAnyBytesAndListsByPrefix) {
+TEST_F(Etcd, OnlyTheFirstCandidateOfAJobWins) {
   const std::string bytes("\0\xff\n=", 4);
-  client.put({"a/1", bytes});
-  client.put({"a/2", ""});
-  client.put({"a0", "outside"});
-  EXPECT_EQ(client.get("a/1")->value, bytes);
-  EXPECT_EQ(client.list("a/").size(), 2);
-  client.erase("a/1");
-  EXPECT_FALSE(client.get("a/1"));
-}
-
-TEST_F(Etcd, OnlyOneCandidateWinsUntilItsLeaseEnds) {
-  const LeaseId lease = client.grant(60s);
-  const Outcome won = client.put_if({{"leader", 0}}, {{"leader", "one", lease}});
-  const Outcome lost = client.put_if({{"leader", 0}}, {{"leader", "two"}});
-  EXPECT_TRUE(won.succeeded && client.renew(lease));
-  ASSERT_TRUE(!lost.succeeded && lost.found.size() == 1);
-  EXPECT_EQ(lost.found[0].value, "one");
-  EXPECT_EQ(lost.found[0].modified, won.revision);
-  EXPECT_EQ(lost.found[0].lease, lease);
-
-  client.revoke(lease);
-  client.revoke(lease);
-  EXPECT_FALSE(client.renew(lease));
-  EXPECT_TRUE(client.put_if({{"leader", 0}}, {{"leader", "two"}}).succeeded);
+  EXPECT_FALSE(client().get("ballot"));
+  EXPECT_EQ(client().put_if_absent("ballot", bytes), bytes);
+  EXPECT_EQ(client().put_if_absent("ballot", "second"), bytes);
+  EXPECT_EQ(client().get("ballot"), bytes);
+  EXPECT_EQ(client("other/").put_if_absent("ballot", "third"), "third");
 }
 
 TEST_F(Etcd, AStrangerIsRefused) {
@@ -91,12 +80,11 @@ TEST_F(Etcd, AStrangerIsRefused) {
 }
 
 TEST_F(Etcd, ALostFounderIsReplacedByANewMember) {
-  const MemberId founder = client.members().at(0).id;
+  const MemberId founder = client().members().at(0).id;
   add_member();
   add_member();
-  client.set_urls({members[0]->client_url(), members[1]->client_url(), members[2]->client_url()});
   members[0].reset();
-  until([&] { return client.remove(founder), true; });
+  until([&] { return client().remove(founder), true; });
   add_member();
 
   Client newcomer({{members[3]->client_url()}, keys("ours"), "job/"}, 5s);

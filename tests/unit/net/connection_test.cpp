@@ -124,22 +124,18 @@ TEST_F(Network, AFrameThatIsTooLongEndsTheConnection) {
   EXPECT_THAT(why, testing::HasSubstr("too long"));
 }
 
-TEST_F(Network, APausedReaderHoldsItsSenderBack) {
+TEST_F(Network, ALongFrameIsQueuedAndThenDrains) {
   auto [near, far] = socket_pair();
   const auto sender = adopt(loop, std::move(near)), reader = adopt(loop, std::move(far));
-  const auto body = std::make_shared<std::string>(noise(20'000'000));
+  const auto body = noise(20'000'000);
   std::string received;
   bool drained = false;
   sender->handle({.on_drained = [&] { drained = true; }});
   reader->handle({.on_frame = [&](std::string frame) { received = frame, loop.stop(); }});
-  reader->pause_reading();
-  sender->send("head", std::as_bytes(std::span(*body)), body);
-  const Wait later = loop.after(50ms, [&] {
-    EXPECT_GT(sender->queued_bytes(), 0);
-    reader->resume_reading();
-  });
+  sender->send(body);
+  EXPECT_GT(sender->queued_bytes(), 0);
   loop.run();
-  EXPECT_TRUE(drained && received == "head" + *body);
+  EXPECT_TRUE(drained && received == body);
 }
 
 TEST_F(Network, ADroppedWaitIsNeverCalled) {
