@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Fits the cost model of docs/scaling.md to runs on separate machines, and draws its plot.
 
-The runs are in bench/results/machines.json, from bench/machines.py. The model is fitted to those
-with one process a machine, and tried on the others.
+The runs are in bench/results/machines.json, from bench/machines.py. The model is fitted to the small
+ones alone, and then tried on more machines, on several processes a machine, and on another shape.
 """
 
 import json
@@ -41,6 +41,10 @@ def medians(runs, side):
     ]
 
 
+def is_fitted(run):
+    return run["machines"] <= 16 and run["shape"] != "rays"
+
+
 def fit(points):
     """Least squares on the relative error, with no negative cost."""
     rows = np.array([np.array(terms(point)) / point["ms"] for point in points])
@@ -72,10 +76,11 @@ def plot(runs):
 def main():
     runs = json.loads(RESULTS.read_text())
     points = medians(runs, "tessel")
-    costs = fit([point for point in points if point["processes"] == point["machines"]])
+    costs = fit([point for point in points if is_fitted(point)])
     print(", ".join(f"{cost:.1f} {term}" for cost, term in zip(costs, TERMS)))
     for point in points:
         model = costs @ terms(point)
+        print("fitted  " if is_fitted(point) else "held out", end=" ")
         print(f"{point['shape']:8}{point['processes']:5} processes: {point['ms']:6.1f} ms, model {model:6.1f} ({model / point['ms']:.2f})")
     plot(runs)
 
