@@ -42,15 +42,32 @@ The first three gave a wrong answer in silence, which is why two of them became 
 | `var z: [10] f64` is one element, at index 10 | Fixed: an error that suggests `[0..n]` |
 | `x = y` and `dot(x, y)` ignore the end of a longer `y` | Not changed, since reading part of a larger array is what regions are for. [Coming from NumPy](../docs/coming-from.md) now warns of it |
 | `A @ x`, `y[y < 0] = 0`, `y.sum()`, `axis = 0`, `A[1][2]` and an unnamed index `j` got advice about something else, such as "a product needs `*`" | Fixed: each shows the Tessel form |
-| `median` suggested `mean` | Fixed. There is still no median or sort |
+| `median` suggested `mean` | Fixed: there are now `median` and `quantile` (below) |
 | `where(...)`, `a if c else b`, `c ? a : b`, `elif`, `def`, `f"..."`, `zeros`, `range`, `maximum` and `std` got no advice | Fixed |
-| `explain` listed most arrays two or three times, and then the whole program again under a bare `else` | Fixed: each array once, and each `else` says what it is. It is still long for sparse inputs |
+| `explain` listed most arrays two or three times, and then the whole program again under a bare `else` | Fixed: the versions for dense data and the compiler's own arrays need `--all`. The sparse inversion's went from 221 lines to 101 |
 | `tessel solver.tsl` said only that the argument was not expected | Fixed |
 | In Python, `n=2` complained of `--n`, and a wrong output's name was a bare `KeyError` | Fixed |
 | A sum of products with a quotient in it lists nonzeros, and misses the fast product kernel | Not fixed; the manual says to multiply by a reciprocal there |
-| Under `ulimit -v`, running out of memory names no array or line. The check that does knows only the machine's and the control group's limits | Not fixed |
-| "expected the shape (20,), but found (50,)" blames `d`, when it was the matrix that gave the region its size that was transposed | Not fixed |
-| A column of shape `(n, 1)` is refused as a vector, and station names must be turned into numbers | Not changed: the messages are clear |
-| `print y` cannot show even a short distributed array | Not changed: `write` it |
-| An error in a statement on one element, `T[500, 20] = 0`, ends with a meaningless "at index 0" | Not fixed |
-| `-np 2`, from `mpirun`, says "Value p not in range" | Not fixed |
+| Under `ulimit -v`, running out of memory names no array or line. The check that does knew only the machine's and the control group's limits | Fixed: it knows `ulimit`'s too, and an allocation that fails all the same names its line and the largest arrays |
+| "expected the shape (20,), but found (50,)" blames `d`, when it was the matrix that gave the region its size that was transposed | Fixed: it goes on, "The size 20 is the number of rows of `G`; is `G` transposed?" |
+| A column of shape `(n, 1)` is refused as a vector, and station names must be turned into numbers | Fixed: one row or column is a vector. Names are still refused, but the message says how to number them |
+| `print y` cannot show even a short distributed array | Fixed (below) |
+| An error in a statement on one element, `T[500, 20] = 0`, ends with a meaningless "at index 0" | Fixed |
+| `-np 2`, from `mpirun`, says "Value p not in range" | Fixed: it means `-n 2` |
+| On a terminal of 80 columns the progress bar lost its last saved iteration, and the profile wrapped | Fixed: both fit the terminal |
+| A paused job's bar went on showing a rate and a time left | Fixed |
+
+## Printing an array
+
+A new kind of step would have needed the interpreter, the passes, code generation and the runtime to agree on it. Instead the checker
+writes `print y` out in terms that they all know (`check/excerpts.cpp`): a reduction over the at most 1,000 positions that NumPy would
+show, or the three at each edge, which gathers those elements into a small array. So a sparse array of 20 billion cells is printed
+without being made dense, and the interpreter and the compiled program cannot differ.
+
+## The median
+
+A sort would move the whole array, and a sketch would not be exact. `stdlib/quantiles.tsl` narrows instead: a declared reduction counts
+the elements into 256 bins, each with its least and largest, and the next pass covers only the bin that holds the wanted rank. The bins
+are of equal width, so values spread evenly over all 600 decades of an `f64` need many more passes than real data, where each pass leaves
+a few thousandths. Reading 100 million values and taking their median took 0.83-0.92 s on 2 processes, of which reading was 0.2 s; NumPy's
+median alone took 3.3 s (one run; the machine was busy). It is a function and not a reduction, so there is no median `per` a key.

@@ -81,3 +81,16 @@ now also packs its input into a sound archive; 2.7 million more inputs found not
 HDF5 is parsed by its library, which we only probed: of 2,500 one-byte changes to a small file, 530 were
 refused, 4 crashed the process (the one that we traced, inside the library) and the rest were read. The
 format checksums little by default, so some of those will have been read as other numbers.
+
+A crashed worker looks like a bug in Tessel, and is retried. Trying the metadata in a child process first would miss damage
+that only a later read meets, in a chunk's index or a filter. So the library now runs only in a forked child
+(`files/quarantine.h`), which sends boxes back over a socket, and is given up after a minute of processor time. Of 1,856
+one-byte changes to a compressed file, 430 were refused by the library, 3 crashed the child and were reported as damage, and
+none crashed the reader. The price is two more copies: reading 800 MB from the page cache on 2 processes took 0.50-0.56 s,
+against 0.32-0.53 s before (three alternating runs, on a busy machine). Shared memory would win that back, if a disk is ever so fast.
+
+## NetCDF
+It was first tested with a lookalike made by h5py, which hid two things that files from the real library showed. Their dimensions are
+datasets too, so "the file's only array" never applied. And packed or missing values were read as stored: -32767 for a
+gap, or a temperature as hundredths of a degree from an offset. The manual said so, but it was a wrong answer in silence. They are now
+unpacked, with the same bits as the `netCDF4` package gives.

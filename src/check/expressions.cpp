@@ -78,7 +78,10 @@ Expr check_field(Context& context, const Syntax& written) {
   const std::string listing =
       !names.empty() ? fmt::format("its fields are `{}`", fmt::join(names, "`, `"))
       : count > 0    ? fmt::format("its fields are numbered from 0 to {}", count - 1)
-                     : "only tuples and records have fields";
+      : written.text == "shape" || written.text == "size"
+          ? fmt::format("write `{}(a)`", written.text)
+      : written.text == "T" ? std::string(kHowToTranspose)
+                            : "only tuples and records have fields";
   throw Mistake("unknown-field", written.span, "{} has no field `{}`", a_value_of(tuple.type),
                 written.text)
       .help(suggest(written.text, names, listing));
@@ -288,13 +291,21 @@ Expr subscript_small(Context& context, Expr small, Expr subscript) {
 namespace {
 
 Expr value_to_show(Context& context, const Syntax& written, ArraysInText arrays) {
-  Whole whole = arrays == ArraysInText::shown ? check_whole(context, written)
-                                              : Whole{check_entity(context, written)};
-  if (arrays == ArraysInText::shown && region_of(context, whole))
-    return excerpt_of(context, to_array(context, std::move(whole)), written.span);
-  if (const Region* region = std::get_if<Region>(&whole.entity))
-    return box_of(*region, written.span);
-  return value_of(context, std::move(whole.entity), written.span);
+  const Span span = written.span;
+  const bool shows_wholes = arrays == ArraysInText::shown && context.frames.empty();
+  Whole whole =
+      shows_wholes ? check_whole(context, written) : Whole{check_entity(context, written)};
+  if (shows_wholes && region_of(context, whole))
+    return excerpt_of(context, to_array(context, std::move(whole)), span);
+  if (const Region* region = std::get_if<Region>(&whole.entity)) return box_of(*region, span);
+  Expr value = value_of(context, std::move(whole.entity), span);
+  if (arrays == ArraysInText::refused || context.frames.empty()) return value;
+  // Under a prefix, what differs from index to index is shown for the prefix's region.
+  const Frame& prefix = context.frames.back();
+  if (!find_free_index(context, value) || find_free_index(context, value, prefix.indices))
+    return value;
+  return excerpt_of(context,
+                    ArrayId(store_hidden(context, prefix, {"", span}, std::move(value)).id), span);
 }
 
 }  // namespace

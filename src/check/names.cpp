@@ -74,10 +74,15 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Wa
       {"minimum", "min"},
       {"range", "0..n"},
       {"percentile", "quantile(x, p / 100.0)"},
+      {"diff", "x@1 - x"},
       {"std", "sqrt(variance(x))"},
       {"bincount", "sum[R per key](x)"}};
-  if (name == "zeros" || name == "ones" || name == "full" || name == "empty")
+  if (name == "zeros" || name == "ones" || name == "full" || name == "empty" ||
+      name.ends_with("_like"))
     return "declare an array, as in `var a: [0..n] f64` for zeros, and add `= 1` for ones";
+  if (name == "arange" || name == "linspace" || name == "meshgrid")
+    return "declare an array, and compute it from its index: `[i in 0..n] x = i * step`";
+  if (name == "transpose") return kHowToTranspose;
   if (name == "sort" || name == "argsort")
     return "the library does not sort; `median`, `quantile` and `top_k` tell about ranks";
   if (kHabits.contains(name)) return fmt::format("did you mean `{}`?", kHabits.at(name));

@@ -6,6 +6,8 @@
 
 namespace tessel::check {
 
+constexpr char kHowToTranspose[] = "exchange the subscripts: `[(i, j) in Grid] b = a[j, i]`";
+
 /// A variable called `min` does not hide the function `min`, nor one called `f64` the type.
 enum class Wanted { anything, callable, type };
 

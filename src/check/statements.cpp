@@ -1,5 +1,7 @@
 #include "check/statements.h"
 
+#include <algorithm>
+
 #include "base/overloaded.h"
 #include "check/calls.h"
 #include "check/conversions.h"
@@ -84,9 +86,11 @@ void check_jump(Context& context, Span span) {
 }
 
 void check_print(Context& context, const syntax::Print& print, Span span) {
-  // Under a prefix, to show the whole of an array would be to ignore the prefix.
-  const auto arrays = context.frames.empty() ? ArraysInText::shown : ArraysInText::refused;
-  Temporarily frames(context.frames, {});
+  // What a mask leaves of an array has no shape to be shown in.
+  const bool is_masked =
+      std::ranges::any_of(context.frames, [](const Frame& frame) { return !frame.mask.empty(); });
+  const auto arrays = is_masked ? ArraysInText::refused : ArraysInText::shown;
+  Temporarily frames(context.frames, is_masked ? std::deque<Frame>() : context.frames);
   tree::Text text;
   for (const Syntax& value : print.values) {
     if (&value != &print.values[0]) text.push_back({" "});

@@ -81,7 +81,8 @@ class Hdf5Source : public DenseSource {
 
 std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wanted) {
   hdf5();  // Loaded once, and not by each child.
-  return std::make_unique<Hdf5Source>(location, is_netcdf(location) && !wanted.is_integer());
+  const bool wants_stored = wanted.is_integer() || wanted == Type::boolean();
+  return std::make_unique<Hdf5Source>(location, is_netcdf(location) && !wants_stored);
 }
 
 }  // namespace tessel::files

@@ -95,8 +95,10 @@ Location place_output(const std::string& name, const std::string& directory,
 
 Format format_of(const Location& location) {
   if (const auto format = format_by_ending(location.path)) return *format;
-  throw UserError(fmt::format("{}: expected a name that ends in one of {}, which tells the format",
-                              location.path, known_endings()));
+  const bool is_text = location.path.ends_with(".csv") || location.path.ends_with(".txt");
+  throw UserError(fmt::format(
+      "{}: expected a name that ends in one of {}, which tells the format{}", location.path,
+      known_endings(), is_text ? ". NumPy's `loadtxt` and `savetxt` convert tables of text" : ""));
 }
 
 bool is_netcdf(const Location& location) {

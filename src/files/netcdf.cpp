@@ -24,6 +24,14 @@ Attribute read_attribute(hid_t variable, const char* name) {
   return {values, h5.H5Tget_size(Hdf5Id(h5.H5Aget_type(attribute))) > sizeof(float)};
 }
 
+/// What the NetCDF library stores for a missing value if the variable has no `_FillValue`.
+std::vector<double> default_fill(Number stored) {
+  if (stored.kind == Number::Kind::real) return {0x1.ep122};
+  if (stored.bytes != 2 && stored.bytes != 4) return {};
+  const double span = std::ldexp(1, 8 * stored.bytes);
+  return {stored.kind == Number::Kind::natural ? span - 1 : 1 - span / 2};
+}
+
 }  // namespace
 
 double Packing::unpack(double stored) const {
@@ -38,10 +46,10 @@ std::optional<Packing> packing_of(hid_t variable, Number stored) {
   const bool is_float = stored.kind == Number::Kind::real;
   Packing packing{.is_single =
                       !scale.is_double && !offset.is_double && stored.bytes <= (is_float ? 4 : 2)};
-  for (const char* name : {"_FillValue", "missing_value"})
-    for (const double value : read_attribute(variable, name).values)
-      if (!std::isnan(value))
-        packing.missing.push_back(is_float && stored.bytes == 4 ? float(value) : value);
+  packing.missing = read_attribute(variable, "_FillValue").values;
+  if (packing.missing.empty()) packing.missing = default_fill(stored);
+  for (const double value : read_attribute(variable, "missing_value").values)
+    packing.missing.push_back(is_float && stored.bytes == 4 ? float(value) : value);
   if (packing.missing.empty() && scale.values.empty() && offset.values.empty()) return std::nullopt;
   if (!scale.values.empty()) packing.scale = scale.values[0];
   if (!offset.values.empty()) packing.offset = offset.values[0];

@@ -18,7 +18,7 @@ struct Packing {
   double unpack(double stored) const;
 };
 
-/// Nothing if the variable has none of those attributes.
+/// Nothing if every stored number stands for itself.
 std::optional<Packing> packing_of(hid_t variable, Number stored);
 
 }  // namespace tessel::files

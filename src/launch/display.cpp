@@ -78,7 +78,10 @@ void Display::say(const std::string& sentence) {
 }
 
 void Display::event(const Json& event) {
-  if (event["event"] == "resumed") measured_iteration_.reset();
+  const std::string name = event["event"];
+  if (name == "failed" || name == "paused") is_halted_ = true;
+  if (name == "started" || name == "resumed" || name == "saved") is_halted_ = false;
+  if (name == "resumed") measured_iteration_.reset();
   if (const std::string sentence = sentence_for(event); !sentence.empty()) say(sentence);
 }
 
@@ -106,7 +109,7 @@ std::string Display::sentence_for(const Json& event) const {
 
 void Display::progress(std::int64_t iteration, std::int64_t saved) {
   const Clock::time_point now = Clock::now();
-  if (request_.quiet || iteration == 0) return;
+  if (request_.quiet || is_halted_ || iteration == 0) return;
   const std::chrono::duration<double> elapsed = now - measured_at_;
   if (!measured_iteration_ || iteration < *measured_iteration_) {
     measured_iteration_ = iteration;

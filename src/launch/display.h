@@ -31,6 +31,7 @@ class Display {
 
   const Request& request_;
   bool terminal_;
+  bool is_halted_ = false;  // From a failure or a pause until work goes on, there is no progress.
   std::string progress_shown_;
   Clock::time_point next_progress_, measured_at_;
   std::optional<std::int64_t> measured_iteration_;

@@ -89,6 +89,9 @@ void Cursor::unexpected(std::string_view wanted, std::string help) const {
     help = cure.empty() ? help : cure;
   if (const std::string_view last = position_ > 0 ? tokens_[position_ - 1].text : ""; last == "def")
     help = "a function is written `fn twice(x: f64) = 2 * x`";
+  else if ((last == "const" || last == "int" || last == "double" || last == "float") &&
+           tokens_[position_ - 1].starts_line)
+    help = "a declaration is written `let n = 3`, or `var x: f64 = 0` if it will change";
   else if (last == "f" && token.kind == Token::Kind::string)
     help = "leave out the `f`: any text can hold `{values}`";
   const std::string found = at_end() ? "the end of the text" : fmt::format("`{}`", token.text);

@@ -28,10 +28,11 @@ def test_the_only_variable_that_is_not_a_dimension_needs_no_name(tmp_path, forma
 
 
 @pytest.mark.parametrize("dtype, scale, element", [("i2", np.float32, "f32"), ("i2", float, "f64"), ("f4", None, "f32")])
-def test_packed_and_missing_values_are_read_as_the_library_reads_them(tmp_path, dtype, scale, element):
+@pytest.mark.parametrize("fill", [-9999, None])
+def test_packed_and_missing_values_are_read_as_the_library_reads_them(tmp_path, fill, dtype, scale, element):
     values = np.ma.masked_greater(270 + random_array((5, 6)) / 7, 282)
     attributes = dict(scale_factor=scale(0.01), add_offset=scale(273.15)) if scale else {}
-    path = write(tmp_path / "x.nc", values, dtype, attributes, fill_value=-9999)
+    path = write(tmp_path / "x.nc", values, dtype, attributes, fill_value=fill)
     with netCDF4.Dataset(path) as file:
         assert_reads_as(path, file["heat"][:].filled(np.nan), element)
         file.set_auto_maskandscale(False)
