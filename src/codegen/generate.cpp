@@ -162,6 +162,10 @@ class PlanWriter {
     add(plan::ListPattern{writer_.slot(list.region.variable), rank, pattern(list.pattern, rank),
                           writer_.slot(list.entries), list.indices, list.values});
   }
+  void write(const AskSparse& ask) { add(plan::AskSparse{ask.array, writer_.slot(ask.result)}); }
+  void write(const MarkSparse& mark) {
+    add(plan::MarkSparse{mark.array, writer_.slot(mark.condition)});
+  }
 
   plan::Text text(const tree::Text& pieces) const {
     plan::Text out;

@@ -31,9 +31,11 @@ struct Array {
   Storage storage = Storage::automatic;
   Border border = Border::none;
   Bytes border_value;
-  /// Read from a file in which at most a third of it is nonzero, and not written since.
-  bool mostly_zeros = false;
+  bool is_matrix = false, became_sparse = false;  // As tree/sparseness.h has it.
 
+  bool is_sparse() const {
+    return storage == Storage::automatic ? became_sparse : storage == Storage::sparse;
+  }
   /// The element at `index`, or what the border gives there, if anything.
   std::optional<Bytes> read(Index index) const;
   std::byte* at(std::int64_t position) { return elements.data() + position * element_bytes; }

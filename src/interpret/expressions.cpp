@@ -6,6 +6,7 @@
 #include "interpret/machine.h"
 #include "interpret/scalars.h"
 #include "kernel/ranges.h"
+#include "tree/sparseness.h"
 #include "types/values.h"
 
 namespace tessel::interpret {
@@ -131,21 +132,15 @@ Bytes Machine::arithmetic(const Expr& expr) {
   const std::vector<Bytes> operands = evaluate_all(expr.operands);
   // The one departure from IEEE: a zero of a sparse array is zero even times a NaN.
   for (std::size_t i = 0; expr.op == Op::multiply && i < operands.size(); ++i)
-    if (is_sparse(expr.operands[i]) && is_zero(expr.type, operands[i]))
+    if (is_zero(expr.type, operands[i]) && is_sparse(expr.operands[i]))
       return Bytes(size_of(expr.type));
   return apply_scalar(expr, operands);
 }
 
-/// Whether `expr` is an element of a sparse array, or a product with one. An array that was not
-/// declared sparse counts as such only as the matrix inside a reduction.
-bool Machine::is_sparse(const Expr& expr) {
-  if (expr.op == Op::element) {
-    const Array& named = *array(tree::ArrayId(expr.id));
-    return named.storage == Storage::sparse ||
-           (named.mostly_zeros && named.region.size() > 1 && frame().folds > 0);
-  }
-  return (expr.op == Op::multiply || expr.op == Op::negate || expr.op == Op::convert) &&
-         std::ranges::any_of(expr.operands, [&](const Expr& x) { return is_sparse(x); });
+bool Machine::is_sparse(const Expr& factor) {
+  return std::ranges::any_of(tree::elements_named(factor), [&](const Expr* element) {
+    return array(tree::ArrayId(element->id))->is_sparse();
+  });
 }
 
 Bytes Machine::checked(const Expr& expr) {

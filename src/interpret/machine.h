@@ -56,7 +56,6 @@ class Machine {
 
     /// The indices of the domains being visited, outermost first.
     std::vector<tree::VariableId> indices;
-    int folds = 0;  // How many of those domains are reductions'.
     /// A statement writes nothing until it has read everything, so until then a reduction gives
     /// the same states whenever the outer indices that it uses are the same.
     std::map<std::pair<const tree::Reduce*, Index>, States> reduced;
@@ -85,7 +84,7 @@ class Machine {
   Bytes checked(const tree::Expr& expr);
   Bytes element(const tree::Expr& expr);
   Bytes call(const tree::Expr& expr);
-  bool is_sparse(const tree::Expr& expr);
+  bool is_sparse(const tree::Expr& factor);
 
   // reductions.cpp
   void for_each_index(const tree::Domain& domain, const std::function<void(const Index&)>& visit);

@@ -72,7 +72,6 @@ Bytes Machine::reduce(const Expr& expr) {
 Machine::States Machine::fold(const Reducer& reducer, const tree::Reduce& use) {
   const bool is_scan = use.form == Form::scan || use.form == Form::exclusive_scan;
   States states;
-  ++frame().folds;
   for_each_index(use.domain, [&](const Index& index) {
     const Index key = is_scan ? index : key_of(use);
     if (!states.contains(key))
@@ -80,7 +79,6 @@ Machine::States Machine::fold(const Reducer& reducer, const tree::Reduce& use) {
     const std::vector<Bytes> inputs = evaluate_all(use.inputs);
     states[key] = accumulate(reducer, std::move(states[key]), inputs);
   });
-  --frame().folds;
   return states;
 }
 

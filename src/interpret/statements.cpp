@@ -8,6 +8,7 @@
 #include "interpret/machine.h"
 #include "interpret/scalars.h"
 #include "kernel/ranges.h"
+#include "tree/sparseness.h"
 #include "types/values.h"
 
 namespace tessel::interpret {
@@ -51,6 +52,7 @@ Flow Machine::run(const tree::DeclareArray& stmt, Span span) {
     fail(span,
          fmt::format("`{}` does not fit in memory: it needs {:.3g} GB", declared.name, bytes / 1e9),
          "the interpreter stores every element, so use a smaller input, or leave out --interpret");
+  made.is_matrix = tree::is_matrix(declared.rank, declared.factors);
   made.elements.resize(std::size_t(bytes));
   frame().arrays[stmt.array] = std::make_shared<Array>(std::move(made));
   return Flow::next;
@@ -70,7 +72,8 @@ Flow Machine::run(const tree::Parallel& stmt, Span span) {
   });
   for (std::size_t i = 0; i < positions.size(); ++i)
     std::copy_n(&values[i * target.element_bytes], target.element_bytes, target.at(positions[i]));
-  target.mostly_zeros = false;
+  for (const auto& [one, other] : tree::parents_of(program_, stmt))
+    target.became_sparse |= array(one)->is_sparse() && array(other)->is_sparse();
   return Flow::next;
 }
 
@@ -163,13 +166,11 @@ Flow Machine::run(const tree::Read& stmt, Span) {
   const files::Shape shape = shape_of(target.region);
   files::Reader(input_location(stmt.file), describe(stmt.array, shape))
       .read_run(0, files::volume(shape), target.elements.data());
-  const Type& element = program_.arrays[stmt.array].element;
-  if (target.storage == Storage::automatic && element.is_float()) {
-    std::int64_t nonzeros = 0;
-    for (std::int64_t i = 0; i < files::volume(shape); ++i)
-      nonzeros += !is_zero(element, Bytes(target.at(i), target.at(i + 1)));
-    target.mostly_zeros = 3 * nonzeros <= files::volume(shape);
-  }
+  std::int64_t nonzeros = 0;
+  for (std::int64_t i = 0; i < files::volume(shape); ++i)
+    nonzeros +=
+        !is_zero(program_.arrays[stmt.array].element, Bytes(target.at(i), target.at(i + 1)));
+  target.became_sparse = target.is_matrix && 3 * nonzeros <= files::volume(shape);
   return Flow::next;
 }
 

@@ -297,6 +297,10 @@ Effects EffectAnalysis::of(const Statement& statement) {
         for (ArrayId array : s.indices) writes(array);
         if (s.values) writes(*s.values);
       },
+      [&](const AskSparse& s) { reads(s.array), effects.variables.written.insert(s.result); },
+      [&](const MarkSparse& s) {
+        reads(s.array), writes(s.array), effects.variables.read.insert(s.condition);
+      },
       [&](const Clear& s) { writes(s.array); },
       [&](const Multiply& s) {
         add_product(effects, s.product);

@@ -83,6 +83,12 @@ Expr both(Expr left, Expr right) {
   return apply(Op::logical_and, Type::boolean(), {left, right});
 }
 
+Expr either(Expr left, Expr right) {
+  if (const auto known = constant_of(left)) return *known ? left : right;
+  if (constant_of(right) == 0) return left;
+  return apply(Op::logical_or, Type::boolean(), {std::move(left), std::move(right)});
+}
+
 Expr negation(Expr condition) {
   if (const auto known = constant_of(condition)) return boolean(!*known);
   return apply(Op::logical_not, Type::boolean(), {condition});

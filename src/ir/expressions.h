@@ -23,6 +23,7 @@ Expr add(Expr left, Expr right);
 Expr multiply(Expr left, Expr right);
 Expr equal(Expr left, Expr right);
 Expr both(Expr left, Expr right);
+Expr either(Expr left, Expr right);
 Expr negation(Expr condition);
 Expr select(Expr condition, Expr if_true, Expr if_false);
 

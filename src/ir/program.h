@@ -168,6 +168,14 @@ struct ListPattern {
   std::vector<ArrayId> indices;
   std::optional<ArrayId> values;
 };
+struct AskSparse {
+  ArrayId array;
+  VariableId result;
+};
+struct MarkSparse {
+  ArrayId array;
+  VariableId condition;
+};
 
 using plan::Alias;
 using plan::Clear;
@@ -186,7 +194,7 @@ using plan::Swap;
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
                Swap, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter, Multiply, Print, Fail,
-               Measure, Read, Write, TestPattern, ListPattern, Clear>
+               Measure, Read, Write, TestPattern, ListPattern, Clear, AskSparse, MarkSparse>
       node;
   Span span;
   std::string remark;  // Why a pass left it so, for `tessel explain`.

@@ -65,26 +65,21 @@ class Builder {
   ArrayId materialise(std::string name, const Space& space, Expr value,
                       std::optional<Expr> mask = {});
 
-  /// Whether statements over the array are worth emitting as queries too.
-  bool may_be_sparse(ArrayId array) const {
-    return program.arrays[array].info.storage == Storage::sparse || sparse_.contains(array);
-  }
-  void note_sparse(ArrayId array) { sparse_.insert(array); }
-  void forget_sparse(ArrayId array) { sparse_.erase(array); }
-
   /// Ends the compilation with a diagnostic.
   [[noreturn]] void refuse(Span at, std::string code, std::string message, std::string help) const;
 
   Program program;
   ProcedureId procedure = kMain;
   Span span;  // Of the statement being lowered.
+  /// The program's arrays that may count as sparse, and the results of sums that may be stored so.
+  /// Statements over any of them are emitted as queries too.
+  std::set<ArrayId> may_be_sparse, sparse_sums;
 
  private:
   Axes axes_of(const Expr& region);
 
   Block* block_ = nullptr;
   std::set<VariableId> constants_;
-  std::set<ArrayId> sparse_;
   std::map<VariableId, Axes> regions_;
   std::map<VariableId, Expr> definitions_;
   std::vector<std::pair<Expr, Axes>> region_values_;

@@ -26,13 +26,14 @@ ArrayId StatementLowering::array_of_unknown_shape(tree::ArrayId source) {
   const tree::Array& declared = source_.arrays[source];
   plan::Array info{declared.name, declared.element, declared.rank, declared.factors};
   info.span = declared.span;
-  return builder_.new_array({info, builder_.unknown_region(declared.rank),
-                             builder_.read(builder_.new_variable("", Type::integer())),
-                             builder_.new_variable("", declared.element)});
+  return new_array(source, {info, builder_.unknown_region(declared.rank),
+                            builder_.read(builder_.new_variable("", Type::integer())),
+                            builder_.new_variable("", declared.element)});
 }
 
 std::vector<Expr> StatementLowering::description_of(ArrayId id) {
-  const Array& array = builder_.program.arrays[id];
+  Array& array = builder_.program.arrays[id];
+  array.info.is_queried |= builder_.may_be_sparse.contains(id);  // Under its other name.
   const bool has_value =
       constant_of(array.border).value_or(int(Border::constant)) == int(Border::constant);
   return {builder_.read(array.region.variable), array.border,

@@ -1,11 +1,13 @@
 #include "lower/patterns.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 #include <utility>
 
 #include "ir/affine.h"
 #include "ir/effects.h"
+#include "lower/sparse_zeros.h"
 
 namespace tessel::lower {
 namespace {
@@ -21,7 +23,9 @@ std::optional<double> real_constant(const Expr& expr) {
 }
 
 bool is_leaf(const Builder& builder, const Expr& expr, std::span<const VariableId> indices) {
-  return expr.op == Op::element && builder.may_be_sparse(array_of(expr)) &&
+  return expr.op == Op::element &&
+         (builder.may_be_sparse.contains(array_of(expr)) ||
+          builder.sparse_sums.contains(array_of(expr))) &&
          std::ranges::all_of(expr.operands, [&](const Expr& subscript) {
            const auto affine = affine_in(subscript, indices);
            return affine && affine->dimensions().size() <= 1 &&
@@ -65,6 +69,17 @@ std::optional<Pattern> divided(std::optional<Pattern> dividend, const Expr& divi
   return dividend;
 }
 
+/// The zeros of a sum's result are ordinary ones, which stay zero only against a finite factor.
+std::optional<Pattern> times(const Builder& builder, std::optional<Pattern> pattern,
+                             const Expr& factor, std::span<const VariableId> indices) {
+  auto is_sum = [&](const Expr* leaf) { return builder.sparse_sums.contains(array_of(*leaf)); };
+  if (!pattern || factor.type.is_integer() || std::ranges::none_of(leaves_of(*pattern), is_sum) ||
+      std::isfinite(real_constant(factor).value_or(NAN)))
+    return pattern;
+  const Expr one = apply(Op::convert, factor.type, {integer(1)});
+  return divided(std::move(pattern), apply(Op::divide, factor.type, {one, factor}), indices);
+}
+
 /// Of a branch that is taken only if `condition` holds: elsewhere its divisors do not matter.
 std::optional<Pattern> only_if(const Expr& condition, std::optional<Pattern> branch,
                                std::span<const VariableId> indices) {
@@ -97,6 +112,9 @@ std::optional<Pattern> in_either(std::optional<Pattern> left, std::optional<Patt
 std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
                                        std::span<const VariableId> indices) {
   auto of = [&](int i) { return nonzero_pattern(builder, expr.operands[i], indices); };
+  if (is_product(expr))
+    return in_both(times(builder, of(0), expr.operands[1], indices),
+                   times(builder, of(1), expr.operands[0], indices));
   switch (expr.op) {
     case Op::literal:
       return expr.value == Bytes(expr.value.size()) ? std::optional(Pattern{}) : std::nullopt;
@@ -106,7 +124,6 @@ std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
     case Op::negate:
     case Op::convert:
       return of(0);
-    case Op::multiply:
     case Op::logical_and:
       return in_both(of(0), of(1));
     case Op::divide:

@@ -4,24 +4,25 @@
 #include <algorithm>
 
 #include "ir/steps.h"
+#include "lower/sparse_zeros.h"
 #include "lower/values.h"
 
 namespace tessel::lower {
 namespace {
 
 void collect_factors(const Expr& expr, std::vector<Expr>& factors) {
-  if (expr.op == Op::multiply) {
-    for (const Expr& operand : expr.operands) collect_factors(operand, factors);
+  if (is_product(expr)) {
+    for (int side : {0, 1}) collect_factors(expr.operands[side], factors);
   } else {
     factors.push_back(expr);
   }
 }
 
-Expr product_of(const std::vector<Expr>& factors, const Type& type) {
+Expr product_of(const Builder& builder, const std::vector<Expr>& factors, const Type& type) {
   if (factors.empty()) return apply(Op::convert, type, {integer(1)});
   Expr product = factors[0];
   for (std::size_t i = 1; i < factors.size(); ++i)
-    product = apply(Op::multiply, type, {product, factors[i]});
+    product = marked_product(builder, product, factors[i]);
   return product;
 }
 
@@ -115,15 +116,22 @@ std::optional<Expr> lower_product(Builder& builder, const Expr& expr, const Site
   for (const Expr& factor : factors) {
     if (!match && (match = match_operator(builder, factor, summed))) continue;
     const bool varies = uses(factor, summed.indices);
-    if (varies && uses_outer(factor)) return std::nullopt;
+    // An operator multiplies by the zeros of its vector as by any other number.
+    if (varies && (uses_outer(factor) || constant_of(is_sparse_factor(builder, factor)) == 1))
+      return std::nullopt;
     (varies ? inside : outside).push_back(factor);
   }
   if (!match || may_read_border(builder, *match, site.space)) return std::nullopt;
 
-  Expr vector = lower_value(builder, product_of(inside, expr.type), {summed});
+  Expr vector = lower_value(builder, product_of(builder, inside, expr.type), {summed});
   const ArrayId result = emit_product(builder, *match, summed, std::move(vector), expr.span);
-  outside.push_back(element(builder.program, result, match->result_subscripts, expr.span));
-  return lower_value(builder, product_of(outside, expr.type), site);
+  Expr sum = element(builder.program, result, match->result_subscripts, expr.span);
+  if (!outside.empty()) {
+    const Expr scale = product_of(builder, outside, expr.type);
+    sum = marked_product(scale, sum, is_sparse_factor(builder, scale),
+                         any_is_sparse(builder, {match->matrix}));
+  }
+  return lower_value(builder, std::move(sum), site);
 }
 
 }  // namespace tessel::lower

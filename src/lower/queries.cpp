@@ -145,7 +145,7 @@ class ReduceQuery {
         results_.indices.empty()
             ? builder_.read(builder_.new_variable(name, expr_.type))
             : builder_.at_index(builder_.temporary(name, expr_.type, results_.region), results_);
-    if (sparse_result) builder_.note_sparse(array_of(result_));
+    if (sparse_result) builder_.sparse_sums.insert(array_of(result_));
 
     auto store = [&](const Expr& reduce) {
       sparse_result ? add_up(reduce.reduce[0]) : store_dense(reduce);
@@ -276,7 +276,7 @@ void lower_parallel(Builder& builder, tree::Domain domain, Expr target, Expr val
 
   // Zeros need be stored only over old nonzeros; and not even there, if the array can be cleared.
   auto changed = nonzero_pattern(builder, value, space.indices);
-  const bool clears = whole && storage != Storage::dense;
+  const bool clears = whole && builder.may_be_sparse.contains(array);
   const bool at_most_once =
       whole || std::ranges::equal(target.operands, space.indices, is_variable);
   if (!clears)
@@ -301,7 +301,6 @@ void lower_parallel(Builder& builder, tree::Domain domain, Expr target, Expr val
                   clears ? Scattering::store_in_zeros : Scattering::store);
   };
   emit_query(builder, space, *pattern, "", sparse, dense);
-  if (clears) builder.note_sparse(array);
 }
 
 }  // namespace tessel::lower

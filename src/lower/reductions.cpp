@@ -266,7 +266,7 @@ std::optional<Expr> lower_spread_element(Builder& builder, const Expr& expr, con
   const Subscripted read(expr);
   const Expr& whole = *read.base;
   const auto is_sparse = [&](const Expr& part) {
-    return part.op == Op::element && builder.may_be_sparse(array_of(part));
+    return part.op == Op::element && builder.may_be_sparse.contains(array_of(part));
   };
   if (whole.op != Op::reduce || whole.reduce[0].form != Form::fold ||
       uses(whole, site.space.indices) || contains(whole, is_sparse) ||

@@ -4,7 +4,9 @@
 
 #include "base/overloaded.h"
 #include "lower/lower.h"
+#include "lower/sparse_zeros.h"
 #include "lower/strands.h"
+#include "tree/sparseness.h"
 
 namespace tessel::lower {
 
@@ -33,6 +35,8 @@ Program StatementLowering::run() && {
 Expr StatementLowering::rename(Expr expr) {
   rewrite(expr, [&](Expr& part) {
     if (part.op == Op::element) part.id = array(tree::ArrayId(part.id)).value;
+    if (part.op == Op::multiply && !part.type.is_integer())
+      part = marked_product(builder_, std::move(part.operands[0]), std::move(part.operands[1]));
     if (part.op == Op::region_of) {
       part = builder_.read(builder_.program.arrays[array(tree::ArrayId(part.id))].region.variable);
     } else if (part.op == Op::variable) {
@@ -75,7 +79,14 @@ ArrayId StatementLowering::array(tree::ArrayId source) {
   const bool lasts = loop_depth_ == 0 && !survey_.changes_in_loop(source);
   info.is_operator = info.factors.size() > 1 && declared.element.is_float() &&
                      (lasts || declared.storage == Storage::sparse);
-  return current_->arrays[source] = builder_.new_array({std::move(info)});
+  return current_->arrays[source] = new_array(source, {std::move(info)});
+}
+
+ArrayId StatementLowering::new_array(tree::ArrayId source, Array array) {
+  const ArrayId id = builder_.new_array(std::move(array));
+  sources_[id] = source;
+  if (may_be_sparse_.contains(source)) builder_.may_be_sparse.insert(id);
+  return id;
 }
 
 void StatementLowering::bind(VariableId source, std::optional<Expr> value) {
@@ -183,6 +194,17 @@ void StatementLowering::lower(const tree::Parallel& parallel) {
   Expr target = element(builder_.program, array(parallel.array), {}, builder_.span);
   for (const Expr& subscript : parallel.subscripts) target.operands.push_back(rename(subscript));
   lower_parallel(builder_, domain, std::move(target), rename(parallel.value));
+
+  const ArrayId stored = array(parallel.array);
+  if (!builder_.may_be_sparse.contains(stored) ||
+      builder_.program.arrays[stored].info.storage != Storage::automatic)
+    return;
+  auto is_sparse = [&](tree::ArrayId id) { return any_is_sparse(builder_, {array(id)}); };
+  Expr inherits = boolean(false);
+  for (const auto& [one, other] : tree::parents_of(source_, parallel))
+    inherits =
+        either(inherits, both(is_sparse(one), one == other ? boolean(true) : is_sparse(other)));
+  builder_.emit(MarkSparse{stored, builder_.hold(lower_value(builder_, inherits))});
 }
 
 void StatementLowering::exit_unless(Expr condition, Label label) {

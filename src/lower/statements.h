@@ -45,6 +45,7 @@ class StatementLowering {
   tree::Text text(tree::Text pieces);
   tree::File file(const tree::File& source) { return {source.name, text(source.path)}; }
   ArrayId array(tree::ArrayId source);
+  ArrayId new_array(tree::ArrayId source, Array array);
   void bind(VariableId source, std::optional<Expr> value);
   void lower(const tree::Block& block);
   void lower(const tree::Stmt& stmt);
@@ -57,6 +58,7 @@ class StatementLowering {
 
   // main_program.cpp
   void lower_main();
+  void assume_dense(const std::set<tree::ArrayId>& inputs);
 
   // calls.cpp
   void lower(const tree::Call& call);
@@ -73,6 +75,8 @@ class StatementLowering {
   Builder builder_;
   Activation main_, *current_ = &main_;
   std::map<std::pair<tree::FunctionId, bool>, Linkage> linkages_;
+  std::map<ArrayId, tree::ArrayId> sources_;
+  std::set<tree::ArrayId> may_be_sparse_;
   std::set<Label> exited_;
   std::uint32_t label_count_ = 0;
   int loop_depth_ = 0;

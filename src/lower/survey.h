@@ -16,6 +16,12 @@ class Survey {
   bool changes_in_loop(tree::ArrayId array) const { return changed_in_loop_.contains(array); }
 
   bool is_read_from_file(tree::ArrayId array) const { return read_.contains(array); }
+  /// Whether it has no annotation, and one statement reads it and so decides whether it is sparse.
+  bool is_matrix_read_once(tree::ArrayId array) const;
+
+  /// Those that may come to count as sparse, if the files of `dense_inputs` are not.
+  std::set<tree::ArrayId> arrays_that_may_be_sparse(
+      const std::set<tree::ArrayId>& dense_inputs) const;
 
   /// These look into the functions that the statement calls.
   bool holds_iterate(const tree::Stmt& stmt) const;
@@ -28,7 +34,10 @@ class Survey {
   const tree::Program& program_;
   std::set<tree::VariableId> assigned_;
   std::set<tree::FunctionId> recursive_;
-  std::set<tree::ArrayId> changed_in_loop_, read_;
+  std::set<tree::ArrayId> changed_in_loop_;
+  std::multiset<tree::ArrayId> read_;
+  std::vector<const tree::Parallel*> stores_;
+  std::vector<const tree::Call*> calls_;
 };
 
 /// Whether the statement can be scalar code: it names no array, has no effect but on variables,

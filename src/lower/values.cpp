@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lower/sparse_zeros.h"
+
 namespace tessel::lower {
 namespace {
 
@@ -25,32 +27,14 @@ Expr lower_as_branch(Builder& builder, const Expr& lazy, Expr condition) {
 
 Expr lower_lazy(Builder& builder, Expr lazy, const Site& site) {
   const Expr condition = lazy.operands[0] = lower_value(builder, lazy.operands[0], site);
-  if (std::none_of(lazy.operands.begin() + 1, lazy.operands.end(), names_array)) return lazy;
-  if (site.is_scalar()) return lower_as_branch(builder, lazy, condition);
+  if (site.is_scalar() && std::any_of(lazy.operands.begin() + 1, lazy.operands.end(), names_array))
+    return lower_as_branch(builder, lazy, condition);
   for (std::size_t i = 1; i < lazy.operands.size(); ++i) {
     const bool if_true = i == 1 && lazy.op != Op::logical_or;
     const Site taken{site.space, both(site.guard, if_true ? condition : negation(condition))};
     lazy.operands[i] = lower_value(builder, std::move(lazy.operands[i]), taken);
   }
   return lazy;
-}
-
-/// Whether it is an element of an array declared sparse, or a product with one.
-bool is_sparse(const Program& program, const Expr& expr) {
-  if (expr.op == Op::element) return program.arrays[array_of(expr)].info.storage == Storage::sparse;
-  return (expr.op == Op::multiply || expr.op == Op::negate || expr.op == Op::convert) &&
-         std::ranges::any_of(expr.operands, [&](const Expr& x) { return is_sparse(program, x); });
-}
-
-/// A sparse array's zero gives zero even against a NaN. That is settled here, before any pass can
-/// put other expressions in the operands' places.
-Expr lower_sparse_product(Builder& builder, Expr product, const Site& site) {
-  std::vector<Expr> sparse;
-  for (const Expr& operand : product.operands)
-    sparse.push_back(boolean(is_sparse(builder.program, operand)));
-  for (Expr& operand : product.operands) operand = lower_value(builder, std::move(operand), site);
-  product.operands.insert(product.operands.end(), sparse.begin(), sparse.end());
-  return builtin("multiply_sparse", product.type, std::move(product.operands));
 }
 
 }  // namespace
@@ -61,8 +45,7 @@ Expr lower_value(Builder& builder, Expr expr, const Site& site) {
     if (auto element = lower_spread_element(builder, expr, site)) return std::move(*element);
   if (expr.op == Op::select || expr.op == Op::logical_and || expr.op == Op::logical_or)
     return lower_lazy(builder, std::move(expr), site);
-  if (expr.op == Op::multiply && !expr.type.is_integer() && is_sparse(builder.program, expr))
-    return lower_sparse_product(builder, std::move(expr), site);
+  if (is_question(expr)) return lower_question(builder, expr);
   for (Expr& operand : expr.operands) operand = lower_value(builder, std::move(operand), site);
   if (expr.op != Op::element) return expr;
   return site.is_scalar() ? lower_single_element(builder, std::move(expr))

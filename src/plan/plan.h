@@ -28,7 +28,7 @@ struct Array {
   Span span;
   /// If its region has no layout yet, one whose tiles follow row-major order will serve best.
   bool prefers_order = false;
-  bool is_queried = false;                // It is a leaf of some Pattern.
+  bool is_queried = false;                // Some step wants to know whether it is sparse.
   std::vector<std::string> size_origins;  // As in files::Declared.
 };
 
@@ -225,7 +225,7 @@ struct Write {
 struct Step {
   std::variant<Scalars, Jump, JumpUnless, Call, Return, Iteration, Declare, Release, Alias, Swap,
                Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter, Multiply, Print, Fail,
-               Measure, Read, Write, TestPattern, ListPattern, Clear>
+               Measure, Read, Write, TestPattern, ListPattern, Clear, AskSparse, MarkSparse>
       action;
   std::vector<Span> spans;  // The statements whose work it does.
 };

@@ -50,6 +50,19 @@ struct ListPattern {
   std::optional<ArrayId> values;  // If the pattern is one leaf.
 };
 
+/// Sets the bool `result` to whether the array counts as sparse (tree/sparseness.h).
+struct AskSparse {
+  ArrayId array;
+  Slot result;
+};
+
+/// Follows a store to an array without an annotation, which from now on counts as sparse if the
+/// bool `condition` holds. An array that does not count as sparse is never left stored so.
+struct MarkSparse {
+  ArrayId array;
+  Slot condition;
+};
+
 /// Makes an array all zeros, stored sparsely. It stays so until a sweep writes it.
 struct Clear {
   ArrayId array;

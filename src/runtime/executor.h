@@ -53,6 +53,8 @@ class Executor {
   void execute(const plan::TestPattern& test);
   void execute(const plan::ListPattern& list);
   void execute(const plan::Clear& clear);
+  void execute(const plan::AskSparse& ask);
+  void execute(const plan::MarkSparse& mark);
 
   template <class Indirect>
   void run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from, plan::ArrayId positions,

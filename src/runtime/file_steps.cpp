@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "runtime/survey.h"
 #include "sparse/array_files.h"
+#include "tree/sparseness.h"
 
 namespace tessel::runtime {
 namespace {
@@ -75,7 +76,8 @@ files::DraftOptions note_write(Worker& worker, const files::Location& location) 
 /// Other inputs are used as dense arrays anyway, so their zeros are not counted.
 bool may_be_sparse(const plan::Array& array, const files::Location& location) {
   if (array.storage != Storage::automatic) return array.storage == Storage::sparse;
-  return array.is_operator || array.is_queried || files::lists_entries(files::format_of(location));
+  return array.is_operator || (array.is_queried && tree::is_matrix(array.rank, array.factors)) ||
+         files::lists_entries(files::format_of(location));
 }
 
 }  // namespace
@@ -99,6 +101,8 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
     entries = sparse::read_entries(worker.team, location, declared, instance.region, array.storage);
   if (may_be_sparse(array, location) || array.storage != Storage::automatic)
     worker.storage_reasons[instance.declared_as] = storage_reason(array, entries);
+  if (array.storage == Storage::automatic)
+    instance.counts_as_sparse = entries && tree::is_matrix(array.rank, array.factors);
   if (entries) {
     worker.files.note_input(location);
     worker.instances.make_sparse(instance, std::move(*entries), can_be_read_again);

@@ -88,6 +88,7 @@ SharedInstance Instances::declare(plan::ArrayId id, const arrays::Region& region
                                                   .border = border,
                                                   .border_value = std::move(border_value)}},
                           [this](Instance* unnamed) { retire(unnamed); });
+  instance->counts_as_sparse = array.storage == Storage::sparse;
   std::ranges::copy(array.below, instance->format.below.begin());
   std::ranges::copy(array.above, instance->format.above.begin());
   next_serial_ = std::max(next_serial_, instance->serial + 1);

@@ -24,6 +24,7 @@ struct Instance {
   arrays::Region region;
   arrays::Format format;
   bool needs_zeros = true;
+  bool counts_as_sparse = false;  // By tree/sparseness.h, however it is stored.
 
   arrays::SharedLayout layout;
   std::optional<arrays::Array> dense;

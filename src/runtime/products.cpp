@@ -45,7 +45,7 @@ Products::Prepared& Products::prepared_for(Instance& matrix) {
 std::shared_ptr<const sparse::Operator> Products::make_operator(Instance& matrix) {
   if (matrix.is_sparse()) return matrix.sparse->as_operator(team_, instances_.registry());
   const plan::Array& array = plan_.arrays[matrix.declared_as];
-  const auto zeros = array.storage == Storage::sparse ? sparse::Zeros::drop : sparse::Zeros::keep;
+  const auto zeros = matrix.counts_as_sparse ? sparse::Zeros::drop : sparse::Zeros::keep;
   return std::make_shared<sparse::Operator>(
       team_,
       sparse::entries_of(team_, instances_.dense(matrix), row_rank_of(array), array.element, zeros),

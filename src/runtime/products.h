@@ -11,9 +11,8 @@ namespace tessel::runtime {
 
 /// The plan's products, and the operators that they multiply by. All calls are collective.
 ///
-/// An operator is prepared once for each version of its array. A sparse array's zeros are left out
-/// of it. So are those of an array annotated `sparse`; any other's are kept, to meet NaN as IEEE
-/// says.
+/// An operator is prepared once for each version of its array. If the array counts as sparse its
+/// zeros are left out; any other's are kept, to meet NaN as IEEE says.
 class Products {
  public:
   Products(collectives::Team& team, const plan::Plan& plan, Instances& instances, Threads& threads);

@@ -79,6 +79,17 @@ void run_step(Worker& worker, const plan::Clear& clear) {
                  .tiles = std::vector(worker.team.own_tiles().size(), none)});
 }
 
+void run_step(Worker& worker, const plan::AskSparse& ask) {
+  worker.frame.set(ask.result, worker.instances[ask.array].counts_as_sparse);
+}
+
+void run_step(Worker& worker, const plan::MarkSparse& mark) {
+  Instance& instance = worker.instances[mark.array];
+  if (worker.plan.arrays[instance.declared_as].storage == Storage::automatic)
+    instance.counts_as_sparse |= worker.frame.get<bool>(mark.condition);
+  if (instance.is_sparse() && !instance.counts_as_sparse) worker.instances.for_writing(instance);
+}
+
 void gather_sparse(Worker& worker, const plan::Gather& gather) {
   Instances& instances = worker.instances;
   sparse::gather(worker.team, instances[gather.source].sparse->sorted(worker.team),

@@ -8,6 +8,8 @@ namespace tessel::runtime {
 void run_step(Worker& worker, const plan::TestPattern& test);
 void run_step(Worker& worker, const plan::ListPattern& list);
 void run_step(Worker& worker, const plan::Clear& clear);
+void run_step(Worker& worker, const plan::AskSparse& ask);
+void run_step(Worker& worker, const plan::MarkSparse& mark);
 
 void gather_sparse(Worker& worker, const plan::Gather& gather);
 void scatter_sparse(Worker& worker, const plan::Scatter& scatter);

@@ -41,11 +41,11 @@ struct SavedInstance {
   Plain<arrays::Region> region;
   Border border = Border::none;
   Bytes border_value;
-  bool has_layout = false;
+  bool has_layout = false, counts_as_sparse = false;
   Values values = Values::none;
   files::Location file;
-  TESSEL_FIELDS(serial, declared_as, region, border, border_value, has_layout, values, file.path,
-                file.dataset, file.name)
+  TESSEL_FIELDS(serial, declared_as, region, border, border_value, has_layout, counts_as_sparse,
+                values, file.path, file.dataset, file.name)
 };
 
 /// The serial of each name's instance.
@@ -94,7 +94,8 @@ std::vector<SavedInstance> describe_instances(Worker& worker, const plan::Iterat
                                                             {instance->region},
                                                             instance->format.border,
                                                             instance->format.border_value,
-                                                            instance->layout != nullptr});
+                                                            instance->layout != nullptr,
+                                                            instance->counts_as_sparse});
     if (!live.contains(instance) || instance->version() == 0) continue;
     using enum SavedInstance::Values;
     entry.values = instance->is_as_read() ? in_file : instance->is_sparse() ? in_entries : in_tiles;
@@ -275,6 +276,7 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
     if (saved.values == SavedInstance::Values::in_entries)
       restore_entries(worker, instance, images);
     if (saved.values == SavedInstance::Values::in_file) read_into(worker, instance, saved.file);
+    instance.counts_as_sparse = saved.counts_as_sparse;
   }
 }
 

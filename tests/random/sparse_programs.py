@@ -154,6 +154,30 @@ class Sparse:
         of_nonzeros = f"checksum[nonzero({listed})](int({listed}))"
         return [self.pick(f"print {total}", f"print {of_nonzeros}", f"s = int({total}) % 3")]
 
+    def nested(self):
+        """A sum inside a statement or a reduction over nonzeros, as in a factorisation."""
+        name = self.target("RC", "CR", "RR")
+        domain, indices = self.domain(SHAPES[name])
+        over, inner = self.domain(self.pick("R", "C"), indices)
+        factors = (self.element([index, inner[-1]]) for index in indices)
+        total = f"{self.pick('sum', 'sum', 'max')}[{over}]({' * '.join(factors)})"
+        value = f"{self.element(indices)} {self.pick('*', '*', '-')} clamp({total}, -9, 9)"
+        return self.pick(self.assign(name, domain, value), [f"print sum[{domain}]({value})"])
+
+    def against_nan(self):
+        """Counts the zeros that a NaN does not spoil."""
+        domain, outer = self.domain("R")
+        over, indices = self.domain("C", outer)
+        place = f"flatten({indices[1][0]}, C)"
+        value = self.pick(self.element(indices), f"abs({self.value(indices)})")
+        product = f"{value} * (if {place} == {self.pick(1, 2)} then nan else 1.0)"
+        return [
+            self.pick(
+                f"print sum[{domain}](count[{over}](is_nan({product})))",
+                f"print count[{domain}](is_nan(sum[{over}]({product})))",
+            )
+        ]
+
     def copy(self):
         one, other = self.random.sample("STWD", 2)
         return [
@@ -193,6 +217,7 @@ class Sparse:
 
     def block(self, count, nesting):
         makers = 4 * [self.store] + 3 * [self.along, self.whole]
+        makers += 2 * [self.nested, self.against_nan]
         makers += [self.keyed, self.scatter, self.scan, self.copy] + [self.call] * (nesting > 0)
         lines = []
         for _ in range(count):
