@@ -66,7 +66,8 @@ void isolate(int socket) {
   for (int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) ::dup2(nothing, stream);
 }
 
-[[noreturn]] void run_child(int socket, const Quarantine::Server& serve) noexcept {
+[[noreturn]] void run_child(pid_t parent, int socket, const Quarantine::Server& serve) noexcept {
+  if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) ::_exit(1);
   isolate(socket);
   for (std::string request; receive_message(kChildSocket, request);) {
     ::setitimer(ITIMER_VIRTUAL, &kPatience, nullptr);
@@ -91,9 +92,10 @@ Quarantine::Quarantine(std::string library, const Server& serve) : library_(std:
     throw_errno("cannot make a socket for " + library_);
   socket_ = FileDescriptor(ends[0]);
   const FileDescriptor theirs(ends[1]);
+  const pid_t parent = ::getpid();
   child_ = ::fork();
   if (child_ < 0) throw_errno("cannot start a process for " + library_);
-  if (child_ == 0) run_child(theirs.get(), serve);
+  if (child_ == 0) run_child(parent, theirs.get(), serve);
 }
 
 Quarantine::~Quarantine() {

@@ -11,7 +11,8 @@
 namespace tessel::files {
 
 /// A forked process that answers requests, for a library that a damaged file can crash or send into
-/// an endless loop. It keeps none of this process's open files, and ends with this object.
+/// an endless loop. It keeps none of this process's open files, and ends with this object or with
+/// the thread that made it.
 class Quarantine {
  public:
   using Server = std::function<std::string(std::string_view request)>;

@@ -91,7 +91,7 @@ std::string Display::sentence_for(const Json& event) const {
   if (name == "notice") return event["text"];
   if (name == "paused") return "paused: " + event.value("reason", "");
   if (name == "failed" && request_.saves()) {
-    return fmt::format("{} near iteration {}; recovering, so there is nothing to do",
+    return fmt::format("{} near iteration {}; recovering, so there is nothing to do yet",
                        without_full_stop(event["what"]), iteration);
   }
   if (name == "resumed") {
