@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 namespace tessel::files {
 namespace {
@@ -53,7 +52,7 @@ Shape joined(std::span<const std::int64_t> shape, const Splits& splits) {
 
 /// A sentence on why the array's shape is what it is, if that may be the real mistake.
 std::string explain_mismatch(const Source& source, const Declared& array) {
-  if (array.shape.size() > 1 && std::ranges::equal(array.shape, source.shape | std::views::reverse))
+  if (array.shape.size() > 1 && array.shape == Shape(source.shape.rbegin(), source.shape.rend()))
     return ". Is it transposed?";
   for (std::size_t d = 0; d < array.size_origins.size(); ++d) {
     const bool agrees = source.shape.size() == array.shape.size()
