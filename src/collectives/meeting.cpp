@@ -6,8 +6,10 @@
 namespace tessel::collectives {
 namespace {
 
+using transport::prefetch;
+
 constexpr int kGuests = 4;
-constexpr std::size_t kShareFromBytes = 4096, kSliceBytes = 256, kMostPrefetched = 1024;
+constexpr std::size_t kShareFromBytes = 4096, kSliceBytes = 256;
 
 /// Cuts seats where their ranks are multiples of a power of 4. With the usual numbers of tiles each
 /// guest then brings just one node of the fixed tree.
@@ -19,12 +21,6 @@ std::vector<Run> guests_for(Run seats, int first_rank) {
   for (int begin = seats.begin; begin < seats.end; begin = guests.back().end)
     guests.push_back({begin, std::min(seats.end, begin + block - (first_rank + begin) % block)});
   return guests;
-}
-
-/// Asks for all of another core's lines at once, instead of missing on them one by one.
-void prefetch(const std::byte* bytes, std::size_t count) {
-  for (std::size_t at = 0; at < std::min(count, kMostPrefetched); at += 64)
-    __builtin_prefetch(bytes + at);
 }
 
 }  // namespace
@@ -102,7 +98,7 @@ void Meeting::help(const Packing& packing) {
   std::byte* registers = reserve(slice_registers_, everyone_->fold.registers() * packing.bytes());
   for (const Slice& slice : mine) {
     for (const auto [seat, node] : everyone_->origins)
-      prefetch(forests_[seat] + node * packing.bytes() + slice.offset, slice.bytes);
+      prefetch({forests_[seat] + node * packing.bytes() + slice.offset, slice.bytes});
     packing.merge(*everyone_, forests_.data(), registers, slice.field, slice.parts);
     count_read(everyone_->origins.size() * slice.bytes);
   }
@@ -113,7 +109,7 @@ const std::byte* Meeting::forest(const Packing& packing) {
   if (!visits_.empty()) count_read(nodes() * packing.bytes());
   if (sharing_) return collect_slices(packing);
   const std::byte* forest = await(board_->forest);
-  prefetch(forest, packing.bytes());
+  prefetch({forest, packing.bytes()});
   return forest;
 }
 
@@ -125,7 +121,7 @@ void Meeting::announce_results(const Packing& packing) {
 
 const std::byte* Meeting::result(const Packing& packing) {
   const std::byte* result = await(board_->result);
-  prefetch(result, packing.bytes());
+  prefetch({result, packing.bytes()});
   count_read(packing.bytes());
   return result;
 }
@@ -204,7 +200,7 @@ const std::byte* Meeting::collect_slices(const Packing& packing) {
     const auto bytes_of = [&](const Slice& slice) {
       return endpoint_.at(notices[slice.seat].offset) + node + slice.offset;
     };
-    for (const Slice& slice : slices_) prefetch(bytes_of(slice), slice.bytes);
+    for (const Slice& slice : slices_) prefetch({bytes_of(slice), slice.bytes});
     for (const Slice& slice : slices_)
       std::memcpy(&collected_[node + slice.offset], bytes_of(slice), slice.bytes);
   }
@@ -218,7 +214,7 @@ const std::byte* Meeting::climb(const Packing& packing, const std::byte* forest)
     const std::byte* forests[kGuests];
     for (int guest = 0; guest < visit.guests; ++guest) {
       forests[guest] = endpoint_.at(visit.table->forests[guest]);
-      prefetch(forests[guest], visit.nodes[guest] * packing.bytes());
+      prefetch({forests[guest], visit.nodes[guest] * packing.bytes()});
       if (guest != visit.place) count_read(visit.nodes[guest] * packing.bytes());
     }
     std::byte* registers = reserve(visit.registers, visit.merge.fold.registers() * packing.bytes());

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
+#include <numeric>
 #include <optional>
+#include <ranges>
 #include <tuple>
 
 #include "collectives/tree.h"
@@ -23,12 +25,28 @@ Piece copy_of(const Piece& piece, std::size_t state_bytes, Arena& arena) {
   return {piece.label, offsets, states};
 }
 
+/// A stable counting sort, unless the bins are too far apart for one. Pieces mostly come in order of
+/// source, and then need no other.
+void deal_by_bin(std::vector<Piece>& pieces) {
+  const auto [low, high] = std::ranges::minmax(
+      pieces | std::views::transform([](const Piece& piece) { return piece.label.bin; }));
+  if (high - low > 4 * std::ssize(pieces)) return;
+  std::vector<std::size_t> next(high - low + 2);
+  for (const Piece& piece : pieces) ++next[piece.label.bin - low + 1];
+  std::partial_sum(next.begin(), next.end(), next.begin());
+  std::vector<Piece> dealt(pieces.size());
+  for (const Piece& piece : pieces) dealt[next[piece.label.bin - low]++] = piece;
+  pieces = std::move(dealt);
+}
+
 }  // namespace
 
 void sort_pieces(std::vector<Piece>& pieces) {
   const auto order = [](const Piece& piece) {
     return std::tuple(piece.label.reduction, piece.label.bin, piece.label.source);
   };
+  if (std::ranges::is_sorted(pieces, {}, order)) return;
+  deal_by_bin(pieces);
   if (!std::ranges::is_sorted(pieces, {}, order)) std::ranges::sort(pieces, {}, order);
 }
 
@@ -107,21 +125,28 @@ void Courier::forward(const collectives::Stage& stage, std::vector<Piece>& piece
   for (int turn = 0; turn < customers.size(); ++turn) {
     const int place = (team_.rank() + turn) % customers.size();  // Not everyone to one at once.
     const int customer = customers.begin + place;
-    if (customer == team_.rank()) {
-      pieces = std::move(dealt[place]);
-      continue;
-    }
+    if (customer == team_.rank()) continue;
     transport::Buffer message =
         endpoint.allocate(customer, encoded_size(dealt[place], state_bytes_));
     encode(dealt[place], state_bytes_, message.data());
     endpoint.send(customer, tag_, std::move(message));
   }
+
+  std::vector<std::optional<std::span<const std::byte>>> arrived;  // None from this worker.
   for (int subgroup = 0; subgroup < std::ssize(stage.subgroups); ++subgroup) {
     const collectives::Run suppliers = stage.suppliers_in(subgroup);
-    for (int supplier = suppliers.begin; supplier < suppliers.end; ++supplier)
-      if (supplier != team_.rank())
-        decode(messages_.emplace_back(endpoint.receive(supplier, tag_)).bytes(), state_bytes_,
-               pieces);
+    for (int supplier = suppliers.begin; supplier < suppliers.end; ++supplier) {
+      auto& bytes = arrived.emplace_back();
+      if (supplier == team_.rank()) continue;
+      bytes = messages_.emplace_back(endpoint.receive(supplier, tag_)).bytes();
+      transport::prefetch(*bytes);
+    }
+  }
+  for (const auto& bytes : arrived) {
+    if (bytes)
+      decode(*bytes, state_bytes_, pieces);
+    else
+      std::ranges::copy(dealt[team_.rank() - customers.begin], std::back_inserter(pieces));
   }
 }
 

@@ -86,8 +86,7 @@ class HashedTable : public Table {
   }
 
  private:
-  /// Other entries of the index are slots, plus one.
-  static constexpr std::uint32_t kEmpty = 0;
+  static constexpr std::uint32_t kEmpty = -1;
   /// Each collision is a mispredicted branch, which costs more than an index this much too large.
   static constexpr std::size_t kSparseness = 4;
 
@@ -96,7 +95,7 @@ class HashedTable : public Table {
   }
 
   void make_room(std::size_t more) {
-    if (count_ + more >= UINT32_MAX)
+    if (count_ + more >= kEmpty)
       throw UserError(
           "a tile has over 4 billion distinct keys in one reduction; use more `--tiles`");
     if (keys_.size() < count_ + more) keys_.resize(count_ + more);
@@ -106,28 +105,23 @@ class HashedTable : public Table {
     for (std::size_t slot = 0; slot < count_; ++slot) {
       std::size_t at = home_of(keys_[slot]);
       while (index_[at] != kEmpty) at = (at + 1) & (index_.size() - 1);
-      index_[at] = slot + 1;
+      index_[at] = slot;
     }
   }
 
-  /// Whether a key is new decides no branch and no later address but that of the next new key, so
-  /// the searches for successive keys overlap.
+  /// A new key is put in the next slot first, so that the search treats it like a known one.
   void find_slots(const std::int64_t* keys, std::int64_t count, std::int64_t* slots) {
     std::uint32_t* index = index_.data();
     std::int64_t* known = keys_.data();
     const std::size_t mask = index_.size() - 1;
     std::uint32_t next = count_;
     for (std::int64_t i = 0; i < count; ++i) {
-      const std::int64_t key = keys[i];
+      const std::int64_t key = known[next] = keys[i];
       std::size_t at = home_of(key);
-      std::uint32_t entry;
-      while (entry = index[at], (known[entry - (entry != 0)] ^ key) & -std::int64_t(entry != 0))
-        at = (at + 1) & mask;
-      const std::uint32_t is_new = entry == 0;
-      known[next] = key;
-      next += is_new;
-      index[at] = entry |= next & -is_new;
-      slots[i] = entry - 1;
+      std::uint32_t slot;
+      while (known[slot = std::min(index[at], next)] != key) at = (at + 1) & mask;
+      slots[i] = index[at] = slot;
+      next += slot == next;
     }
     count_ = next;
   }

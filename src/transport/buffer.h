@@ -73,4 +73,12 @@ class Buffer {
   BufferHeader* header_ = nullptr;
 };
 
+/// Asks for the first lines of what another core wrote all at once, instead of missing on them one
+/// by one. The processor follows a longer stream by itself.
+inline void prefetch(std::span<const std::byte> bytes) {
+  constexpr std::size_t kMostBytes = 2048;
+  for (std::size_t at = 0; at < bytes.size() && at < kMostBytes; at += 64)
+    __builtin_prefetch(&bytes[at]);
+}
+
 }  // namespace tessel::transport
