@@ -103,8 +103,10 @@ class NestWriter {
     const std::string body = index(last_, fmt::format("low{} + x", last_)) + nest_.body;
     if (checks == Checks::as_they_come) return row(body);
     // GCC vectorises the noting of failures only if it is done once for each index.
+    const bool stores = std::ranges::any_of(operands_.list(), &plan::Operand::writes);
     return "int64_t failures = 0;\n" +
-           row("tk::Hopeful k{context};\n" + body + "failures |= k.failures;\n") +
+           row((stores ? "tk::Hopeful k{context};\n" : "tk::Hasty k{{context}};\n") + body +
+               "failures |= k.failures;\n") +
            "k.failures |= failures;\n";
   }
 

@@ -84,7 +84,10 @@ class ReducerWriter {
 
   plan::Reduction write() {
     plan::Reduction info = describe();
-    add("identity", "char* states, int64_t count", each(step("identity", "((State*)states)[i]")));
+    add("identity", "char* states, int64_t count",
+        flat_
+            ? "State first;\n" + step("identity", "first") + each("((State*)states)[i] = first;\n")
+            : each(step("identity", "((State*)states)[i]")));
     add("combine", "char* left, const char* right, int64_t count",
         each(step("combine", "((State*)left)[i], ((const State*)right)[i]")));
     add("finalize", "const char* states, char* results, int64_t count",
@@ -118,6 +121,7 @@ class ReducerWriter {
       info.input_bytes.push_back(size_of(column_type(writer_.type_of(input))));
     if (use_.form == Reduction::Form::whole) info.result = writer_.slot(use_.result);
     info.exact = is_exact(writer_.program.source, reduction_);
+    info.result_is_state = gives_its_state(writer_.program.source, reduction_);
     info.can_fail = writer_.effects.of(use_.declaration).can_fail;
     info.strands = use_.strands;
     info.span = use_.span;
@@ -256,7 +260,7 @@ class ReducerWriter {
                     columns(), flat_ ? 4 : 1,
                     step("accumulate", "((State*)states)[slot]" + inputs("i"))),
         "int64_t");
-    add("combine_at", "char* left, const int64_t* slots, const char* right, int64_t count",
+    add("combine_at", "char* left, const uint16_t* slots, const char* right, int64_t count",
         each(step("combine", "((State*)left)[slots[i]], ((const State*)right)[i]")));
   }
 

@@ -65,7 +65,10 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
     case Op::logical_not: return "!" + operand(0);
     case Op::logical_and: case Op::logical_or: return lazy(expr, element);
     case Op::select: return fmt::format("({} ? {} : {})", operand(0), operand(1), operand(2));
-    case Op::convert: return generic("convert");
+    case Op::convert:
+      if (expr.type.is_integer() && expr.operands[0].type.is_float())
+        return fmt::format("tk::float_to_integer<{}>(k, {})", type(expr.type), operand(0));
+      return generic("convert");
     case Op::builtin: return function(expr.name);
     case Op::call: return call(tree::FunctionId(expr.id), operands());
     case Op::nonzero: return check("nonzero");

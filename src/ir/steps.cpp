@@ -83,6 +83,14 @@ bool is_exact(const tree::Program& source, const tree::Reduction& reduction) {
          joined.size() == source.variables[reduction.state].type.fields.size();
 }
 
+bool gives_its_state(const tree::Program& source, const tree::Reduction& reduction) {
+  const auto* result = only<tree::Return>(reduction.finalize);
+  if (!result || !result->value) return false;
+  return is_variable(*result->value, reduction.state) ||
+         (is_first_field(*result->value, reduction.state) &&
+          source.variables[reduction.state].type.fields.size() == 1);
+}
+
 bool has_flat_state(const tree::Program& source, const tree::Reduction& reduction) {
   constexpr int kMostScalars = 12;
   return count_scalars(source.variables[reduction.state].type) <= kMostScalars;

@@ -12,6 +12,9 @@ bool is_sum(const tree::Reduction& reduction);
 /// as adding, whose results no order or grouping can change.
 bool is_exact(const tree::Program& source, const tree::Reduction& reduction);
 
+/// Whether `finalize` gives the whole state, or its only field, as it is.
+bool gives_its_state(const tree::Program& source, const tree::Reduction& reduction);
+
 /// Whether the state is a few scalars, so that several copies of it fit in vector registers.
 bool has_flat_state(const tree::Program& source, const tree::Reduction& reduction);
 

@@ -84,7 +84,7 @@ struct Reducer {
   int64_t (*accumulate_while_ready)(const Context*, char* states, const int64_t* slots,
                                     const char* ready, Inputs inputs, int64_t first, int64_t count);
   /// left[slots[i]] = left[slots[i]] followed by right[i].
-  void (*combine_at)(const Context*, char* left, const int64_t* slots, const char* right,
+  void (*combine_at)(const Context*, char* left, const uint16_t* slots, const char* right,
                      int64_t count);
 
   // Only for scans: accumulates one by one, and finalizes after each element (or before it, if the

@@ -61,6 +61,10 @@ inline bool any_lane(const int64_t (&flags)[kLanes]) {
 #ifdef __AVX512F__
   using Native = long long __attribute__((vector_size(64), aligned(8), may_alias));
   return __builtin_ia32_ptestmq512(*(const Native*)flags, *(const Native*)flags, 0xff);
+#elif defined(__AVX2__)
+  using Native = long long __attribute__((vector_size(32), aligned(8), may_alias));
+  const Native any = *(const Native*)flags | *(const Native*)(flags + 4);
+  return !__builtin_ia32_ptestz256(any, any);
 #else
   int64_t any = 0;
   for (const int64_t flag : flags) any |= flag;
@@ -85,6 +89,21 @@ template <class T>
       for (int l = 0; l < kLanes; ++l) rows[l] = next[l];
     }
     for (int j = 0; j < kLanes; ++j) *(LaneWords*)tile[j] = rows[j];
+    return;
+  }
+#elif defined(__AVX2__)
+  if constexpr (sizeof(T) == 8) {
+    using Four = int64_t __attribute__((vector_size(32), aligned(8), may_alias));
+    for (int l = 0; l < kLanes; l += 4) {
+      for (int j = 0; j < kLanes; j += 2) {
+        using Two = int64_t __attribute__((vector_size(16), aligned(8), may_alias));
+        const auto pair = [&](int lane) { return *(const Two*)(from + (l + lane) * share + j); };
+        const Four even = __builtin_shufflevector(pair(0), pair(2), 0, 1, 2, 3);
+        const Four odd = __builtin_shufflevector(pair(1), pair(3), 0, 1, 2, 3);
+        *(Four*)&tile[j][l] = __builtin_shufflevector(even, odd, 0, 4, 2, 6);
+        *(Four*)&tile[j + 1][l] = __builtin_shufflevector(even, odd, 1, 5, 3, 7);
+      }
+    }
     return;
   }
 #endif
@@ -124,6 +143,24 @@ struct Hopeful {
   bool failed() const { return failures != 0; }
   void require(bool holds, int64_t, int64_t, int64_t, int64_t) { failures |= !holds; }
 };
+
+/// Also gives up on rare values that are slow to handle. So it may have gone wrong where nothing
+/// fails, and suits only a block that the second run overwrites entirely.
+struct Hasty : Hopeful {};
+
+template <class To, class Checker, class From>
+inline To float_to_integer(Checker&, From x) {
+  return convert<To>(x);
+}
+
+/// Saturating takes three times the instructions. And AVX2 converts no vector to 64-bit integers,
+/// but a small whole number plus 1.5 * 2^52 has it in its low bits.
+template <class To, class From>
+inline To float_to_integer(Hasty& checker, From x) {
+  constexpr double kShift = 0x1.8p52, kLimit = sizeof(To) == 8 ? 0x1p51 : 0x1p31;
+  checker.failures |= !(abs(double(x)) < kLimit);
+  return To(word_of(__builtin_trunc(double(x)) + kShift) - uint64_t(word_of(kShift)));
+}
 
 /// Counts a call of a recursive function for as long as it lasts.
 template <class Checker>

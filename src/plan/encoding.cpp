@@ -44,7 +44,7 @@ TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below,
                span, prefers_order, is_queried, size_origins)
 TESSEL_MEMBERS(Strand, offset, parts, part)
 TESSEL_MEMBERS(Reduction, name, commutative, sees_index, input_bytes, state_bytes, result_bytes,
-               lanes_bytes, strands, exact, result, can_fail, span)
+               lanes_bytes, strands, exact, result_is_state, can_fail, result, span)
 TESSEL_MEMBERS(Product::RoundTrip, back, weights)
 TESSEL_MEMBERS(Product, matrix, transposed, round_trip, span)
 TESSEL_MEMBERS(Check::Value, at, type, format)

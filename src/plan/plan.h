@@ -52,9 +52,10 @@ struct Reduction {
   /// If there are any, a whole reduction's states combine strand by strand. A keyed one has at most
   /// one, whose parts are its keys.
   std::vector<Strand> strands;
-  bool exact = false;     // Whether states combine to the same bits in any order and grouping.
-  bool can_fail = false;  // Whether a step may record a fault.
-  Slot result;            // Of a whole reduction.
+  bool exact = false;  // Whether states combine to the same bits in any order and grouping.
+  bool result_is_state = false;  // Whether `finalize` only copies.
+  bool can_fail = false;         // Whether a step may record a fault.
+  Slot result;                   // Of a whole reduction.
   Span span;
 };
 

@@ -90,8 +90,8 @@ class HashedTable : public Table {
   /// Each collision is a mispredicted branch, which costs more than an index this much too large.
   static constexpr std::size_t kSparseness = 4;
 
-  std::size_t home_of(std::int64_t key) const {
-    return std::uint64_t(key) * 0x9e3779b97f4a7c15 >> shift_;
+  static std::size_t home_of(std::int64_t key, int shift) {
+    return std::uint64_t(key) * 0x9e3779b97f4a7c15 >> shift;
   }
 
   void make_room(std::size_t more) {
@@ -103,7 +103,7 @@ class HashedTable : public Table {
     index_.assign(std::bit_ceil(kSparseness * (count_ + more)), kEmpty);
     shift_ = std::countl_zero(index_.size() - 1);
     for (std::size_t slot = 0; slot < count_; ++slot) {
-      std::size_t at = home_of(keys_[slot]);
+      std::size_t at = home_of(keys_[slot], shift_);
       while (index_[at] != kEmpty) at = (at + 1) & (index_.size() - 1);
       index_[at] = slot;
     }
@@ -114,10 +114,11 @@ class HashedTable : public Table {
     std::uint32_t* index = index_.data();
     std::int64_t* known = keys_.data();
     const std::size_t mask = index_.size() - 1;
+    const int shift = shift_;
     std::uint32_t next = count_;
     for (std::int64_t i = 0; i < count; ++i) {
       const std::int64_t key = known[next] = keys[i];
-      std::size_t at = home_of(key);
+      std::size_t at = home_of(key, shift);
       std::uint32_t slot;
       while (known[slot = std::min(index[at], next)] != key) at = (at + 1) & mask;
       slots[i] = index[at] = slot;

@@ -138,10 +138,8 @@ void Keyed::finalize(std::span<const Piece> pieces, arrays::Array& target) {
 }
 
 void Keyed::finalize_bin(std::span<const Piece> pieces, std::int64_t keys, char* results) {
-  Piece all;
-  if (!pieces.empty())
-    all = operation_.plan->exact ? merger_->merge_into_all(operation_, pieces, keys)
-                                 : merger_->merge(operation_, pieces);
+  if (operation_.plan->exact) return finalize_exact_bin(pieces, keys, results);
+  const Piece all = pieces.empty() ? Piece() : merger_->merge(operation_, pieces);
   const std::int64_t count = all.label.count;
   const std::size_t bytes = operation_.plan->result_bytes;
   if (count < keys) {
@@ -156,6 +154,16 @@ void Keyed::finalize_bin(std::span<const Piece> pieces, std::int64_t keys, char*
   scratch_.resize(std::max(scratch_.size(), count * bytes));
   operation_.finalize(all.states, scratch_.data(), count);
   scatter(results, scratch_.data(), all.offsets, count, bytes);
+}
+
+/// Order and grouping do not matter, so the pieces go straight into a state for every key.
+void Keyed::finalize_exact_bin(std::span<const Piece> pieces, std::int64_t keys, char* results) {
+  const bool in_place = operation_.plan->result_is_state;
+  if (!in_place) scratch_.resize(std::max(scratch_.size(), keys * operation_.state_bytes()));
+  char* const states = in_place ? results : scratch_.data();
+  operation_.identity(states, keys);
+  for (const Piece& piece : pieces) combine_into(operation_, states, 0, piece);
+  if (!in_place) operation_.finalize(states, results, keys);
 }
 
 }  // namespace tessel::reductions

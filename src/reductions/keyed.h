@@ -57,6 +57,7 @@ class Keyed {
   /// Finalizes into this worker's tiles. Takes all of this reduction's pieces, sorted.
   void finalize(std::span<const Piece> pieces, arrays::Array& target);
   void finalize_bin(std::span<const Piece> pieces, std::int64_t keys, char* results);
+  void finalize_exact_bin(std::span<const Piece> pieces, std::int64_t keys, char* results);
 
   collectives::Team* team_;
   Operation operation_;

@@ -10,6 +10,16 @@
 
 namespace tessel::reductions {
 
+void combine_into(const Operation& operation, char* states, std::int32_t first,
+                  const Piece& piece) {
+  const std::ptrdiff_t bytes = operation.state_bytes();
+  if (piece.is_dense())
+    return operation.combine(states + (piece.label.first - first) * bytes, piece.states,
+                             piece.label.count);
+  operation.reducer->combine_at(operation.context, states - first * bytes, piece.offsets,
+                                piece.states, piece.label.count);
+}
+
 /// A piece that grows as later ones are appended.
 class Merger::Accumulator {
  public:
@@ -24,35 +34,15 @@ class Merger::Accumulator {
     index_offsets();
   }
 
-  void load_identities(const Operation& operation, std::int32_t keys) {
-    label_ = {.first = 0, .count = keys};
-    make_room(operation, keys);
-    operation.identity(states_.data(), keys);
-  }
-
   void append(const Operation& operation, const Piece& piece) {
     if (label_.first >= 0) {
-      if (spans(piece)) return append_within(operation, piece);
+      if (spans(piece)) return combine_into(operation, states_.data(), label_.first, piece);
       std::iota(offsets_.data(), offsets_.data() + label_.count, std::exchange(label_.first, -1));
       index_offsets();
     }
     make_room(operation, std::min<std::int64_t>(Bins::kKeys, label_.count + piece.label.count));
     for (std::int32_t done = 0; done < piece.label.count; done += kBatch)
       append_listed(operation, piece, done, std::min(kBatch, piece.label.count - done));
-  }
-
-  /// This must be dense, and have all the keys of `piece`.
-  void append_within(const Operation& operation, const Piece& piece) {
-    const std::size_t bytes = operation.state_bytes();
-    if (piece.is_dense())
-      return operation.combine(states_.data() + (piece.label.first - label_.first) * bytes,
-                               piece.states, piece.label.count);
-    for (std::int32_t done = 0; done < piece.label.count; done += kBatch) {
-      const std::int32_t count = std::min(kBatch, piece.label.count - done);
-      for (std::int32_t i = 0; i < count; ++i) slots_[i] = piece.offsets[done + i] - label_.first;
-      operation.reducer->combine_at(operation.context, states_.data(), slots_,
-                                    piece.states + done * bytes, count);
-    }
   }
 
  private:
@@ -117,7 +107,7 @@ class Merger::Accumulator {
   std::vector<char> states_, rights_;
   /// Where each offset is in `offsets_`. It is never cleared, so an entry counts only if it agrees.
   std::vector<std::uint16_t> places_;
-  std::int64_t slots_[kBatch];
+  std::uint16_t slots_[kBatch];
 };
 
 Merger::Merger() = default;
@@ -131,13 +121,6 @@ Piece Merger::merge(const Operation& operation, std::span<const Piece> pieces) {
   } else {
     fill(operation, pieces, 0);
   }
-  return at(0).piece();
-}
-
-Piece Merger::merge_into_all(const Operation& operation, std::span<const Piece> pieces,
-                             std::int32_t keys) {
-  at(0).load_identities(operation, keys);
-  for (const Piece& piece : pieces) at(0).append_within(operation, piece);
   return at(0).piece();
 }
 

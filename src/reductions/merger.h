@@ -9,6 +9,10 @@
 
 namespace tessel::reductions {
 
+/// Appends a piece to `states`, which are those of consecutive offsets from `first` on, and include
+/// all of its own.
+void combine_into(const Operation& operation, char* states, std::int32_t first, const Piece& piece);
+
 /// Combines pieces of one bin along the fixed tree, in time that follows their lengths, not the
 /// bin's.
 class Merger {
@@ -19,9 +23,6 @@ class Merger {
   /// `pieces` are all that some node of the tree has, in ascending order of source. The result
   /// lasts until the next call, unless there was only one.
   Piece merge(const Operation& operation, std::span<const Piece> pieces);
-  /// For an exact reduction, which may take them in any order: gives all of a bin's `keys` a state.
-  Piece merge_into_all(const Operation& operation, std::span<const Piece> pieces,
-                       std::int32_t keys);
 
  private:
   class Accumulator;

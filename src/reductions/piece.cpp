@@ -6,7 +6,7 @@
 namespace tessel::reductions {
 namespace {
 
-constexpr std::size_t kBlockBytes = 64 << 10;
+constexpr std::size_t kBlockBytes = 256 << 10;
 
 std::size_t in_words(std::size_t bytes) { return (bytes + 7) / 8 * 8; }
 

@@ -65,7 +65,8 @@ inline reductions::Operation digest_operation() {
             return i;
           },
       .combine_at =
-          [](const Context*, char* left, const int64_t* slots, const char* right, int64_t count) {
+          [](const Context*, char* left, const std::uint16_t* slots, const char* right,
+             int64_t count) {
             for (int64_t i = 0; i < count; ++i) at(left, slots[i]).append(at(right, i));
           },
       .scan =

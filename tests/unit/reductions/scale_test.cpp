@@ -53,14 +53,16 @@ const kernel::Reducer kCount{
           return i;
         },
     .combine_at =
-        [](const Context*, char* left, const int64_t* slots, const char* right, int64_t count) {
+        [](const Context*, char* left, const std::uint16_t* slots, const char* right,
+           int64_t count) {
           for (int64_t i = 0; i < count; ++i) counts(left)[slots[i]] += counts(right)[i];
         }};
 
 /// Every worker counts the keys 0 <= key < touched. Returns the bytes that this one received.
 int64_t count_keys(Team& team, int64_t touched) {
   const int64_t before = team.endpoint().counters().received_bytes;
-  const plan::Reduction plan{.state_bytes = 8, .result_bytes = 8, .exact = touched == 1};
+  const plan::Reduction plan{
+      .state_bytes = 8, .result_bytes = 8, .exact = touched == 1, .result_is_state = true};
   const Context context{};
   const auto layout = std::make_shared<arrays::Layout>(
       arrays::Layout::balanced(arrays::Region::of({kBuckets}), team.tiles()));
