@@ -5,7 +5,7 @@
 namespace tessel::arrays {
 namespace {
 
-constexpr std::ptrdiff_t kUnusedEntries = 32;
+constexpr std::ptrdiff_t kUnusedLayouts = 32;
 
 /// A smaller region's fullest tile can exceed the mean by the inverse of this.
 constexpr double kLeastLikeness = 0.7;
@@ -32,83 +32,75 @@ double likeness(const Region& a, const Region& b) {
   return std::min(of_a, of_b);
 }
 
-bool is_unused(const Registry::Entry& entry) { return !entry.kept && entry.users == 0; }
+/// All that lies beyond the model's region falls to its outer tiles.
+bool stays_balanced(const Layout& model, const Region& region) {
+  constexpr double kMostGrowth = 1.5, kFewElements = 512;
+  return fullest_tile(model.carried_to(region)) <= kMostGrowth * fullest_tile(model) + kFewElements;
+}
+
+bool can_be_model(const Registry::Entry& entry) {
+  return entry.model < 0 && !(entry.offered && entry.offered->is_replicated());
+}
 
 }  // namespace
 
-SharedLayout Registry::find(const Region& region) const {
-  for (const Entry& entry : entries_)
-    if (entry.layout->region() == region) return entry.layout;
-  return nullptr;
+bool Registry::is_settled(const Region& region) const {
+  int of_its_rank = 0;
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.region.rank == region.rank &&
+           (++of_its_rank == kMostEntries || entry.region == region);
+  });
 }
 
-SharedLayout Registry::layout_of(const Region& region, bool prefer_order) {
-  if (SharedLayout known = find(region)) return known;
-  if (std::optional<Layout> derived = derive(region))
-    return add({.layout = std::make_shared<Layout>(std::move(*derived)), .derived = true});
-  const auto make = prefer_order ? Layout::in_order : Layout::balanced;
-  return add({.layout = std::make_shared<Layout>(make(region, tiles_))});
+void Registry::settle(const Region& region, bool prefer_order) {
+  if (!is_settled(region) && checked_size(region)) entries_.push_back(decide(region, prefer_order));
+}
+
+SharedLayout Registry::layout_of(const Region& region) {
+  settle(region);
+  return find(region);
 }
 
 SharedLayout Registry::offer(Layout layout) {
   TESSEL_CHECK(layout.tiles() == tiles_, "a layout has the wrong number of tiles");
-  for (Entry& entry : entries_) {
-    if (entry.layout->region() != layout.region()) continue;
-    if (!entry.kept) entry.kept = true, ++version_;
-    return entry.layout;
+  const Region region = layout.region();
+  if (!is_settled(region))
+    entries_.push_back({.region = region, .offered = std::make_shared<Layout>(std::move(layout))});
+  return find(region);
+}
+
+SharedLayout Registry::find(const Region& region) {
+  if (const auto made = std::ranges::find(made_, region, &Layout::region); made != made_.end())
+    return *made;
+  if (!is_settled(region)) return nullptr;
+  const auto entry = std::ranges::find(entries_, region, &Entry::region);
+  SharedLayout layout = make(entry == entries_.end() ? decide(region, false) : *entry);
+
+  const auto is_unused = [](const SharedLayout& made) { return made.use_count() == 1; };
+  while (std::ranges::count_if(made_, is_unused) >= kUnusedLayouts)
+    made_.erase(std::ranges::find_if(made_, is_unused));
+  return made_.emplace_back(std::move(layout));
+}
+
+Registry::Entry Registry::decide(const Region& region, bool prefer_order) {
+  int nearest = -1;
+  double greatest = kLeastLikeness;
+  for (int i = 0; i < std::ssize(entries_); ++i) {
+    if (entries_[i].region.rank != region.rank || !can_be_model(entries_[i])) continue;
+    if (const double like = likeness(entries_[i].region, region); like > greatest)
+      nearest = i, greatest = like;
   }
-  return add(
-      {.layout = std::make_shared<Layout>(std::move(layout)), .is_model = true, .kept = true});
+  if (nearest >= 0 && stays_balanced(*find(entries_[nearest].region), region))
+    return {.region = region, .model = nearest};
+  return {.region = region, .in_order = prefer_order};
 }
 
-void Registry::hold(const Layout& layout) {
-  for (Entry& entry : entries_) {
-    if (entry.layout.get() != &layout) continue;
-    ++entry.users;
-    // Regions that are only swept are no models, since the compiler reorders sweeps freely.
-    if (!entry.derived && !entry.is_model) entry.is_model = true, ++version_;
-  }
-}
-
-void Registry::release(const Layout& layout) {
-  for (Entry& entry : entries_) entry.users -= entry.layout.get() == &layout;
-}
-
-void Registry::restore(Entry entry) {
-  entries_.push_back(std::move(entry));
-  ++version_;
-}
-
-SharedLayout Registry::add(Entry entry) {
-  while (std::ranges::count_if(entries_, is_unused) >= kUnusedEntries) {
-    entries_.erase(std::ranges::find_if(entries_, is_unused));
-    ++forgotten_;
-  }
-  restore(std::move(entry));
-  return entries_.back().layout;
-}
-
-std::optional<Layout> Registry::derive(const Region& region) const {
-  constexpr double kMostGrowth = 1.5, kFewElements = 512;
-  const Layout* const model = nearest(region);
-  if (!model) return std::nullopt;
-  // All that lies beyond the model's region falls to its outer tiles.
-  Layout derived = model->carried_to(region);
-  if (fullest_tile(derived) > kMostGrowth * fullest_tile(*model) + kFewElements)
-    return std::nullopt;
-  return derived;
-}
-
-const Layout* Registry::nearest(const Region& region) const {
-  const Layout* best = nullptr;
-  double best_likeness = kLeastLikeness;
-  for (const Entry& entry : entries_) {
-    const Layout& layout = *entry.layout;
-    if (!entry.is_model || layout.is_replicated() || layout.region().rank != region.rank) continue;
-    if (const double like = likeness(layout.region(), region); like > best_likeness)
-      best = &layout, best_likeness = like;
-  }
-  return best;
+SharedLayout Registry::make(const Entry& entry) {
+  if (entry.offered) return entry.offered;
+  return std::make_shared<Layout>(entry.model >= 0
+                                      ? find(entries_[entry.model].region)->carried_to(entry.region)
+                                  : entry.in_order ? Layout::in_order(entry.region, tiles_)
+                                                   : Layout::balanced(entry.region, tiles_));
 }
 
 }  // namespace tessel::arrays

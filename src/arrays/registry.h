@@ -1,57 +1,53 @@
 #pragma once
 
-#include <cstdint>
 #include <vector>
 
 #include "arrays/layout.h"
 
 namespace tessel::arrays {
 
-/// Gives equal regions one layout, and a region that mostly overlaps an array's a matching one.
+/// Gives equal regions one layout, and a region that mostly overlaps an earlier one a matching one.
 ///
-/// Its answers decide bits, so every worker must make the same calls that add an entry, in the same
-/// order, and its entries are part of a snapshot. Finding an entry changes nothing.
+/// A region's layout is settled once and for good, from the regions settled before it. That decides
+/// bits, so every worker must settle the same regions in the same order, whatever was fused, and
+/// the entries are part of a snapshot.
 class Registry {
  public:
+  /// How to make a region's layout. Only an offered one costs memory in proportion to T.
   struct Entry {
-    SharedLayout layout;
-    bool derived = false;   // Carried over from another entry.
-    bool is_model = false;  // Others may be carried over from it.
-    bool kept = false;      // Never forgotten.
-    int users = 0;          // Arrays that have this layout.
+    Region region;
+    bool in_order = false;
+    int model = -1;  // The entry whose cuts it borrows, if any.
+    SharedLayout offered;
   };
+
+  /// Once a rank has so many entries, they settle the layouts of all its other regions too.
+  static constexpr int kMostEntries = 256;
 
   explicit Registry(int tiles) : tiles_(tiles) {}
 
   int tiles() const { return tiles_; }
-  /// Null if the region has no layout yet.
-  SharedLayout find(const Region& region) const;
-  /// Makes one if there is none.
-  SharedLayout layout_of(const Region& region, bool prefer_order = false);
-  /// Gives its region this layout, unless it has one. Returns the region's layout, now kept for
-  /// good.
+
+  /// These three change nothing if the region's layout is settled already.
+  void settle(const Region& region, bool prefer_order = false);
+  SharedLayout layout_of(const Region& region);
   SharedLayout offer(Layout layout);
 
-  /// A layout is remembered for as long as it is held. The oldest of the others are forgotten.
-  void hold(const Layout& layout);
-  void release(const Layout& layout);
-  /// Changes whenever an answer given earlier may have ceased to be true.
-  std::uint64_t forgotten() const { return forgotten_; }
+  /// Null if the region's layout is not settled.
+  SharedLayout find(const Region& region);
 
-  /// Oldest first. `version` changes with them.
+  /// Oldest first. The list only grows.
   const std::vector<Entry>& entries() const { return entries_; }
-  std::uint64_t version() const { return version_; }
-  /// Adds an entry of a snapshot, with no users.
-  void restore(Entry entry);
+  void restore(std::vector<Entry> entries) { entries_ = std::move(entries); }
 
  private:
-  SharedLayout add(Entry entry);
-  std::optional<Layout> derive(const Region& region) const;
-  const Layout* nearest(const Region& region) const;
+  bool is_settled(const Region& region) const;
+  Entry decide(const Region& region, bool prefer_order);
+  SharedLayout make(const Entry& entry);
 
   int tiles_;
   std::vector<Entry> entries_;
-  std::uint64_t forgotten_ = 0, version_ = 1;
+  std::vector<SharedLayout> made_;  // All that are in use, so that one region has one pointer.
 };
 
 }  // namespace tessel::arrays

@@ -131,6 +131,11 @@ class PlanWriter {
     add(step);
   }
 
+  void write(const Settle& settle) {
+    add(plan::Settle{writer_.slot(settle.region.variable), settle.region.rank(),
+                     settle.prefer_order});
+  }
+
   void write(const Sweep& sweep) {
     auto& spans = plan_.steps[add(write_sweep(writer_, sweep))].spans;
     spans.clear();

@@ -72,6 +72,8 @@ void Effects::merge(const Effects& other) {
   merge_into(arrays, other.arrays);
   merge_into(states, other.states);
   merge_into(vectors, other.vectors);
+  merge_into(layouts, other.layouts);
+  settles |= other.settles;
   can_fail |= other.can_fail;
   reads_files |= other.reads_files;
   visible |= other.visible;
@@ -83,7 +85,22 @@ bool conflict(const Effects& earlier, const Effects& later) {
   return earlier.barrier || later.barrier || (earlier.visible && observed(later)) ||
          (later.visible && observed(earlier)) || overlap(earlier.variables, later.variables) ||
          overlap(earlier.arrays, later.arrays) || overlap(earlier.states, later.states) ||
-         overlap(earlier.vectors, later.vectors);
+         overlap(earlier.vectors, later.vectors) || overlap(earlier.layouts, later.layouts) ||
+         (earlier.settles && later.settles);
+}
+
+std::vector<Region> regions_laid_out(const Program& program, const Statement& statement,
+                                     const Touched<ArrayId>& arrays) {
+  if (statement.as<Declare>() || statement.as<Release>() || statement.as<Alias>() ||
+      statement.as<Call>() || statement.as<Return>() || statement.as<Clear>() ||
+      statement.as<AskSparse>() || statement.as<MarkSparse>())
+    return {};
+  std::vector<Region> regions;
+  for (const std::set<ArrayId>* touched : {&arrays.written, &arrays.read})
+    for (ArrayId array : *touched) regions.push_back(program.arrays[array].region);
+  if (const auto* sweep = statement.as<Sweep>(); sweep && !sweep->anchor)
+    regions.push_back(sweep->region);
+  return regions;
 }
 
 bool always_readable(const Program& program, const Expr& element, const Region& region) {
@@ -241,6 +258,10 @@ Effects EffectAnalysis::of(const Statement& statement) {
   Effects effects;
   auto reads = [&](auto... arrays) { (effects.arrays.read.insert(arrays), ...); };
   auto writes = [&](auto... arrays) { (effects.arrays.written.insert(arrays), ...); };
+  auto settles = [&](const Region& region) {
+    effects.layouts.written.insert(region.axes);
+    effects.settles = true;
+  };
   auto text = [&](const tree::Text& pieces) {
     for (const tree::TextPiece& piece : pieces)
       if (piece.value) add(effects, *piece.value);
@@ -268,6 +289,8 @@ Effects EffectAnalysis::of(const Statement& statement) {
       [&](const Release& s) { writes(s.array); },
       [&](const Alias& s) { reads(s.from), writes(s.to); },
       [&](const Swap& s) { reads(s.first, s.second), writes(s.first, s.second); },
+      [&](const Settle& s) { effects.variables.read = {s.region.variable}, settles(s.region); },
+      [&](const Prepare& s) { reads(s.matrix), effects.settles = true; },
       [&](const Sweep& s) {
         for (const Task* task : tasks_of(s)) effects.merge(of(*task, s.region));
         if (s.anchor) add(effects, *s.anchor);
@@ -294,7 +317,7 @@ Effects EffectAnalysis::of(const Statement& statement) {
       [&](const TestPattern& s) { pattern(s), effects.variables.written.insert(s.result); },
       [&](const ListPattern& s) {
         pattern(s), effects.variables.written.insert(s.entries);
-        for (ArrayId array : s.indices) writes(array);
+        for (ArrayId array : s.indices) writes(array), settles(program_.arrays[array].region);
         if (s.values) writes(*s.values);
       },
       [&](const AskSparse& s) { reads(s.array), effects.variables.written.insert(s.result); },
@@ -313,9 +336,14 @@ Effects EffectAnalysis::of(const Statement& statement) {
         text(s.file.path), effects.reads_files = true;
         effects.variables.written.insert(s.result);
       },
-      [&](const Read& s) { text(s.file.path), writes(s.array), effects.reads_files = true; },
+      [&](const Read& s) {
+        text(s.file.path), writes(s.array), effects.reads_files = true;
+        effects.settles = program_.arrays[s.array].info.is_operator;
+      },
       [&](const Write& s) { text(s.file.path), reads(s.array), effects.visible = true; });
 
+  for (const Region& region : regions_laid_out(program_, statement, effects.arrays))
+    effects.layouts.read.insert(region.axes);
   for (const Block* block : blocks_of(statement))
     for (const Statement& inner : *block) effects.merge(of(inner));
   effects.barrier = is_barrier(statement);

@@ -20,6 +20,8 @@ struct Effects {
   Touched<ArrayId> arrays;
   Touched<ReductionId> states;  // Of reductions under way.
   Touched<ProductId> vectors;   // Fed to products.
+  Touched<Axes> layouts;        // Written by what settles them.
+  bool settles = false;         // May settle a layout, which depends on those settled before.
   bool can_fail = false;
   bool reads_files = false;
   bool visible = false;  // Prints, writes a file or ends the program.
@@ -59,6 +61,10 @@ class EffectAnalysis {
   std::map<tree::FunctionId, Effects> functions_;
   std::map<tree::ReductionId, Effects> reductions_;
 };
+
+/// The regions whose layouts a statement needs, given the arrays that it touches.
+std::vector<Region> regions_laid_out(const Program& program, const Statement& statement,
+                                     const Touched<ArrayId>& arrays);
 
 /// Whether a pure function can come to call itself. If so it can fail, by going too deep.
 bool is_recursive(const tree::Program& source, tree::FunctionId function);

@@ -30,7 +30,7 @@ using ProcedureId = Id<struct ProcedureTag>;
 struct Axis {
   std::uint32_t number = 0;
   bool unit_stride = false;
-  bool operator==(const Axis&) const = default;
+  auto operator<=>(const Axis&) const = default;
 };
 using Axes = std::vector<Axis>;
 
@@ -136,6 +136,11 @@ struct Declare {
   bool overwritten = false;
 };
 
+struct Settle {
+  Region region;
+  bool prefer_order = false;
+};
+
 // The values in texts are variables.
 using tree::Fail;
 using tree::Print;
@@ -183,6 +188,7 @@ using plan::Deliver;
 using plan::Gather;
 using plan::Iteration;
 using plan::Multiply;
+using plan::Prepare;
 using plan::Release;
 using plan::Return;
 using plan::Round;
@@ -193,8 +199,9 @@ using plan::Swap;
 
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
-               Swap, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter, Multiply, Print, Fail,
-               Measure, Read, Write, TestPattern, ListPattern, Clear, AskSparse, MarkSparse>
+               Swap, Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter,
+               Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear,
+               AskSparse, MarkSparse>
       node;
   Span span;
   std::string remark;  // Why a pass left it so, for `tessel explain`.

@@ -1,16 +1,39 @@
 #include <algorithm>
 
 #include "ir/affine.h"
+#include "ir/effects.h"
 #include "ir/expressions.h"
 #include "ir/traverse.h"
 #include "passes/passes.h"
 
 namespace tessel::passes {
+namespace {
 
 using namespace ir;
 
-void choose_layouts(Program& program) {
-  std::vector<Axes> keyed, shifted;
+/// Each goes as early as the statements that it needs allow.
+void read_operators_first(const Program& program, Block& block) {
+  EffectAnalysis analysis(program);
+  std::vector<Effects> effects;
+  for (const Statement& statement : block) effects.push_back(analysis.of(statement));
+  std::vector<bool> is_early(block.size());
+  for (std::size_t i = block.size(); i-- > 0;) {
+    const auto* read = block[i].as<Read>();
+    if (read && program.arrays[read->array].info.is_operator) is_early[i] = true;
+    for (std::size_t j = 0; is_early[i] && j < i; ++j)
+      is_early[j] = is_early[j] || conflict(effects[j], effects[i]);
+  }
+  Block sorted;
+  for (bool early : {true, false})
+    for (std::size_t i = 0; i < block.size(); ++i)
+      if (is_early[i] == early) sorted.push_back(std::move(block[i]));
+  block = std::move(sorted);
+}
+
+/// Regions of keys, unless a stencil runs over them. Cut in row-major order, a key finds its owner
+/// without being taken apart, and a histogram's busy middle is shared out.
+std::set<Axes> regions_best_in_order(const Program& program) {
+  std::set<Axes> keyed, shifted;
   auto axes_of = [&](ArrayId array) { return program.arrays[array].region.axes; };
   for_each_statement(program, [&](const Statement& statement) {
     const auto* sweep = statement.as<Sweep>();
@@ -19,16 +42,83 @@ void choose_layouts(Program& program) {
     for (const Task& task : sweep->tasks) {
       const auto* group = std::get_if<Group>(&task.work);
       if (group && std::holds_alternative<Expr>(group->key))
-        keyed.push_back(axes_of(program.reductions[group->reduction].target));
+        keyed.insert(axes_of(program.reductions[group->reduction].target));
       for (const Expr* read : elements_read(task))
         if (const auto shift = shift_of(program, *read, rank);
             shift && std::ranges::count(*shift, 0) < rank)
-          shifted.push_back(axes_of(array_of(*read)));
+          shifted.insert(axes_of(array_of(*read)));
     }
   });
-  for (Array& array : program.arrays)
-    array.info.prefers_order = std::ranges::count(keyed, array.region.axes) > 0 &&
-                               std::ranges::count(shifted, array.region.axes) == 0;
+  std::erase_if(keyed, [&](const Axes& axes) { return shifted.contains(axes); });
+  return keyed;
+}
+
+class Settler {
+ public:
+  /// What has been done on every path to some statement.
+  struct Done {
+    std::set<Axes> regions;
+    std::set<ArrayId> operators;
+  };
+
+  explicit Settler(const Program& program)
+      : program_(program), effects_(program), in_order_(regions_best_in_order(program)) {}
+
+  void settle(Block& block, Done done) {
+    Block settled;
+    for (Statement& statement : block) {
+      for (Block* inner : blocks_of(statement)) settle(*inner, done);
+      if (statement.as<Repeat>()) hoist(statement, settled);
+      if (blocks_of(statement).empty()) precede(statement, done, settled);
+      settled.push_back(std::move(statement));
+    }
+    block = std::move(settled);
+  }
+
+ private:
+  void precede(const Statement& statement, Done& done, Block& block) {
+    if (const auto matrix = operator_fed(statement);
+        matrix && done.operators.insert(*matrix).second)
+      block.push_back({Prepare{*matrix}, statement.span});
+    const Effects effects = effects_.of(statement);
+    done.regions.insert(effects.layouts.written.begin(), effects.layouts.written.end());
+    for (const Region& region : regions_laid_out(program_, statement, effects.arrays))
+      if (done.regions.insert(region.axes).second)
+        block.push_back({Settle{region, in_order_.contains(region.axes)}, statement.span});
+  }
+
+  /// Takes out of a loop the first of its Settles, as far as they are the same on every trip.
+  void hoist(Statement& loop, Block& block) {
+    const std::set<VariableId> changing = effects_.of(loop).variables.written;
+    Block& body = loop.as<Repeat>()->body;
+    for (auto next = body.begin(); next != body.end();) {
+      const auto* settle = next->as<Settle>();
+      if (settle && !changing.contains(settle->region.variable)) {
+        block.push_back(std::move(*next));
+        next = body.erase(next);
+      } else if (effects_.of(*next++).settles) {
+        return;
+      }
+    }
+  }
+
+  std::optional<ArrayId> operator_fed(const Statement& statement) const {
+    const auto* sweep = statement.as<Sweep>();
+    const auto* feed = sweep ? std::get_if<Feed>(&sweep->tasks[0].work) : nullptr;
+    return feed ? std::optional(program_.products[feed->product].info.matrix) : std::nullopt;
+  }
+
+  const Program& program_;
+  EffectAnalysis effects_;
+  std::set<Axes> in_order_;
+};
+
+}  // namespace
+
+void choose_layouts(Program& program) {
+  for_each_block(program, [&](Block& block) { read_operators_first(program, block); });
+  Settler settler(program);
+  for (Procedure& procedure : program.procedures) settler.settle(procedure.body, {});
 }
 
 }  // namespace tessel::passes

@@ -20,8 +20,6 @@ void optimise(ir::Program& program, bool fuse) {
     run(find_round_trips, "find_round_trips");
     run(schedule, "schedule");
     run(drop_dead_stores, "drop_dead_stores");
-  } else {
-    run(schedule_without_fusing, "schedule_without_fusing");
   }
   run(size_ghosts, "size_ghosts");
   if (fuse) run(start_halos_early, "start_halos_early");

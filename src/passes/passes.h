@@ -9,8 +9,8 @@ namespace tessel::passes {
 /// cannot do without.
 void optimise(ir::Program& program, bool fuse);
 
-/// Asks for regions of keys to be cut in row-major order, unless a stencil runs over them. A key
-/// then finds its owner without being taken apart, and a histogram's busy middle is shared out.
+/// Reads operators first, so that they can choose the layouts of their sides, and settles every
+/// other layout just before its first use. It runs before any pass that moves or removes a use.
 void choose_layouts(ir::Program& program);
 
 /// Computes an array's elements where they are used, if it is used once, or if recomputing it
@@ -36,9 +36,6 @@ void find_round_trips(ir::Program& program);
 /// A round is about ten hops at 1,000 processes however few bytes it carries, and a sweep is a trip
 /// to memory however little it computes. Leaves a remark on each round that says why it is there.
 void schedule(ir::Program& program);
-
-/// Only what `schedule` does that decides layouts, and so bits: it reads operators first.
-void schedule_without_fusing(ir::Program& program);
 
 /// Gives each array the ghosts that its shifts need.
 void size_ghosts(ir::Program& program);

@@ -42,7 +42,7 @@ class Rotation {
   /// Returns the statement that must precede the loop.
   std::optional<Statement> rotate(Block& body, const Liveness& liveness) {
     const auto head = std::ranges::find_if(body, [](const Statement& s) {
-      return !s.as<Scalar>() && !only_exits(s) && !s.as<Declare>();
+      return !s.as<Scalar>() && !only_exits(s) && !s.as<Declare>() && !s.as<Prepare>();
     });
     if (head == body.end() || !head->as<Sweep>() || head->remark == kRotated) return std::nullopt;
     auto tail = body.end();

@@ -16,8 +16,7 @@ using namespace ir;
 
 class Scheduler {
  public:
-  Scheduler(const Program& program, Block block, bool fuse)
-      : program_(program), effects_(program), fuse_(fuse) {
+  Scheduler(const Program& program, Block block) : program_(program), effects_(program) {
     for (Statement& statement : block)
       nodes_.push_back({effects_.of(statement), std::move(statement)});
     for (std::size_t i = 0; i < nodes_.size(); ++i)
@@ -35,9 +34,7 @@ class Scheduler {
   Block run() && {
     while (const auto next = choose()) {
       const Statement& statement = nodes_[*next].statement;
-      if (!fuse_)
-        emit(*next);
-      else if (statement.as<Sweep>())
+      if (statement.as<Sweep>())
         emit_sweep(*next);
       else if (statement.as<Round>())
         emit_together<Round>(*next);
@@ -65,7 +62,8 @@ class Scheduler {
   /// two sweeps does not keep them apart.
   static bool is_light(const Node& node) {
     return node.statement.as<Scalar>() || node.statement.as<AskSparse>() ||
-           node.statement.as<Declare>();
+           node.statement.as<Declare>() || node.statement.as<Settle>() ||
+           node.statement.as<Prepare>();
   }
 
   /// The statements that wait only for light ones, or if they are sweeps, for the open sweep.
@@ -90,15 +88,10 @@ class Scheduler {
     auto lateness = [&](std::size_t i) {
       const Statement& statement = nodes_[i].statement;
       if (statement.as<Multiply>()) return 0;  // Its messages travel while the rest runs.
-      // An operator chooses the layouts of its two sides, unless some array already has.
-      if (const auto* read = statement.as<Read>())
-        if (program_.arrays[read->array].info.is_operator) return 1;
-      if (statement.as<Measure>()) return 1;
-      if (!fuse_) return 2;
-      if (statement.as<Deliver>()) return 3;
-      if (statement.as<Round>()) return 4;
+      if (statement.as<Deliver>()) return 2;
+      if (statement.as<Round>()) return 3;
       // No round waits for this sweep yet, so it may still join a later one.
-      return statement.as<Sweep>() && nodes_[i].rounds_left < longest ? 5 : 2;
+      return statement.as<Sweep>() && nodes_[i].rounds_left < longest ? 4 : 1;
     };
     const auto candidates = ready();
     if (candidates.empty()) return std::nullopt;
@@ -176,7 +169,6 @@ class Scheduler {
 
   const Program& program_;
   EffectAnalysis effects_;
-  bool fuse_;
   std::vector<Node> nodes_;
   Block scheduled_;
 };
@@ -185,11 +177,7 @@ class Scheduler {
 
 void schedule(Program& program) {
   // The block stays in place meanwhile, because a call's effects are those of its procedure.
-  for_each_block(program, [&](Block& block) { block = Scheduler(program, block, true).run(); });
-}
-
-void schedule_without_fusing(Program& program) {
-  for_each_block(program, [&](Block& block) { block = Scheduler(program, block, false).run(); });
+  for_each_block(program, [&](Block& block) { block = Scheduler(program, block).run(); });
 }
 
 }  // namespace tessel::passes

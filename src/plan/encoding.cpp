@@ -41,7 +41,7 @@ TESSEL_MEMBERS(Lead, kernel, operands, below, above, ahead, written)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, ordered, operands, columns, in_lanes, lead, stages,
                can_fail)
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
-               span, prefers_order, is_queried, size_origins)
+               span, is_queried, size_origins)
 TESSEL_MEMBERS(Strand, offset, parts, part)
 TESSEL_MEMBERS(Reduction, name, commutative, sees_index, input_bytes, state_bytes, result_bytes,
                lanes_bytes, strands, exact, result_is_state, can_fail, result, span)
@@ -61,6 +61,8 @@ TESSEL_MEMBERS(Declare, array, region, border, border_value, overwritten)
 TESSEL_MEMBERS(Release, array)
 TESSEL_MEMBERS(Alias, from, to)
 TESSEL_MEMBERS(Swap, first, second)
+TESSEL_MEMBERS(Settle, region, rank, prefer_order)
+TESSEL_MEMBERS(Prepare, matrix)
 TESSEL_MEMBERS(StartHalo, array)
 TESSEL_MEMBERS(Round, reductions)
 TESSEL_MEMBERS(Deliver, reductions)

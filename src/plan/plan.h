@@ -26,8 +26,6 @@ struct Array {
   std::vector<std::int64_t> below, above;
   bool corners = false;  // Whether some shift moves along two dimensions at once.
   Span span;
-  /// If its region has no layout yet, one whose tiles follow row-major order will serve best.
-  bool prefers_order = false;
   bool is_queried = false;                // Some step wants to know whether it is sparse.
   std::vector<std::string> size_origins;  // As in files::Declared.
 };
@@ -157,6 +155,18 @@ struct Swap {
   ArrayId first, second;
 };
 
+/// Settles a region's layout, unless it is settled. With the steps that make operators, these come
+/// in the order of the source, so no pass changes a layout.
+struct Settle {
+  Slot region;
+  int rank = 0;
+  bool prefer_order = false;  // Tiles that follow row-major order would serve best.
+};
+/// Makes the operator for products with an array, which chooses its sides' layouts if it still can.
+struct Prepare {
+  ArrayId matrix;
+};
+
 /// Starts to refresh an array's ghosts, if they are stale. Only a hint: a sweep refreshes, or waits
 /// for, whatever it needs.
 struct StartHalo {
@@ -225,8 +235,9 @@ struct Write {
 
 struct Step {
   std::variant<Scalars, Jump, JumpUnless, Call, Return, Iteration, Declare, Release, Alias, Swap,
-               Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter, Multiply, Print, Fail,
-               Measure, Read, Write, TestPattern, ListPattern, Clear, AskSparse, MarkSparse>
+               Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter, Multiply,
+               Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear, AskSparse,
+               MarkSparse>
       action;
   std::vector<Span> spans;  // The statements whose work it does.
 };

@@ -34,7 +34,6 @@ Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* c
 
   arrays::Registry& registry = worker.instances.registry();
   layout_ = sweep.anchor ? arrays.back()->layout : registry.layout_of(region_);
-  layouts_forgotten_ = registry.forgotten();
   if (sweep.ordered && !layout_->is_ordered())
     layout_ = std::make_shared<arrays::Layout>(arrays::Layout::in_order(region_, registry.tiles()));
 
@@ -52,7 +51,7 @@ bool Binding::suits(std::span<Instance* const> arrays) const {
         arrays[i]->format.border != shape.border)
       return false;
   }
-  return sweep_.anchor || layouts_forgotten_ == worker_.instances.registry().forgotten();
+  return true;
 }
 
 void Binding::update(std::span<Instance* const> arrays, std::span<const std::int64_t> values) {

@@ -65,7 +65,6 @@ class Binding {
   arrays::Region region_;
   std::vector<Shape> shapes_;
   arrays::SharedLayout layout_;
-  std::uint64_t layouts_forgotten_ = 0;
 
   bool is_bound_ = false;
   std::vector<std::int64_t> values_;

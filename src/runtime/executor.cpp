@@ -130,6 +130,15 @@ void Executor::execute(const plan::Swap& swap) {
   arrays::redistribute(worker_.team, spare, second);
 }
 
+void Executor::execute(const plan::Settle& settle) {
+  instances_.registry().settle(worker_.frame.region(settle.region, settle.rank),
+                               settle.prefer_order);
+}
+
+void Executor::execute(const plan::Prepare& prepare) {
+  worker_.products.prepare(instances_[prepare.matrix]);
+}
+
 void Executor::execute(const plan::Sweep& sweep) {
   std::unique_ptr<Sweeper>& sweeper = kept_[current_].sweeper;
   if (!sweeper) sweeper = std::make_unique<Sweeper>(worker_, sweep);

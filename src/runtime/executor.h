@@ -37,6 +37,8 @@ class Executor {
   void execute(const plan::Release& release);
   void execute(const plan::Alias& alias);
   void execute(const plan::Swap& swap);
+  void execute(const plan::Settle& settle);
+  void execute(const plan::Prepare& prepare);
   void execute(const plan::Sweep& sweep);
   void execute(const plan::StartHalo& start);
   void execute(const plan::Round& round);

@@ -99,27 +99,18 @@ SharedInstance Instances::declare(plan::ArrayId id, const arrays::Region& region
 void Instances::retire(Instance* instance) {
   const std::unique_ptr<Instance> owned(instance);
   all_.erase(instance->serial);
-  if (instance->layout) registry_.release(*instance->layout);
   if (!instance->halo || instance->halo->is_under_way()) return;
   if (spare_halos_.size() == kSpareHalos) spare_halos_.erase(spare_halos_.begin());
   spare_halos_.push_back({instance->declared_as, instance->layout, instance->format.border,
                           std::move(instance->halo)});
 }
 
-const arrays::SharedLayout& Instances::layout_of(Instance& instance) {
-  if (!instance.layout) {
-    instance.layout =
-        registry_.layout_of(instance.region, plan_.arrays[instance.declared_as].prefers_order);
-    registry_.hold(*instance.layout);
-  }
-  return instance.layout;
-}
-
 arrays::Array& Instances::allocate(Instance& instance) {
   check_memory(instance);
+  if (!instance.layout) instance.layout = registry_.layout_of(instance.region);
   using Start = arrays::Buffer::Start;
   arrays::Array& dense = instance.dense.emplace(
-      layout_of(instance), instance.format, arrays::own_tiles(team_),
+      instance.layout, instance.format, arrays::own_tiles(team_),
       instance.needs_zeros || instance.sparse ? Start::zeros : Start::anything);
   if (instance.sparse) {
     sparse::store_entries(team_, instance.sparse->sorted(team_), dense);

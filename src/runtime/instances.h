@@ -75,7 +75,6 @@ class Instances {
   SharedInstance declare(plan::ArrayId id, const arrays::Region& region, Border border,
                          Bytes border_value, std::optional<std::uint64_t> serial = {});
 
-  const arrays::SharedLayout& layout_of(Instance& instance);
   /// Its elements. Refuses the job if they do not fit in memory.
   arrays::Array& dense(Instance& instance) {
     return instance.dense ? *instance.dense : allocate(instance);

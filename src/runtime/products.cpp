@@ -26,20 +26,15 @@ Products::Products(collectives::Team& team, const plan::Plan& plan, Instances& i
 }
 
 Products::Prepared& Products::prepared_for(Instance& matrix) {
-  const arrays::Registry& registry = instances_.registry();
-  if (const auto found = prepared_.find(matrix.serial); found != prepared_.end()) {
-    Prepared& prepared = found->second;
-    const bool settled =
-        std::exchange(prepared.layouts_forgotten, registry.forgotten()) == registry.forgotten();
-    if (prepared.version == matrix.version() && (settled || prepared.matrix->suits(registry)))
-      return prepared;
-  }
+  if (const auto found = prepared_.find(matrix.serial);
+      found != prepared_.end() && found->second.version == matrix.version())
+    return found->second;
   forget_stale(matrix.serial);
   std::shared_ptr<const sparse::Operator> made = make_operator(matrix);
   if (const std::int64_t nonzeros = made->counts().formats.nonzeros(); nonzeros > most_nonzeros_)
     most_nonzeros_ = nonzeros, imbalance_ = made->imbalance();
   descriptions_[matrix.declared_as] = made->describe();
-  return prepared_[matrix.serial] = {matrix.version(), registry.forgotten(), std::move(made)};
+  return prepared_[matrix.serial] = {matrix.version(), std::move(made)};
 }
 
 std::shared_ptr<const sparse::Operator> Products::make_operator(Instance& matrix) {

@@ -33,7 +33,7 @@ class Products {
  private:
   using SharedProduct = std::shared_ptr<sparse::Product>;
   struct Prepared {
-    std::uint64_t version = 0, layouts_forgotten = 0;
+    std::uint64_t version = 0;
     std::shared_ptr<const sparse::Operator> matrix;
     std::map<plan::ProductId, SharedProduct> products;
   };

@@ -28,9 +28,11 @@ struct Header {
 
 struct SavedLayout {
   Plain<arrays::Region> region;
-  std::vector<Plain<arrays::Layout::Cut>> cuts;
-  bool replicated = false, derived = false, is_model = false, kept = false;
-  TESSEL_FIELDS(region, cuts, replicated, derived, is_model, kept)
+  bool in_order = false;
+  int model = -1;
+  std::optional<std::vector<Plain<arrays::Layout::Cut>>> offered;
+  bool replicated = false;
+  TESSEL_FIELDS(region, in_order, model, offered, replicated)
 };
 
 struct SavedInstance {
@@ -41,11 +43,11 @@ struct SavedInstance {
   Plain<arrays::Region> region;
   Border border = Border::none;
   Bytes border_value;
-  bool has_layout = false, counts_as_sparse = false;
+  bool counts_as_sparse = false;
   Values values = Values::none;
   files::Location file;
-  TESSEL_FIELDS(serial, declared_as, region, border, border_value, has_layout, counts_as_sparse,
-                values, file.path, file.dataset, file.name)
+  TESSEL_FIELDS(serial, declared_as, region, border, border_value, counts_as_sparse, values,
+                file.path, file.dataset, file.name)
 };
 
 /// The serial of each name's instance.
@@ -94,7 +96,7 @@ std::vector<SavedInstance> describe_instances(Worker& worker, const plan::Iterat
                                                             {instance->region},
                                                             instance->format.border,
                                                             instance->format.border_value,
-                                                            instance->layout != nullptr,
+
                                                             instance->counts_as_sparse});
     if (!live.contains(instance) || instance->version() == 0) continue;
     using enum SavedInstance::Values;
@@ -115,9 +117,11 @@ std::string encode_control(Worker& worker, std::vector<SavedInstance> instances)
 
 std::string encode_layouts(const arrays::Registry& registry) {
   std::vector<SavedLayout> layouts;
-  for (const auto& [layout, derived, is_model, kept, users] : registry.entries()) {
-    layouts.push_back({{layout->region()}, {}, layout->is_replicated(), derived, is_model, kept});
-    for (const arrays::Layout::Cut& cut : layout->cuts()) layouts.back().cuts.push_back({cut});
+  for (const auto& [region, in_order, model, offered] : registry.entries()) {
+    SavedLayout& saved = layouts.emplace_back(SavedLayout{{region}, in_order, model});
+    if (!offered) continue;
+    saved.offered.emplace(), saved.replicated = offered->is_replicated();
+    for (const arrays::Layout::Cut& cut : offered->cuts()) saved.offered->push_back({cut});
   }
   return encoding::encode(layouts);
 }
@@ -161,14 +165,17 @@ Value decode(std::span<const std::byte> bytes) {
 }
 
 void restore_layouts(arrays::Registry& registry, const std::vector<SavedLayout>& layouts) {
+  std::vector<arrays::Registry::Entry> entries;
   for (const SavedLayout& saved : layouts) {
+    entries.push_back({saved.region.value, saved.in_order, saved.model});
+    if (!saved.offered) continue;
     std::vector<arrays::Layout::Cut> cuts;
-    for (const auto& cut : saved.cuts) cuts.push_back(cut.value);
+    for (const auto& cut : *saved.offered) cuts.push_back(cut.value);
     auto layout = arrays::Layout::from_cuts(saved.region.value, cuts, saved.replicated);
     TESSEL_CHECK(layout.tiles() == registry.tiles(), "a checkpoint has another number of tiles");
-    registry.restore({std::make_shared<arrays::Layout>(std::move(layout)), saved.derived,
-                      saved.is_model, saved.kept});
+    entries.back().offered = std::make_shared<arrays::Layout>(std::move(layout));
   }
+  registry.restore(std::move(entries));
 }
 
 void restore_tiles(Worker& worker, Instance& instance, std::span<const job::SavedImage> images) {
@@ -201,12 +208,10 @@ void restore_entries(Worker& worker, Instance& instance, std::span<const job::Sa
 
 void restore_names(Worker& worker, const Control& control) {
   std::map<std::uint64_t, SharedInstance> by_serial;
-  for (const SavedInstance& saved : control.instances) {
-    const SharedInstance& instance = by_serial[saved.serial] =
+  for (const SavedInstance& saved : control.instances)
+    by_serial[saved.serial] =
         worker.instances.declare(plan::ArrayId(saved.declared_as), saved.region.value, saved.border,
                                  saved.border_value, saved.serial);
-    if (saved.has_layout) worker.instances.layout_of(*instance);
-  }
   const auto instances_of = [&](const Names& names) {
     std::vector<SharedInstance> instances;
     for (const auto& serial : names) instances.push_back(serial ? by_serial.at(*serial) : nullptr);
@@ -232,7 +237,8 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
     std::vector<job::Snapshot::Piece>& pieces = snapshot.images.front().pieces;
     pieces.push_back(piece_of(kControlKey, now, encode_control(worker, instances)));
     pieces.push_back(piece_of(kFrameKey, now, {worker.frame.data(), worker.frame.bytes().size()}));
-    pieces.push_back(piece_of(kLayoutsKey, registry.version(), encode_layouts(registry)));
+    pieces.push_back(
+        piece_of(kLayoutsKey, registry.entries().size() + 1, encode_layouts(registry)));
   }
   for (const SavedInstance& saved : instances) {
     const Instance& instance = *worker.instances.all().at(saved.serial);

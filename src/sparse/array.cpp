@@ -22,7 +22,7 @@ void Array::keep_sorted(collectives::Team& team) {
 
 const std::shared_ptr<const Operator>& Array::as_operator(collectives::Team& team,
                                                           arrays::Registry& registry) {
-  if (operator_ && operator_->suits(registry)) return operator_;
+  if (operator_) return operator_;
   sorted(team);
   Sorted entries = keeps_sorted_ ? Sorted(*sorted_) : std::move(*sorted_);
   if (!keeps_sorted_) sorted_.reset();

@@ -92,11 +92,6 @@ Operator::Operator(Team& team, Sorted matrix, arrays::Registry& registry,
   count(team);
 }
 
-bool Operator::suits(const arrays::Registry& registry) const {
-  return registry.find(rows_.layout->region()) == rows_.layout &&
-         registry.find(columns_.layout->region()) == columns_.layout;
-}
-
 void Operator::count(Team& team) {
   Counts own{.remote_slots = rows_.remote_slots + columns_.remote_slots};
   for (std::size_t i = 0; const Shard& shard : shards_) {

@@ -23,9 +23,6 @@ class Operator {
            std::optional<Policy> forced = {});
   Operator(const Operator&) = delete;
 
-  /// Whether the registry still has the layouts that it was prepared for.
-  bool suits(const arrays::Registry& registry) const;
-
   std::size_t element_bytes() const { return element_bytes_; }
   std::optional<Side> home() const { return home_of(policy_); }
   const Link& link(Side side) const { return side == Side::rows ? rows_ : columns_; }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "arrays/blocks.h"
 #include "arrays/partition.h"
 #include "arrays/registry.h"
@@ -52,7 +54,6 @@ TEST(Layout, LargeGridsAreBalancedAndKeepTheirRows) {
 TEST(Registry, AnInteriorIsCutWhereItsGridIs) {
   Registry registry(12);
   const SharedLayout grid = registry.layout_of(Region::of({50, 70}));
-  registry.hold(*grid);
   const SharedLayout interior = registry.layout_of(Region{2, {{{1, 48, 1}, {1, 68, 1}}}});
   for_each_position(interior->region().box(), [&](const Point& position) {
     ASSERT_EQ(interior->owner(position), grid->owner(interior->region().index_at(position)));
@@ -62,24 +63,33 @@ TEST(Registry, AnInteriorIsCutWhereItsGridIs) {
 
 TEST(Registry, ALongerRegionIsNotPiledOnTheLastTile) {
   Registry registry(100);
-  registry.hold(*registry.layout_of(Region::of({1'000'000})));
+  registry.settle(Region::of({1'000'000}));
   EXPECT_LT(imbalance(*registry.layout_of(Region::of({1'300'000}))), 1.01);
 }
 
-TEST(Registry, TheOrderInWhichRegionsAreSweptChangesNoLayout) {
-  const Region first = Region::of({3333}), second{1, {{{200, 2833, 1}}}};
-  Registry one(7), other(7);
-  one.layout_of(first), other.layout_of(second);
-  EXPECT_EQ(*one.layout_of(second), *other.layout_of(second));
-  EXPECT_EQ(*one.layout_of(first), *other.layout_of(first));
+TEST(Registry, ASettledLayoutNeverChangesAndIsTheSameAfterARestore) {
+  Dice dice(2);
+  Registry registry(7);
+  std::vector<Layout> settled;
+  for (int n = 0; n < 4 * Registry::kMostEntries; ++n) {
+    const Region region{2, {{{dice(0, 9), dice(1, 200), 1}, {dice(0, 9), dice(1, 200), 1}}}};
+    if (n % 9 == 0) registry.offer(Layout::in_order(region, 7));
+    registry.settle(region, n % 2);
+    settled.push_back(*registry.find(region));
+  }
+  EXPECT_EQ(registry.entries().size(), Registry::kMostEntries);
+  Registry resumed(7);
+  resumed.restore(registry.entries());
+  for (const Layout& layout : settled | std::views::reverse) {
+    ASSERT_EQ(*registry.find(layout.region()), layout);
+    ASSERT_EQ(*resumed.find(layout.region()), layout);
+  }
 }
 
-TEST(Registry, ForgetsOnlyWhatNoArrayUses) {
+TEST(Registry, ALayoutInUseKeepsItsAddress) {
   Registry registry(4);
   const SharedLayout held = registry.layout_of(Region::of({9, 9}));
-  registry.hold(*held);
   for (int n = 1; n < 1000; ++n) registry.layout_of(Region::of({n}));
-  EXPECT_LT(registry.entries().size(), 40u);
   EXPECT_EQ(registry.find(held->region()), held);
 }
 
