@@ -170,7 +170,7 @@ void Binding::bind_operands(std::span<Instance* const> arrays) {
 
 void Binding::open(std::span<Instance* const> arrays) {
   for (std::uint32_t i : with_ghosts_) worker_.instances.start_halo(*arrays[i]);
-  for (std::uint32_t i : fetched_) operands_[i].start_fetch(*arrays[i]->dense);
+  for (std::uint32_t i : fetched_) operands_[i].start_fetch(worker_.team, *arrays[i]->dense);
   for (std::uint32_t i : with_ghosts_) Instances::finish_halo(*arrays[i]);
   for (std::uint32_t i : written_) Instances::finish_halo(*arrays[i]);
   for (std::uint32_t i : fetched_) operands_[i].finish_fetch();

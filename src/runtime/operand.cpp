@@ -1,5 +1,6 @@
 #include "runtime/operand.h"
 
+#include "arrays/pick.h"
 #include "base/errors.h"
 #include "kernel/ranges.h"
 
@@ -89,11 +90,14 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   writes_ = operand.writes;
   lender_ = nullptr;
   const std::optional<Affine> positions = to_positions(indices, region_);
+  indices_ = indices;
   cells_ = positions.value_or(indices);
   spread_ = !positions;
 
   if (computed_ahead || setting.partition.whole().empty())
     reach_ = Reach::own;
+  else if (is_scattered(setting))
+    reach_ = Reach::scattered;
   else if (spread_ ||
            (setting.partition.layout().is_replicated() && !array.layout().is_replicated()))
     reach_ = Reach::anywhere;
@@ -101,6 +105,16 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
     reach_ = *reach;
   else
     reach_ = array.format().has_ghosts() ? reach_by_tiles(setting, array) : Reach::anywhere;
+}
+
+/// Whether the box around its cells is far larger than both the sweep and the array.
+bool BoundOperand::is_scattered(const Setting& setting) const {
+  constexpr double kMostWaste = 64;
+  if (writes_ || below_ != arrays::Point{} || above_ != arrays::Point{}) return false;
+  const Box whole = setting.partition.whole(), cells = cells_.image(whole);
+  double volume = 1;
+  for (int a = 0; a < cells.rank; ++a) volume *= double(cells.high[a]) - double(cells.low[a]);
+  return volume > kMostWaste * (double(whole.size()) + double(region_.size()));
 }
 
 bool BoundOperand::share_copies_with(BoundOperand& other) {
@@ -128,14 +142,27 @@ bool BoundOperand::share_copies_with(BoundOperand& other) {
 
 void BoundOperand::bind(const Setting& setting, const Array& array) {
   shares_.resize(setting.shares.size());
+  transfer_.reset();
+  if (reach_ == Reach::scattered) return bind_scattered(setting, array);
   for (std::size_t i = 0; i < shares_.size(); ++i) {
     shares_[i].copied = false;
     if (setting.shares[i].empty()) continue;
     if (!lender_) find_storage(shares_[i], setting.shares[i], array.owned().first + int(i), array);
     find_view(shares_[i], (lender_ ? lender_ : this)->shares_[i].storage);
   }
-  transfer_.reset();
   if (reach_ == Reach::anywhere && !lender_) plan_fetch(setting, array);
+}
+
+/// The cells of such a copy are the sweep's own positions.
+void BoundOperand::bind_scattered(const Setting& setting, const Array& array) {
+  for (std::size_t i = 0; Share & share : shares_) {
+    share.cells = setting.shares[i++];
+    share.copied = !share.cells.empty();
+    share.copy_bytes = share.cells.size() * array.element_bytes();
+    share.in_copy = arrays::Patch::packed(nullptr, share.cells, array.element_bytes());
+    share.offset = share.in_copy.origin, share.step = share.in_copy.step;
+  }
+  targets_.resize(shares_.size());
 }
 
 Box BoundOperand::cells_for(const Box& share) const {
@@ -245,7 +272,7 @@ void BoundOperand::plan_fetch(const Setting& setting, const Array& array) {
   targets_.resize(shares_.size());
 }
 
-void BoundOperand::start_fetch(const Array& array) {
+void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
   for (std::size_t i = 0; i < shares_.size(); ++i) {
     Share& share = shares_[i];
     if (!share.copied) continue;
@@ -256,10 +283,14 @@ void BoundOperand::start_fetch(const Array& array) {
       fill(arrays::Patch::packed(share.copy.data(), share.cells, array.element_bytes()),
            share.cells, array.format().border_value.data());
   }
-  transfer_->start(array, targets_);
+  if (transfer_) return transfer_->start(array, targets_);
+  std::vector<Box> boxes;
+  for (const Share& share : shares_) boxes.push_back(share.cells);
+  pick(team, array, indices_, boxes, targets_);
 }
 
 void BoundOperand::finish_fetch() {
+  if (!transfer_) return;
   transfer_->finish(targets_);
   if (!spread_ || !arrays::echoes(border_)) return;
   for (const Share& share : shares_)

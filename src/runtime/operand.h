@@ -14,9 +14,9 @@ namespace tessel::runtime {
 arrays::Affine indices_of(const plan::Access& access, const arrays::Region& region,
                           const Frame& frame);
 
-/// How the tiles of a sweep get at one operand: in their own storage, with its ghosts, or in a copy
-/// of the box that they need. It suits any array with the same layout and format. All calls are
-/// collective.
+/// How the tiles of a sweep get at one operand: in their own storage, with its ghosts, in a copy
+/// of the box that they need, or in a copy of just the elements that they need. It suits any array
+/// with the same layout and format. All calls are collective.
 class BoundOperand {
  public:
   struct Setting {
@@ -38,10 +38,10 @@ class BoundOperand {
   void bind(const Setting& setting, const arrays::Array& array);
 
   bool needs_ghosts() const { return reach_ == Reach::ghosts; }
-  bool fetches() const { return transfer_.has_value(); }
+  bool fetches() const { return transfer_ || reach_ == Reach::scattered; }
 
   /// Only if it fetches. `put_back` stores what was written to copies; `drop_copies` frees them.
-  void start_fetch(const arrays::Array& array);
+  void start_fetch(collectives::Team& team, const arrays::Array& array);
   void finish_fetch();
   void put_back(const arrays::Array& array) const;
   void drop_copies();
@@ -57,7 +57,7 @@ class BoundOperand {
 
  private:
   /// The furthest that any tile must go.
-  enum class Reach { own, ghosts, anywhere };
+  enum class Reach { own, ghosts, anywhere, scattered };
 
   struct Share {
     std::size_t home = 0;   // Which of this worker's tiles of the array it uses.
@@ -77,6 +77,8 @@ class BoundOperand {
   std::optional<Reach> reach_by_shift(const Setting& setting, const arrays::Affine& indices,
                                       const arrays::Array& array) const;
   Reach reach_by_tiles(const Setting& setting, const arrays::Array& array) const;
+  bool is_scattered(const Setting& setting) const;
+  void bind_scattered(const Setting& setting, const arrays::Array& array);
   void plan_fetch(const Setting& setting, const arrays::Array& array);
   bool must_copy(int tile, const arrays::Box& needed, const arrays::Array& array) const;
   void find_storage(Share& share, const arrays::Box& box, int tile,
@@ -85,7 +87,7 @@ class BoundOperand {
 
   // A view's cells are the array's positions. But an operand may fall between the indices
   // of a strided array; its copy is then spread out, and its cells are indices.
-  arrays::Affine cells_;
+  arrays::Affine indices_, cells_;
   bool spread_ = false;
   arrays::Region region_;
   Border border_ = Border::none;
