@@ -1,6 +1,7 @@
 // Reading arrays inside sweeps.
 
 #include <algorithm>
+#include <ranges>
 
 #include "ir/affine.h"
 #include "ir/effects.h"
@@ -40,7 +41,11 @@ Expr position_read(const Builder& builder, const Expr& element) {
   const auto subscripts = fold_into(builder, array, element.operands);
   const Expr on_border = both(has_border(array, Border::constant),
                               negation(is_inside(builder, array.region, subscripts)));
-  return select(on_border, integer(-1),
+  // The test stops at the first subscript that is outside, but a later one may still fail.
+  Expr nowhere = integer(-1);
+  for (const Expr& subscript : element.operands | std::views::drop(1))
+    if (EffectAnalysis(builder.program).of(subscript).can_fail) nowhere = after(subscript, nowhere);
+  return select(on_border, nowhere,
                 checked_position(builder, array.region, subscripts, quoted(array), element.span));
 }
 
