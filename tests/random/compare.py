@@ -25,6 +25,7 @@ from solvers import generate_solver
 from sparse_programs import generate_sparse
 
 DTYPES = {"int": "i8", "i32": "i4", "f64": "f8", "f32": "f4", "bool": "?", "c128": "c16"}
+QUICK_COMPILER = str(Path(__file__).resolve().parent / "quick-g++")
 
 
 @dataclasses.dataclass
@@ -64,7 +65,7 @@ def draw_trials(seed, program):
         tiles = random.choice([1, 2, 3, 4, 5, 6, 7, 8, 12, 16, 30, 97])
         processes = [min(tiles, random.choice([1, 2, 2, 3, 5])) for _ in range(2)]
         options = [["--tiles", str(tiles), "-n", str(n)] for n in processes]
-        options[1] += ["--no-fusion"] if trial == 0 and seed % 2 else ["--threads", "2"]
+        options[1] += ["--no-fusion"] if trial == seed // 4 % 2 else ["--threads", "2"]
         yield Trial(sizes, *options)
 
 
@@ -91,8 +92,11 @@ def run(tessel, directory, options):
     output = directory / "out"
     shutil.rmtree(output, ignore_errors=True)
     command = [tessel, "run", "program.tsl", "--input", ".", "--output", "out", *options]
+    environment = os.environ | ({"TESSEL_CXX": QUICK_COMPILER} if "--no-fusion" in options else {})
     try:
-        done = subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=300)
+        done = subprocess.run(
+            command, cwd=directory, env=environment, capture_output=True, text=True, timeout=300
+        )
     except subprocess.TimeoutExpired:
         return Outcome(-1, "", "it hung", {})
     files = {path.stem: np.load(path) for path in output.glob("*.npy")}
@@ -205,6 +209,7 @@ def main():
     parser.add_argument("--step", type=int, default=1, help="4 keeps to one kind of program")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--keep", type=Path, help="where to leave failing programs")
+    parser.add_argument("--quick", action="store_true", help="optimise one program in five")
     parser.add_argument("--no-shrink", action="store_true")
     parser.add_argument("--without", nargs="*", default=[], choices=FEATURES)
     parser.add_argument(
@@ -227,6 +232,7 @@ def attempt(arguments, seed):
     with tempfile.TemporaryDirectory() as directory:
         os.environ["TESSEL_CACHE"] = f"{directory}/cache"
         os.environ["TESSEL_PIN"] = "0"
+        os.environ["TESSEL_CXX"] = QUICK_COMPILER if arguments.quick and seed % 5 else "g++"
         shrinking = arguments.keep and not arguments.no_shrink
         failure = try_seed(
             arguments.tessel.resolve(), seed, Path(directory), arguments.without, shrinking

@@ -126,7 +126,9 @@ class Expressions:
         }[type]
 
     def element(self, array, scope, depth):
-        if array.axes == scope.axes and self.chance(0.7):
+        outer = [axis for _, axis in scope.indices[: -len(scope.axes)]]
+        ambiguous = set(array.axes) & set(outer)
+        if array.axes == scope.axes and self.chance(0.7) and not ambiguous:
             if array.border and self.chance(0.6, "shifts"):
                 return f"{array.name}@({', '.join(str(self.shift(a)) for a in array.axes)})"
             return array.name
