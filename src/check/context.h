@@ -87,6 +87,7 @@ struct Frame {
       replaced;  // For each index, the outer one whose name it took, if all did.
   bool is_reduction = false;
   bool names_indices = false;
+  bool has_adopted = false;  // No region was written, so all arrays read whole must agree.
   /// A use, and the declaration, of a name that has a value for each index of a block.
   std::optional<std::pair<Span, Span>> element_read;
   std::optional<Span> doubtful_read;  // An array read here, though declared over an outer region.

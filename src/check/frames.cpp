@@ -253,7 +253,13 @@ std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, 
         .help("give it subscripts, or reduce it, as with `max(a)` or `sum[Grid](a)`");
   const Region region = region_of(context, array);
   Frame& frame = context.frames.back();
-  if (!frame.region) close_frame(context, frame, region, span);
+  if (!frame.region) {
+    close_frame(context, frame, region, span);
+    frame.has_adopted = true;
+  } else if (frame.has_adopted && frame.region->rank() == region.rank()) {
+    require_same_region(context, region.box, frame.region->box,
+                        "with no region written in brackets, " + quote(context, span), span);
+  }
   const std::vector<VariableId> by_names = match_by_names(context, region);
   const bool same_rank = int(frame.position.size()) == region.rank();
   if (same_rank && !by_names.empty() && frame.position == frame.indices &&

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <set>
+#include <span>
 
 namespace tessel::syntax {
 namespace {
@@ -23,15 +25,26 @@ bool is_digit(char c) { return c >= '0' && c <= '9'; }
 bool is_letter(char c) { return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || c == '_'; }
 bool is_word(char c) { return is_letter(c) || is_digit(c); }
 
-/// Whether a comment's text is what would follow Python's `//`: a whole number, and then nothing
-/// or more of an expression.
-bool reads_as_divisor(std::string_view comment) {
-  if (comment.starts_with(' ')) comment.remove_prefix(1);
-  const std::size_t digits = std::ranges::find_if_not(comment, is_digit) - comment.begin();
-  const std::string_view rest = comment.substr(digits);
-  auto follows = [&](std::string_view next) { return rest.starts_with(next); };
-  return digits > 0 &&
-         (rest.empty() || std::ranges::any_of(std::array{")", "]", " + ", " - ", " * "}, follows));
+bool ends_operand(const Token& token) {
+  return token.kind == Kind::name || token.kind == Kind::integer || token.kind == Kind::real ||
+         token.text == ")" || token.text == "]";
+}
+
+/// Whether the tokens of a comment could follow Python's `//`: operands and operators in turn,
+/// with no word that is neither called nor among the `names` that the program has used.
+bool reads_as_divisor(std::span<const Token> tokens, const std::set<std::string_view>& names) {
+  bool after_operand = false;
+  for (std::size_t i = 0; tokens[i].kind != Kind::end; ++i) {
+    const Token& token = tokens[i];
+    const bool is_operator = token.kind == Kind::symbol || token.kind == Kind::keyword;
+    const bool is_called = tokens[i + 1].text == "(" && tokens[i + 1].span.begin == token.span.end;
+    if (is_operator ? i == 0 && token.text != "(" : after_operand || !ends_operand(token))
+      return false;
+    if (token.kind == Kind::name && !is_called && !names.contains(token.text)) return false;
+    if (token.text == "{") return after_operand;
+    after_operand = ends_operand(token);
+  }
+  return after_operand;
 }
 
 class Lexer {
@@ -43,15 +56,15 @@ class Lexer {
 
   std::vector<Token> run() {
     std::vector<Token> tokens;
-    bool prints = false;  // After a `print`, a number in a comment is what it prints.
     do {
-      if (const auto slashes = tokens.empty() || prints ? std::nullopt : division(tokens.back()))
+      if (const auto slashes = tokens.empty() ? std::nullopt : division(tokens.back()))
         tokens.push_back(*slashes);
       const bool starts_line = skip_space();
       const std::uint32_t begin = at_;
       const Kind kind = scan(!tokens.empty() && tokens.back().text == ".");
       tokens.push_back({kind, text_.substr(begin, at_ - begin), {file_, begin, at_}, starts_line});
-      prints = tokens.back().text == "print" || (prints && !starts_line);
+      if (kind == Kind::name) names_.insert(tokens.back().text);
+      prints_ = tokens.back().text == "print" || (prints_ && !starts_line);
     } while (tokens.back().kind != Kind::end);
     return tokens;
   }
@@ -68,9 +81,15 @@ class Lexer {
   /// The `//` of `n // 2`, if one comes next. As a comment it would silently leave `n` whole.
   std::optional<Token> division(const Token& last) const {
     const std::uint32_t begin = at_ + (peek() == ' ');
-    if ((last.kind != Kind::name && last.text != ")") || text_.substr(begin, 2) != "//") return {};
+    if (!ends_operand(last) || text_.substr(begin, 2) != "//") return {};
     const std::string_view rest = text_.substr(begin + 2);
-    if (!reads_as_divisor(rest.substr(0, rest.find_first_of("\r\n")))) return {};
+    const std::string_view line = rest.substr(0, rest.find('\n'));
+    const std::uint32_t length = std::min(line.size(), line.find("//"));
+    const std::vector<Token> comment = tokenize(line, {file_, 0, length});
+    // Bare numbers may be what is printed, or another value for a constant.
+    const bool is_remark = (prints_ || is_digit(last.text[0])) &&
+                           !std::ranges::count(comment, Kind::name, &Token::kind);
+    if (is_remark || !reads_as_divisor(comment, names_)) return {};
     return Token{Kind::floor_division, text_.substr(begin, 2), {file_, begin, begin + 2}};
   }
 
@@ -147,6 +166,8 @@ class Lexer {
   std::string_view text_;
   FileId file_;
   std::uint32_t at_;
+  std::set<std::string_view> names_;
+  bool prints_ = false;  // Whether this line has had a `print`.
 };
 
 }  // namespace
