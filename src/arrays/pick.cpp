@@ -26,10 +26,11 @@ std::int64_t source_of(const Point& index, const Region& region, Border border) 
 
 }  // namespace
 
-void pick(collectives::Team& team, const Array& array, const Affine& indices,
-          std::span<const Box> shares, std::span<const Patch> targets) {
+void pick(collectives::Team& team, const Array& array,
+          const std::function<Point(const Point&)>& index_of, std::span<const Box> boxes,
+          std::span<const Patch> targets) {
   std::int64_t longest = 1;
-  for (const Box& share : shares) longest = std::max(longest, share.size());
+  for (const Box& box : boxes) longest = std::max(longest, box.size());
   longest = collectives::max_of_all(team, longest);
   const auto a_row_for_each_tile =
       std::make_shared<Layout>(Layout::in_order(Region::of({team.tiles(), longest}), team.tiles()));
@@ -40,20 +41,20 @@ void pick(collectives::Team& team, const Array& array, const Affine& indices,
   };
 
   const Format& format = array.format();
-  for (std::size_t i = 0; i < shares.size(); ++i) {
+  for (std::size_t i = 0; i < boxes.size(); ++i) {
     auto* const sources = reinterpret_cast<std::int64_t*>(row_of(positions, i));
     std::fill_n(sources, longest, -1);
-    for (std::int64_t k = 0; k < shares[i].size(); ++k)
-      sources[k] = source_of(indices(shares[i].position_at(k)), array.region(), format.border);
+    for (std::int64_t k = 0; k < boxes[i].size(); ++k)
+      sources[k] = source_of(index_of(boxes[i].position_at(k)), array.region(), format.border);
   }
   Gather().run(team, array, positions, values);
-  for (std::size_t i = 0; i < shares.size(); ++i) {
+  for (std::size_t i = 0; i < boxes.size(); ++i) {
     const auto* const sources = reinterpret_cast<const std::int64_t*>(row_of(positions, i));
-    for (std::int64_t k = 0; format.border == Border::constant && k < shares[i].size(); ++k)
+    for (std::int64_t k = 0; format.border == Border::constant && k < boxes[i].size(); ++k)
       if (sources[k] < 0)
         std::memcpy(row_of(values, i) + k * format.element_bytes, format.border_value.data(),
                     format.element_bytes);
-    unpack(row_of(values, i), targets[i], shares[i]);
+    unpack(row_of(values, i), targets[i], boxes[i]);
   }
 }
 

@@ -90,14 +90,13 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   writes_ = operand.writes;
   lender_ = nullptr;
   const std::optional<Affine> positions = to_positions(indices, region_);
-  indices_ = indices;
   cells_ = positions.value_or(indices);
   spread_ = !positions;
 
   if (computed_ahead || setting.partition.whole().empty())
     reach_ = Reach::own;
   else if (is_scattered(setting))
-    reach_ = Reach::scattered;
+    reach_ = Reach::scattered, picked_ = PickedCells(operand, indices, region_);
   else if (spread_ ||
            (setting.partition.layout().is_replicated() && !array.layout().is_replicated()))
     reach_ = Reach::anywhere;
@@ -110,7 +109,7 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
 /// Whether the box around its cells is far larger than both the sweep and the array.
 bool BoundOperand::is_scattered(const Setting& setting) const {
   constexpr double kMostWaste = 64;
-  if (writes_ || below_ != arrays::Point{} || above_ != arrays::Point{}) return false;
+  if (writes_) return false;
   const Box whole = setting.partition.whole(), cells = cells_.image(whole);
   double volume = 1;
   for (int a = 0; a < cells.rank; ++a) volume *= double(cells.high[a]) - double(cells.low[a]);
@@ -153,14 +152,15 @@ void BoundOperand::bind(const Setting& setting, const Array& array) {
   if (reach_ == Reach::anywhere && !lender_) plan_fetch(setting, array);
 }
 
-/// The cells of such a copy are the sweep's own positions.
 void BoundOperand::bind_scattered(const Setting& setting, const Array& array) {
-  for (std::size_t i = 0; Share & share : shares_) {
-    share.cells = setting.shares[i++];
+  for (std::size_t i = 0; i < shares_.size(); ++i) {
+    Share& share = shares_[i];
+    share.cells = picked_.cells_for(setting.shares[i]);
     share.copied = !share.cells.empty();
     share.copy_bytes = share.cells.size() * array.element_bytes();
     share.in_copy = arrays::Patch::packed(nullptr, share.cells, array.element_bytes());
     share.offset = share.in_copy.origin, share.step = share.in_copy.step;
+    share.step[share.cells.rank - 1] = picked_.step();
   }
   targets_.resize(shares_.size());
 }
@@ -286,7 +286,7 @@ void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
   if (transfer_) return transfer_->start(array, targets_);
   std::vector<Box> boxes;
   for (const Share& share : shares_) boxes.push_back(share.cells);
-  pick(team, array, indices_, boxes, targets_);
+  pick(team, array, std::bind_front(&PickedCells::index_of, picked_), boxes, targets_);
 }
 
 void BoundOperand::finish_fetch() {

@@ -7,6 +7,7 @@
 #include "arrays/transfer.h"
 #include "runtime/frame.h"
 #include "runtime/instances.h"
+#include "runtime/picked_cells.h"
 
 namespace tessel::runtime {
 
@@ -87,7 +88,7 @@ class BoundOperand {
 
   // A view's cells are the array's positions. But an operand may fall between the indices
   // of a strided array; its copy is then spread out, and its cells are indices.
-  arrays::Affine indices_, cells_;
+  arrays::Affine cells_;
   bool spread_ = false;
   arrays::Region region_;
   Border border_ = Border::none;
@@ -96,6 +97,7 @@ class BoundOperand {
   const BoundOperand* lender_ = nullptr;  // Whose copies it uses, if not its own.
 
   Reach reach_ = Reach::own;
+  PickedCells picked_;  // If it is scattered.
   std::vector<Share> shares_;
   std::vector<arrays::Patch> targets_;
   std::optional<arrays::Transfer> transfer_;
