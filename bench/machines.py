@@ -88,7 +88,7 @@ class Run:
         self.args, self.text = args, text
         self.side, self.shape, self.first, self.second, *rest = text.split(":")
         self.saves = rest != ["off"] and self.shape != "reductions"
-        self.problem = self.shape, self.first, self.second
+        self.problem = self.shape, self.first, self.shape == "reductions" or self.second
         self.home = args.work / f"{args.name}-{number}"
         self.inputs, self.outputs = args.inputs / self.shape, self.home / "out"
         self.processes = (args.machines - args.spares) * args.each
