@@ -186,6 +186,24 @@ std::optional<std::string> find_program(const std::string& name) {
 
 std::string own_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
+void exit_when_interrupted() {
+  const auto leave = [](int) {
+    constexpr std::string_view words = "tessel: interrupted; a job that was running runs on\n";
+    [[maybe_unused]] const ssize_t written = ::write(STDERR_FILENO, words.data(), words.size());
+    ::_exit(static_cast<int>(ExitStatus::try_later));
+  };
+  for (const int number : {SIGINT, SIGUSR1}) std::signal(number, leave);
+}
+
+bool is_stopped(pid_t pid) {
+  const FileDescriptor file(
+      ::open(fmt::format("/proc/{}/stat", pid).c_str(), O_RDONLY | O_CLOEXEC));
+  char text[64];
+  const std::string_view status(text, std::max<ssize_t>(0, ::read(file.get(), text, sizeof text)));
+  const std::size_t end_of_name = status.rfind(')');
+  return end_of_name != status.npos && status.substr(end_of_name).starts_with(") T");
+}
+
 void allow_many_descriptors() {
   rlimit limit{};
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;

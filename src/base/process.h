@@ -76,6 +76,13 @@ std::optional<std::string> find_program(const std::string& name);
 /// The full path of the running program.
 std::string own_program();
 
+/// From now on, until some other handler is set, SIGINT and SIGUSR1 end the process with a word and
+/// `ExitStatus::try_later`.
+void exit_when_interrupted();
+
+/// Whether a signal has stopped the process. One that a debugger holds does not count.
+bool is_stopped(pid_t pid);
+
 /// Raises the limit on open files as far as this user may.
 void allow_many_descriptors();
 

@@ -7,6 +7,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
+#include "base/process.h"
 #include "base/version.h"
 #include "cli/commands.h"
 
@@ -254,6 +255,7 @@ void complain(ExitStatus status, std::string message) {
 }
 
 ExitStatus run(int count, char** words) {
+  if (count > 1 && std::string_view(words[1]) == "run") exit_when_interrupted();
   // hwloc's plugins find graphics cards and such, and take longer to load than all of Tessel.
   ::setenv("HWLOC_PLUGINS_PATH", "/nonexistent", /*overwrite=*/0);
   // If a standard stream is closed, some file of ours would take its place and be printed into.

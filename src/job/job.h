@@ -19,9 +19,9 @@ struct Executable {
 
 /// Where the job was submitted, if that may not share a file system with its machines.
 struct Submitter {
-  std::string address;  // Takes output files.
-  std::string sign;     // A file in its output directory. Whoever sees it need send nothing.
-  TESSEL_FIELDS(address, sign)
+  std::vector<std::string> addresses;  // One of them takes output files, most likely the first.
+  std::string sign;  // A file in its output directory. Whoever sees it need send nothing.
+  TESSEL_FIELDS(addresses, sign)
 };
 
 struct Job {

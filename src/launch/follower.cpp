@@ -38,9 +38,9 @@ Follower::Follower(const Request& request)
   std::signal(SIGUSR1, [](int) { ++warnings; });
 }
 
+// The job has ended or been left, and the command is about to say which.
 Follower::~Follower() {
-  std::signal(SIGINT, SIG_DFL);
-  std::signal(SIGUSR1, SIG_IGN);
+  for (const int number : {SIGINT, SIGUSR1}) std::signal(number, SIG_IGN);
 }
 
 std::optional<Ending> Follower::follow(int keeper) {

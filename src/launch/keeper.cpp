@@ -78,10 +78,12 @@ class Keeper {
 
   node::ClientOptions client_options() const {
     const Machines& machines = request_.machines;
-    const bool lasting = machines.launcher != Launcher::simulated;
-    return {record_.directory(), machines.interface,
-            lasting ? lasting_port(request_, "client") : net::PortRange::parse(machines.ports),
-            synced_lines_, lasting};
+    node::ClientOptions options{record_.directory(), machines.interface,
+                                net::PortRange::parse(machines.ports), synced_lines_};
+    if (machines.launcher != Launcher::simulated) {
+      options.lasting_ports = lasting_ports(request_, "client");
+    }
+    return options;
   }
 
   /// Running the command again resumes a job whose pause has lasted too long, so it should do as

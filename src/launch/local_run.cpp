@@ -6,12 +6,14 @@
 
 #include "base/encoding.h"
 #include "base/overloaded.h"
+#include "base/process.h"
 #include "launch/display.h"
 #include "launch/local_worker.h"
 #include "launch/scribe.h"
 #include "net/connection.h"
 #include "node/cores.h"
 #include "node/zygote.h"
+#include "protocol/timing.h"
 
 namespace tessel::launch {
 namespace {
@@ -62,12 +64,24 @@ class LocalRun {
     std::vector<node::Worker> workers =
         zygote_.start(loop_, {.count = job_.processes, .cores = cores_.cores},
                       [this](const node::WorkerEnd& end) { on_end(end); });
-    std::vector<int> pids;
-    for (const node::Worker& worker : workers) pids.push_back(worker.pid);
-    scribe_.workers(std::move(pids));
+    for (const node::Worker& worker : workers) pids_.push_back(worker.pid);
+    scribe_.workers(pids_);
+    seconds_stopped_.resize(pids_.size());
+    waits_.push_back(loop_.every(1s, [this] { watch_for_frozen(); }));
     first_ = net::adopt(loop_, std::move(workers[0].channel));
     first_->handle({.on_frame = [this](const std::string& frame) { on_report(frame); },
                     .on_close = [this](const std::string&) { first_.reset(), end_if_over(); }});
+  }
+
+  /// Ctrl-Z and a scheduler stop this process too, so that time is not counted.
+  void watch_for_frozen() {
+    for (int index = 0; index < job_.processes && !ending_; ++index) {
+      int& seconds = seconds_stopped_[index];
+      seconds = is_stopped(pids_[index]) ? seconds + 1 : 0;
+      if (seconds * protocol::ticks::second <= protocol::ticks::silence) continue;
+      fail({index, pids_[index], Kind::killed, "is frozen"});
+      kill();
+    }
   }
 
   void tell(const protocol::Event& what) {
@@ -149,6 +163,7 @@ class LocalRun {
   std::unique_ptr<net::Connection> first_;  // To rank 0, until all that it sent has been read.
   std::vector<net::Wait> waits_;
 
+  std::vector<int> pids_, seconds_stopped_;  // By rank.
   int ended_ = 0;
   std::optional<job::Summary> summary_;
   std::optional<Ending> ending_;

@@ -1,5 +1,6 @@
 #include "launch/reception.h"
 
+#include <algorithm>
 #include <fstream>
 
 #include "node/job_directory.h"
@@ -18,6 +19,16 @@ std::uint16_t new_port(const std::string& host, net::PortRange allowed) {
   return net::free_port(host, allowed);
 }
 
+/// Every other port from `first`, since the next may be for another purpose. Free ones come first.
+std::vector<std::uint16_t> ports_from(int first, const std::string& host, net::PortRange allowed) {
+  constexpr int count = 4;
+  const int last = std::min<int>(first + 2 * (count - 1), allowed.first ? allowed.last : 65535);
+  std::vector<std::uint16_t> ports;
+  for (int port = first; port <= last; port += 2) ports.push_back(port);
+  std::ranges::stable_partition(ports, [&](auto port) { return net::is_free({host, port}); });
+  return ports;
+}
+
 }  // namespace
 
 net::PortRange ports_for_nodes(net::PortRange allowed) {
@@ -26,27 +37,30 @@ net::PortRange ports_for_nodes(net::PortRange allowed) {
   return allowed;
 }
 
-net::PortRange lasting_port(const Request& request, const std::string& purpose) {
+std::vector<std::uint16_t> lasting_ports(const Request& request, const std::string& purpose) {
   const std::string host = net::own_host(request.machines.interface);
   const net::PortRange allowed = net::PortRange::parse(request.machines.ports);
   const fs::path file = request.job_directory / (purpose + ".port");
   std::uint16_t port = 0;
   std::ifstream(file) >> port;
   const bool is_allowed = allowed.first == 0 || (allowed.first <= port && port <= allowed.last);
-  if (port == 0 || !is_allowed || !net::is_free({host, port})) {
-    port = new_port(host, allowed);
-    write_file_atomically(file, std::to_string(port));
+  if (port != 0 && is_allowed) {
+    std::vector<std::uint16_t> ports = ports_from(port, host, allowed);
+    if (net::is_free({host, ports.front()})) return ports;
   }
-  return {port, port};
+  port = new_port(host, allowed);
+  write_file_atomically(file, std::to_string(port));
+  return ports_from(port, host, allowed);
 }
 
 Reception::Reception(const Request& request) {
   if (request.machines.launcher == Launcher::simulated) return;
   const node::JobDirectory directory(request.job_directory);
-  receiver_.emplace(directory.credentials(), net::own_host(request.machines.interface),
-                    lasting_port(request, "output"));
-  submitter_ = {.address = receiver_->address().text(),
-                .sign = request.job.output_directory + "/.tessel-" + directory.job_name()};
+  const std::string host = net::own_host(request.machines.interface);
+  const std::vector<std::uint16_t> ports = lasting_ports(request, "output");
+  receiver_.emplace(directory.security(), host, net::PortRange{ports.front(), ports.front()});
+  for (std::uint16_t port : ports) submitter_.addresses.push_back(net::Address{host, port}.text());
+  submitter_.sign = request.job.output_directory + "/.tessel-" + directory.job_name();
   std::error_code ignored;  // A program that writes nothing needs no directory to write in.
   fs::create_directories(request.job.output_directory, ignored);
   std::ofstream{submitter_.sign};

@@ -6,9 +6,10 @@
 
 namespace tessel::launch {
 
-/// The port that the job's keepers use for `purpose`. It stays the same while it is free, because
-/// machines that share no directory with this one cannot be told of another.
-net::PortRange lasting_port(const Request& request, const std::string& purpose);
+/// The few ports that the job's keepers may use for `purpose`; the first is free. They stay the
+/// same while any is, because machines that share no directory with this one cannot be told of
+/// others.
+std::vector<std::uint16_t> lasting_ports(const Request& request, const std::string& purpose);
 
 /// All but those that a keeper on the same machine may come back for.
 net::PortRange ports_for_nodes(net::PortRange allowed);

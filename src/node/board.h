@@ -24,6 +24,8 @@ class Board {
     std::atomic<int> awaited_rank;
 
     void note_waiting(int rank = -1);
+    /// It counts as waiting until this is called with -1.
+    void note_connecting(int rank);
     bool is_waiting() const;
   };
 

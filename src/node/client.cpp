@@ -2,7 +2,7 @@
 
 #include "base/encoding.h"
 #include "checkpoint/archive.h"
-#include "files/temporary.h"
+#include "node/drafts.h"
 #include "node/mesh.h"
 #include "protocol/timing.h"
 #include "protocol/watcher.h"
@@ -28,10 +28,9 @@ protocol::JobTerms terms_of(const Submission& submission, const JobDirectory& di
   return terms;
 }
 
-std::set<std::string> output_places(const job::Job& job) {
-  std::set<std::string> places{job.output_directory};
-  for (const auto& [name, path] : job.bindings) places.insert(directory_of(path));
-  return places;
+net::PortRange ports_of(const ClientOptions& options) {
+  const std::vector<std::uint16_t>& lasting = options.lasting_ports;
+  return lasting.empty() ? options.ports : net::PortRange{lasting.front(), lasting.front()};
 }
 
 }  // namespace
@@ -41,12 +40,12 @@ class Client::Implementation {
   Implementation(net::Loop& loop, const ClientOptions& options, const Submission& submission,
                  Handlers handlers)
       : directory_(options.job_directory),
-        output_places_(output_places(submission.job)),
+        job_(submission.job),
         handlers_(std::move(handlers)),
-        mesh_(loop, directory_, net::own_host(options.interface), options.ports,
+        mesh_(loop, directory_, net::own_host(options.interface), ports_of(options),
               {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
                .on_lost = [this](auto& peer) { watcher.lost(peer); }},
-              options.lasting ? directory_.job_name() : unique_suffix()),
+              options.lasting_ports.empty() ? unique_suffix() : directory_.job_name()),
         ticks_(loop.every(protocol::tick_length, [this] { tick(); })),
         watcher(mesh_, terms_of(submission, directory_),
                 {submission.checkpoints ? directory_.witnessed() : protocol::Witness{},
@@ -58,6 +57,10 @@ class Client::Implementation {
                        if (handlers_.on_progress) handlers_.on_progress(iteration, saved);
                      },
                  .on_end = [this](const protocol::Outcome& outcome) { end(outcome); }}) {
+    for (std::size_t i = 1; i < options.lasting_ports.size(); ++i) {
+      const net::Address later{net::own_host(options.interface), options.lasting_ports[i]};
+      directory_.publish("later." + std::to_string(i), Mesh::peer(later, directory_.job_name()));
+    }
     directory_.publish(JobDirectory::client_name, mesh_.self());
     watcher.tick();
   }
@@ -95,16 +98,13 @@ class Client::Implementation {
 
   void end(const protocol::Outcome& outcome) {
     directory_.mark_end();
-    if (outcome.status != ExitStatus::done) {
-      for (const std::string& place : output_places_)
-        files::Temporary::remove_marked(place, directory_.job_name());
-    }
+    remove_drafts(job_, directory_.job_name());
     handlers_.on_end(outcome,
                      encoding::decode<job::Summary>(outcome.summary).value_or(job::Summary{}));
   }
 
   JobDirectory directory_;
-  std::set<std::string> output_places_;
+  job::Job job_;
   std::string end_mark_ = directory_.end_mark();
   std::int64_t ticks_counted_ = 0;
   Handlers handlers_;

@@ -35,9 +35,10 @@ struct ClientOptions {
   std::string interface;                // As for net::own_host.
   net::PortRange ports;
   std::int64_t logged_lines = 0;  // How many printed lines the job's log already holds.
-  /// Takes the name of any earlier client on the same port, so that old copies of `addresses/`
-  /// still lead to it. No promise rests on which client is which.
-  bool lasting = false;
+  /// If there are any, it listens on the first instead. Any client of the job on one of these has
+  /// the same name, and all are published, so that old copies of `addresses/` still lead to it. No
+  /// promise rests on which client is which.
+  std::vector<std::uint16_t> lasting_ports;
 };
 
 /// Attaches to the job if it is running, and otherwise hands it to the nodes, which may be started

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "base/encoding.h"
 #include "base/hash.h"
 #include "base/overloaded.h"
+#include "node/drafts.h"
 #include "protocol/timing.h"
 #include "transport/shared_memory.h"
 
@@ -49,6 +51,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
   WorkerOrder order{
       .job = shift_->job.payload,
       .job_name = setting_.job_name,
+      .draft_mark = draft_mark_,
       .rows = roster.rows,
       .first_rank = ranks().begin,
       .workers = ranks().size(),
@@ -177,6 +180,14 @@ void Crew::close() {
   shift_.reset();
 }
 
+void Crew::disband(const protocol::JobTerms& job) {
+  close();
+  zygote_.wait_until_gone();
+  if (const auto decoded = encoding::decode<job::Job>(job.payload)) {
+    remove_drafts(*decoded, draft_mark_);
+  }
+}
+
 void Crew::ended(const WorkerEnd& end) {
   using End = WorkerEnd::Kind;
   if (end.kind == End::mistake) return fail(Kind::mistake, end.message);
@@ -242,7 +253,8 @@ bool Crew::was_idle() {
 std::vector<int> Crew::awaited_ranks() {
   std::vector<int> ranks;
   for (int index = 0; index < std::ssize(shift_->hands); ++index) {
-    if (int rank = shift_->board->vitals(index).awaited_rank; rank >= 0) ranks.push_back(rank);
+    const Board::Vitals& vitals = shift_->board->vitals(index);
+    if (int rank = vitals.awaited_rank; rank >= 0 && vitals.is_waiting()) ranks.push_back(rank);
   }
   return ranks;
 }

@@ -32,6 +32,9 @@ class Crew final : public protocol::Crew {
   /// To be called every `protocol::tick_length`.
   void tick();
   void take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket);
+  /// For when the job is over. Workers that were frozen may have woken and begun an output since
+  /// the client cleared such files away, so this kills them and does it again.
+  void disband(const protocol::JobTerms& job);
 
   void open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) override;
   void start(const checkpoint::CheckpointId& from, const protocol::Begin& begin) override;
@@ -83,6 +86,7 @@ class Crew final : public protocol::Crew {
   net::Loop& loop_;
   Zygote& zygote_;
   Setting setting_;
+  std::string draft_mark_ = setting_.job_name + unique_suffix();
   protocol::Member* member_ = nullptr;
   CoreClaim cores_;
   std::optional<Shift> shift_;

@@ -16,9 +16,13 @@ using namespace std::chrono_literals;
 constexpr std::int64_t part_bytes = 4 << 20;
 constexpr auto patience = 30s;
 
-/// Returns what went wrong, if anything did.
-std::string send_file(const net::Security& security, const net::Address& address,
-                      const FileDescriptor& file, const Heading& heading) {
+struct Attempt {
+  bool reached = false;  // The submitter was at that address.
+  std::string trouble;   // What went wrong, if anything did.
+};
+
+Attempt send_file(const net::Security& security, const net::Address& address,
+                  const FileDescriptor& file, const Heading& heading) {
   net::Loop loop;
   std::string trouble;
   const auto end = [&](const std::string& why) { trouble = why, loop.stop(); };
@@ -36,32 +40,38 @@ std::string send_file(const net::Security& security, const net::Address& address
     sent += part.size();
     connection->send(std::move(part));
   };
-  bool answered = false;
+  bool reached = false, answered = false;
   connection->handle({.on_frame = [&](const std::string& answer) { answered = true, end(answer); },
                       .on_close = [&](const std::string& why) { end(answered ? trouble : why); },
+                      .on_open = [&] { reached = true; },
                       .on_drained = send_more});
   connection->send(encoding::encode(heading));
   loop.run();
-  return trouble;
+  return {reached, trouble};
 }
 
 }  // namespace
 
-void deliver(const job::Submitter& submitter, const fs::path& keys, const std::string& path,
-             WriteNumber number) {
+void deliver(const job::Submitter& submitter, const std::function<net::Security()>& keys,
+             const std::string& path, WriteNumber number) {
   std::error_code ignored;
-  if (submitter.address.empty() || fs::exists(submitter.sign, ignored)) return;
-  const net::Security security(net::credentials_in(keys));
+  if (submitter.addresses.empty() || fs::exists(submitter.sign, ignored)) return;
+  const net::Security security = keys();
   const FileDescriptor file = FileDescriptor::open(path, O_RDONLY);
   const auto give_up = net::Clock::now() + patience;
   for (;; std::this_thread::sleep_for(500ms)) {
-    const std::string trouble = send_file(security, net::Address::parse(submitter.address), file,
-                                          {path, number, file.size()});
-    if (trouble.empty()) return;
+    std::string trouble;
+    for (const std::string& address : submitter.addresses) {
+      const Attempt attempt =
+          send_file(security, net::Address::parse(address), file, {path, number, file.size()});
+      if (attempt.trouble.empty()) return;
+      if (attempt.reached || trouble.empty()) trouble = attempt.trouble;
+      if (attempt.reached || net::Clock::now() >= give_up) break;
+    }
     if (net::Clock::now() < give_up) continue;
     throw WorldError(fmt::format(
         "cannot send {} to the submitter at {}, whose directory this machine does not share: {}",
-        path, submitter.address, trouble));
+        path, submitter.addresses.front(), trouble));
   }
 }
 
@@ -77,9 +87,8 @@ struct Receiver::Transfer {
   std::int64_t bytes = 0;
 };
 
-Receiver::Receiver(const net::Credentials& credentials, const std::string& host,
-                   net::PortRange ports)
-    : listener_(loop_, net::Security(credentials), host, ports,
+Receiver::Receiver(const net::Security& security, const std::string& host, net::PortRange ports)
+    : listener_(loop_, security, host, ports,
                 [this](auto connection) { accept(std::move(connection)); }),
       thread_([this] { loop_.run(); }) {}
 

@@ -27,16 +27,14 @@ struct Heading {
 
 /// Does nothing if this machine shares the submitter's directory. Throws a WorldError if the
 /// submitter stays out of reach, or cannot write the file.
-void deliver(const job::Submitter& submitter, const std::filesystem::path& keys,
+void deliver(const job::Submitter& submitter, const std::function<net::Security()>& keys,
              const std::string& path, WriteNumber number);
 
 /// The submitter's end. It has a thread of its own, since it waits for the disk.
 class Receiver {
  public:
-  Receiver(const net::Credentials& credentials, const std::string& host, net::PortRange ports);
+  Receiver(const net::Security& security, const std::string& host, net::PortRange ports);
   ~Receiver();
-
-  const net::Address& address() const { return listener_.address(); }
 
  private:
   struct Transfer;

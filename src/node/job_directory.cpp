@@ -29,12 +29,24 @@ void try_to_write(const std::filesystem::path& path, const std::string& contents
   }
 }
 
+std::string name_of(const net::Credentials& credentials) {
+  return fmt::format("{:016x}", hash_text(read_file(credentials.authority)));
+}
+
 }  // namespace
+
+net::Security security_of(const std::filesystem::path& keys, const std::string& job_name) {
+  const net::Credentials credentials = net::credentials_in(keys);
+  net::Security security(credentials);
+  // All old keys are removed before a new one is made, so no new one can have been read.
+  if (name_of(credentials) != job_name) throw KeysReplaced();
+  return security;
+}
 
 JobDirectory::JobDirectory(std::filesystem::path path)
     : path_(std::filesystem::absolute(path)),
       credentials_(net::credentials_in(keys())),
-      job_name_(fmt::format("{:016x}", hash_text(read_file(credentials_.authority)))) {}
+      job_name_(name_of(credentials_)) {}
 
 net::Credentials JobDirectory::etcd_credentials() const {
   if (!std::filesystem::exists(keys() / "site.key")) return credentials_;

@@ -1,7 +1,7 @@
 // What nodes and clients use of a job's directory:
 //
 //   keys/            from net::make_keys, before any node starts
-//   addresses/NAME   where each node, and the client, listens
+//   addresses/NAME   where each node and the client listen, and where a later client may
 //   witness          the latest iteration and epoch of which a client heard that they were saved
 //   ended            changes whenever the job ends, so that nodes which missed the end leave too
 //
@@ -14,11 +14,21 @@
 #include <string>
 #include <vector>
 
+#include "base/errors.h"
 #include "base/file.h"
+#include "net/connection.h"
 #include "net/keys.h"
 #include "protocol/reports.h"
 
 namespace tessel::node {
+
+/// The directory has been given to another job since it was first read.
+struct KeysReplaced : WorldError {
+  KeysReplaced() : WorldError("the job's keys have been replaced by another job's") {}
+};
+
+/// Loads the keys of the job that has this name. Throws `KeysReplaced` if they are another's.
+net::Security security_of(const std::filesystem::path& keys, const std::string& job_name);
 
 class JobDirectory {
  public:
@@ -29,6 +39,7 @@ class JobDirectory {
 
   std::filesystem::path keys() const { return path_ / "keys"; }
   const net::Credentials& credentials() const { return credentials_; }
+  net::Security security() const { return security_of(keys(), job_name_); }
   /// Those for a site's own etcd, if the job uses one, and otherwise the job's.
   net::Credentials etcd_credentials() const;
   /// Copies a site's credentials in among the keys, where nodes find them. Any path may be empty.

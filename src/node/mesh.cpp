@@ -14,13 +14,13 @@ Mesh::Mesh(net::Loop& loop, const JobDirectory& directory, const std::string& ho
     : loop_(loop),
       directory_(directory),
       handlers_(std::move(handlers)),
-      security_(directory.credentials()),
+      security_(directory.security()),
       addresses_(directory.addresses(addresses_per_look)),
       looker_(loop) {
   if (!host.empty()) {
     listener_.emplace(loop, security_, host, ports, [this](auto made) { accept(std::move(made)); });
   }
-  self_ = (listener_ ? listener_->address().text() : "") + "/" + nonce;
+  self_ = listener_ ? peer(listener_->address(), nonce) : "/" + nonce;
 }
 
 void Mesh::send(const protocol::Peer& to, protocol::Message message) {

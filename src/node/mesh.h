@@ -27,6 +27,9 @@ class Mesh final : public protocol::Post {
   Mesh(net::Loop& loop, const JobDirectory& directory, const std::string& host,
        net::PortRange ports, Handlers handlers, const std::string& nonce = unique_suffix());
 
+  static protocol::Peer peer(const net::Address& address, const std::string& nonce) {
+    return address.text() + "/" + nonce;
+  }
   const protocol::Peer& self() const { return self_; }
 
   void send(const protocol::Peer& to, protocol::Message message) override;

@@ -73,6 +73,8 @@ class Node {
     crew_.close();
     directory_.withdraw(address_name(), mesh_.self());
     const auto& outcome = machine_.ended();
+    const auto& job = machine_.member().job();
+    if (job && (outcome || status_ == ExitStatus::done)) crew_.disband(*job);
     if (options_.tidy && outcome && outcome->status == ExitStatus::done && outcome->heard) {
       std::error_code ignored;
       std::filesystem::remove_all(store_.directory(), ignored);
@@ -185,7 +187,13 @@ ExitStatus run(const NodeOptions& given) {
   for (int ignored : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(ignored, SIG_IGN);
   Zygote zygote(run_worker);
   const std::jthread survey(survey_cores);
-  return Node(options, zygote).run();
+  while (true) {
+    try {
+      return Node(options, zygote).run();
+    } catch (const KeysReplaced&) {
+      // It has opened the old job's store, and must not bring that to the new one.
+    }
+  }
 }
 
 }  // namespace tessel::node

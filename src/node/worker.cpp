@@ -36,7 +36,7 @@ transport::Placement placement_of(const WorkerOrder& order) {
 
 /// To other machines a worker that exits looks like one that died, so it stays until it is killed.
 void linger(transport::Endpoint& endpoint, Board::Vitals& vitals,
-            std::chrono::steady_clock::duration limit) {
+            std::chrono::steady_clock::duration limit, int lost_rank = -1) {
   for (auto end = std::chrono::steady_clock::now() + limit;
        std::chrono::steady_clock::now() < end;) {
     try {
@@ -44,7 +44,7 @@ void linger(transport::Endpoint& endpoint, Board::Vitals& vitals,
     } catch (const WorldError&) {
       // Some other machine is already ending its workers.
     }
-    vitals.note_waiting();
+    vitals.note_waiting(lost_rank);
     std::this_thread::sleep_for(2ms);
   }
 }
@@ -54,7 +54,7 @@ void linger(transport::Endpoint& endpoint, Board::Vitals& vitals,
 void run_worker(WorkerStart start) {
   WorkerOrder order = decode_order(std::exchange(start.order, {}));
   const auto job = encoding::decode<job::Job>(std::exchange(order.job, {})).value();
-  files::Temporary::mark_all(order.job_name);
+  files::Temporary::mark_all(order.draft_mark);
   const int rank = order.first_rank + start.index;
   // The heartbeat uses it until the process ends.
   Board& board = *new Board(std::move(start.shared[0]), order.workers, job.processes);
@@ -65,13 +65,16 @@ void run_worker(WorkerStart start) {
   auto note_wait = [&vitals](double seconds, int awaited) {
     if (seconds > 0.3) vitals.note_waiting(awaited);
   };
-  transport::Endpoint endpoint(memory, placement_of(order), rank,
-                               {.interface = order.interface,
-                                .first_port = order.first_port,
-                                .last_port = order.last_port,
-                                .secret = order.secret,
-                                .while_waiting = note_wait});
+  transport::Endpoint endpoint(
+      memory, placement_of(order), rank,
+      {.interface = order.interface,
+       .first_port = order.first_port,
+       .last_port = order.last_port,
+       .secret = order.secret,
+       .while_waiting = note_wait,
+       .on_connecting = [&vitals](int other) { vitals.note_connecting(other); }});
   WorkerHost host(job, order, start.index, board, start.channel.get());
+  int lost_rank = -1;
   try {
     host.tell(says::Listening{endpoint.address()});
     host.load_checkpoint();
@@ -84,10 +87,13 @@ void run_worker(WorkerStart start) {
     if (rank != 0) linger(endpoint, vitals, 1500ms);
     host.tell(says::Failed{protocol::Fault::Kind::mistake, error.what()});
   } catch (const WorldError& error) {
+    if (const auto* lost = dynamic_cast<const transport::LostContact*>(&error)) {
+      vitals.note_waiting(lost_rank = lost->rank);
+    }
     host.tell(says::Failed{protocol::Fault::Kind::trouble,
                            "worker " + std::to_string(rank) + " failed: " + error.what()});
   }
-  while (true) linger(endpoint, vitals, 1h);
+  while (true) linger(endpoint, vitals, 1h, lost_rank);
 }
 
 }  // namespace tessel::node

@@ -6,6 +6,7 @@
 #include "checkpoint/archive.h"
 #include "checkpoint/bulk.h"
 #include "net/frames.h"
+#include "node/job_directory.h"
 
 namespace tessel::node {
 namespace {
@@ -157,7 +158,8 @@ void WorkerHost::print(std::int64_t number, const std::string& text) {
 }
 
 void WorkerHost::wrote(const std::string& path) {
-  deliver(job_.submitter, order_.keys, path, next_write_);
+  const auto keys = [this] { return security_of(order_.keys, order_.job_name); };
+  deliver(job_.submitter, keys, path, next_write_);
   ++next_write_.second;
 }
 

@@ -21,7 +21,7 @@ Zygote::Zygote(Main main) : main_(std::move(main)) {
 
 Zygote::~Zygote() {
   kill_workers();
-  reap_zygote();
+  wait_until_gone();
 }
 
 void Zygote::fork_zygote() {
@@ -37,7 +37,7 @@ void Zygote::fork_zygote() {
 }
 
 // The zygote ends, once its workers have, when it finds its sockets closed.
-void Zygote::reap_zygote() {
+void Zygote::wait_until_gone() {
   if (pid_ < 0) return;
   control_.close();
   ends_.close();
@@ -49,7 +49,7 @@ void Zygote::reap_zygote() {
 std::vector<Worker> Zygote::start(net::Loop& loop, const Batch& batch, OnEnd on_end) {
   kill_workers();
   // A dying process closes its sockets one at a time, so either may be the first to show it.
-  if (std::exchange(ends_closed_, false) || net::readable(control_.get())) reap_zygote();
+  if (std::exchange(ends_closed_, false) || net::readable(control_.get())) wait_until_gone();
   if (pid_ < 0) fork_zygote();
 
   net::write_frame(control_.get(),
@@ -61,7 +61,7 @@ std::vector<Worker> Zygote::start(net::Loop& loop, const Batch& batch, OnEnd on_
     std::vector<FileDescriptor> channel;
     const auto reply = net::read_frame(control_.get(), &channel);
     if (!reply || channel.size() != 1) {
-      reap_zygote();
+      wait_until_gone();
       throw WorldError("cannot start all workers: " +
                        (reply && !reply->starts_with("#") ? *reply : "out of processes or files"));
     }

@@ -68,10 +68,11 @@ class Zygote {
   /// Sends SIGKILL to all workers, frozen ones too. Their ends are not reported. Call this before
   /// the loop is destroyed.
   void kill_workers();
+  /// Returns once all workers that were killed are gone. A later batch gets a new zygote.
+  void wait_until_gone();
 
  private:
   void fork_zygote();
-  void reap_zygote();
   void read_end();
 
   Main main_;

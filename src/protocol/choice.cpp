@@ -33,7 +33,7 @@ std::optional<Record> latest_record(Candidates candidates, const Circumstances& 
 /// even split is decided by the client, which follows one side at a time.
 std::string quorum_lacking(const Council& council, Candidates fit, const Circumstances& now) {
   std::size_t present = 0, current = 0;
-  for (const auto& [profile, promise, unfit] : fit) {
+  for (const auto& [profile, promise, unfit, suspicion] : fit) {
     bool votes = council.contains(profile->store);
     present += votes;
     current += votes && promise->current;
@@ -60,7 +60,7 @@ std::vector<Source> sources_of(const CheckpointId& checkpoint, Candidates candid
   std::vector<Source> sources;
   std::vector<Candidate> fit_first(candidates.begin(), candidates.end());
   std::ranges::stable_sort(fit_first, {}, [](auto& one) { return !one.unfit.empty(); });
-  for (const auto& [profile, promise, unfit] : fit_first) {
+  for (const auto& [profile, promise, unfit, suspicion] : fit_first) {
     for (const Holding& holding : promise->holdings) {
       if (holding.checkpoint != checkpoint) continue;
       sources.push_back({profile->peer, profile->dock, holding.tiles});
@@ -131,14 +131,15 @@ std::optional<CheckpointId> fallback(const JobTerms& job, const std::optional<Re
 }
 
 /// The candidates that may take part. Two nodes on one kernel, or with copies of one store, are one
-/// machine, so only the first `holders` may hold tiles. The rest are such twins that have a vote.
+/// machine, so only the first `holders` may hold tiles. The rest only vote: they are such
+/// twins, or suspects that can be done without.
 struct Fit {
   std::vector<Candidate> all;
   std::size_t holders = 0;
   std::string excuse;  // Why some other was left out.
 };
 
-Fit fit_ones(Candidates candidates, const std::optional<Record>& record) {
+Fit fit_ones(const JobTerms& job, Candidates candidates, const std::optional<Record>& record) {
   std::vector<Candidate> latest_first(candidates.begin(), candidates.end()), twins;
   std::ranges::stable_sort(latest_first, std::greater{}, [](const Candidate& one) {
     return one.promise->record ? one.promise->record->epoch : Epoch{};
@@ -164,7 +165,9 @@ Fit fit_ones(Candidates candidates, const std::optional<Record>& record) {
       if (votes(one.profile->store)) twins.push_back(one);
     }
   }
-  fit.holders = fit.all.size();
+  std::ranges::stable_sort(fit.all, {}, &Candidate::suspicion);
+  const auto trusted = std::ranges::count(fit.all, 0, &Candidate::suspicion);
+  fit.holders = std::min(fit.all.size(), std::max<std::size_t>(trusted, machines_needed(job)));
   fit.all.insert(fit.all.end(), twins.begin(), twins.end());
   return fit;
 }
@@ -182,7 +185,7 @@ void add_council(Record& record, Candidates seated) {
 std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates,
                                       const Circumstances& now) {
   const std::optional<Record> record = job.saves ? latest_record(candidates, now) : std::nullopt;
-  const Fit fit = fit_ones(candidates, record);
+  const Fit fit = fit_ones(job, candidates, record);
   auto shortage = [&](const std::string& lack, bool minority = false) {
     return Shortage{fit.excuse.empty() ? lack : fit.excuse + ", so " + lack, minority};
   };
@@ -214,8 +217,8 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
         "{} processes need {} machines and only {} can be used; add one with `tessel node --join`",
         job.processes, machines_needed(job), fit.holders));
   }
-  for (const auto& [twin, promise, unfit] : Candidates(fit.all).subspan(fit.holders)) {
-    roster->add({twin->peer, twin->name, twin->dock}, 0);
+  for (const auto& [voter, promise, unfit, suspicion] : Candidates(fit.all).subspan(fit.holders)) {
+    roster->add({voter->peer, voter->name, voter->dock}, 0);
   }
   choice.roster = std::move(*roster);
   add_council(choice.record, fit.all);

@@ -33,6 +33,7 @@ class Conductor {
   const Roster& roster() const { return choice_.roster; }
   const CheckpointId& origin() const { return choice_.record.checkpoint; }
   bool has_seat(const Peer& peer) const { return seat_of_.contains(peer); }
+  int seat_of(const Peer& peer) const { return seat_of_.at(peer); }
   std::vector<Status::Worker> workers_of(const Peer& peer) const;
   bool computing() const { return computing_; }
   bool stopped() const { return stopped_; }

@@ -8,6 +8,7 @@
 #include "protocol/conductor.h"
 #include "protocol/etcd_keeper.h"
 #include "protocol/setbacks.h"
+#include "protocol/suspects.h"
 
 namespace tessel::protocol {
 
@@ -54,6 +55,7 @@ class Coordinator {
     bool pardonable = false;  // The job has run since it was found unfit, so try it if need be.
     int troubles = 0;         // That it has reported since the job last got further.
     int blame = 0;            // How many broken links it has been an end of.
+    int suspicion = 0;        // See `Candidate`.
   };
 
   // coordinator.cpp: followers and clients.
@@ -82,6 +84,8 @@ class Coordinator {
   void note_iteration(std::int64_t reached);
   void note_progress();
   void watch_for_stall();
+  void note_wait(Waits& waits, const Peer& waiter, const std::vector<int>& ranks) const;
+  void suspect(const Waits& waits);
   void handle(Follower& follower, const Fault& fault);
   std::string cut_between(Follower& accuser, Follower& accused);
   void fail(Fault::Kind kind, const std::string& what);

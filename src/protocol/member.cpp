@@ -33,7 +33,8 @@ Pulse Member::answer(const Beat& beat) {
   if (phase_ != Phase::seated) return {};
   world_.crew.forget_lines(beat.logged_lines);
   if (beat.probe) probe();
-  return {roster_.epoch, world_.crew.iteration(), world_.crew.was_idle()};
+  return {roster_.epoch, world_.crew.iteration(), world_.crew.was_idle(),
+          world_.crew.awaited_ranks()};
 }
 
 void Member::obey(const Order& order) {
@@ -217,9 +218,12 @@ void Member::failed(Fault::Kind kind, std::string text) {
 }
 
 void Member::send_fault(Fault::Kind kind, std::string text, Peer other) {
-  std::int64_t iteration = phase_ == Phase::seated ? world_.crew.iteration() : 0;
-  world_.post.send(coordinator_,
-                   Fault{pledge_.promised, kind, std::move(text), std::move(other), iteration});
+  Fault fault{pledge_.promised, kind, std::move(text), std::move(other)};
+  if (phase_ == Phase::seated) {
+    fault.iteration = world_.crew.iteration();
+    fault.awaited = world_.crew.awaited_ranks();
+  }
+  world_.post.send(coordinator_, std::move(fault));
   leave();
 }
 

@@ -81,8 +81,9 @@ struct Pulse {
   Epoch epoch;
   std::int64_t iteration = 0;  // That all its workers have completed.
   bool idle = false;           // They have done nothing but wait since the last pulse.
+  std::vector<int> awaited;    // Some of the ranks that they wait for.
   EtcdSeat etcd;
-  TESSEL_FIELDS(epoch, iteration, idle, etcd)
+  TESSEL_FIELDS(epoch, iteration, idle, awaited, etcd)
 };
 struct Ping {
   bool answer = false;
@@ -206,7 +207,8 @@ struct Fault {
   std::string text;
   Peer other;
   std::int64_t iteration = 0;
-  TESSEL_FIELDS(epoch, kind, text, other, iteration)
+  std::vector<int> awaited;  // Ranks that its workers were waiting for, or had lost contact with.
+  TESSEL_FIELDS(epoch, kind, text, other, iteration, awaited)
 };
 /// Printed lines, from rank 0's machine to the coordinator and on to clients.
 struct Lines {

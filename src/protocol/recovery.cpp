@@ -33,7 +33,8 @@ void Coordinator::try_to_begin() {
   std::vector<Candidate> candidates;
   for (const auto& [peer, follower] : followers_) {
     if (!follower.promise) continue;
-    candidates.push_back({&follower.profile, &*follower.promise, follower.unfit});
+    candidates.push_back(
+        {&follower.profile, &*follower.promise, follower.unfit, follower.suspicion});
   }
   auto result = choose(job_, candidates,
                        {.epoch = epoch_,
@@ -146,10 +147,33 @@ void Coordinator::watch_for_stall() {
   // The limit grows, in case the network is merely slow.
   int limit = ticks::stall << std::min(setbacks_.count(Fault::Kind::trouble), 5);
   if (stalled_for_ < limit) return;
+  Waits waits;
+  for (const auto& [number, seat] : conductor_->roster().seats) {
+    if (conductor_->roster().ranks_of(number).size() == 0) continue;
+    waits.try_emplace(number);
+    note_wait(waits, seat.peer, followers_.at(seat.peer).pulse.awaited);
+  }
+  suspect(waits);
   fail(Fault::Kind::trouble,
        fmt::format("all workers waited for one another for {} s although their machines answer, so "
                    "the network that carries their data may be down",
                    limit / ticks::second));
+}
+
+void Coordinator::note_wait(Waits& waits, const Peer& waiter, const std::vector<int>& ranks) const {
+  const int seat = conductor_->seat_of(waiter);
+  for (int rank : ranks) {
+    if (rank < 0 || rank >= job_.processes) continue;
+    if (int owner = conductor_->roster().seat_with(rank); owner != seat) waits[seat].insert(owner);
+  }
+}
+
+/// Nodes cannot test the workers' network. But suspicion adds up, so if the wrong machine is made a
+/// spare, the right one is after the next failure.
+void Coordinator::suspect(const Waits& waits) {
+  for (auto [seat, weight] : suspects(waits)) {
+    followers_.at(conductor_->roster().seats.at(seat).peer).suspicion += weight;
+  }
 }
 
 void Coordinator::handle(Follower& follower, const Fault& fault) {
@@ -167,10 +191,14 @@ void Coordinator::handle(Follower& follower, const Fault& fault) {
     bool mistake = fault.kind == Fault::Kind::mistake;
     return finish({mistake ? ExitStatus::mistake : ExitStatus::try_later, false, fault.text});
   }
-  // Perhaps it is the machine that is broken, and a spare would do better.
-  constexpr int most_troubles = 3;
-  if (fault.kind == Fault::Kind::trouble && ++follower.troubles == most_troubles)
-    follower.unfit = what;
+  if (fault.kind == Fault::Kind::trouble) {
+    // Perhaps it is the machine that is broken, or one that it needed, and a spare would do better.
+    constexpr int most_troubles = 3;
+    if (++follower.troubles == most_troubles) follower.unfit = what;
+    Waits waits;
+    note_wait(waits, follower.profile.peer, fault.awaited);
+    suspect(waits);
+  }
   if (fault.kind == Fault::Kind::unreadable) {
     // Whatever this epoch has saved of it again is no better.
     damaged_.insert({conductor_->origin(), CheckpointId{epoch_, conductor_->origin().iteration}});

@@ -61,7 +61,7 @@ class Crew {
   virtual std::int64_t iteration() = 0;
   /// Whether workers and disk have done nothing but wait for other machines since the last call.
   virtual bool was_idle() = 0;
-  /// Some of the ranks that its workers are waiting for.
+  /// Some of the ranks that its workers are waiting for, or have lost contact with.
   virtual std::vector<int> awaited_ranks() = 0;
 };
 

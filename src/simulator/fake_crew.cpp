@@ -104,6 +104,22 @@ bool FakeCrew::was_idle() {
   return std::exchange(shift_->at_last_pulse, iteration()) == iteration() && !disk_.busy();
 }
 
+std::optional<int> FakeCrew::rank_cut_off() const {
+  if (workshop_.data_cuts.empty() || !shift_->started) return std::nullopt;
+  for (int seat = 0; seat < shift_->roster.holders; ++seat) {
+    const collectives::Run ranks = shift_->roster.ranks_of(seat);
+    const int host = workshop_.seats.at({shift_->roster.epoch, seat})->process_.host();
+    if (ranks.size() > 0 && workshop_.data_cuts.contains(std::minmax({host, process_.host()})))
+      return ranks.begin;
+  }
+  return std::nullopt;
+}
+
+std::vector<int> FakeCrew::awaited_ranks() {
+  if (workshop_.data_cuts.empty() || !shift_->started) return {};
+  return {rank_cut_off().value_or(0)};  // The others wait for the root of the reduction.
+}
+
 void FakeCrew::stage() {
   store(shift_->tiles, shift_->image);
   ship(shift_->image);
@@ -140,6 +156,7 @@ std::vector<FakeCrew*> FakeCrew::ready_crews() const {
     const Shift& shift = *crew->shift_;
     bool awaits_first_save = shift.gate.next_save == shift.gate.saved;
     if (!shift.running || awaits_first_save || shift.gate.holds(crew->iteration())) return {};
+    if (crew->rank_cut_off()) return {};
     crews.push_back(crew);
     hosts.insert(crew->process_.host());
   }

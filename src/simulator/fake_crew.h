@@ -16,6 +16,7 @@ struct Workshop {
   Time iteration_time;
   std::map<Peer, FakeCrew*> crews;
   std::map<std::pair<Epoch, int>, FakeCrew*> seats;
+  std::set<std::pair<int, int>> data_cuts;  // Hosts whose nodes can talk, but not their workers.
 };
 
 /// A machine's workers as one. Every iteration has a reduction, so the crews of an epoch move in
@@ -36,7 +37,7 @@ class FakeCrew final : public protocol::Crew {
   void close() override { shift_.reset(); }
   std::int64_t iteration() override { return shift_ ? shift_->image.checkpoint.iteration : 0; }
   bool was_idle() override;
-  std::vector<int> awaited_ranks() override { return {}; }
+  std::vector<int> awaited_ranks() override;
 
  private:
   struct Shift {
@@ -63,6 +64,8 @@ class FakeCrew final : public protocol::Crew {
   /// The crew of tile 0 drives the iterations of all.
   void drive();
   std::vector<FakeCrew*> ready_crews() const;
+  /// The first rank of a seat that its workers cannot reach, if there is one.
+  std::optional<int> rank_cut_off() const;
 
   Workshop& workshop_;
   Process& process_;

@@ -119,6 +119,24 @@ void Mischief::partition() {
   cut(sides[0], sides[1], false);
 }
 
+void Mischief::divide() {
+  std::vector<int> sides[2] = {{0}, {1}};
+  for (int host = 2; host < std::ssize(cluster_.hosts); ++host)
+    sides[clock_.below(2)].push_back(host);
+  if (clock_.one_in(2)) sides[clock_.below(2)].push_back(Cluster::client_host);
+  cut(sides[0], sides[1], true);
+}
+
+void Mischief::cut_workers() {
+  const int host = pick_host();
+  const std::vector<int> others = clock_.one_in(2) ? all_but(host) : std::vector{pick_host()};
+  cluster_.note(fmt::format("FAULT cuts the workers of host {} from those of hosts {}", host,
+                            fmt::join(others, ",")));
+  for (int other : others) {
+    if (other != host) cluster_.workshop.data_cuts.insert(std::minmax(host, other));
+  }
+}
+
 std::vector<int> Mischief::all_but(int host) const {
   std::vector<int> others;
   if (clock_.one_in(2)) others.push_back(Cluster::client_host);

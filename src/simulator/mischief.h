@@ -14,6 +14,10 @@ class Mischief {
   void any_fault(bool reckless);
   /// One that a job with a spare must survive unaided, and that is never undone.
   void lasting_fault();
+  /// Puts the first two hosts on different sides of a lasting cut, and the rest on either.
+  void divide();
+  /// Cuts one host's workers off from another's, or from all, for good. The nodes can still talk.
+  void cut_workers();
   /// Remembers every disk, for a later rollback.
   void back_up();
   /// Undoes all that can be undone. Dead nodes are left to the caller.

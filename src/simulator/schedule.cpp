@@ -10,13 +10,15 @@ namespace {
 using namespace std::chrono_literals;
 using EventKind = protocol::Event::Kind;
 
-enum class Kind { lasting, stormy, reckless };
+enum class Kind { lasting, stormy, reckless, divided, muted };
 
 Shape draw_shape(Clock& clock, Kind kind) {
   protocol::JobTerms job{.processes = 1 + clock.below(9),
                          .machines = 2 + clock.below(3),
                          .spares = kind == Kind::lasting ? 1 + clock.below(2) : clock.below(3),
                          .fan_out = 1 + clock.below(4)};
+  if (kind == Kind::divided) job.machines = 2, job.spares = 3 + clock.below(3);
+  if (kind == Kind::muted) job.spares = 1 + clock.below(2);
   job.tiles = job.processes + clock.below(4);
   return {.job = job,
           .program = {job.tiles, 120 + clock.below(200)},
@@ -27,11 +29,9 @@ Shape draw_shape(Clock& clock, Kind kind) {
 
 class Schedule {
  public:
-  Schedule(std::uint64_t seed, std::ostream* trace)
+  Schedule(std::uint64_t seed, Kind kind, std::ostream* trace)
       : clock_(seed),
-        kind_(seed % 8 < 2   ? Kind::lasting
-              : seed % 8 < 7 ? Kind::stormy
-                             : Kind::reckless),
+        kind_(kind),
         shape_(draw_shape(clock_, kind_)),
         cluster_(clock_, shape_, trace),
         mischief_(cluster_) {}
@@ -72,7 +72,9 @@ class Schedule {
                               job.machines, job.spares));
     for (int i = 0; i < job.machines + job.spares; ++i) cluster_.add_host();
     run_the_command();
-    kind_ == Kind::lasting ? play_lasting_fault() : play_storm();
+    if (kind_ == Kind::lasting || kind_ == Kind::muted) play_lasting_fault();
+    if (kind_ == Kind::stormy || kind_ == Kind::reckless) play_storm();
+    if (kind_ == Kind::divided) play_division();
     if (finished()) return cluster_.referee.finished(cluster_.outcome->summary, cluster_.log);
     if (kind_ != Kind::reckless) throw Violation("the job did not finish");
     if (cluster_.events[EventKind::paused] == 0) throw Violation("the job hangs without a word");
@@ -81,8 +83,8 @@ class Schedule {
   void play_lasting_fault() {
     while (cluster_.events[EventKind::started] == 0) run_for(10ms);
     run_for(clock_.up_to(shape_.program.iterations * shape_.iteration_time));
-    if (!finished()) mischief_.lasting_fault();
-    run_for(40s);
+    if (!finished()) kind_ == Kind::muted ? mischief_.cut_workers() : mischief_.lasting_fault();
+    run_for(kind_ == Kind::muted ? 150s : 40s);
     if (cluster_.events[EventKind::paused] > 0) throw Violation("the job paused with a spare");
   }
 
@@ -97,6 +99,20 @@ class Schedule {
       mischief_.any_fault(kind_ == Kind::reckless);
     }
     run_slowly_for(clock_.up_to(14s));
+    play_calm();
+  }
+
+  /// Each side has a copy of every tile and machines to spare, so only the vote holds one back.
+  void play_division() {
+    while (cluster_.events[EventKind::saved] == 0) run_for(10ms);
+    if (finished()) return;
+    mischief_.divide();
+    cluster_.workshop.iteration_time = 100ms;
+    run_for(8s + clock_.up_to(14s));
+    play_calm();
+  }
+
+  void play_calm() {
     cluster_.workshop.iteration_time = 2ms;
     mischief_.relent();
     for (int attempt = 0; attempt < 10 && !finished(); ++attempt) {
@@ -121,7 +137,16 @@ class Schedule {
 }  // namespace
 
 Verdict run_schedule(std::uint64_t seed, std::ostream* trace) {
-  return Schedule(seed, trace).run();
+  const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
+  const Verdict first = Schedule(seed, kind, trace).run();
+  if (!first.violation.empty() || seed % 10 != 3) return first;
+  Verdict second = Schedule(seed, seed % 20 == 3 ? Kind::divided : Kind::muted, trace).run();
+  second.finished &= first.finished;
+  second.failures += first.failures;
+  second.resumptions += first.resumptions;
+  second.pauses += first.pauses;
+  second.simulated_s += first.simulated_s;
+  return second;
 }
 
 }  // namespace tessel::simulator

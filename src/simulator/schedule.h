@@ -5,6 +5,11 @@
 //   stormy     many faults, which then stop; the job must finish once they have
 //   reckless   the same, but disks are lost faster than copies are made; it may pause for ever
 //
+// One seed in ten then plays a second schedule, of a kind that those reach too seldom or never:
+//
+//   divided    the network splits so that either side could go on, if it did not need a majority
+//   muted      only the workers' network is cut, for good; a spare must take over without a pause
+//
 // In each, a `Referee` checks the promises at every step.
 #pragma once
 

@@ -17,7 +17,8 @@ constexpr std::size_t kEnvelopeBytes = sizeof(BufferHeader::Envelope);
 ucp_tag_t fence_for(std::uint64_t secret) { return (secret ^ secret << kRankBits) & ~kRankMask; }
 
 void expect_contact(ucs_status_t status, int rank) {
-  if (status != UCS_OK) expect_ok(status, fmt::format("lost contact with worker {}", rank));
+  if (status == UCS_OK) return;
+  throw LostContact(describe(status, fmt::format("lost contact with worker {}", rank)), rank);
 }
 
 void* checked_request(ucs_status_ptr_t request, int rank) {
@@ -28,7 +29,11 @@ void* checked_request(ucs_status_ptr_t request, int rank) {
 }  // namespace
 
 Network::Network(Heap& heap, int rank, const Options& options)
-    : heap_(heap), rank_(rank), fence_(fence_for(options.secret)), ucx_(options) {}
+    : heap_(heap),
+      rank_(rank),
+      fence_(fence_for(options.secret)),
+      on_connecting_(options.on_connecting),
+      ucx_(options) {}
 
 Network::~Network() {
   for (const auto* transfers : {&sending_, &receiving_})
@@ -93,7 +98,9 @@ Network::Connection& Network::connection_to(int rank) {
   parameters.err_handler.cb = [](void* failed, ucp_ep_h, ucs_status_t status) {
     static_cast<Connection*>(failed)->status = status;
   };
+  on_connecting_(rank);
   const ucs_status_t status = ucp_ep_create(ucx_.worker(), &parameters, &connection.endpoint);
+  on_connecting_(-1);
   if (status != UCS_OK) connection.status = status;
   expect_contact(status, rank);
   return connection;

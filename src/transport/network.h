@@ -58,6 +58,7 @@ class Network {
   std::function<std::string(int)> address_of_;
   std::unordered_map<int, Connection> connections_;
   std::vector<Transfer> sending_, receiving_;
+  std::function<void(int)> on_connecting_;
   Ucx ucx_;  // Last, so that it is gone before the memory that it may still write.
 };
 

@@ -69,11 +69,14 @@ Ucx::~Ucx() {
   ucp_cleanup(context_);
 }
 
-void expect_ok(ucs_status_t status, std::string_view what) {
-  if (status == UCS_OK) return;
+std::string describe(ucs_status_t status, std::string_view what) {
   std::string message = fmt::format("{}: {}", what, ucs_status_string(status));
   if (last_complaint[0]) message += fmt::format(" (UCX said: {})", last_complaint);
-  throw WorldError(message);
+  return message;
+}
+
+void expect_ok(ucs_status_t status, std::string_view what) {
+  if (status != UCS_OK) throw WorldError(describe(status, what));
 }
 
 }  // namespace tessel::transport

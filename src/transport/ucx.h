@@ -25,5 +25,7 @@ class Ucx {
 
 /// Throws a WorldError unless `status` is UCS_OK.
 void expect_ok(ucs_status_t status, std::string_view what);
+/// The message of that error.
+std::string describe(ucs_status_t status, std::string_view what);
 
 }  // namespace tessel::transport

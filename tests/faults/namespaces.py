@@ -56,6 +56,18 @@ class Namespaces:
         source = f"ip saddr {self.addresses[to]}" if to else "iifname wire"
         self._run(self.machines[name], f"nft add rule ip cuts in {source} drop")
 
+    def mute_workers(self, name, nodes, how):
+        """Cuts a machine off from the others, but for the ports on which `nodes` (pids by name) listen."""
+        ports = set()
+        for machine, pid in nodes.items():
+            words = [*self.enter(self.machines[machine]), "ss", "-Hltnp"]
+            for line in subprocess.check_output(words, text=True, env=SYSTEM_PATH).splitlines():
+                if f"pid={pid}," in line:
+                    ports.add(line.split()[3].rpartition(":")[2])
+        others = f"!= {{ {', '.join(ports)} }}"
+        rule = f"iifname wire ip saddr != 10.201.0.1 tcp sport {others} tcp dport {others} {how}"
+        self._run(self.machines[name], f"nft 'add rule ip cuts in {rule}'")
+
     def isolate(self, name):
         self._run(self.hub, f"ip link set to-{name} nomaster")
 

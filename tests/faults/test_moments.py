@@ -44,6 +44,20 @@ def test_a_machine_that_freezes_in_the_final_write_and_wakes_after_the_end(job):
     assert job.events("failed")
 
 
+def test_a_draft_that_a_woken_machine_begins_after_the_end_is_removed(integer_job):
+    job = integer_job.start()
+    first = job.working()[0]
+    job.set_trap("freeze-machine", "rename", "out/")
+    job.hurry()
+    job.wait_for_trap()
+    (draft,) = (job.directory / "out").glob(".*.partial-*")
+    job.client.wait()
+    draft.with_name(draft.name + "0").touch()  # As its worker might make another, between waking and being killed.
+    job.thaw(first)
+    job.wait_until_gone()
+    job.finish()
+
+
 def test_a_crash_that_keeps_recurring_ends_with_a_diagnosis(integer_job):
     job = integer_job.start()
     job.set_trap("crash", "iteration", "at-1000.")

@@ -45,3 +45,16 @@ def test_no_side_has_a_majority_until_the_network_is_mended(job, namespaces):
     namespaces.mend()
     job.wait_for_recovery()
     job.finish(may_pause=True)
+
+
+@pytest.mark.parametrize("how", ["drop", "reject with tcp reset"])
+@pytest.mark.parametrize("seat", [0, 1])
+def test_a_cut_of_only_the_workers_network(integer_job, namespaces, seat, how):
+    job = integer_job.start(namespaces=namespaces)
+    victim = job.working()[seat]
+    namespaces.mute_workers(victim, {one["name"]: one["pid"] for one in job.machines()}, how)
+    job.wait_for("failed")
+    job.seen = len(job.events())
+    job.wait_for("saved")
+    assert victim not in job.working()
+    job.finish()

@@ -1,8 +1,12 @@
 """The same command starts a job, attaches to it, or resumes it; a different job is refused."""
 
+import fcntl
 import os
 import shutil
 import signal
+import socket
+import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -145,6 +149,85 @@ def test_nodes_may_be_started_by_anyone_from_a_copy_that_lasts(tessel, persisten
     assert events_in(persistent.events, "resumed")[-1]["iteration"] > 0
     for node in nodes:
         node.wait()
+
+
+def test_a_copy_lasts_although_the_submitters_port_is_taken(tessel, persistent, tmp_path):
+    command = persistent.command("-n", 4, "--machines", 2, "--interface", "lo", pause=0)
+    run = tessel.start(*command)
+    wait_until(lambda: "tessel node --join" in run.stderr, "the invitation")
+    for name in "ab":
+        for part in "keys", "addresses":
+            shutil.copytree(tmp_path / "job" / part, tmp_path / name / part)
+    tessel.kill_all()
+
+    with socket.create_server(("127.0.0.1", int((tmp_path / "job" / "client.port").read_text()))):
+        for name in "ab":
+            tessel.start("node", "--join", name, "--name", name, "--scratch", "scratch/%n", "--simulated", "--interface", "lo")
+        persistent.check(tessel(*command, timeout=120))
+
+
+def test_a_node_that_starts_while_the_keys_are_replaced_leaves_the_old_store_alone(tessel, persistent, tmp_path):
+    def start_node(name):
+        options = ["--scratch", name, "--simulated", "--allow-memory-scratch", "--interface", "lo"]
+        return tessel.start("node", "--join", "job", "--name", name, *options)
+
+    def submit():
+        run = tessel.start(*persistent.command("-n", 4, "--machines", 2, "--interface", "lo"))
+        wait_until(lambda: "tessel node --join" in run.stderr, "the invitation")
+        return run
+
+    run = submit()
+    start_node("a"), start_node("b")
+    persistent.wait_for_checkpoint(run)
+    tessel.kill_all()
+    (old_store,) = (tmp_path / "a").iterdir()
+    before = {path: path.read_bytes() for path in old_store.iterdir()}
+
+    lock = os.open(old_store, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)  # The node waits for this, having read the old job's name.
+    node = start_node("a")
+    wait_until(lambda: old_store in open_files(node.pid), "the node to open the old store")
+    node.signal(signal.SIGSTOP)
+    for directory in "job", "out":
+        shutil.rmtree(tmp_path / directory)
+    persistent.events.unlink()
+    run = submit()
+    os.close(lock)
+    node.signal(signal.SIGCONT)
+    start_node("b")
+    persistent.check(run.wait())
+    assert not events_in(persistent.events, "resumed")
+    assert {path: path.read_bytes() for path in old_store.iterdir()} == before
+
+
+def open_files(pid):
+    return [Path(os.path.realpath(link)) for link in Path(f"/proc/{pid}/fd").iterdir()]
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGUSR1])
+def test_an_interrupt_before_the_job_begins_is_answered(tessel, tmp_path, number):
+    os.mkfifo(tmp_path / "program.tsl")
+    run = tessel.start("run", "program.tsl")
+    with open(tmp_path / "program.tsl", "w"):  # Returns once the command is reading it.
+        run.signal(number)
+        assert "interrupted" in run.wait(75).stderr
+
+
+def test_a_frozen_worker_ends_a_run_on_one_machine(tessel, persistent):
+    run = tessel.start(*persistent.command("-n", 3, pause=100_000))
+    run.wait_for_event(persistent.events, "started")
+    os.kill(max(pid for pid, name in tessel.processes().items() if name == "tessel-worker"), signal.SIGSTOP)
+    assert "is frozen" in run.wait(75, timeout=120).stderr
+    assert not tessel.processes()
+
+
+def test_a_run_on_one_machine_survives_being_suspended_whole(tessel, persistent):
+    run = tessel.start(*persistent.command("-n", 3))
+    run.wait_for_event(persistent.events, "started")
+    run.signal(signal.SIGSTOP)
+    time.sleep(7)
+    run.signal(signal.SIGCONT)
+    persistent.check(run.wait())
 
 
 def test_a_job_whose_machines_never_come_gives_up(tessel, persistent):
