@@ -166,10 +166,9 @@ Flow Machine::run(const tree::Read& stmt, Span) {
   const files::Shape shape = shape_of(target.region);
   files::Reader(input_location(stmt.file), describe(stmt.array, shape))
       .read_run(0, files::volume(shape), target.elements.data());
+  const files::ZeroTest is_zero(program_.arrays[stmt.array].element);
   std::int64_t nonzeros = 0;
-  for (std::int64_t i = 0; i < files::volume(shape); ++i)
-    nonzeros +=
-        !is_zero(program_.arrays[stmt.array].element, Bytes(target.at(i), target.at(i + 1)));
+  for (std::int64_t i = 0; i < files::volume(shape); ++i) nonzeros += !is_zero(target.at(i));
   target.became_sparse = target.is_matrix && 3 * nonzeros <= files::volume(shape);
   return Flow::next;
 }
