@@ -7,6 +7,7 @@
 #include "codegen/operands.h"
 #include "codegen/reducers.h"
 #include "codegen/sweeps.h"
+#include "codegen/traversals.h"
 #include "ir/expressions.h"
 #include "ir/traverse.h"
 
@@ -166,6 +167,11 @@ class PlanWriter {
     const int rank = list.region.rank();
     add(plan::ListPattern{writer_.slot(list.region.variable), rank, pattern(list.pattern, rank),
                           writer_.slot(list.entries), list.indices, list.values});
+  }
+  void write(const Traversal& traversal) {
+    plan::Traversal step = write_traversal(writer_, traversal);
+    step.pattern = pattern(traversal.pattern, traversal.bound);
+    add(std::move(step));
   }
   void write(const AskSparse& ask) { add(plan::AskSparse{ask.array, writer_.slot(ask.result)}); }
   void write(const MarkSparse& mark) {

@@ -34,10 +34,8 @@ void Operands::note_reads(const Expr& expr, bool guarded) {
       note(expr, false, guarded);
     return;
   }
-  const bool lazy =
-      expr.op == Op::select || expr.op == Op::logical_and || expr.op == Op::logical_or;
   for (std::size_t i = 0; i < expr.operands.size(); ++i)
-    note_reads(expr.operands[i], guarded || (lazy && i > 0));
+    note_reads(expr.operands[i], guarded || (is_lazy(expr) && i > 0));
 }
 
 void Operands::note(const Expr& element, bool writes, bool guarded) {

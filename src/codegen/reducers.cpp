@@ -29,14 +29,6 @@ std::vector<VariableId> with_globals(Writer& writer, tree::ReductionId id,
   return own;
 }
 
-/// A call of one of the steps. Each takes the reduction's parameters and main's variables last.
-std::string call_step(Writer& writer, ReductionId id, const char* step,
-                      const std::string& arguments) {
-  const Reduction& use = writer.program.reductions[id];
-  return fmt::format("{}{}(k, {}{})", step, use.declaration.value, arguments,
-                     Writer::arguments(with_globals(writer, use.declaration, use.parameters)));
-}
-
 void write_steps(Writer& writer, tree::ReductionId id) {
   const tree::Reduction& reduction = writer.program.source.reductions[id];
   const std::string state = writer.type(writer.type_of(reduction.state));
@@ -281,6 +273,13 @@ class ReducerWriter {
 };
 
 }  // namespace
+
+std::string call_step(Writer& writer, ReductionId id, const char* step,
+                      const std::string& arguments) {
+  const Reduction& use = writer.program.reductions[id];
+  return fmt::format("{}{}(k, {}{})", step, use.declaration.value, arguments,
+                     Writer::arguments(with_globals(writer, use.declaration, use.parameters)));
+}
 
 void write_reducers(Writer& writer) {
   std::set<tree::ReductionId> written;

@@ -8,6 +8,11 @@ namespace tessel::codegen {
 /// and lists the uses in the plan.
 void write_reducers(Writer& writer);
 
+/// A call of one of the steps. The use's parameters, and main's variables that the steps read, must
+/// have been loaded.
+std::string call_step(Writer& writer, ReductionId id, const char* step,
+                      const std::string& arguments);
+
 /// A use of a reduction whose state is kept as kernel::kLanes copies, field by field, so that a
 /// loop over the lanes vectorises whatever the reduction's steps are.
 class Lanes {

@@ -198,6 +198,8 @@ plan::Sweep write_sweep(Writer& writer, const Sweep& sweep) {
   out.can_fail = body.nest().checks;
   for (ReductionId id : body.nest().effects.states.written)
     out.can_fail |= writer.plan.reductions[id].can_fail;
+  if (writer.effects.of(Statement{sweep}).can_fail)
+    out.listed = listed_in(writer.program, sweep.region);
   return out;
 }
 

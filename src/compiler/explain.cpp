@@ -30,7 +30,9 @@ std::vector<const Block*> distinct_blocks(const Statement& statement) {
 void add_cost(const Block& block, TripCost& cost) {
   for (const Statement& statement : block) {
     cost.rounds += statement.as<Round>() || statement.as<Deliver>() || statement.as<Scan>();
-    cost.passes += statement.as<Sweep>() != nullptr;
+    const auto* traversal = statement.as<Traversal>();
+    cost.rounds += traversal && traversal->reduction;
+    cost.passes += statement.as<Sweep>() || traversal;
     const auto* branch = statement.as<If>();
     if (!branch || branch->asks != If::Asks::the_program)
       for (const Block* inner : distinct_blocks(statement)) add_cost(*inner, cost);
@@ -283,8 +285,15 @@ class Explainer {
           tell("swap the storage of " + name(s.first) + " and " + name(s.second));
         },
         [&](const Call& s) { tell("call `" + program_.procedures[s.procedure].name + "`"); },
+        [&](const Traversal& s) {
+          const std::string work = s.reduction ? "ROUND of " + names({*s.reduction})
+                                               : "store " + name(array_of(*s.target));
+          tell(work + ", visiting where " + describe(s.pattern) +
+               ", with exchanges planned once for each pattern" +
+               (statement.remark.empty() ? "" : "; " + statement.remark));
+        },
         [&](const ListPattern& s) {
-          tell("list where " + describe(s.pattern) +
+          tell("list, for visiting where " + describe(s.pattern) +
                (statement.remark.empty() ? "" : "; " + statement.remark));
         },
         [&](const Read& s) { tell("read " + name(s.array)); },

@@ -148,6 +148,18 @@ void EffectAnalysis::add_use(Effects& effects, ReductionId reduction) {
   effects.states.written.insert(reduction);
 }
 
+void EffectAnalysis::add_traversal(Effects& effects, const Traversal& traversal) {
+  for (const Expr* value : values_of(traversal)) add(effects, *value);
+  for (const Traversal::Inner& inner : traversal.inners)
+    add_use(effects, inner.reduction), forget(effects, inner.result);
+  if (traversal.reduction) add_use(effects, *traversal.reduction);
+  if (traversal.target)
+    effects.arrays.written.insert(array_of(*traversal.target));
+  else
+    effects.variables.written.insert(program_.reductions[*traversal.reduction].result);
+  for (VariableId index : program_.indices) forget(effects, index);
+}
+
 /// A call is a barrier, so only its arrays matter: it may use any of main's that a procedure names.
 void EffectAnalysis::add_call(Effects& effects, const Call& call) {
   effects.arrays.read.insert(call.arguments.begin(), call.arguments.end());
@@ -294,6 +306,8 @@ Effects EffectAnalysis::of(const Statement& statement) {
       [&](const Sweep& s) {
         for (const Task* task : tasks_of(s)) effects.merge(of(*task, s.region));
         if (s.anchor) add(effects, *s.anchor);
+        if (const auto listed = listed_in(program_, s.region); listed && effects.can_fail)
+          effects.arrays.read.insert(listed->indices.begin(), listed->indices.end());
         for (VariableId index : program_.indices) forget(effects, index);
       },
       [&](const StartHalo& s) { reads(s.array); },
@@ -324,7 +338,11 @@ Effects EffectAnalysis::of(const Statement& statement) {
       [&](const MarkSparse& s) {
         reads(s.array), writes(s.array), effects.variables.read.insert(s.condition);
       },
-      [&](const Clear& s) { writes(s.array); },
+      [&](const Traversal& s) { pattern(s), add_traversal(effects, s); },
+      [&](const Clear& s) {
+        if (s.only_if_unwritten) reads(s.array);
+        writes(s.array);
+      },
       [&](const Multiply& s) {
         add_product(effects, s.product);
         effects.vectors.read.insert(s.product);

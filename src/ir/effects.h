@@ -55,6 +55,7 @@ class EffectAnalysis {
   void add_use(Effects& effects, ReductionId reduction);
   void add_read(Effects& effects, ArrayId array);
   void add_product(Effects& effects, ProductId product);
+  void add_traversal(Effects& effects, const Traversal& traversal);
   void add_call(Effects& effects, const Call& call);
 
   const Program& program_;

@@ -33,6 +33,10 @@ Expr after(Expr check, Expr value);
 /// The value of a literal int or bool.
 std::optional<std::int64_t> constant_of(const Expr& expr);
 bool is_variable(const Expr& expr, VariableId id);
+/// Whether its first operand decides which of the others are evaluated.
+inline bool is_lazy(const Expr& expr) {
+  return expr.op == Op::select || expr.op == Op::logical_and || expr.op == Op::logical_or;
+}
 inline ArrayId array_of(const Expr& element) { return ArrayId(element.id); }
 
 /// Whether two expressions are the same but for their places in the source.

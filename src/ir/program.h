@@ -7,6 +7,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -173,6 +174,25 @@ struct ListPattern {
   std::vector<ArrayId> indices;
   std::optional<ArrayId> values;
 };
+/// See plan/traversal.h. Its expressions are as in a sweep over the region, but cannot fail.
+struct Traversal {
+  /// A reduction that is computed at each entry, over free dimensions that nothing else follows.
+  struct Inner {
+    ReductionId reduction;
+    VariableId result;  // A local of the kernel.
+    plan::Dimensions dimensions = 0;
+    std::vector<Expr> inputs;
+    std::optional<Expr> mask;
+  };
+  Region region;
+  int bound = 0;
+  Pattern pattern;
+  std::vector<Inner> inners;
+  std::optional<ReductionId> reduction;
+  std::vector<Expr> inputs;  // Of the reduction; or else the one value to store.
+  std::optional<Expr> mask, target;
+  bool repeats = false;
+};
 struct AskSparse {
   ArrayId array;
   VariableId result;
@@ -201,7 +221,7 @@ struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
                Swap, Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter,
                Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear,
-               AskSparse, MarkSparse>
+               AskSparse, MarkSparse, Traversal>
       node;
   Span span;
   std::string remark;  // Why a pass left it so, for `tessel explain`.
@@ -239,6 +259,8 @@ struct Program {
   IdVector<ReductionId, Reduction> reductions;
   IdVector<ProductId, Product> products;
   IdVector<ProcedureId, Procedure> procedures;
+  /// For the number of each axis that counts a ListPattern's entries, the arrays of their indices.
+  std::map<std::uint32_t, std::vector<ArrayId>> lists;
 };
 
 }  // namespace tessel::ir

@@ -1,5 +1,7 @@
 #include "ir/traverse.h"
 
+#include <algorithm>
+
 #include "base/overloaded.h"
 #include "ir/expressions.h"
 
@@ -61,6 +63,24 @@ std::vector<Expr*> values_of(Task& task) {
 std::vector<const Expr*> values_of(const Task& task) {
   const auto values = values_of(const_cast<Task&>(task));
   return {values.begin(), values.end()};
+}
+
+std::vector<const Expr*> values_of(const Traversal& traversal) {
+  std::vector<const Expr*> values;
+  auto add = [&](const auto& reduction) {
+    if (reduction.mask) values.push_back(&*reduction.mask);
+    for (const Expr& input : reduction.inputs) values.push_back(&input);
+  };
+  std::ranges::for_each(traversal.inners, add);
+  add(traversal);
+  return values;
+}
+
+std::optional<plan::Listed> listed_in(const Program& program, const Region& region) {
+  for (int d = 0; d < region.rank(); ++d)
+    if (const auto list = program.lists.find(region.axes[d].number); list != program.lists.end())
+      return plan::Listed{d, list->second};
+  return std::nullopt;
 }
 
 std::vector<const Expr*> elements_read(const Task& task) {

@@ -22,6 +22,12 @@ void for_each_statement(const Program& program, const std::function<void(const S
 std::vector<Expr*> values_of(Task& task);
 std::vector<const Expr*> values_of(const Task& task);
 
+/// Its inputs and mask, and those of its inner reductions.
+std::vector<const Expr*> values_of(const Traversal& traversal);
+
+/// If one of the region's dimensions counts a list's entries, which, and the entries' indices.
+std::optional<plan::Listed> listed_in(const Program& program, const Region& region);
+
 /// The elements that a task reads.
 std::vector<const Expr*> elements_read(const Task& task);
 

@@ -53,6 +53,16 @@ struct Block {
   char* const* lanes;    // For each of the sweep's `in_lanes` reductions, aligned to 64 bytes.
 };
 
+/// One tile's share of a traversal (plan/traversal.h).
+struct Entries {
+  int64_t count;
+  const uint32_t* line_ends;     // If the traversal has lines.
+  const uint32_t* const* slots;  // For each table that is looked up by number: each entry's slot.
+  const char* const* tables;     // The last is the result's, which the kernel writes.
+  int64_t zeros;                 // Set to how many of the values that it stored are zeros.
+};
+
+using TraversalKernel = void (*)(const Context*, Entries*);
 using ScalarKernel = void (*)(const Context*);
 using BlockKernel = void (*)(const Context*, const Block*);
 
@@ -96,7 +106,7 @@ struct Reducer {
 };
 
 // A program's shared object exports these, numbered as in its plan:
-//   extern "C" void tessel_kernel_N(const Context*[, const Block*]);
+//   extern "C" void tessel_kernel_N(const Context*[, const Block* or Entries*]);
 //   extern "C" const Reducer tessel_reducer_N;
 
 }  // namespace tessel::kernel

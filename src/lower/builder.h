@@ -74,6 +74,8 @@ class Builder {
   /// The program's arrays that may count as sparse, and the results of sums that may be stored so.
   /// Statements over any of them are emitted as queries too.
   std::set<ArrayId> may_be_sparse, sparse_sums;
+  std::set<ArrayId> changing;  // By the innermost loop.
+  int loop_depth = 0;          // A recursive function counts as a loop.
 
  private:
   Axes axes_of(const Expr& region);

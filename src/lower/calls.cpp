@@ -102,7 +102,7 @@ const StatementLowering::Linkage& StatementLowering::linkage_for(tree::FunctionI
   builder_.procedure = linkage.procedure;
   Activation activation{.linkage = &linkage};
   Activation* caller = std::exchange(current_, &activation);
-  ++loop_depth_;
+  ++builder_.loop_depth;
   Block body = builder_.collect([&] {
     auto argument = linkage.arguments.begin();
     for (VariableId parameter : function.parameters) bind(parameter, builder_.read(*argument++));
@@ -116,7 +116,7 @@ const StatementLowering::Linkage& StatementLowering::linkage_for(tree::FunctionI
     builder_.emit(Return{});
   });
   builder_.program.procedures[linkage.procedure].body = std::move(body);
-  --loop_depth_, current_ = caller, builder_.procedure = outer;
+  --builder_.loop_depth, current_ = caller, builder_.procedure = outer;
   return linkage;
 }
 

@@ -87,6 +87,16 @@ bool may_stride_far_outside(const Builder& builder, const Expr& element, const S
   return false;
 }
 
+/// The box around a sparse array's diagonal is the whole array.
+bool is_sparse_diagonal(const Builder& builder, const Expr& element, const Space& space) {
+  return builder.may_be_sparse.contains(array_of(element)) &&
+         std::ranges::any_of(space.indices, [&](const VariableId& index) {
+           return std::ranges::count_if(element.operands, [&](const Expr& subscript) {
+                    return uses(subscript, {&index, 1});
+                  }) > 1;
+         });
+}
+
 bool at_own_index(const Builder& builder, const Expr& element, const Space& space) {
   return builder.program.arrays[array_of(element)].region.axes == space.region.axes &&
          std::ranges::equal(element.operands, space.indices, is_variable);
@@ -151,6 +161,7 @@ bool normalise_subscripts(Builder& builder, Expr& element, const Site& site) {
 
 Expr lower_element(Builder& builder, Expr element, const Site& site) {
   if (may_stride_far_outside(builder, element, site) ||
+      is_sparse_diagonal(builder, element, site.space) ||
       !normalise_subscripts(builder, element, site))
     return lower_gather(builder, element, site);
   // The runtime checks the box of an unguarded read before the sweep. Under a guard only the kernel

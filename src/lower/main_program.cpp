@@ -11,9 +11,7 @@ namespace tessel::lower {
 
 void StatementLowering::assume_dense(const std::set<tree::ArrayId>& inputs) {
   may_be_sparse_ = survey_.arrays_that_may_be_sparse(inputs);
-  builder_.may_be_sparse.clear();
-  for (const auto& [id, source] : sources_)
-    if (may_be_sparse_.contains(source)) builder_.may_be_sparse.insert(id);
+  builder_.may_be_sparse = arrays_from(may_be_sparse_);
 }
 
 void StatementLowering::lower_main() {

@@ -8,6 +8,7 @@
 #include "ir/affine.h"
 #include "ir/effects.h"
 #include "lower/sparse_zeros.h"
+#include "lower/values.h"
 
 namespace tessel::lower {
 namespace {
@@ -80,6 +81,20 @@ std::optional<Pattern> times(const Builder& builder, std::optional<Pattern> patt
   return divided(std::move(pattern), apply(Op::divide, factor.type, {one, factor}), indices);
 }
 
+/// Keeps a side with divisors unless the other could stand in for it.
+std::optional<Pattern> of_product(std::optional<Pattern> left, std::optional<Pattern> right,
+                                  std::span<const VariableId> indices) {
+  if (left && right && !is_empty(*left) && !is_empty(*right) &&
+      indices_bound(*left, indices) != indices_bound(*right, indices))
+    return combine(Kind::both, std::move(*left), std::move(*right));
+  return in_both(std::move(left), std::move(right));
+}
+
+void collect_joined(const Pattern& pattern, std::vector<Pattern>& parts) {
+  if (pattern.kind != Kind::both) return parts.push_back(pattern);
+  for (const Pattern& part : pattern.parts) collect_joined(part, parts);
+}
+
 /// Of a branch that is taken only if `condition` holds: elsewhere its divisors do not matter.
 std::optional<Pattern> only_if(const Expr& condition, std::optional<Pattern> branch,
                                std::span<const VariableId> indices) {
@@ -113,8 +128,8 @@ std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
                                        std::span<const VariableId> indices) {
   auto of = [&](int i) { return nonzero_pattern(builder, expr.operands[i], indices); };
   if (is_product(expr))
-    return in_both(times(builder, of(0), expr.operands[1], indices),
-                   times(builder, of(1), expr.operands[0], indices));
+    return of_product(times(builder, of(0), expr.operands[1], indices),
+                      times(builder, of(1), expr.operands[0], indices), indices);
   switch (expr.op) {
     case Op::literal:
       return expr.value == Bytes(expr.value.size()) ? std::optional(Pattern{}) : std::nullopt;
@@ -172,6 +187,47 @@ std::vector<const Expr*> leaves_of(const Pattern& pattern) {
   std::vector<const Expr*> leaves;
   pattern.for_each_leaf([&](const Expr& leaf) { leaves.push_back(&leaf); });
   return leaves;
+}
+
+std::vector<VariableId> indices_bound(const Pattern& pattern, std::span<const VariableId> indices) {
+  std::vector<VariableId> bound;
+  std::ranges::copy_if(indices, std::back_inserter(bound), [&](const VariableId& index) {
+    return std::ranges::any_of(leaves_of(pattern), [&](const Expr* leaf) {
+      return uses(*leaf, {&index, 1});
+    });
+  });
+  return bound;
+}
+
+std::vector<Pattern> choices_of(const Builder& builder, const Pattern& pattern,
+                                std::span<const VariableId> indices) {
+  if (pattern.kind != Kind::both) return {pattern};
+  std::vector<Pattern> choices{{Kind::both, {}, {}, pattern.divisors}};
+  collect_joined(pattern, choices[0].parts);
+  std::map<std::vector<VariableId>, Pattern> by_indices;
+  for (const Pattern& part : choices[0].parts) {
+    const auto [group, is_new] = by_indices.try_emplace(indices_bound(part, indices), part);
+    if (!is_new) group->second = *combine(Kind::both, group->second, part);
+  }
+  if (by_indices.contains(indices_bound(pattern, indices))) return choices;
+  for (auto& [bound, group] : by_indices) {
+    auto may_be_dense_alone = [&](const Expr* leaf) {
+      return builder.program.arrays[array_of(*leaf)].info.storage != Storage::sparse &&
+             !std::ranges::count(leaves_of(group), leaf->id, &Expr::id);
+    };
+    group.divisors = pattern.divisors;
+    if (std::ranges::any_of(leaves_of(pattern), may_be_dense_alone)) choices.push_back(group);
+  }
+  return choices;
+}
+
+Pattern normal_form(Builder& builder, Pattern pattern, const Space& space) {
+  pattern.divisors.clear();
+  for (Pattern& part : pattern.parts) part = normal_form(builder, std::move(part), space);
+  if (pattern.kind != Kind::nonzero) return pattern;
+  normalise_subscripts(builder, pattern.leaf, {space});
+  builder.use_sweep_indices(space, pattern.leaf);
+  return pattern;
 }
 
 }  // namespace tessel::lower

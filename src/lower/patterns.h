@@ -24,5 +24,15 @@ std::optional<Pattern> in_both(std::optional<Pattern> left, std::optional<Patter
 std::optional<Pattern> in_either(std::optional<Pattern> left, std::optional<Pattern> right);
 
 std::vector<const Expr*> leaves_of(const Pattern& pattern);
+/// Those of `indices` that some leaf follows.
+std::vector<VariableId> indices_bound(const Pattern& pattern, std::span<const VariableId> indices);
+
+/// The pattern; and if it joins arrays over different indices, the parts that could serve should
+/// only some of them turn out sparse.
+std::vector<Pattern> choices_of(const Builder& builder, const Pattern& pattern,
+                                std::span<const VariableId> indices);
+
+/// As a step over the space has it.
+Pattern normal_form(Builder& builder, Pattern pattern, const Space& space);
 
 }  // namespace tessel::lower

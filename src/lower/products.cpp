@@ -38,7 +38,7 @@ std::optional<Match> match_operator(const Builder& builder, const Expr& factor,
                                     const Space& summed) {
   if (factor.op != Op::element) return std::nullopt;
   const Array& array = builder.program.arrays[array_of(factor)];
-  if (!array.info.is_operator) return std::nullopt;
+  if (!array.info.is_operator || builder.changing.contains(array_of(factor))) return std::nullopt;
   const int split = array.info.factors[0], rank = array.info.rank;
   for (bool transposed : {false, true}) {
     const int begin = transposed ? 0 : split, end = transposed ? split : rank;

@@ -76,7 +76,7 @@ ArrayId StatementLowering::array(tree::ArrayId source) {
       (declared.storage == Storage::sparse || survey_.is_read_from_file(source)))
     info.factors = {1, 1};
   // Preparing an operator costs tens of products, which one that keeps changing would not repay.
-  const bool lasts = loop_depth_ == 0 && !survey_.changes_in_loop(source);
+  const bool lasts = builder_.loop_depth == 0 && !survey_.changes_in_loop(source);
   info.is_operator = info.factors.size() > 1 && declared.element.is_float() &&
                      (lasts || declared.storage == Storage::sparse);
   return current_->arrays[source] = new_array(source, {std::move(info)});
@@ -86,7 +86,15 @@ ArrayId StatementLowering::new_array(tree::ArrayId source, Array array) {
   const ArrayId id = builder_.new_array(std::move(array));
   sources_[id] = source;
   if (may_be_sparse_.contains(source)) builder_.may_be_sparse.insert(id);
+  if (changing_.contains(source)) builder_.changing.insert(id);
   return id;
+}
+
+std::set<ArrayId> StatementLowering::arrays_from(const std::set<tree::ArrayId>& sources) const {
+  std::set<ArrayId> arrays;
+  for (const auto& [id, source] : sources_)
+    if (sources.contains(source)) arrays.insert(id);
+  return arrays;
 }
 
 void StatementLowering::bind(VariableId source, std::optional<Expr> value) {
@@ -250,10 +258,13 @@ void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loo
   };
 
   const bool was_counted = std::exchange(in_counted_loop_, in_counted_loop_ || counted);
-  current_->loops.push_back(labels), ++loop_depth_;
+  const auto outer_changing = std::exchange(changing_, survey_.arrays_stored_by(stmt));
+  builder_.changing = arrays_from(changing_);
+  current_->loops.push_back(labels), ++builder_.loop_depth;
   scope(labels.after, [&] { builder_.emit(Repeat{builder_.collect(trip), counted}); });
-  current_->loops.pop_back(), --loop_depth_;
+  current_->loops.pop_back(), --builder_.loop_depth;
   in_counted_loop_ = was_counted;
+  builder_.changing = arrays_from(changing_ = outer_changing);
 }
 
 }  // namespace tessel::lower

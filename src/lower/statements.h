@@ -45,6 +45,7 @@ class StatementLowering {
   tree::Text text(tree::Text pieces);
   tree::File file(const tree::File& source) { return {source.name, text(source.path)}; }
   ArrayId array(tree::ArrayId source);
+  std::set<ArrayId> arrays_from(const std::set<tree::ArrayId>& sources) const;
   ArrayId new_array(tree::ArrayId source, Array array);
   void bind(VariableId source, std::optional<Expr> value);
   void lower(const tree::Block& block);
@@ -76,10 +77,9 @@ class StatementLowering {
   Activation main_, *current_ = &main_;
   std::map<std::pair<tree::FunctionId, bool>, Linkage> linkages_;
   std::map<ArrayId, tree::ArrayId> sources_;
-  std::set<tree::ArrayId> may_be_sparse_;
+  std::set<tree::ArrayId> may_be_sparse_, changing_;
   std::set<Label> exited_;
   std::uint32_t label_count_ = 0;
-  int loop_depth_ = 0;
   bool in_counted_loop_ = false;
 };
 

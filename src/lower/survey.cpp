@@ -122,12 +122,22 @@ std::set<tree::FunctionId> Survey::reached_from(const tree::Block& block) const 
   return reached;
 }
 
-bool Survey::any_reached(const tree::Stmt& stmt, bool (*wanted)(const tree::Stmt&)) const {
+bool Survey::any_reached(const tree::Stmt& stmt,
+                         const std::function<bool(const tree::Stmt&)>& wanted) const {
   bool found = false;
   auto test = [&](const tree::Stmt& inner) { found |= wanted(inner); };
   ir::walk(stmt, test);
   for (tree::FunctionId id : reached_from({stmt})) ir::walk(program_.functions[id].body, test);
   return found;
+}
+
+std::set<tree::ArrayId> Survey::arrays_stored_by(const tree::Stmt& stmt) const {
+  std::set<tree::ArrayId> stored;
+  any_reached(stmt, [&](const tree::Stmt& inner) {
+    if (const auto* store = std::get_if<tree::Parallel>(&inner.node)) stored.insert(store->array);
+    return false;
+  });
+  return stored;
 }
 
 bool Survey::holds_iterate(const tree::Stmt& stmt) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "tree/program.h"
@@ -24,12 +25,14 @@ class Survey {
       const std::set<tree::ArrayId>& dense_inputs) const;
 
   /// These look into the functions that the statement calls.
+  std::set<tree::ArrayId> arrays_stored_by(const tree::Stmt& stmt) const;
   bool holds_iterate(const tree::Stmt& stmt) const;
   bool has_parallel_work(const tree::Stmt& stmt) const;
 
  private:
   std::set<tree::FunctionId> reached_from(const tree::Block& block) const;
-  bool any_reached(const tree::Stmt& stmt, bool (*wanted)(const tree::Stmt&)) const;
+  bool any_reached(const tree::Stmt& stmt,
+                   const std::function<bool(const tree::Stmt&)>& wanted) const;
 
   const tree::Program& program_;
   std::set<tree::VariableId> assigned_;

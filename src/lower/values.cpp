@@ -43,8 +43,7 @@ Expr lower_value(Builder& builder, Expr expr, const Site& site) {
   if (expr.op == Op::reduce) return lower_reduce(builder, expr, site);
   if (expr.op == Op::small_element)
     if (auto element = lower_spread_element(builder, expr, site)) return std::move(*element);
-  if (expr.op == Op::select || expr.op == Op::logical_and || expr.op == Op::logical_or)
-    return lower_lazy(builder, std::move(expr), site);
+  if (is_lazy(expr)) return lower_lazy(builder, std::move(expr), site);
   if (is_question(expr)) return lower_question(builder, expr);
   for (Expr& operand : expr.operands) operand = lower_value(builder, std::move(operand), site);
   if (expr.op != Op::element) return expr;

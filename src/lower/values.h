@@ -51,7 +51,7 @@ enum class Scattering {
 void lower_scatter(Builder& builder, const tree::Domain& domain, Expr target, Expr value,
                    Scattering how);
 
-// queries.cpp
+// store_queries.cpp and reduce_queries.cpp
 
 void lower_parallel(Builder& builder, tree::Domain domain, Expr target, Expr value);
 

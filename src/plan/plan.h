@@ -8,6 +8,7 @@
 
 #include "plan/query.h"
 #include "plan/sweep.h"
+#include "plan/traversal.h"
 #include "types/type.h"
 
 namespace tessel::plan {
@@ -237,7 +238,7 @@ struct Step {
   std::variant<Scalars, Jump, JumpUnless, Call, Return, Iteration, Declare, Release, Alias, Swap,
                Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter, Multiply,
                Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear, AskSparse,
-               MarkSparse>
+               MarkSparse, Traversal>
       action;
   std::vector<Span> spans;  // The statements whose work it does.
 };

@@ -1,7 +1,8 @@
 // The steps of a query: a statement that runs only where its sparse operands are not zero.
 //
-// A query lists those indices in ordinary arrays of rank 1, and the statement then runs over that
-// list with the sweeps, gathers and keyed reductions that any program uses.
+// Unless it is a traversal, a query lists those indices in ordinary arrays of rank 1, and the
+// statement then runs over that list with the sweeps, gathers and keyed reductions that any program
+// uses.
 #pragma once
 
 #include "plan/sweep.h"
@@ -66,6 +67,7 @@ struct MarkSparse {
 /// Makes an array all zeros, stored sparsely. It stays so until a sweep writes it.
 struct Clear {
   ArrayId array;
+  bool only_if_unwritten = false;  // So that it changes no value.
 };
 
 }  // namespace tessel::plan

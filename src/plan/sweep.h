@@ -120,6 +120,13 @@ struct Lead {
   std::vector<ArrayId> written;            // The stages may write others of its operands.
 };
 
+/// One of a sweep's dimensions counts the entries of a ListPattern, which has these `indices`. An
+/// error is reported at those.
+struct Listed {
+  int dimension = 0;
+  std::vector<ArrayId> indices;
+};
+
 struct Sweep {
   Slot region;
   int rank = 0;
@@ -136,6 +143,7 @@ struct Sweep {
   std::optional<Lead> lead;
   std::vector<Stage> stages;
   bool can_fail = false;  // Whether a kernel may record a fault.
+  std::optional<Listed> listed;
 };
 
 }  // namespace tessel::plan

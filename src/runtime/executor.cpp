@@ -143,6 +143,15 @@ void Executor::execute(const plan::Sweep& sweep) {
   std::unique_ptr<Sweeper>& sweeper = kept_[current_].sweeper;
   if (!sweeper) sweeper = std::make_unique<Sweeper>(worker_, sweep);
   sweeper->run();
+  if (sweep.listed && sweep.can_fail) check_listed_sweep(worker_, *sweep.listed);
+}
+
+void Executor::execute(const plan::Traversal& traversal) {
+  std::unique_ptr<Traverser>& traverser = kept_[current_].traverser;
+  if (!traverser) traverser = std::make_unique<Traverser>(worker_, traversal);
+  traverser->run();
+  if (!traversal.repeats) traverser.reset();
+  if (traversal.reduction) after_combining({&*traversal.reduction, 1});
 }
 
 void Executor::execute(const plan::StartHalo& start) {

@@ -6,6 +6,7 @@
 #include "arrays/indirect.h"
 #include "runtime/meter.h"
 #include "runtime/sweeper.h"
+#include "runtime/traverser.h"
 #include "runtime/worker.h"
 
 namespace tessel::runtime {
@@ -22,6 +23,7 @@ class Executor {
   struct Kept {
     kernel::ScalarKernel scalars = nullptr;
     std::unique_ptr<Sweeper> sweeper;
+    std::unique_ptr<Traverser> traverser;
     std::unique_ptr<arrays::Gather> gather;
     std::unique_ptr<arrays::Scatter> scatter;
     bool has_run = false;
@@ -54,6 +56,7 @@ class Executor {
   void execute(const plan::Write& write);
   void execute(const plan::TestPattern& test);
   void execute(const plan::ListPattern& list);
+  void execute(const plan::Traversal& traversal);
   void execute(const plan::Clear& clear);
   void execute(const plan::AskSparse& ask);
   void execute(const plan::MarkSparse& mark);

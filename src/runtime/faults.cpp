@@ -90,11 +90,14 @@ void Faults::raise(const Diagnostic& diagnostic) {
   throw UserError(render(plan_.sources, diagnostic));
 }
 
-void Faults::report() {
-  const Fault first = collectives::combine_all(team_, first_, [](Fault left, const Fault& right) {
+Fault Faults::first_anywhere() {
+  return collectives::combine_all(team_, first_, [](Fault left, const Fault& right) {
     left.keep_first(right);
     return left;
   });
+}
+
+void Faults::report(const Fault& first) const {
   throw UserError(render(plan_.sources, describe(plan_, first)));
 }
 

@@ -55,7 +55,10 @@ class Faults {
   /// Ends the job with an error that every worker has found alike, unless a fault came earlier.
   [[noreturn]] void raise(const Diagnostic& diagnostic);
   /// Ends the job with the first fault, when every worker knows that there is one.
-  [[noreturn]] void report();
+  [[noreturn]] void report() { report(first_anywhere()); }
+  [[noreturn]] void report(const Fault& first) const;
+  /// Never throws.
+  Fault first_anywhere();
 
  private:
   void read_flag();

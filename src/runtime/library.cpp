@@ -81,6 +81,11 @@ kernel::BlockKernel Library::block_kernel(plan::KernelId id) const {
   return reinterpret_cast<kernel::BlockKernel>(symbol(fmt::format("tessel_kernel_{}", id.value)));
 }
 
+kernel::TraversalKernel Library::traversal_kernel(plan::KernelId id) const {
+  return reinterpret_cast<kernel::TraversalKernel>(
+      symbol(fmt::format("tessel_kernel_{}", id.value)));
+}
+
 const kernel::Reducer& Library::reducer(plan::ReductionId id) const {
   return *static_cast<const kernel::Reducer*>(symbol(fmt::format("tessel_reducer_{}", id.value)));
 }

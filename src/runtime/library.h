@@ -19,6 +19,7 @@ class Library {
 
   kernel::ScalarKernel scalar_kernel(plan::KernelId id) const;
   kernel::BlockKernel block_kernel(plan::KernelId id) const;
+  kernel::TraversalKernel traversal_kernel(plan::KernelId id) const;
   const kernel::Reducer& reducer(plan::ReductionId id) const;
   void* const* externs() const { return externs_.data(); }
 

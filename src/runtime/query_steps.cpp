@@ -1,63 +1,24 @@
 #include "runtime/query_steps.h"
 
-#include <algorithm>
+#include <cstring>
 
-#include "runtime/operand.h"
+#include "collectives/setup.h"
+#include "kernel/ranges.h"
+#include "runtime/patterns.h"
 #include "sparse/indirect.h"
-#include "sparse/patterns.h"
 
 namespace tessel::runtime {
-namespace {
-
-bool can_list(Worker& worker, const plan::Access& leaf, const arrays::Region& region) {
-  // An entry of a list costs about as much as this many elements of a sweep. Beyond a size, though,
-  // the dense copy that a sweep needs would be the greater cost.
-  constexpr double kElementsPerEntry = 16, kLargeCopy = 1e9;
-  const Instance& instance = worker.instances[leaf.array];
-  if (!instance.is_sparse()) return false;
-  const double size = instance.sparse->shape().size();
-  if (worker.plan.arrays[leaf.array].storage != Storage::sparse && size < kLargeCopy &&
-      kElementsPerEntry * instance.sparse->nonzeros() > size)
-    return false;
-  const arrays::Format& format = instance.format;
-  const bool zero_outside =
-      format.border == Border::constant && format.border_value == Bytes(format.element_bytes);
-  return zero_outside ||
-         !first_stray(indices_of(leaf, region, worker.frame), region.box(), instance.region);
-}
-
-sparse::Relation relation_of(Worker& worker, const plan::Pattern& pattern,
-                             const sparse::Shape& shape, bool with_values) {
-  using Kind = plan::Pattern::Kind;
-  if (pattern.kind == Kind::nonzero)
-    return sparse::select(worker.team, shape,
-                          worker.instances[pattern.leaf.array].sparse->sorted(worker.team),
-                          indices_of(pattern.leaf, shape.region, worker.frame), with_values);
-  std::optional<sparse::Relation> result;
-  for (const plan::Pattern& part : pattern.parts) {
-    sparse::Relation next = relation_of(worker, part, shape, false);
-    result = !result                      ? std::move(next)
-             : pattern.kind == Kind::both ? join(worker.team, std::move(*result), std::move(next))
-                                          : unite(std::move(*result), std::move(next));
-  }
-  return result ? std::move(*result) : sparse::Relation{shape, {}, sparse::EntryList(1)};
-}
-
-}  // namespace
 
 void run_step(Worker& worker, const plan::TestPattern& test) {
   const arrays::Region region = worker.frame.region(test.region, test.rank);
-  bool all = !region.box().empty() && sparse::shape_for(region);
-  test.pattern.for_each_leaf(
-      [&](const plan::Access& leaf) { all = all && can_list(worker, leaf, region); });
-  worker.frame.set(test.result, all);
+  worker.frame.set(test.result, !region.box().empty() && sparse::shape_for(region) &&
+                                    can_list(worker, test.pattern, region));
 }
 
 void run_step(Worker& worker, const plan::ListPattern& list) {
   const sparse::Shape shape =
       sparse::shape_for(worker.frame.region(list.region, list.rank)).value();
-  const sparse::Sorted entries =
-      enumerate(worker.team, relation_of(worker, list.pattern, shape, list.values.has_value()));
+  const sparse::Sorted entries = list_entries(worker, list.pattern, shape, list.values.has_value());
   const arrays::Region region = arrays::Region::of({entries.count});
   worker.frame.set(list.entries, region.ranges[0]);
   auto declare = [&](plan::ArrayId id) {
@@ -71,6 +32,7 @@ void run_step(Worker& worker, const plan::ListPattern& list) {
 
 void run_step(Worker& worker, const plan::Clear& clear) {
   Instance& instance = worker.instances[clear.array];
+  if (clear.only_if_unwritten && instance.version() != 0) return;
   const plan::Array& array = worker.plan.arrays[clear.array];
   const sparse::EntryList none(size_of(array.element));
   worker.instances.make_sparse(
@@ -88,6 +50,35 @@ void run_step(Worker& worker, const plan::MarkSparse& mark) {
   if (worker.plan.arrays[instance.declared_as].storage == Storage::automatic)
     instance.counts_as_sparse |= worker.frame.get<bool>(mark.condition);
   if (instance.is_sparse() && !instance.counts_as_sparse) worker.instances.for_writing(instance);
+}
+
+void check_listed_sweep(Worker& worker, const plan::Listed& listed) {
+  Fault fault = worker.faults.first_anywhere();
+  if (!fault) return;
+  const arrays::Region& swept = fault.region;
+  if (fault.moment != worker.progress.moment || swept.rank == 0) worker.faults.report(fault);
+
+  std::vector<std::int64_t> index;
+  for (int d = 0; d < swept.rank; ++d) {
+    const arrays::Point at{fault.details.position[d]};
+    if (d != listed.dimension) {
+      index.push_back(kernel::range_index(swept.ranges[d], at[0]));
+      continue;
+    }
+    for (plan::ArrayId id : listed.indices) {
+      const arrays::Array& indices = worker.instances.for_reading(id);
+      const int owner = indices.layout().owner(at);
+      std::int64_t own = 0;
+      if (indices.owned().contains(owner))
+        std::memcpy(&own, indices.tile(owner).patch.at(at), sizeof own);
+      index.push_back(collectives::sum_of_all(worker.team, own));
+    }
+  }
+  // The region that starts at that index.
+  fault.region = {index.size() <= arrays::kMaxRank ? int(index.size()) : 0};
+  for (int d = 0; d < fault.region.rank; ++d)
+    fault.region.ranges[d] = {index[d], 2, 1}, fault.details.position[d] = 0;
+  worker.faults.report(fault);
 }
 
 void gather_sparse(Worker& worker, const plan::Gather& gather) {

@@ -1,4 +1,4 @@
-tessel_component(sparse tessel_arrays tessel_collectives tessel_files)
+tessel_component(sparse tessel_arrays tessel_collectives tessel_files tessel_reductions)
 
 if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
   set_source_files_properties(kernels/avx2.cpp PROPERTIES COMPILE_OPTIONS "-march=x86-64-v3")

@@ -1,5 +1,9 @@
 #include "sparse/array.h"
 
+#include <algorithm>
+
+#include "collectives/setup.h"
+
 namespace tessel::sparse {
 
 Array::Array(Sorted sorted)
@@ -13,6 +17,23 @@ const Sorted& Array::sorted(collectives::Team& team) {
     sorted_ = sort_entries(team, shape_, element_, operator_->entries(team), adding(element_),
                            Zeros::keep);
   return *sorted_;
+}
+
+Sorted Array::take_sorted(collectives::Team& team) && {
+  sorted(team);
+  return std::move(*sorted_);
+}
+
+bool Array::has_keys_of(collectives::Team& team, Array& other) {
+  if (skeleton_ == other.skeleton_) return true;
+  if (nonzeros_ != other.nonzeros_ || shape_ != other.shape_) return false;
+  const Sorted &own = sorted(team), &others = other.sorted(team);
+  const bool alike = std::ranges::equal(own.tiles, others.tiles, &EntryList::has_keys_of);
+  if (collectives::max_of_all(team, !alike)) return false;
+  // Keeping the older lets any number of arrays come to agree.
+  skeleton_ = other.skeleton_ =
+      skeleton_->serial < other.skeleton_->serial ? skeleton_ : other.skeleton_;
+  return true;
 }
 
 void Array::keep_sorted(collectives::Team& team) {

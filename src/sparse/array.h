@@ -5,6 +5,7 @@
 
 #include "arrays/registry.h"
 #include "sparse/operator.h"
+#include "sparse/skeleton.h"
 #include "sparse/sorted.h"
 
 namespace tessel::sparse {
@@ -28,6 +29,15 @@ class Array {
   void keep_sorted(collectives::Team& team);
   const Sorted& kept() const { return sorted_.value(); }
 
+  /// Leaves it fit only to be destroyed.
+  Sorted take_sorted(collectives::Team& team) &&;
+
+  const std::shared_ptr<Skeleton>& skeleton() const { return skeleton_; }
+  /// The skeleton must be that of an array with the same shape and keys.
+  void share(std::shared_ptr<Skeleton> skeleton) { skeleton_ = std::move(skeleton); }
+  /// If so then the two share a skeleton from now on, and asking again costs nothing.
+  bool has_keys_of(collectives::Team& team, Array& other);
+
   /// For f32 and f64 over two regions. It takes the place of the sorted form, which is kept beside
   /// it only if it is asked for again.
   const std::shared_ptr<const Operator>& as_operator(collectives::Team& team,
@@ -40,6 +50,7 @@ class Array {
   Type element_;
   std::int64_t nonzeros_;
   std::optional<Sorted> sorted_;
+  std::shared_ptr<Skeleton> skeleton_ = std::make_shared<Skeleton>();
   bool keeps_sorted_ = false;
   std::shared_ptr<const Operator> operator_;
 };

@@ -51,6 +51,7 @@ class EntryList {
     std::int64_t row = 0;
     std::size_t begin = 0, end = 0;  // Its entries' places in the list.
     std::size_t size() const { return end - begin; }
+    bool operator==(const Run&) const = default;
   };
 
   explicit EntryList(std::size_t element_bytes = 0) : element_bytes_(element_bytes) {}
@@ -92,6 +93,14 @@ class EntryList {
       for (std::size_t i = run.begin; i < run.end; ++i) visit(Key{run.row, columns_[i]}, value(i));
   }
 
+  /// Trades its values for others, one for each entry.
+  void swap_values(LargeVector<std::byte>& values, std::size_t element_bytes) {
+    values_.swap(values), element_bytes_ = element_bytes;
+  }
+
+  bool has_keys_of(const EntryList& other) const {
+    return runs_ == other.runs_ && columns_ == other.columns_;
+  }
   /// Whether the keys rise strictly.
   bool is_sorted() const;
 

@@ -58,9 +58,8 @@ std::vector<Front> fronts_of(Team& team, const Sorted& sorted) {
 
 }  // namespace
 
-void gather(Team& team, const Sorted& source, const arrays::Array& positions,
-            arrays::Array& target) {
-  const std::size_t bytes = target.element_bytes();
+void look_up(Team& team, const Sorted& source, const std::function<void(const Want&)>& ask) {
+  const std::size_t bytes = size_of(source.element);
   const int first_tile = team.own_tiles().begin;
   const auto fronts = fronts_of(team, source);
   struct Wanted {
@@ -68,8 +67,7 @@ void gather(Team& team, const Sorted& source, const arrays::Array& positions,
     std::vector<void*> places;
   };
   std::map<int, Wanted> by_holder;
-  for_each_key(positions, source.shape, [&](std::size_t t, const Point& at, Key key) {
-    void* const place = target.tiles()[t].patch.at(at);
+  ask([&](Key key, void* place) {
     std::memset(place, 0, bytes);
     const auto after = std::ranges::upper_bound(fronts, key, {}, &Front::key);
     if (after == fronts.begin()) return;
@@ -90,6 +88,15 @@ void gather(Team& team, const Sorted& source, const arrays::Array& positions,
   for (const Letter& reply : deliver(team, std::move(replies)))
     for (std::size_t i = 0; void* place : by_holder[reply.from].places)
       std::memcpy(place, &reply.bytes[bytes * i++], bytes);
+}
+
+void gather(Team& team, const Sorted& source, const arrays::Array& positions,
+            arrays::Array& target) {
+  look_up(team, source, [&](const Want& want) {
+    for_each_key(positions, source.shape, [&](std::size_t t, const Point& at, Key key) {
+      want(key, target.tiles()[t].patch.at(at));
+    });
+  });
   target.mark_written();
 }
 

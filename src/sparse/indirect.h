@@ -6,7 +6,13 @@
 
 namespace tessel::sparse {
 
-/// target[i] = source at positions[i]. Each request goes to the one tile that could hold its key.
+/// Stores the value at each key that `ask` wants, at the address that it gives. Each request goes
+/// to the one tile that could hold its key.
+using Want = std::function<void(Key, void* place)>;
+void look_up(collectives::Team& team, const Sorted& source,
+             const std::function<void(const Want&)>& ask);
+
+/// target[i] = source at positions[i].
 void gather(collectives::Team& team, const Sorted& source, const arrays::Array& positions,
             arrays::Array& target);
 

@@ -12,7 +12,6 @@ namespace {
 
 using arrays::Point;
 using collectives::Team;
-using Dimensions = std::bitset<arrays::kMaxRank>;
 
 /// The position that is mapped to `index`, if there is one.
 std::optional<Point> preimage(const arrays::Affine& map, const arrays::Box& box,

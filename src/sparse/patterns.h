@@ -2,11 +2,9 @@
 // All are collective.
 #pragma once
 
-#include <bitset>
-
 #include "arrays/affine.h"
 #include "arrays/array.h"
-#include "sparse/sorted.h"
+#include "sparse/skeleton.h"
 
 namespace tessel::sparse {
 
@@ -14,7 +12,7 @@ namespace tessel::sparse {
 /// that is not `bound`, each entry has position 0 and stands for all.
 struct Relation {
   Shape shape;
-  std::bitset<arrays::kMaxRank> bound;
+  Dimensions bound;
   EntryList entries;
   std::int64_t count = 0;  // On all workers.
 

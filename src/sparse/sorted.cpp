@@ -247,4 +247,10 @@ Sorted sort_entries(Team& team, const Shape& shape, const Type& element, EntryLi
   return sorted;
 }
 
+Sorted without_zeros(Team& team, Sorted sorted) {
+  EntryList all = std::move(sorted.tiles.front());
+  for (const EntryList& tile : std::span(sorted.tiles).subspan(1)) all.append(tile);
+  return sort_entries(team, sorted.shape, sorted.element, std::move(all), adding(sorted.element));
+}
+
 }  // namespace tessel::sparse

@@ -35,4 +35,6 @@ enum class Zeros { drop, keep };
 Sorted sort_entries(collectives::Team& team, const Shape& shape, const Type& element,
                     EntryList entries, const Merge& merge, Zeros zeros = Zeros::drop);
 
+Sorted without_zeros(collectives::Team& team, Sorted sorted);
+
 }  // namespace tessel::sparse

@@ -120,7 +120,7 @@ def test_meaning(tessel, case, annotation):
     statement, name, meaning = CASES[case]
     program = tessel.write(DECLARATIONS.replace("ANNOTATION", annotation) + f"{statement}\noutput {name}")
     if case != "gathered":
-        assert "list where" in tessel("explain", program).stdout
+        assert "visiting where" in tessel("explain", program).stdout
     for density, layouts in (0.02, [(1, 1), (3, 3), (2, 50)]), (0, [(3, 3)]), (0.6, [(2, 2)]):
         values = make_inputs(tessel.directory, density)
         with np.errstate(all="ignore"):

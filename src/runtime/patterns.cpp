@@ -1,0 +1,128 @@
+#include "runtime/patterns.h"
+
+#include <utility>
+
+#include "runtime/operand.h"
+
+namespace tessel::runtime {
+namespace {
+
+using Kind = plan::Pattern::Kind;
+using SharedArray = std::shared_ptr<sparse::Array>;
+
+bool can_list(Worker& worker, const plan::Access& leaf, const arrays::Region& region) {
+  // An entry costs about as much as this many elements of a sweep. Beyond a size, though, the dense
+  // copy that a sweep needs would be the greater cost.
+  constexpr double kElementsPerEntry = 3, kLargeCopy = 1e9;
+  const Instance& instance = worker.instances[leaf.array];
+  if (!instance.is_sparse()) return false;
+  const double size = instance.sparse->shape().size();
+  if (worker.plan.arrays[instance.declared_as].storage != Storage::sparse && size < kLargeCopy &&
+      kElementsPerEntry * instance.sparse->nonzeros() > size)
+    return false;
+  const arrays::Format& format = instance.format;
+  const bool zero_outside =
+      format.border == Border::constant && format.border_value == Bytes(format.element_bytes);
+  return zero_outside ||
+         !first_stray(indices_of(leaf, region, worker.frame), region.box(), instance.region);
+}
+
+sparse::Dimensions dimensions_of(const plan::Pattern& pattern) {
+  sparse::Dimensions followed;
+  pattern.for_each_leaf([&](const plan::Access& leaf) {
+    for (const plan::Subscript& subscript : leaf.subscripts)
+      for (std::size_t d = 0; d < subscript.factors.size(); ++d)
+        if (subscript.factors[d] != plan::Integer{}) followed.set(d);
+  });
+  return followed;
+}
+
+sparse::Relation relation_of(Worker& worker, const plan::Pattern& pattern,
+                             const sparse::Shape& shape, bool with_values) {
+  if (pattern.kind == Kind::nonzero)
+    return sparse::select(worker.team, shape,
+                          worker.instances[pattern.leaf.array].sparse->sorted(worker.team),
+                          indices_of(pattern.leaf, shape.region, worker.frame), with_values);
+  std::optional<sparse::Relation> result;
+  for (const plan::Pattern& part : pattern.parts) {
+    if (!can_list(worker, part, shape.region)) continue;
+    sparse::Relation next = relation_of(worker, part, shape, false);
+    result = !result                      ? std::move(next)
+             : pattern.kind == Kind::both ? join(worker.team, std::move(*result), std::move(next))
+                                          : unite(std::move(*result), std::move(next));
+  }
+  return result ? std::move(*result) : sparse::Relation{shape, {}, sparse::EntryList(1)};
+}
+
+/// One of the pattern's arrays whose keys include all its entries, or null.
+SharedArray own_array(Worker& worker, const plan::Pattern& pattern, const arrays::Region& region,
+                      std::optional<int> row_rank) {
+  if (!can_list(worker, pattern, region)) return nullptr;
+  if (pattern.kind == Kind::nonzero) {
+    const SharedArray& array = worker.instances[pattern.leaf.array].sparse;
+    const bool fits = row_rank.value_or(array->shape().row_rank) == array->shape().row_rank;
+    return fits && is_whole(worker, pattern.leaf, region) ? array : nullptr;
+  }
+  SharedArray found;
+  for (const plan::Pattern& part : pattern.parts) {
+    const SharedArray next = own_array(worker, part, region, row_rank);
+    if (pattern.kind == Kind::both) {
+      if (next && (!found || next->nonzeros() < found->nonzeros())) found = next;
+    } else if (next && (!found || found->nonzeros() == 0)) {
+      found = next;
+    } else if (!next || (next->nonzeros() > 0 && !next->has_keys_of(worker.team, *found))) {
+      return nullptr;
+    }
+  }
+  return found;
+}
+
+}  // namespace
+
+bool can_list(Worker& worker, const plan::Pattern& pattern, const arrays::Region& region) {
+  if (pattern.kind == Kind::nonzero) return can_list(worker, pattern.leaf, region);
+  std::size_t listable = 0;
+  sparse::Dimensions bound;
+  for (const plan::Pattern& part : pattern.parts)
+    if (can_list(worker, part, region)) ++listable, bound |= dimensions_of(part);
+  return pattern.kind == Kind::either ? listable == pattern.parts.size()
+                                      : listable > 0 && bound == dimensions_of(pattern);
+}
+
+sparse::Sorted list_entries(Worker& worker, const plan::Pattern& pattern,
+                            const sparse::Shape& shape, bool with_values) {
+  return enumerate(worker.team, relation_of(worker, pattern, shape, with_values));
+}
+
+bool is_whole(Worker& worker, const plan::Access& access, const arrays::Region& region) {
+  if (worker.instances[access.array].region != region) return false;
+  for (int a = 0; a < region.rank; ++a) {
+    const plan::Subscript& subscript = access.subscripts[a];
+    if (worker.frame.value_of(subscript.offset) != 0) return false;
+    for (int d = 0; d < std::ssize(subscript.factors); ++d)
+      if (worker.frame.value_of(subscript.factors[d]) != (d == a)) return false;
+  }
+  return true;
+}
+
+SharedArray PatternEntries::find(Worker& worker, const plan::Pattern& pattern,
+                                 const arrays::Region& region, std::optional<int> row_rank) {
+  if (SharedArray own = own_array(worker, pattern, region, row_rank)) return own;
+  const sparse::Shape shape =
+      row_rank ? sparse::Shape{region, *row_rank} : sparse::shape_for(region).value();
+  std::vector<Leaf> leaves;
+  pattern.for_each_leaf([&](const plan::Access& leaf) {
+    const Instance& instance = worker.instances[leaf.array];
+    leaves.push_back({can_list(worker, leaf, region) ? instance.sparse->skeleton() : nullptr,
+                      indices_of(leaf, region, worker.frame)});
+  });
+  if (!listed_ || listed_->shape() != shape || leaves != leaves_) {
+    leaves_ = std::move(leaves);
+    const SharedArray earlier = std::exchange(
+        listed_, std::make_shared<sparse::Array>(list_entries(worker, pattern, shape, false)));
+    if (earlier) listed_->has_keys_of(worker.team, *earlier);  // If so, the plans made for it last.
+  }
+  return listed_;
+}
+
+}  // namespace tessel::runtime

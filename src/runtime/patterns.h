@@ -1,0 +1,41 @@
+// From a plan's patterns to the entries that they stand for. All calls are collective.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "runtime/worker.h"
+#include "sparse/patterns.h"
+
+namespace tessel::runtime {
+
+/// Whether the pattern's entries can be found from how its arrays are stored just now.
+bool can_list(Worker& worker, const plan::Pattern& pattern, const arrays::Region& region);
+
+/// Each entry once, with the values of its array if the pattern is one leaf and they are wanted.
+sparse::Sorted list_entries(Worker& worker, const plan::Pattern& pattern,
+                            const sparse::Shape& shape, bool with_values);
+
+/// Whether the access names each element of its array, at that element's own index in `region`.
+bool is_whole(Worker& worker, const plan::Access& access, const arrays::Region& region);
+
+/// Finds an array whose keys are a pattern's entries. That is one of the pattern's own arrays if
+/// any will do, and otherwise a listing, which is kept for as long as their keys stay the same.
+class PatternEntries {
+ public:
+  std::shared_ptr<sparse::Array> find(Worker& worker, const plan::Pattern& pattern,
+                                      const arrays::Region& region, std::optional<int> row_rank);
+
+ private:
+  struct Leaf {
+    std::shared_ptr<sparse::Skeleton> skeleton;
+    arrays::Affine indices;
+    bool operator==(const Leaf&) const = default;
+  };
+
+  std::vector<Leaf> leaves_;
+  std::shared_ptr<sparse::Array> listed_;
+};
+
+}  // namespace tessel::runtime
