@@ -1,5 +1,6 @@
 #include "check/functions.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "check/conversions.h"
@@ -86,6 +87,12 @@ void declare_parameters(Context& context, tree::Function& function, const syntax
                                  written.name.span);
     context.arrays[view->id].numbers = numbers_of(context, region.box);
     context.arrays[view->id].region = region;
+  }
+  for (ArrayId array : function.array_parameters) {
+    const auto first = std::ranges::find(function.array_parameters, context.arrays[array].numbers,
+                                         [&](ArrayId id) { return context.arrays[id].numbers; });
+    function.known.push_back(
+        {context.arrays[array].border.kind, std::size_t(first - function.array_parameters.begin())});
   }
   context.routine.first_array = ArrayId(context.arrays.size());
 }

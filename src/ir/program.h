@@ -48,6 +48,10 @@ struct Array {
   VariableId border_value;
   /// The array is the result of this product. It is never stored: sweeps emit it as they go.
   std::optional<ProductId> product;
+
+  bool is_swappable() const {
+    return !product && !info.is_operator && info.storage != Storage::sparse;
+  }
 };
 
 /// One use of a declared reduction.

@@ -54,6 +54,7 @@ inline double sqrt(double x) { return __builtin_sqrt(x); }
 /// Has the divisor's sign. A divisor of zero gives 0.
 template <Integer T>
 inline T remainder(T x, T y) {
+  if (__builtin_constant_p(y) && y > 0 && (y & (y - 1)) == 0) return x & (y - 1);  // Vectorises.
   if (y == 0 || y == -1) return 0;
   const T rest = x % y;
   return rest + (((rest != 0) & ((rest ^ y) < 0)) ? y : 0);

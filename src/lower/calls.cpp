@@ -106,11 +106,17 @@ const StatementLowering::Linkage& StatementLowering::linkage_for(tree::FunctionI
   Block body = builder_.collect([&] {
     auto argument = linkage.arguments.begin();
     for (VariableId parameter : function.parameters) bind(parameter, builder_.read(*argument++));
+    auto& arrays = builder_.program.arrays;
+    auto& received = builder_.program.procedures[linkage.procedure].parameters;
     for (tree::ArrayId parameter : function.array_parameters) {
+      const tree::Function::Known& known = function.known[received.size()];
       const ArrayId array = activation.arrays[parameter] = array_of_unknown_shape(parameter);
-      builder_.program.procedures[linkage.procedure].parameters.push_back(array);
+      received.push_back(array);
       for (VariableId variable : description_variables(array))
         builder_.assign(variable, builder_.read(*argument++));
+      // Without these, every read would be checked and no statements could share a pass.
+      arrays[array].region = arrays[received[known.same_region_as]].region;
+      if (known.border != Border::none) arrays[array].border = integer(int(known.border));
     }
     lower(function.body);
     builder_.emit(Return{});

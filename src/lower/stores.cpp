@@ -58,11 +58,14 @@ void emit_in_place(Builder& builder, const Expr& target, Expr value, Site site) 
 
   const std::string copy = "the new values of " + array.info.name;
   if (contains(value, clashes) || contains(site.guard, clashes)) {
+    if (whole) {
+      const Expr all = select(site.guard, std::move(value), target);
+      return builder.emit(Swap{array_of(target), builder.materialise(copy, site.space, all)});
+    }
     if (contains(site.guard, clashes))
       site.guard =
           builder.at_index(builder.materialise("a mask", site.space, site.guard), site.space);
     const ArrayId values = builder.materialise(copy, site.space, std::move(value), site.guard);
-    if (whole && !site.is_guarded()) return builder.emit(Swap{array_of(target), values});
     value = builder.at_index(values, site.space);
   }
   if (checked_here) {

@@ -10,10 +10,6 @@ using namespace ir;
 
 void swap_instead_of_copying(Program& program) {
   const Liveness liveness(program);
-  auto is_plain = [&](ArrayId id) {
-    const Array& array = program.arrays[id];
-    return !array.product && !array.info.is_operator && array.info.storage != Storage::sparse;
-  };
   for_each_block(program, [&](Block& block) {
     for (Statement& statement : block) {
       const auto* sweep = statement.as<Sweep>();
@@ -23,7 +19,7 @@ void swap_instead_of_copying(Program& program) {
       const Expr& value = std::get<Store>(sweep->tasks[0].work).value;
       if (value.op != Op::element || !is_aligned(program, value, sweep->region)) continue;
       const ArrayId source = array_of(value);
-      if (source != *target && is_plain(source) && is_plain(*target) &&
+      if (source != *target && program.arrays[source].is_swappable() && program.arrays[*target].is_swappable() &&
           !liveness.after(statement).contains(source))
         statement.node = Swap{*target, source};
     }

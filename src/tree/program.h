@@ -157,6 +157,13 @@ struct Function {
   std::vector<ArrayId> array_parameters;
   Type result;
   Block body;
+
+  /// What holds in every call, for each of `array_parameters`.
+  struct Known {
+    Border border;  // If none, it is not known: a function's result may keep a local array's.
+    std::size_t same_region_as;  // The first of them with this one's region.
+  };
+  std::vector<Known> known;
 };
 
 /// One instance of a reduction. Its steps are like the bodies of pure functions.
