@@ -81,7 +81,7 @@ class NestWriter {
   }
 
   /// Of the operands of one array, only the one farthest along memory meets new cache lines.
-  std::string prefetches() const {
+  std::vector<std::uint32_t> streams() const {
     std::map<ArrayId, std::pair<std::vector<std::int64_t>, std::uint32_t>> leading;
     for (std::uint32_t i : nest_.operands) {
       if (operands_.known_step(i) != 1) continue;
@@ -91,9 +91,15 @@ class NestWriter {
         shift.push_back(subscript.offset.constant);
       leading[access.array] = std::max(leading[access.array], {shift, i});
     }
+    std::vector<std::uint32_t> operands;
+    for (const auto& [array, operand] : leading) operands.push_back(operand.second);
+    return operands;
+  }
+
+  std::string prefetches(const char* count) const {
     std::string code;
-    for (const auto& [array, operand] : leading)
-      code += fmt::format("tk::prefetch_ahead(a{} + start);\n", operand.second);
+    for (std::uint32_t i : streams())
+      code += fmt::format("tk::prefetch_ahead<{}>(a{} + start);\n", count, i);
     return code;
   }
 
@@ -111,7 +117,7 @@ class NestWriter {
   }
 
   std::string row(const std::string& body) const {
-    if (nest_.lanes.empty() && nest_.feeds_reductions) return row_in_strips(body);
+    if (nest_.lanes.empty() && !streams().empty()) return row_in_strips(body);
     if (nest_.lanes.empty())
       return fmt::format("#pragma GCC ivdep\nfor (int64_t x = 0; x < length; ++x) {{\n{}}}\n",
                          body);
@@ -124,19 +130,19 @@ class NestWriter {
         "const int64_t x = start + l;\n{body}}}\n{sift}}}\n{before}"
         "#pragma GCC unroll 1\nfor (int64_t l = 0, x = start; x < length; ++l, ++x) "
         "{{\n{body}}}\n{sift_rest}",
-        "prefetches"_a = prefetches(), "body"_a = body, "before"_a = before,
+        "prefetches"_a = prefetches("tk::kLanes"), "body"_a = body, "before"_a = before,
         "sift"_a = sift("tk::kLanes"), "sift_rest"_a = sift("length - start"));
   }
 
   /// Strips are short enough to spread the prefetches out, and long enough for any vector.
   std::string row_in_strips(const std::string& body) const {
     return fmt::format(
-        "int64_t strip = 0;\nfor (; strip + 64 <= length; strip += 64) {{\n"
-        "for (int64_t start = strip, line = 0; line < 8; ++line, start += 8) {{\n{prefetches}}}\n"
+        "int64_t start = 0;\nfor (; start + 64 <= length; start += 64) {{\n{prefetches}"
         "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t j = 0; j < 64; ++j) {{\n"
-        "const int64_t x = strip + j;\n{body}}}\n}}\n"
-        "#pragma GCC ivdep\nfor (int64_t x = strip; x < length; ++x) {{\n{body}}}\n",
-        "prefetches"_a = prefetches(), "body"_a = body);
+        "const int64_t x = start + j;\n{body}}}\n}}\n"
+        "if (length - start >= 32) {{\n{prefetches}}}\n"
+        "#pragma GCC ivdep\nfor (int64_t x = start; x < length; ++x) {{\n{body}}}\n",
+        "prefetches"_a = prefetches("64"), "body"_a = body);
   }
 
   std::string sift(const char* count) const {

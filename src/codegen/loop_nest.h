@@ -13,7 +13,6 @@ struct LoopNest {
   std::vector<Type> columns;         // The row starts at cN.
   std::vector<Type> lanes;           // Named lanesN.
   std::vector<Sifter> sifters;       // Their states are among the lanes.
-  bool feeds_reductions = false;     // Through columns.
   bool checks = false;
 };
 

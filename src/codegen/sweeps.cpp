@@ -29,7 +29,6 @@ class BodyWriter {
     const std::string mask = masked_ ? local(*task.mask) : "";
     std::optional<plan::ColumnId> mask_column;
     auto elements = [&](const std::vector<Expr>& inputs) {
-      nest_.feeds_reductions = true;
       plan::Elements columns;
       for (const Expr& input : inputs) columns.inputs.push_back(column(as_column(input)));
       if (masked_) columns.mask = mask_column = add_column(Type::boolean());

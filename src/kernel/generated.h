@@ -49,10 +49,12 @@ inline R product(const Factors&... factors) {
 }
 
 /// Asks for what a stream will read a few microseconds from now. The hardware alone falls behind.
-template <class T>
-inline void prefetch_ahead(const T* address) {
-  constexpr int kBytesAhead = 4096;
-  __builtin_prefetch((const char*)address + kBytesAhead, 0, 2);
+template <int kElements, class T>
+inline void prefetch_ahead(const T* first) {
+  constexpr int kBytesAhead = 2048, kLine = 64;
+  if constexpr (sizeof(T) <= kLine)
+    for (int offset = 0; offset < kElements * int(sizeof(T)); offset += kLine)
+      __builtin_prefetch((const char*)first + kBytesAhead + offset);
 }
 
 using LaneWords = int64_t __attribute__((vector_size(8 * kLanes), aligned(8), may_alias));

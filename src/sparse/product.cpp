@@ -107,6 +107,8 @@ void Product::expand(int tile) {
 }
 
 void Product::multiply(const ForEachTile& for_each_tile, RoundTrip round_trip) {
+  if (std::exchange(emissions_, 0) > 1) keep_costly_results();
+  for (Work& work : work_) std::ranges::fill(work.in_result, false);
   for (int tile = 0; feeds_home_ && tile < tiles_; ++tile)
     TESSEL_CHECK(work_[tile].next == std::ssize(matrix_->shards()[tile].home),
                  "a product was not fed every block of its vector");
@@ -181,7 +183,21 @@ void Product::fetch_weights(const arrays::Array& weights) {
   for (int tile = 0; tile < tiles_; ++tile) weights_->unpack(tile);
 }
 
+/// Keeping an element moves about as many bytes as two nonzeros do.
+void Product::keep_costly_results() {
+  for (int tile = 0; emits_home_ && tile < tiles_; ++tile) {
+    const arrays::Blocks& blocks = matrix_->link(to_).owners[tile].blocks;
+    Work& work = work_[tile];
+    const std::int64_t nonzeros = matrix_->shards()[tile].home.counts().nonzeros();
+    if (!work.in_result.empty() || nonzeros <= 2 * blocks.box().size()) continue;
+    work.result = arrays::Buffer(blocks.count() * blocks.most_elements() * matrix_->element_bytes(),
+                                 arrays::Buffer::Start::zeros);
+    work.in_result.resize(blocks.count());
+  }
+}
+
 void Product::begin_emit(const ForEachTile& for_each_tile) {
+  ++emissions_;
   if (!std::exchange(unpacked_, true)) {
     work_ahead();
     spread_->wait();
@@ -203,8 +219,18 @@ void Product::work_ahead() {
     }
 }
 
-void Product::emit(int tile, std::int64_t block, char* column) const {
-  const std::size_t bytes = matrix_->link(to_).owners[tile].sizes[block] * matrix_->element_bytes();
+void Product::emit(int tile, std::int64_t block, char* column) {
+  const Link::Owner& owner = matrix_->link(to_).owners[tile];
+  const std::size_t bytes = owner.sizes[block] * matrix_->element_bytes();
+  if (work_[tile].result.size() == 0) return compute(tile, block, column, bytes);
+  char* const kept =
+      work_[tile].result.data() + block * owner.blocks.most_elements() * matrix_->element_bytes();
+  if (std::exchange(work_[tile].in_result[block], true)) return void(std::memcpy(column, kept, bytes));
+  compute(tile, block, column, bytes);
+  std::memcpy(kept, column, bytes);
+}
+
+void Product::compute(int tile, std::int64_t block, char* column, std::size_t bytes) const {
   for (std::size_t i = 0; emits_home_ && i < work_[tile].set_aside; ++i)
     if (matrix_->shards()[tile].interior[i] == block)
       return void(std::memcpy(column, interior_column(tile, i), bytes));

@@ -47,7 +47,7 @@ class Product {
   void multiply(const ForEachTile& for_each_tile, RoundTrip round_trip);
 
   void begin_emit(const ForEachTile& for_each_tile);
-  void emit(int tile, std::int64_t block, char* column) const;
+  void emit(int tile, std::int64_t block, char* column);
 
   /// Completes what the team still holds of this product, so that it can be destroyed in mid-job.
   void settle();
@@ -62,6 +62,9 @@ class Product {
     /// are on their way, or of y if they were done while waiting for x.
     arrays::Buffer interior;
     std::size_t set_aside = 0;
+    /// A column for each block of y, if y is emitted again and costs more to compute than to keep.
+    arrays::Buffer result;
+    std::vector<char> in_result;  // For each block.
   };
 
   char* interior_column(int tile, std::size_t i) const;
@@ -69,6 +72,8 @@ class Product {
   void feed_in_turn(int tile, const char* column);
   void feed_interior(int tile);
   void work_ahead();
+  void keep_costly_results();
+  void compute(int tile, std::int64_t block, char* column, std::size_t bytes) const;
   void contract(int tile);
   void expand(int tile);
   void apply_guests(int tile, RoundTrip round_trip);
@@ -89,6 +94,7 @@ class Product {
   std::optional<Collect> collect_;  // Unless all are at home with the result.
   std::vector<Work> work_;
   bool unpacked_ = true, collected_ = true;
+  int emissions_ = 0;  // Of this result.
 
   bool whole_rows_done_ = false;  // By a round trip.
   std::optional<Spread> weights_;
