@@ -131,6 +131,13 @@ Axes Builder::axes_of(const Expr& region) {
   return axes;
 }
 
+bool Builder::equates_equals(const Expr& condition) {
+  const auto& sides = condition.operands;
+  if (condition.op == Op::logical_and) return equates_equals(sides[0]) && equates_equals(sides[1]);
+  return condition.op == Op::builtin && condition.name == "range_equal" &&
+         axes_of(sides[0]) == axes_of(sides[1]);
+}
+
 Region Builder::region(Expr value) {
   const VariableId variable = hold(std::move(value));
   return {variable, axes_of(read(variable))};

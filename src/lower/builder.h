@@ -48,6 +48,8 @@ class Builder {
   bool is_constant(const Expr& expr) const;
   Expr read(VariableId id) const { return variable(program, id); }
 
+  /// Whether the condition says only that ranges are equal, and they are known to be.
+  bool equates_equals(const Expr& condition);
   Region region(Expr value);
   /// If this is the name of a region, the expression that it was declared with.
   const Expr* definition_of(const Expr& region) const;

@@ -132,7 +132,11 @@ void StatementLowering::lower(const tree::Stmt& stmt) {
         builder_.emit(Scalar{{tree::Assign{value(s.target), std::move(assigned)}, stmt.span}});
       },
       [&](const tree::If& s) {
-        builder_.emit(If{builder_.hold(value(s.condition)), block(s.then), block(s.otherwise)});
+        const Expr condition = value(s.condition);
+        // A generic function checks its arrays' regions, and a branch would stand in passes' way.
+        if (condition.op == Op::logical_not && builder_.equates_equals(condition.operands[0]))
+          return lower(s.otherwise);
+        builder_.emit(If{builder_.hold(condition), block(s.then), block(s.otherwise)});
       },
       [&](const tree::Loop& s) { lower_loop(stmt, s); },
       [&](const tree::Break&) {

@@ -16,6 +16,7 @@ void optimise(ir::Program& program, bool fuse) {
     run(substitute_arrays, "substitute_arrays");
     run(drop_dead_stores, "drop_dead_stores");
     run(swap_instead_of_copying, "swap_instead_of_copying");
+    run(delay_swaps, "delay_swaps");
     run(rotate_loops, "rotate_loops");
     run(find_round_trips, "find_round_trips");
     run(schedule, "schedule");

@@ -24,6 +24,10 @@ void drop_dead_stores(ir::Program& program);
 /// Turns `a = b` into an exchange of their storage, if b's values are not needed again.
 void swap_instead_of_copying(ir::Program& program);
 
+/// Lets what follows `a = f(a@north)` read the new values before they are swapped into `a`, so that
+/// it can share their pass.
+void delay_swaps(ir::Program& program);
+
 /// Moves an element-wise update from the end of a loop's trip to the start of the next, where it
 /// can share a pass with the sweep that reads it. Conjugate gradients end with such an update.
 void rotate_loops(ir::Program& program);

@@ -59,6 +59,7 @@ def test_the_textbook_form_never_stores_q(tessel):
         ("a = a + b; c = a@(1, 0) + a@(-1, 0)", 0, 1),
         ("c = a@(1, 0) + c; a = c + b", 0, 2),
         ("a = a@(1, 0) + a@(-1, 0)", 0, 1),
+        ("a = a@(1, 0) + a@(-1, 0); total += sum(a * a)", 1, 1),
         ("c = a@(1, 0) - b; b = a; a = c; c = 0", 0, 2),
         ("total += a[1, 2] + b[3, 4] + sum(c)", 1, 3),
         ("let s = sum(a * a@(1, 0)); a = b + s * a", 1, 1),
@@ -71,6 +72,7 @@ def test_the_textbook_form_never_stores_q(tessel):
         "through a stencil",
         "not over a stencil's input",
         "a stencil in place",
+        "a stencil in place and its reduction",
         "time levels",
         "single elements",
         "across the loop's back edge",
@@ -78,6 +80,34 @@ def test_the_textbook_form_never_stores_q(tessel):
 )
 def test_rounds_and_passes(tessel, body, rounds, passes):
     assert trip(tessel, tessel.write(in_loop(body) + 'print "{total}"')) == (rounds, passes)
+
+
+STENCIL = """
+fn around<R>(u: [R] f64) -> [R] f64 = u@(1, 0) + u@(-1, 0) + u@(0, 1) + u@(0, -1)
+"""
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "a += 0.1 * around(a)",
+        "a += 0.1 * around(a) - around(b)",
+        "[(i, j) in Grid where (i + j + k) % 2 == 0] a = (b + around(a)) / 4",
+        "[Grid where a@(1, 0) > 0] a = a@(0, 1)",
+    ],
+)
+def test_an_array_takes_its_own_stencil_in_one_pass(tessel, body):
+    assert trip(tessel, tessel.write(in_loop(body, GRID + STENCIL))) == (0, 1)
+
+
+def test_the_librarys_cg_takes_two_passes_over_a_stencil(tessel):
+    program = "import solvers" + GRID + "fn apply(u: [Grid] f64) = 2 * u - u@(1, 0) - u@(-1, 0)\n"
+    assert trip(tessel, tessel.write(program + "print cg(apply, b, a)")) == (2, 2)
+
+
+def test_a_recursive_function_smooths_in_one_pass(tessel):
+    steps = tessel("explain", ROOT / "examples/multigrid.tsl").stdout.split("Steps of `v_cycle`")[1]
+    assert steps.split(" loop\n")[-1].count("one pass") == 1
 
 
 def test_reductions_in_different_functions_share_a_round(tessel):
