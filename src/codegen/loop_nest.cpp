@@ -16,7 +16,9 @@ class NestWriter {
         region_(region),
         operands_(operands),
         nest_(nest),
-        last_(region.rank() - 1) {}
+        last_(region.rank() - 1) {
+    if (last_ > 0 && nest.columns.empty()) find_leaders();
+  }
 
   enum class Checks { as_they_come, by_row };
 
@@ -32,6 +34,16 @@ class NestWriter {
     return code;
   }
 
+  /// Followers keep their distance only if they have their leader's steps, which copies may not.
+  std::string fall_back_to_rows() const {
+    std::vector<std::string> tests;
+    for (const auto& [follower, leader] : leaders_)
+      tests.push_back(fmt::format("tk::drifts<{}>(*block, {}, {})", last_, follower, leader));
+    if (tests.empty()) return "";
+    return fmt::format("if ({}) return tk::row_by_row(tessel_kernel_{}, context, *block, {});\n",
+                       fmt::join(tests, " | "), writer_.next_kernel().value, last_);
+  }
+
   std::string store_lanes() const {
     std::string code;
     for (std::size_t i = 0; i < nest_.lanes.size(); ++i)
@@ -40,6 +52,29 @@ class NestWriter {
   }
 
  private:
+  /// The points of a wide stencil follow one pointer at fixed distances. Pointers of their own
+  /// would not fit in registers, and moving them all to each row costs as much as a short row.
+  void find_leaders() {
+    constexpr std::size_t kLeastFollowers = 6;
+    const auto moves_alike = [&](std::uint32_t i, std::uint32_t j) {
+      const plan::Access &one = operands_.list()[i].access, &other = operands_.list()[j].access;
+      return one.array == other.array && operands_.known_step(i) &&
+             operands_.known_step(i) == operands_.known_step(j) &&
+             std::ranges::equal(one.subscripts, other.subscripts, {}, &plan::Subscript::factors,
+                                &plan::Subscript::factors);
+    };
+    for (std::uint32_t i : nest_.operands) {
+      const auto first = std::ranges::find_if(nest_.operands, std::bind_front(moves_alike, i));
+      if (first != nest_.operands.end() && *first != i) leaders_[i] = *first;
+    }
+    if (leaders_.size() < kLeastFollowers) leaders_.clear();
+  }
+
+  std::string element_type(std::uint32_t operand) const {
+    return writer_.type(
+        writer_.program.arrays[operands_.list()[operand].access.array].info.element);
+  }
+
   std::string set_up() const {
     std::string code;
     for (int d = 0; d <= last_; ++d)
@@ -52,6 +87,9 @@ class NestWriter {
       code += fmt::format("const int64_t step{} = {};\n", i,
                           step ? std::to_string(*step) : fmt::format("view{}.step[{}]", i, last_));
     }
+    for (const auto& [follower, leader] : leaders_)
+      code += fmt::format("const int64_t apart{0} = tk::bytes_apart<{1}, {2}>(*block, {0}, {3});\n",
+                          follower, element_type(follower), region_.rank(), leader);
     for (std::size_t i = 0; i < nest_.columns.size(); ++i)
       code += fmt::format("auto* c{0} = ({1}*)block->columns[{0}];\n", i,
                           writer_.type(nest_.columns[i]));
@@ -71,11 +109,15 @@ class NestWriter {
   std::string start_row() const {
     std::string code;
     for (std::uint32_t i : nest_.operands) {
-      const Type& element = writer_.program.arrays[operands_.list()[i].access.array].info.element;
+      if (leaders_.contains(i)) {
+        code += fmt::format("auto* const a{0} = ({1}*)((char*)a{2} + apart{0});\n", i,
+                            element_type(i), leaders_.at(i));
+        continue;
+      }
       std::string offset = fmt::format("low{1} * view{0}.step[{1}]", i, last_);
       for (int d = 0; d < last_; ++d) offset += fmt::format(" + p{1} * view{0}.step[{1}]", i, d);
-      code += fmt::format("auto* const a{0} = ({1}*)view{0}.origin + ({2});\n", i,
-                          writer_.type(element), offset);
+      code += fmt::format("auto* const a{0} = ({1}*)view{0}.origin + ({2});\n", i, element_type(i),
+                          offset);
     }
     return code;
   }
@@ -161,6 +203,7 @@ class NestWriter {
   const Operands& operands_;
   const LoopNest& nest_;
   int last_;
+  std::map<std::uint32_t, std::uint32_t> leaders_;  // By follower.
 };
 
 }  // namespace
@@ -171,18 +214,22 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
   const NestWriter nest_writer(writer, region, operands, nest);
   const std::string store = nest_writer.store_lanes();
   const std::string loops = nest_writer.write(NestWriter::Checks::as_they_come) + store;
+  const std::string guard = nest_writer.fall_back_to_rows();
   const auto& arrays = nest.effects.arrays;
   const bool repeatable = std::ranges::none_of(
       arrays.written, [&](ArrayId array) { return arrays.read.contains(array); });
-  if (!nest.checks) return writer.add_kernel(parameters, "tk::Hopeful k{context};\n" + loops);
-  if (!repeatable) return writer.add_kernel(parameters, "tk::Careful k{context};\n" + loops);
+  if (!nest.checks)
+    return writer.add_kernel(parameters, guard + "tk::Hopeful k{context};\n" + loops);
+  if (!repeatable)
+    return writer.add_kernel(parameters, guard + "tk::Careful k{context};\n" + loops);
 
   const std::string again = fmt::format("find_fault{}", writer.next_kernel().value);
   return writer.add_kernel(
       parameters,
       // The second run must find the lanes as the first did.
-      fmt::format("tk::Hopeful k{{context}};\n{}if (k.failed()) return {}(context, block);\n{}",
-                  nest_writer.write(NestWriter::Checks::by_row), again, store),
+      guard +
+          fmt::format("tk::Hopeful k{{context}};\n{}if (k.failed()) return {}(context, block);\n{}",
+                      nest_writer.write(NestWriter::Checks::by_row), again, store),
       fmt::format(
           "[[gnu::cold, gnu::noinline]] static void {}({}) {{\ntk::Careful k{{context}};\n{}}}\n",
           again, parameters, loops));

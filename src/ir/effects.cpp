@@ -96,7 +96,7 @@ std::vector<Region> regions_laid_out(const Program& program, const Statement& st
       statement.as<AskSparse>() || statement.as<MarkSparse>())
     return {};
   std::vector<Region> regions;
-  for (const std::set<ArrayId>* touched : {&arrays.written, &arrays.read})
+  for (const std::set<ArrayId>* touched : {&arrays.read, &arrays.written})
     for (ArrayId array : *touched) regions.push_back(program.arrays[array].region);
   if (const auto* sweep = statement.as<Sweep>(); sweep && !sweep->anchor)
     regions.push_back(sweep->region);

@@ -57,6 +57,36 @@ inline void prefetch_ahead(const T* first) {
       __builtin_prefetch((const char*)first + kBytesAhead + offset);
 }
 
+/// From one operand's element to another's, at the block's first position.
+template <class T, int Rank>
+inline int64_t bytes_apart(const Block& block, int to, int from) {
+  const View &far = block.operands[to], &near = block.operands[from];
+  int64_t elements = 0;
+  for (int d = 0; d < Rank; ++d) elements += block.low[d] * (far.step[d] - near.step[d]);
+  return int64_t(far.origin) - int64_t(near.origin) + elements * int64_t(sizeof(T));
+}
+
+/// Whether that distance differs between the block's rows, which run along dimension `Last`.
+template <int Last>
+inline bool drifts(const Block& block, int one, int other) {
+  bool found = false;
+  for (int d = 0; d < Last; ++d)
+    found |= block.operands[one].step[d] != block.operands[other].step[d] &&
+             block.high[d] - block.low[d] > 1;
+  return found;
+}
+
+/// Runs a kernel that has no columns on each row of the block in turn.
+[[gnu::cold, gnu::noinline]] static void row_by_row(BlockKernel kernel, const Context* context,
+                                                    const Block& block, int last) {
+  Block row = block;
+  for (int d = 0; d >= 0;) {
+    for (d = 0; d < last; ++d) row.high[d] = row.low[d] + 1;
+    kernel(context, &row);
+    for (d = last - 1; d >= 0 && ++row.low[d] == block.high[d]; --d) row.low[d] = block.low[d];
+  }
+}
+
 using LaneWords = int64_t __attribute__((vector_size(8 * kLanes), aligned(8), may_alias));
 
 inline bool any_lane(const int64_t (&flags)[kLanes]) {

@@ -47,17 +47,11 @@ void Sweeper::run() {
 }
 
 void Sweeper::find_arrays() {
-  unused_.clear();
   for (std::size_t i = 0; i < names_.size(); ++i) {
     arrays_[i] = &worker_.instances[names_[i]];
     if (arrays_[i]->is_sparse()) arrays_[i] = &dense_part(*arrays_[i], i);
-    if (!arrays_[i]->dense) unused_.push_back(arrays_[i]);
+    worker_.instances.dense(*arrays_[i]);
   }
-  // The largest come first, so that an interior's layout follows its grid's.
-  std::ranges::sort(unused_, {}, [](const Instance* array) {
-    return std::pair(-array->region.size(), array->serial);
-  });
-  for (Instance* array : unused_) worker_.instances.dense(*array);
 }
 
 Instance& Sweeper::dense_part(Instance& sparse, std::size_t access) {

@@ -26,7 +26,7 @@ class Sweeper {
   const plan::Sweep& sweep_;
   Stages stages_;
   std::vector<plan::ArrayId> names_;  // Of the operands, then of the anchor.
-  std::vector<Instance*> arrays_, unused_;
+  std::vector<Instance*> arrays_;
   std::vector<plan::Slot> slots_;  // All that subscripts use.
   std::vector<std::int64_t> values_;
   std::vector<std::unique_ptr<Binding>> bindings_;  // The latest first.
