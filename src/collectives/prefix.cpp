@@ -91,15 +91,13 @@ void scan_tiles(Team& team, const Ownership& ownership, const Field& field) {
 
 void exclusive_scan(Team& team, const Field& field) { scan_tiles(team, team.ownership(), field); }
 
+void exclusive_scan_by_rank(Team& team, const Field& field) {
+  scan_tiles(team, Ownership(team.size(), team.size()), field);
+}
+
 std::vector<std::int64_t> exclusive_sums(Team& team, std::span<const std::int64_t> counts) {
   std::vector<std::int64_t> sums(counts.size());
-  const auto add = [](std::byte* left, const std::byte* right, std::size_t count) {
-    for (std::size_t i = 0; i < count; ++i)
-      reinterpret_cast<std::int64_t*>(left)[i] += reinterpret_cast<const std::int64_t*>(right)[i];
-  };
-  scan_tiles(team, Ownership(team.size(), team.size()),
-             {counts.size(), sizeof(std::int64_t), std::as_bytes(counts).data(), 0,
-              reinterpret_cast<std::byte*>(sums.data()), add});
+  exclusive_scan_by_rank(team, field_of(counts, std::span(sums), std::plus{}));
   return sums;
 }
 

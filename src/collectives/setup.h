@@ -39,26 +39,38 @@ std::vector<Value> concatenate(Team& team, const std::vector<Value>& values) {
 /// overlap the states.
 void exclusive_scan(Team& team, const Field& field);
 
+/// The same with one state for each worker, not for each tile.
+void exclusive_scan_by_rank(Team& team, const Field& field);
+
+/// A worker's `values`, each of which combines by itself.
+template <class Value, class Combine>
+Field field_of(std::span<const Value> values, std::span<Value> results, Combine combine) {
+  static_assert(std::is_trivially_copyable_v<Value>);
+  return {values.size(), sizeof(Value), std::as_bytes(values).data(), 0,
+          std::as_writable_bytes(results).data(),
+          [combine](std::byte* left, const std::byte* right, std::size_t count) {
+            auto* lefts = reinterpret_cast<Value*>(left);
+            const auto* rights = reinterpret_cast<const Value*>(right);
+            for (std::size_t i = 0; i < count; ++i) lefts[i] = combine(lefts[i], rights[i]);
+          }};
+}
+
 /// Element by element, the sums of the `counts` of all lower ranks.
 std::vector<std::int64_t> exclusive_sums(Team& team, std::span<const std::int64_t> counts);
+
+/// `combine` of the values of all lower ranks, in order. Rank 0 gets Value{}.
+template <class Value, class Combine>
+Value combine_earlier(Team& team, const Value& value, Combine combine) {
+  Value earlier{};
+  exclusive_scan_by_rank(team, field_of<Value>({&value, 1}, {&earlier, 1}, combine));
+  return earlier;
+}
 
 /// Replaces each of `values` by `combine` of all workers' values there, in rank order.
 /// The grouping depends on the number of workers, so `combine` should be exactly associative.
 template <class Value, class Combine>
 void combine_each(Team& team, std::span<Value> values, Combine combine) {
-  static_assert(std::is_trivially_copyable_v<Value>);
-  auto* bytes = reinterpret_cast<std::byte*>(values.data());
-  const Field field{values.size(),
-                    sizeof(Value),
-                    bytes,
-                    0,
-                    bytes,
-                    [&](std::byte* left, const std::byte* right, std::size_t count) {
-                      auto* lefts = reinterpret_cast<Value*>(left);
-                      const auto* rights = reinterpret_cast<const Value*>(right);
-                      for (std::size_t i = 0; i < count; ++i)
-                        lefts[i] = combine(lefts[i], rights[i]);
-                    }};
+  const Field field = field_of<Value>(values, values, combine);
   team.all_reduce_by_rank({&field, 1});
 }
 

@@ -26,35 +26,23 @@ Merge adding_parts(std::size_t bytes) {
   };
 }
 
-/// What others need to know of one worker's list.
+/// What others need to know of the lists of some consecutive workers.
 struct Summary {
-  std::int64_t count = 0, last_run = 0;
+  std::int64_t count = 0, in_last_row = 0;
   Key front, back;
-  std::int64_t sorted = true;
+  std::int64_t sorted = true;  // If their lists are.
 };
 
-std::vector<Summary> summarise(Team& team, const EntryList& list) {
-  Summary own;
-  if (!list.empty())
-    own = {std::int64_t(list.size()), std::int64_t(list.runs().back().size()), list.front(),
-           list.back(), list.is_sorted()};
-  return collectives::concatenate(team, std::vector{own});
+Summary summary_of(const EntryList& list) {
+  if (list.empty()) return {};
+  return {std::int64_t(list.size()), std::int64_t(list.runs().back().size()), list.front(),
+          list.back()};
 }
 
-bool all_sorted(const std::vector<Summary>& summaries) {
-  Key last{-1, -1};
-  for (const Summary& summary : summaries) {
-    if (summary.count == 0) continue;
-    if (!summary.sorted || summary.front <= last) return false;
-    last = summary.back;
-  }
-  return true;
-}
-
-std::int64_t total(std::span<const Summary> summaries) {
-  std::int64_t count = 0;
-  for (const Summary& summary : summaries) count += summary.count;
-  return count;
+Summary followed_by(const Summary& a, const Summary& b) {
+  if (a.count == 0 || b.count == 0) return a.count == 0 ? b : a;
+  return {a.count + b.count, b.in_last_row + (a.back.row == b.back.row ? a.in_last_row : 0),
+          a.front, b.back, a.sorted && b.sorted && a.back < b.front};
 }
 
 /// The first keys of the second and later workers' shares, estimated from a sample.
@@ -134,29 +122,17 @@ void drop_zeros(EntryList& list, const Type& element) {
   list = std::move(kept);
 }
 
-/// How many entries of `row` the earlier workers hold.
-std::int64_t held_before(std::span<const Summary> earlier, std::int64_t row) {
-  std::int64_t count = 0;
-  for (auto summary = earlier.rbegin(); summary != earlier.rend(); ++summary) {
-    if (summary->count == 0) continue;
-    if (summary->back.row != row) break;
-    count += summary->last_run;
-  }
-  return count;
-}
-
 /// Rows are cut into pieces of the longest whole length. A piece goes where its first entry would
 /// if all were dealt out evenly. Calls `visit(piece, tile)`.
-void for_each_piece(const EntryList& list, std::span<const Summary> earlier, std::int64_t count,
+void for_each_piece(const EntryList& list, const Summary& earlier, std::int64_t count,
                     std::int64_t length, int tiles, auto visit) {
-  const std::int64_t before = total(earlier);
   for (const Run& run : list.runs()) {
     const std::int64_t begin = run.begin, end = run.end;
-    const std::int64_t skipped = begin == 0 ? held_before(earlier, run.row) % length : 0;
+    const std::int64_t skipped = begin == 0 && earlier.back.row == run.row ? earlier.in_last_row % length : 0;
     for (std::int64_t first = begin - skipped; first < end; first += length)
       visit(Run{run.row, std::size_t(std::max(first, begin)),
                 std::size_t(std::min(first + length, end))},
-            int((before + first) * tiles / count));
+            int((earlier.count + first) * tiles / count));
   }
 }
 
@@ -171,6 +147,7 @@ EntryList join(EntryList stayed, EntryList came) {
   came.for_each([&](Key key, const std::byte*) { earlier += key < stayed.front(); });
   EntryList joined = came;
   joined.keep(0, earlier);
+  joined.reserve(stayed.size() + came.size());
   came.keep(earlier, came.size());
   joined.append(stayed);
   joined.append(came);
@@ -178,13 +155,13 @@ EntryList join(EntryList stayed, EntryList came) {
 }
 
 void deal(Team& team, EntryList list, Sorted& sorted) {
-  const std::vector<Summary> summaries = summarise(team, list);
-  sorted.count = total(summaries);
+  const Summary earlier = collectives::combine_earlier(team, summary_of(list), followed_by);
+  sorted.count = collectives::sum_of_all(team, std::ssize(list));
   const std::size_t element_bytes = list.element_bytes();
   EntryList leaving(element_bytes);
   Bins bins;
   std::size_t stay_begin = 0, stay_end = 0;  // For this worker's first tile.
-  for_each_piece(list, std::span(summaries).first(team.rank()), sorted.count,
+  for_each_piece(list, earlier, sorted.count,
                  sorted.longest_whole_row(team.tiles()), team.tiles(),
                  [&](const Run& piece, int tile) {
                    if (tile < team.own_tiles().begin) stay_begin = piece.end;
@@ -237,8 +214,10 @@ Merge adding(const Type& element) {
 
 Sorted sort_entries(Team& team, const Shape& shape, const Type& element, EntryList entries,
                     const Merge& merge, Zeros zeros) {
-  if (const std::vector<Summary> summaries = summarise(team, entries); !all_sorted(summaries)) {
-    entries = split_by_key(team, std::move(entries), total(summaries));
+  Summary own = summary_of(entries);
+  own.sorted = entries.is_sorted();
+  if (const Summary all = collectives::combine_all(team, own, followed_by); !all.sorted) {
+    entries = split_by_key(team, std::move(entries), all.count);
     entries = sort_and_merge(entries, merge);
   }
   if (zeros == Zeros::drop) drop_zeros(entries, element);
