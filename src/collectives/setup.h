@@ -46,7 +46,10 @@ void exclusive_scan_by_rank(Team& team, const Field& field);
 template <class Value, class Combine>
 Field field_of(std::span<const Value> values, std::span<Value> results, Combine combine) {
   static_assert(std::is_trivially_copyable_v<Value>);
-  return {values.size(), sizeof(Value), std::as_bytes(values).data(), 0,
+  return {values.size(),
+          sizeof(Value),
+          std::as_bytes(values).data(),
+          0,
           std::as_writable_bytes(results).data(),
           [combine](std::byte* left, const std::byte* right, std::size_t count) {
             auto* lefts = reinterpret_cast<Value*>(left);

@@ -102,9 +102,10 @@ std::vector<Piece> line_up(collectives::Team& team, const Sorted& matrix) {
 
   std::vector<Split> tree(tiles == 1 ? 1 : std::bit_ceil(std::max(512u, 4u * tiles)));
   std::vector<Item> sample = sample_entries<Item>(
-      team, matrix, 16 * tree.size(), [&](const EntryList& list, const Run& run, std::size_t i) {
+      matrix, 16 * tree.size(), [&](const EntryList& list, const Run& run, std::size_t i) {
         return Item{features_of(piece_from(list, run, i - (i - run.begin) % piece), region)};
       });
+  sample = assemble(team, std::move(sample));
   for (std::uint32_t number = 0; Item & item : sample) item.number = number++;
   if (team.rank() == 0) grow_tree(sample, 1, tree);
   tree = announce(team, tree);

@@ -32,7 +32,7 @@ Key Coordinates::key_of(const arrays::Point& position) const {
   return {rows_.offset_of(position), columns_.offset_of(rest)};
 }
 
-EntryList::EntryList(std::size_t element_bytes, std::vector<Run> runs,
+EntryList::EntryList(std::size_t element_bytes, LargeVector<Run> runs,
                      LargeVector<std::int64_t> columns, LargeVector<std::byte> values)
     : element_bytes_(element_bytes),
       runs_(std::move(runs)),

@@ -56,7 +56,7 @@ class EntryList {
 
   explicit EntryList(std::size_t element_bytes = 0) : element_bytes_(element_bytes) {}
   /// `runs` cover the entries in order.
-  EntryList(std::size_t element_bytes, std::vector<Run> runs, LargeVector<std::int64_t> columns,
+  EntryList(std::size_t element_bytes, LargeVector<Run> runs, LargeVector<std::int64_t> columns,
             LargeVector<std::byte> values);
 
   std::size_t element_bytes() const { return element_bytes_; }
@@ -111,7 +111,7 @@ class EntryList {
 
  private:
   std::size_t element_bytes_;
-  std::vector<Run> runs_;
+  LargeVector<Run> runs_;
   LargeVector<std::int64_t> columns_;
   LargeVector<std::byte> values_;
 };

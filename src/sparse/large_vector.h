@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <vector>
 
 namespace tessel::sparse {
@@ -31,5 +32,21 @@ struct LargeAllocator {
 /// Unlike those of a std::vector, new elements are not zeros unless that is asked for.
 template <class Value>
 using LargeVector = std::vector<Value, LargeAllocator<Value>>;
+
+/// While one of these exists, this thread's large vectors share huge pages, and use again the
+/// memory that others have freed. It is for work that makes many in turn, of a few megabytes each.
+class Recycling {
+ public:
+  Recycling();
+  Recycling(const Recycling&) = delete;
+  ~Recycling();
+
+  /// Whole pages.
+  char* take(std::size_t length);
+  void give_back(char* memory, std::size_t length);
+
+ private:
+  std::map<char*, std::size_t> spare_;
+};
 
 }  // namespace tessel::sparse

@@ -7,6 +7,7 @@
 
 #include "arrays/blocks.h"
 #include "arrays/layout.h"
+#include "sparse/large_vector.h"
 
 namespace tessel::sparse {
 
@@ -57,7 +58,7 @@ class Locator {
   const arrays::Layout& layout_;
   arrays::Box whole_;
   double per_line_;
-  std::vector<Run> recent_;
+  LargeVector<Run> recent_;
   int last_owner_ = 0;
   arrays::Box last_box_;
   std::vector<int> place_of_tile_;  // In `blocks_`, or -1.

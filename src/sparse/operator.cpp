@@ -70,6 +70,7 @@ std::string describe_layout(const arrays::Layout& layout) {
 Operator::Operator(Team& team, Sorted matrix, arrays::Registry& registry,
                    std::optional<Policy> forced)
     : element_bytes_(size_of(matrix.element)) {
+  const Recycling recycling;
   Placement placement = place(team, matrix, registry, forced);
   policy_ = placement.policy;
   estimates_ = placement.estimates;

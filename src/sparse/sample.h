@@ -18,10 +18,9 @@ inline std::uint64_t scramble(std::uint64_t number) {
 }
 
 /// Picks about `wanted` of all the entries, one from each of as many equal runs. Returns
-/// `describe(list, run, place in list)` of each on rank 0, and nothing elsewhere.
+/// `describe(list, run, place in list)` of those that this worker has.
 template <class Value>
-std::vector<Value> sample_entries(collectives::Team& team, const Sorted& matrix,
-                                  std::int64_t wanted, auto describe) {
+std::vector<Value> sample_entries(const Sorted& matrix, std::int64_t wanted, auto describe) {
   const std::int64_t stride = std::max<std::int64_t>(1, matrix.count / wanted);
   const auto pick = [&](std::int64_t i) { return i * stride + std::int64_t(scramble(i) % stride); };
   std::vector<Value> values;
@@ -33,7 +32,12 @@ std::vector<Value> sample_entries(collectives::Team& team, const Sorted& matrix,
         values.push_back(describe(list, run, std::size_t(picked - first)));
     first += list.size();
   }
+  return values;
+}
 
+/// Returns all workers' values on rank 0, and nothing elsewhere.
+template <class Value>
+std::vector<Value> assemble(collectives::Team& team, std::vector<Value> values) {
   const std::vector<Bytes> gathered = collectives::gather(team, std::as_bytes(std::span(values)));
   values.clear();
   for (const Bytes& bytes : gathered) {

@@ -15,7 +15,7 @@ using collectives::Team;
 using Run = EntryList::Run;
 
 /// Entries travel in waves of this many from each worker, so that the copies on the way stay small.
-constexpr std::int64_t kWaveEntries = 1 << 16;
+constexpr std::int64_t kWaveEntries = 1 << 13;
 
 /// A parcel of entries is this, then its runs, its columns and its values.
 struct Header {
@@ -97,7 +97,7 @@ class Receiver {
     bool begun = false;
   };
   struct Bin {
-    std::vector<Run> runs;
+    LargeVector<Run> runs;
     LargeVector<std::int64_t> columns;
     LargeVector<std::byte> values;
     std::map<int, Place> next;  // By sender.

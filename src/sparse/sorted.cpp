@@ -128,7 +128,8 @@ void for_each_piece(const EntryList& list, const Summary& earlier, std::int64_t 
                     std::int64_t length, int tiles, auto visit) {
   for (const Run& run : list.runs()) {
     const std::int64_t begin = run.begin, end = run.end;
-    const std::int64_t skipped = begin == 0 && earlier.back.row == run.row ? earlier.in_last_row % length : 0;
+    const std::int64_t skipped =
+        begin == 0 && earlier.back.row == run.row ? earlier.in_last_row % length : 0;
     for (std::int64_t first = begin - skipped; first < end; first += length)
       visit(Run{run.row, std::size_t(std::max(first, begin)),
                 std::size_t(std::min(first + length, end))},
@@ -161,8 +162,7 @@ void deal(Team& team, EntryList list, Sorted& sorted) {
   EntryList leaving(element_bytes);
   Bins bins;
   std::size_t stay_begin = 0, stay_end = 0;  // For this worker's first tile.
-  for_each_piece(list, earlier, sorted.count,
-                 sorted.longest_whole_row(team.tiles()), team.tiles(),
+  for_each_piece(list, earlier, sorted.count, sorted.longest_whole_row(team.tiles()), team.tiles(),
                  [&](const Run& piece, int tile) {
                    if (tile < team.own_tiles().begin) stay_begin = piece.end;
                    if (tile <= team.own_tiles().begin) stay_end = piece.end;

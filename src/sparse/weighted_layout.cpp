@@ -1,9 +1,11 @@
 #include "sparse/weighted_layout.h"
 
 #include <cmath>
+#include <numeric>
 #include <ranges>
 
 #include "base/radix_sort.h"
+#include "sparse/locator.h"
 #include "sparse/sample.h"
 
 namespace tessel::sparse {
@@ -100,46 +102,55 @@ Layout bisect(const arrays::Region& region, int tiles, std::span<Point> points, 
           }};
 }
 
-double most_work(const Layout& layout, std::span<const Point> points, Weights weights) {
-  std::vector<double> work(layout.tiles());
-  for (int tile = 0; tile < layout.tiles(); ++tile)
-    work[tile] = weights.per_element * double(layout.box(tile).size());
-  for (const Point& point : points) work[layout.owner(point)] += weights.per_point;
-  return std::ranges::max(work);
-}
-
 }  // namespace
 
 double element_cost(std::int64_t elements, int tiles) {
   return elements / tiles > 200'000 ? 4 : elements / tiles > 30'000 ? 2 : 0.7;
 }
 
-Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side) {
-  const arrays::Region region = region_of(matrix.shape, side);
-  const int tiles = team.tiles();
-  Layout layout = Layout::balanced(region, tiles);
-  if (tiles == 1 || matrix.count == 0) return layout;
+std::int64_t Work::points_wanted(int tiles) const {
+  const double share = share_at_points();
+  return std::max<std::int64_t>(std::llround(32768 * share * share), 128 * tiles);
+}
 
-  const std::int64_t wanted = std::max(32768, 128 * tiles);
-  const auto positions = sample_entries<std::int64_t>(
-      team, matrix, wanted, [&](const EntryList& list, const EntryList::Run& run, std::size_t i) {
-        return side == Side::rows ? run.row : list.columns()[i];
-      });
-  if (!positions.empty()) {
-    std::vector<Point> points;
-    points.reserve(positions.size());
-    for (const Box whole = region.box(); std::int64_t position : positions)
-      points.push_back(whole.position_at(position));
-    const Weights weights{double(matrix.count) / double(points.size()),
-                          element_cost(region.size(), tiles)};
-    // A weighted layout is fitted to the sample's noise too.
-    const double nonzeros_share = 1 / (1 + weights.per_element * region.size() / matrix.count);
-    const double noise = 2 * nonzeros_share * std::sqrt(double(tiles) / double(points.size()));
-    const double mean = (matrix.count + weights.per_element * region.size()) / tiles;
-    if (most_work(layout, points, weights) > (1.03 + noise) * mean)
-      layout = bisect(region, tiles, points, weights);
-  }
-  return Layout::from_cuts(region, announce(team, layout.cuts()), false);
+Layout weighted_layout(collectives::Team& team, const Work& work,
+                       std::vector<std::int64_t> sample) {
+  const int tiles = team.tiles();
+  const Layout balanced = Layout::balanced(work.region, tiles);
+  std::vector<std::int64_t> counts(tiles);
+  for (Locator locator(balanced); std::int64_t position : sample) ++counts[locator.owner(position)];
+  collectives::combine_each(team, std::span(counts), std::plus{});
+  const double count = double(std::reduce(counts.begin(), counts.end()));
+  if (count == 0) return balanced;
+
+  const Weights weights{work.at_points / count, work.per_element};
+  double most = 0;
+  for (int tile = 0; tile < tiles; ++tile)
+    most = std::max(most, weights.per_point * double(counts[tile]) +
+                              weights.per_element * double(balanced.box(tile).size()));
+  // A weighted layout would be fitted to the sample's noise too.
+  const double noise = 2 * work.share_at_points() * std::sqrt(tiles / count);
+  if (most <= (1.03 + noise) * work.total() / tiles) return balanced;
+
+  LargeVector<Point> points;
+  sample = assemble(team, std::move(sample));
+  points.reserve(sample.size());
+  for (const Box whole = work.region.box(); std::int64_t position : sample)
+    points.push_back(whole.position_at(position));
+  const Layout weighted = team.rank() == 0 ? bisect(work.region, tiles, points, weights) : balanced;
+  return Layout::from_cuts(work.region, announce(team, weighted.cuts()), false);
+}
+
+Layout home_layout(collectives::Team& team, const Sorted& matrix, Side side) {
+  const arrays::Region region = region_of(matrix.shape, side);
+  if (team.tiles() == 1 || matrix.count == 0) return Layout::balanced(region, team.tiles());
+  const Work work{region, element_cost(region.size(), team.tiles()), double(matrix.count)};
+  return weighted_layout(
+      team, work,
+      sample_entries<std::int64_t>(matrix, work.points_wanted(team.tiles()),
+                                   [&](const EntryList& list, const auto& run, std::size_t i) {
+                                     return side == Side::rows ? run.row : list.columns()[i];
+                                   }));
 }
 
 }  // namespace tessel::sparse
