@@ -7,7 +7,6 @@
 #include "collectives/setup.h"
 #include "sparse/clusters.h"
 #include "sparse/locator.h"
-#include "sparse/sample.h"
 #include "sparse/slot_sample.h"
 
 namespace tessel::sparse {
@@ -85,7 +84,7 @@ std::vector<Policy> candidates(const Sorted& matrix, const Layouts& layouts) {
 Layouts completed(Team& team, const Sorted& matrix, Policy policy, Layouts layouts) {
   const std::optional<Side> home = home_of(policy);
   if (home && !layouts[index(*home)]) {
-    layouts[index(*home)] = std::make_shared<Layout>(home_layout(team, matrix, *home));
+    layouts[index(*home)] = std::make_shared<Layout>(weighted_layout(team, matrix, *home));
     if (is_square(matrix.shape)) layouts.fill(SharedLayout(layouts[index(*home)]));
   }
   for (const Side side : {Side::rows, Side::columns}) {
@@ -98,24 +97,6 @@ Layouts completed(Team& team, const Sorted& matrix, Policy policy, Layouts layou
                                            : Layout::balanced(region, team.tiles()));
   }
   return layouts;
-}
-
-/// In clusters, the owner of a column serves each tile that has a slot for it.
-SharedLayout layout_by_slots(Team& team, const Sorted& matrix, const SlotSample& sample,
-                             const Bins& clusters) {
-  const std::vector<SlotSample::Slot> slots =
-      sample.slots(team, [&](Key, std::size_t number) { return int(clusters[number]); });
-  const std::int64_t count = collectives::sum_of_all(team, std::ssize(slots));
-  const arrays::Region region = matrix.shape.column_region();
-  const Work work{region,
-                  element_cost(region.size(), team.tiles()) *
-                      (std::getenv("OWN") ? std::atof(std::getenv("OWN")) : 1),
-                  double(count * sample.rate())};
-  const std::int64_t one_in = count / work.points_wanted(team.tiles()) + 1;
-  std::vector<std::int64_t> positions;
-  for (const auto& [position, tile] : slots)
-    if (scramble(scramble(position) + tile) % one_in == 0) positions.push_back(position);
-  return std::make_shared<Layout>(weighted_layout(team, work, std::move(positions)));
 }
 
 struct Choice {
@@ -132,12 +113,8 @@ Choice cheapest(Team& team, const Sorted& matrix, const std::vector<Policy>& pol
   const std::array samples{SlotSample(matrix, Side::rows, team.tiles()),
                            SlotSample(matrix, Side::columns, team.tiles())};
   for (double least = INFINITY; const Policy policy : policies) {
-    Layouts layouts;
+    const Layouts layouts = completed(team, matrix, policy, {});
     if (policy == Policy::clustered) best.clusters = cluster_rows(team, matrix);
-    if (policy == Policy::clustered && std::getenv("OWN"))
-      layouts[index(Side::columns)] =
-          layout_by_slots(team, matrix, samples[index(Side::columns)], best.clusters);
-    layouts = completed(team, matrix, policy, layouts);
     const double cost =
         best.estimates.emplace_back(estimate(team, matrix, samples, policy, layouts, best.clusters))
             .cost;

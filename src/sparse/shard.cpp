@@ -121,19 +121,7 @@ Draft draft_factors(std::size_t count, const Draft& home, Nonzeros& pattern) {
 enum class SlotOrder {
   first_use,  // Keeps the slots that a line touches in few cache lines.
   travel,     // Keeps what order the positions have, and lets messages be copied whole.
-  nearness,
 };
-
-std::uint64_t interleaved(const arrays::Point& point, const arrays::Box& whole) {
-  std::uint64_t key = 0;
-  for (int bit = 0, used = 0, before = -1; used > before; ++bit) {
-    before = used;
-    for (int d = whole.rank - 1; d >= 0; --d)
-      if ((whole.extent(d) - 1) >> bit && used < 64)
-        key |= std::uint64_t(point[d] >> bit & 1) << used++;
-  }
-  return key;
-}
 
 /// Turns one side's provisional numbers into slots. `renumber` must apply a Renumbering to them
 /// all.
@@ -144,15 +132,6 @@ TravelOrder assign_slots(Numbering numbering, const arrays::Layout& layout, Slot
   for (std::uint32_t i = 0; i < travel.numbers.size(); ++i)
     if (layout.is_replicated() || order == SlotOrder::travel)
       slots.fix(travel.numbers[i], layout.is_replicated() ? travel.addresses[i] : i);
-  if (order == SlotOrder::nearness && !layout.is_replicated()) {
-    const arrays::Box whole = layout.region().box();
-    LargeVector<std::pair<std::uint64_t, std::uint32_t>> keys;
-    keys.reserve(numbering.positions().size());
-    for (std::int64_t position : numbering.positions())
-      keys.emplace_back(interleaved(whole.position_at(position), whole), keys.size());
-    radix_sort(keys, [](const auto& key) { return key.first; });
-    for (std::uint32_t i = 0; i < keys.size(); ++i) slots.fix(keys[i].second, i);
-  }
   renumber(slots);
   if (layout.is_replicated()) return {};
   for (std::uint32_t& number : travel.numbers) slots.apply(number);
@@ -242,10 +221,8 @@ Shard build_shard(const Placement& placement, int tile, EntryList home, EntryLis
                                 for (Line& line : draft->lines) numbers.apply(line.major);
                               if (!by_rows) drafts.renumber_home(numbers);
                             });
-  slots.columns = assign_slots(
-      std::move(columns), *placement.columns,
-      !side && std::getenv("ORDER") ? SlotOrder(std::atoi(std::getenv("ORDER"))) : order,
-      [&](Renumbering& numbers) {
+  slots.columns =
+      assign_slots(std::move(columns), *placement.columns, order, [&](Renumbering& numbers) {
         for (const Draft* draft : {&drafts.whole_rows, &drafts.cut_rows})
           numbers.apply_to_minors(*draft, drafts.of_guests);
         if (by_rows) drafts.renumber_home(numbers);

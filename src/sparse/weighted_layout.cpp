@@ -102,55 +102,55 @@ Layout bisect(const arrays::Region& region, int tiles, std::span<Point> points, 
           }};
 }
 
+std::vector<std::int64_t> counts_by_owner(collectives::Team& team, const Layout& layout,
+                                          std::span<const std::int64_t> positions) {
+  std::vector<std::int64_t> counts(layout.tiles());
+  for (Locator locator(layout); std::int64_t position : positions)
+    ++counts[locator.owner(position)];
+  collectives::combine_each(team, std::span(counts), std::plus{});
+  return counts;
+}
+
+double most_work(const Layout& layout, std::span<const std::int64_t> points, Weights weights) {
+  double most = 0;
+  for (int tile = 0; tile < layout.tiles(); ++tile)
+    most = std::max(most, weights.per_point * double(points[tile]) +
+                              weights.per_element * double(layout.box(tile).size()));
+  return most;
+}
+
 }  // namespace
 
 double element_cost(std::int64_t elements, int tiles) {
   return elements / tiles > 200'000 ? 4 : elements / tiles > 30'000 ? 2 : 0.7;
 }
 
-std::int64_t Work::points_wanted(int tiles) const {
-  const double share = share_at_points();
-  return std::max<std::int64_t>(std::llround(32768 * share * share), 128 * tiles);
-}
-
-Layout weighted_layout(collectives::Team& team, const Work& work,
-                       std::vector<std::int64_t> sample) {
+Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side) {
+  const arrays::Region region = region_of(matrix.shape, side);
   const int tiles = team.tiles();
-  const Layout balanced = Layout::balanced(work.region, tiles);
-  std::vector<std::int64_t> counts(tiles);
-  for (Locator locator(balanced); std::int64_t position : sample) ++counts[locator.owner(position)];
-  collectives::combine_each(team, std::span(counts), std::plus{});
-  const double count = double(std::reduce(counts.begin(), counts.end()));
-  if (count == 0) return balanced;
+  const Layout balanced = Layout::balanced(region, tiles);
+  if (tiles == 1 || matrix.count == 0) return balanced;
 
-  const Weights weights{work.at_points / count, work.per_element};
-  double most = 0;
-  for (int tile = 0; tile < tiles; ++tile)
-    most = std::max(most, weights.per_point * double(counts[tile]) +
-                              weights.per_element * double(balanced.box(tile).size()));
+  const double per_element = element_cost(region.size(), tiles);
+  const double work = double(matrix.count) + per_element * double(region.size());
+  const double share = double(matrix.count) / work;  // Only this much of the work is sampled.
+  const std::int64_t wanted = std::max<std::int64_t>(32768 * share * share, 128 * tiles);
+  const auto sample = sample_entries<std::int64_t>(
+      matrix, wanted, [&](const EntryList& list, const EntryList::Run& run, std::size_t i) {
+        return side == Side::rows ? run.row : list.columns()[i];
+      });
+  const std::vector<std::int64_t> counts = counts_by_owner(team, balanced, sample);
+  const double count = double(std::reduce(counts.begin(), counts.end()));
+  const Weights weights{double(matrix.count) / count, per_element};
   // A weighted layout would be fitted to the sample's noise too.
-  const double noise = 2 * work.share_at_points() * std::sqrt(tiles / count);
-  if (most <= (1.03 + noise) * work.total() / tiles) return balanced;
+  const double noise = 2 * share * std::sqrt(tiles / count);
+  if (most_work(balanced, counts, weights) <= (1.03 + noise) * work / tiles) return balanced;
 
   LargeVector<Point> points;
-  sample = assemble(team, std::move(sample));
-  points.reserve(sample.size());
-  for (const Box whole = work.region.box(); std::int64_t position : sample)
+  for (const Box whole = region.box(); std::int64_t position : assemble(team, sample))
     points.push_back(whole.position_at(position));
-  const Layout weighted = team.rank() == 0 ? bisect(work.region, tiles, points, weights) : balanced;
-  return Layout::from_cuts(work.region, announce(team, weighted.cuts()), false);
-}
-
-Layout home_layout(collectives::Team& team, const Sorted& matrix, Side side) {
-  const arrays::Region region = region_of(matrix.shape, side);
-  if (team.tiles() == 1 || matrix.count == 0) return Layout::balanced(region, team.tiles());
-  const Work work{region, element_cost(region.size(), team.tiles()), double(matrix.count)};
-  return weighted_layout(
-      team, work,
-      sample_entries<std::int64_t>(matrix, work.points_wanted(team.tiles()),
-                                   [&](const EntryList& list, const auto& run, std::size_t i) {
-                                     return side == Side::rows ? run.row : list.columns()[i];
-                                   }));
+  const Layout weighted = team.rank() == 0 ? bisect(region, tiles, points, weights) : balanced;
+  return Layout::from_cuts(region, announce(team, weighted.cuts()), false);
 }
 
 }  // namespace tessel::sparse
