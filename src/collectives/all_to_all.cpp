@@ -72,19 +72,17 @@ std::vector<Buffer> forward(Team& team, const Stage& stage, transport::Tag tag,
 
 }  // namespace
 
-std::vector<Parcel> all_to_all(Team& team, std::vector<Parcel> parcels) {
+void all_to_all(Team& team, std::span<const ParcelView> parcels,
+                const std::function<void(const ParcelView&)>& receive,
+                const std::function<void(std::size_t)>& release) {
   transport::Endpoint& endpoint = team.endpoint();
   const transport::Tag routed = endpoint.new_tag(), direct = endpoint.new_tag();
   std::vector<Item> items;
-  std::vector<Parcel> received;
-  for (Parcel& parcel : parcels) {
-    if (parcel.rank == team.rank()) {
-      received.push_back(std::move(parcel));
-      continue;
-    }
+  for (const ParcelView& parcel : parcels) {
     items.push_back({{team.rank(), parcel.rank, parcel.bytes.size()}, parcel.bytes.data()});
-    if (items.back().label.is_direct())
-      endpoint.send(parcel.rank, direct, std::exchange(parcel.bytes, {}));
+    if (!items.back().label.is_direct()) continue;
+    endpoint.send(parcel.rank, direct, parcel.bytes);
+    if (release) release(items.size() - 1);
   }
 
   std::vector<Buffer> messages;
@@ -92,10 +90,23 @@ std::vector<Parcel> all_to_all(Team& team, std::vector<Parcel> parcels) {
 
   for (const auto& [label, bytes] : items) {
     const Buffer message = label.is_direct() ? endpoint.receive(label.from, direct) : Buffer();
-    const std::byte* first = message ? message.data() : bytes;
-    received.push_back({label.from, Bytes(first, first + label.bytes)});
+    receive({label.from, {message ? message.data() : bytes, label.bytes}});
   }
   endpoint.flush();
+}
+
+std::vector<Parcel> all_to_all(Team& team, std::vector<Parcel> parcels) {
+  std::vector<Parcel> received, leaving;
+  std::vector<ParcelView> views;
+  for (Parcel& parcel : parcels)
+    (parcel.rank == team.rank() ? received : leaving).push_back(std::move(parcel));
+  for (const Parcel& parcel : leaving) views.push_back({parcel.rank, parcel.bytes});
+  all_to_all(
+      team, views,
+      [&](const ParcelView& parcel) {
+        received.push_back({parcel.rank, Bytes(parcel.bytes.begin(), parcel.bytes.end())});
+      },
+      [&](std::size_t i) { leaving[i].bytes = Bytes(); });
   std::ranges::stable_sort(received, {}, &Parcel::rank);
   return received;
 }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstring>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -33,5 +34,16 @@ struct Parcel {
 /// Short parcels travel together through a few intermediate workers, so a worker sends O(log P)
 /// messages, and one more for each long parcel.
 std::vector<Parcel> all_to_all(Team& team, std::vector<Parcel> parcels);
+
+struct ParcelView {
+  int rank = 0;
+  std::span<const std::byte> bytes;
+};
+
+/// The same with fewer copies, for parcels to other ranks. `receive` sees them in no order of
+/// senders, aligned to 8 if all sizes are. `release(i)` may say early that parcel i is not needed.
+void all_to_all(Team& team, std::span<const ParcelView> parcels,
+                const std::function<void(const ParcelView&)>& receive,
+                const std::function<void(std::size_t)>& release = {});
 
 }  // namespace tessel::collectives

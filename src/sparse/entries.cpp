@@ -70,14 +70,30 @@ void EntryList::append(const EntryList& from) {
   for (const Run& run : from.runs()) append(from, run);
 }
 
-void EntryList::keep(std::size_t begin, std::size_t end) {
-  for (Run& run : runs_)
-    run = {run.row, std::clamp(run.begin, begin, end) - begin,
-           std::clamp(run.end, begin, end) - begin};
-  std::erase_if(runs_, [](const Run& run) { return run.size() == 0; });
-  columns_.resize(end), values_.resize(end * element_bytes_);
-  columns_.erase(columns_.begin(), columns_.begin() + begin);
-  values_.erase(values_.begin(), values_.begin() + begin * element_bytes_);
+void EntryList::surround(std::size_t begin, std::size_t end, const EntryList& others,
+                         std::size_t earlier) {
+  LargeVector<Run> runs;
+  runs.reserve(runs_.size() + others.runs_.size() + 1);
+  const auto add = [&](const Run& run) {
+    const std::size_t at = runs.empty() ? 0 : runs.back().end;
+    runs.push_back({run.row, at, at + run.size()});
+  };
+  others.for_each_run(0, earlier, add);
+  for_each_run(begin, end, add);
+  others.for_each_run(earlier, others.size(), add);
+
+  const auto splice = [&](auto& own, const auto& theirs, std::size_t width) {
+    const std::size_t kept = (end - begin) * width, before = earlier * width;
+    own.resize(std::max(own.size(), kept + theirs.size()));
+    if (begin != earlier && kept > 0)
+      std::memmove(&own[before], &own[begin * width], kept * sizeof own[0]);
+    own.resize(kept + theirs.size());
+    std::copy(theirs.begin(), theirs.begin() + before, own.begin());
+    std::copy(theirs.begin() + before, theirs.end(), own.begin() + before + kept);
+  };
+  splice(columns_, others.columns_, 1);
+  splice(values_, others.values_, element_bytes_);
+  *this = EntryList(element_bytes_, std::move(runs), std::move(columns_), std::move(values_));
 }
 
 bool EntryList::is_sorted() const {

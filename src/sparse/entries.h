@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "arrays/box.h"
@@ -80,8 +82,14 @@ class EntryList {
     append(part.row, from.columns(part), from.value(part.begin));
   }
   void append(const EntryList& from);
-  /// Removes all but the entries begin <= i < end.
-  void keep(std::size_t begin, std::size_t end);
+  /// Keeps only the entries begin <= i < end, and puts those of `others` around them, the first
+  /// `earlier` in front. It stays in its own memory, if there is room.
+  void surround(std::size_t begin, std::size_t end, const EntryList& others, std::size_t earlier);
+  /// Those begin <= i < end, as pieces of runs.
+  void for_each_run(std::size_t begin, std::size_t end, auto visit) const {
+    for (auto run = std::ranges::upper_bound(runs_, begin, {}, &Run::end); begin < end; ++run)
+      visit(Run{run->row, std::exchange(begin, run->end), std::min(run->end, end)});
+  }
 
   /// Leaves only the keys.
   LargeVector<std::byte> take_values() { return std::move(values_); }

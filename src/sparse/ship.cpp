@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
+#include <optional>
 
 #include "collectives/all_to_all.h"
 #include "collectives/setup.h"
@@ -11,11 +12,13 @@ namespace tessel::sparse {
 namespace {
 
 using collectives::Parcel;
+using collectives::ParcelView;
 using collectives::Team;
 using Run = EntryList::Run;
 
-/// Entries travel in waves of this many from each worker, so that the copies on the way stay small.
-constexpr std::int64_t kWaveEntries = 1 << 13;
+/// Entries travel in waves, so that the copies on the way stay in cache and touch few fresh pages.
+/// These are how many a worker sends in one, and how many waves are worth their latency.
+constexpr std::int64_t kSmallWave = 1 << 13, kLargeWave = 1 << 16, kFewWaves = 64;
 
 /// A parcel of entries is this, then its runs, its columns and its values.
 struct Header {
@@ -28,11 +31,16 @@ struct PackedRun {
 
 struct Packed {
   Packed() = default;
-  explicit Packed(Bytes& bytes)
-      : header(reinterpret_cast<Header*>(bytes.data())),
+  explicit Packed(const std::byte* bytes)
+      : header(reinterpret_cast<Header*>(const_cast<std::byte*>(bytes))),
         runs(reinterpret_cast<PackedRun*>(header + 1)),
         columns(reinterpret_cast<std::int64_t*>(runs + header->runs)),
         values(reinterpret_cast<std::byte*>(columns + header->entries)) {}
+
+  static std::size_t bytes_for(const Header& header, std::size_t element_bytes) {
+    return sizeof header + header.runs * sizeof(PackedRun) + header.entries * sizeof(std::int64_t) +
+           (header.entries * element_bytes + 7) / 8 * 8;
+  }
 
   Header* header = nullptr;
   PackedRun* runs = nullptr;
@@ -62,8 +70,8 @@ class Receiver {
     }
   }
 
-  void store(Parcel& parcel) {
-    const Packed packed(parcel.bytes);
+  void store(const ParcelView& parcel) {
+    const Packed packed(parcel.bytes.data());
     store(packed.header->bin, parcel.rank, {packed.runs, packed.header->runs},
           {packed.columns, packed.header->entries}, packed.values);
   }
@@ -81,6 +89,13 @@ class Receiver {
         bin.runs[next.runs++] = {run.row, next.entries};
       bin.runs[next.runs - 1].end = next.entries += run.size;
     }
+  }
+
+  /// Once all are stored: how many of a bin's entries came from lower ranks.
+  std::size_t entries_before(std::size_t which, int rank) const {
+    const Bin& bin = bins_[which - first_bin_];
+    const auto later = bin.next.lower_bound(rank);
+    return later == bin.next.begin() ? 0 : std::prev(later)->second.entries;
   }
 
   std::vector<EntryList> lists() && {
@@ -126,17 +141,24 @@ class Sender {
     return parcels;
   }
 
-  /// Returns the parcels for other workers. This one's entries go straight to its receiver.
-  std::vector<Parcel> pack(std::size_t begin, std::size_t end, Receiver& own) const {
-    std::vector<Parcel> parcels;
+  /// Returns the parcels for other workers, which last until the next call. This worker's entries
+  /// go straight to its receiver.
+  std::vector<ParcelView> pack(std::size_t begin, std::size_t end, Receiver& own) {
+    std::vector<Header> headers = count(begin, end);
+    std::erase_if(headers, [&](const Header& header) {
+      return header.entries == 0 || rank_of(header) == team_.rank();
+    });
+    std::size_t bytes = 0;
+    for (const Header& header : headers) bytes += Packed::bytes_for(header, element_bytes_);
+    if (bytes > wave_.size()) wave_.resize(bytes);
+
+    std::vector<ParcelView> parcels;
     std::vector<Packed> cursors(all_bins_);
-    for (const Header& header : count(begin, end)) {
-      if (header.entries == 0 || rank_of(header) == team_.rank()) continue;
-      Bytes bytes(sizeof header + header.runs * sizeof(PackedRun) +
-                  header.entries * (sizeof(std::int64_t) + element_bytes_));
-      std::memcpy(bytes.data(), &header, sizeof header);
-      cursors[header.bin] = Packed(bytes);
-      parcels.push_back({rank_of(header), std::move(bytes)});
+    for (std::byte* next = wave_.data(); const Header& header : headers) {
+      std::memcpy(next, &header, sizeof header);
+      cursors[header.bin] = Packed(next);
+      parcels.push_back({rank_of(header), {next, Packed::bytes_for(header, element_bytes_)}});
+      next += parcels.back().bytes.size();
     }
     std::vector<std::int64_t> last_row(all_bins_, -1);
     for_each_piece(begin, end, [&](std::uint32_t bin, const EntryList& list, const Run& piece) {
@@ -195,27 +217,67 @@ class Sender {
   Bins bins_;
   int bins_per_tile_;
   std::size_t all_bins_;
+  Bytes wave_;
 };
+
+/// Entries that need not be copied: most of a worker's only list, which are all that it has for one
+/// of its own bins, and lie together.
+struct Bulk {
+  std::size_t begin = 0, end = 0;
+  std::uint32_t bin = 0;
+};
+
+std::optional<Bulk> find_bulk(const Team& team, const Bins& bins, int bins_per_tile) {
+  if (bins.empty()) return std::nullopt;
+  const auto middle = bins.begin() + bins.size() / 2;
+  if (!team.own_tiles().contains(int(*middle / bins_per_tile))) return std::nullopt;
+  const auto begin = std::find(bins.begin(), middle, *middle);
+  const auto end = std::find_if(begin, bins.end(), [&](auto bin) { return bin != *middle; });
+  if (2 * (end - begin) < std::ssize(bins) || std::find(end, bins.end(), *middle) != bins.end())
+    return std::nullopt;
+  return Bulk{std::size_t(begin - bins.begin()), std::size_t(end - bins.begin()), *middle};
+}
+
+/// Returns the list, and leaves in its place a copy of all but the bulk.
+EntryList set_aside(const Bulk& bulk, EntryList& list, Bins& bins) {
+  EntryList whole = std::exchange(list, EntryList(list.element_bytes()));
+  const auto copy = [&](const Run& run) { list.append(whole, run); };
+  list.reserve(whole.size() - (bulk.end - bulk.begin));
+  whole.for_each_run(0, bulk.begin, copy);
+  whole.for_each_run(bulk.end, whole.size(), copy);
+  bins.erase(bins.begin() + bulk.begin, bins.begin() + bulk.end);
+  return whole;
+}
+
+Receiver send_in_waves(Team& team, std::size_t element_bytes, std::vector<EntryList> lists,
+                       Bins bins, int bins_per_tile) {
+  const std::int64_t most = collectives::max_of_all(team, std::ssize(bins));
+  const std::int64_t wave = std::clamp(most / kFewWaves, kSmallWave, kLargeWave);
+  Sender sender(team, element_bytes, std::move(lists), std::move(bins), bins_per_tile);
+  Receiver receiver(team, element_bytes, bins_per_tile,
+                    collectives::all_to_all(team, sender.notices()));
+  for (std::int64_t first = 0; first < most; first += wave)
+    collectives::all_to_all(team, sender.pack(first, first + wave, receiver),
+                            [&](const ParcelView& parcel) { receiver.store(parcel); });
+  return receiver;
+}
 
 }  // namespace
 
 std::vector<EntryList> ship(Team& team, std::size_t element_bytes, std::vector<EntryList> lists,
                             Bins bins, int bins_per_tile) {
-  if (team.tiles() == 1 && lists.size() == 1 && !bins.empty() &&
-      std::ranges::count(bins, bins[0]) == std::ssize(bins)) {
-    std::vector<EntryList> own(bins_per_tile, EntryList(element_bytes));
-    own[bins[0]] = std::move(lists[0]);
-    return own;
+  const auto bulk = lists.size() == 1 ? find_bulk(team, bins, bins_per_tile) : std::nullopt;
+  EntryList whole = bulk ? set_aside(*bulk, lists[0], bins) : EntryList();
+  Receiver receiver =
+      send_in_waves(team, element_bytes, std::move(lists), std::move(bins), bins_per_tile);
+  const std::size_t earlier = bulk ? receiver.entries_before(bulk->bin, team.rank()) : 0;
+  std::vector<EntryList> own = std::move(receiver).lists();
+  if (bulk) {
+    EntryList& list = own[bulk->bin - team.own_tiles().begin * bins_per_tile];
+    whole.surround(bulk->begin, bulk->end, list, earlier);
+    list = std::move(whole);
   }
-  const std::int64_t most = collectives::max_of_all(team, std::ssize(bins));
-  const Sender sender(team, element_bytes, std::move(lists), std::move(bins), bins_per_tile);
-  Receiver receiver(team, element_bytes, bins_per_tile,
-                    collectives::all_to_all(team, sender.notices()));
-  for (std::int64_t first = 0; first < most; first += kWaveEntries)
-    for (Parcel& parcel :
-         collectives::all_to_all(team, sender.pack(first, first + kWaveEntries, receiver)))
-      receiver.store(parcel);
-  return std::move(receiver).lists();
+  return own;
 }
 
 std::vector<Letter> deliver(Team& team, std::vector<Letter> letters) {

@@ -137,42 +137,15 @@ void for_each_piece(const EntryList& list, const Summary& earlier, std::int64_t 
   }
 }
 
-/// Puts the entries that stayed among those that came, copying them only if some came before them.
-EntryList join(EntryList stayed, EntryList came) {
-  if (stayed.empty()) return came;
-  if (came.empty() || stayed.back() < came.front()) {
-    stayed.append(came);
-    return stayed;
-  }
-  std::size_t earlier = 0;
-  came.for_each([&](Key key, const std::byte*) { earlier += key < stayed.front(); });
-  EntryList joined = came;
-  joined.keep(0, earlier);
-  joined.reserve(stayed.size() + came.size());
-  came.keep(earlier, came.size());
-  joined.append(stayed);
-  joined.append(came);
-  return joined;
-}
-
 void deal(Team& team, EntryList list, Sorted& sorted) {
   const Summary earlier = collectives::combine_earlier(team, summary_of(list), followed_by);
   sorted.count = collectives::sum_of_all(team, std::ssize(list));
   const std::size_t element_bytes = list.element_bytes();
-  EntryList leaving(element_bytes);
-  Bins bins;
-  std::size_t stay_begin = 0, stay_end = 0;  // For this worker's first tile.
-  for_each_piece(list, earlier, sorted.count, sorted.longest_whole_row(team.tiles()), team.tiles(),
-                 [&](const Run& piece, int tile) {
-                   if (tile < team.own_tiles().begin) stay_begin = piece.end;
-                   if (tile <= team.own_tiles().begin) stay_end = piece.end;
-                   if (tile == team.own_tiles().begin) return;
-                   leaving.append(list, piece);
-                   bins.insert(bins.end(), piece.size(), tile);
-                 });
-  list.keep(stay_begin, stay_end);
-  sorted.tiles = ship(team, element_bytes, only(std::move(leaving)), std::move(bins));
-  sorted.tiles.front() = join(std::move(list), std::move(sorted.tiles.front()));
+  Bins bins(list.size());
+  for_each_piece(
+      list, earlier, sorted.count, sorted.longest_whole_row(team.tiles()), team.tiles(),
+      [&](const Run& piece, int tile) { std::fill_n(&bins[piece.begin], piece.size(), tile); });
+  sorted.tiles = ship(team, element_bytes, only(std::move(list)), std::move(bins));
 
   const std::int64_t held = sorted.held();
   sorted.before = collectives::exclusive_sums(team, {&held, 1}).front();

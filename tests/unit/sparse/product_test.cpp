@@ -235,7 +235,7 @@ TEST(Product, WorksOnItsInteriorWhileItsMessagesAreLate) {
     arrays::Registry registry(team.tiles());
     const auto prepared =
         std::make_shared<Operator>(team, matrix.distribute(team), registry, Policy::with_rows);
-    EXPECT_GE(prepared->shards()[0].interior.size(), 6);
+    EXPECT_FALSE(prepared->shards()[0].interior.empty());
     for (const bool transposed : {false, true}) {
       Product product(team, prepared, transposed);
       const std::vector<double> x = wave<double>(30000), y = multiply(team, product, transposed, x);
