@@ -88,7 +88,7 @@ void check_case(collectives::Team& team, Dice& dice) {
     for (int k : {0, 1}) {
       BoundOperand& bound = operands[k];
       if (bound.needs_ghosts()) halo.refresh(array);
-      if (bound.fetches()) bound.start_fetch(array), bound.finish_fetch();
+      if (bound.fetches()) bound.start_fetch(team, array), bound.finish_fetch();
       for (std::size_t i = 0; i < shares.size(); ++i) {
         kernel::View view{bound.origin(i, array)};
         bound.set_steps(i, view);
