@@ -108,11 +108,11 @@ Sender::Sender(const FileDescriptor& socket) : socket_(socket) {
 }
 
 void Sender::send(const Write& write) {
-  WriteHeader header{write.iteration, write.offset, write.count, write.bytes(),
+  WriteHeader header{write.iteration, write.offset, write.count, write.bytes.size(),
                      write.checks.size()};
   send_value(socket_, header, MSG_MORE);
   send_all(socket_, std::as_bytes(std::span(write.checks)), MSG_MORE);
-  for (auto segment : write.segments) write.staged ? lend(segment) : send_all(socket_, segment);
+  write.staged ? lend(write.bytes) : send_all(socket_, write.bytes);
 }
 
 void Sender::lend(std::span<const std::byte> bytes) {
@@ -131,7 +131,7 @@ void Sender::lend(std::span<const std::byte> bytes) {
   }
 }
 
-Write receive_write(const FileDescriptor& socket, Pages& buffer) {
+Write receive_write(const FileDescriptor& socket, Landing& landing) {
   constexpr std::uint64_t most_checks = 1 << 20, longest_file = std::uint64_t{1} << 46;
   auto header = receive_value<WriteHeader>(socket);
   expect(header.bytes > 0 && header.bytes <= Write::max_bytes && header.checks <= most_checks &&
@@ -139,14 +139,14 @@ Write receive_write(const FileDescriptor& socket, Pages& buffer) {
   Write write{header.iteration, header.offset, header.count};
   write.checks.resize(header.checks);
   receive_all(socket, std::as_writable_bytes(std::span(write.checks)));
-  if (buffer.bytes().size() < header.bytes) buffer = Pages(header.bytes);
-  std::span<std::byte> bytes = buffer.bytes().first(header.bytes);
+  auto [bytes, owner] = landing.take(header.bytes);
   receive_all(socket, bytes);
   for (const Write::Check& check : write.checks) {
     expect(check.offset <= bytes.size() && check.bytes <= bytes.size() - check.offset &&
            hash_bytes(bytes.subspan(check.offset, check.bytes)) == check.hash);
   }
-  write.segments = {bytes};
+  write.bytes = bytes;
+  write.owner = std::move(owner);
   return write;
 }
 

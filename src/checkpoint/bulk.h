@@ -11,7 +11,7 @@
 #include <chrono>
 
 #include "checkpoint/copy.h"
-#include "checkpoint/pages.h"
+#include "checkpoint/landing.h"
 
 namespace tessel::checkpoint::bulk {
 
@@ -43,8 +43,8 @@ class Sender {
   FileDescriptor inlet_, outlet_;
 };
 
-/// The write's bytes are in `buffer`, and have been checked.
-Write receive_write(const FileDescriptor& socket, Pages& buffer);
+/// The write's bytes are in `landing`, and have been checked.
+Write receive_write(const FileDescriptor& socket, Landing& landing);
 
 std::unique_ptr<CopyReader> fetch_from(const Dock& dock, const CopyName& copy);
 /// Answers requests until the connection fails.

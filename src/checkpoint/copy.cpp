@@ -34,20 +34,19 @@ class FileReader final : public CopyReader {
   FileDescriptor file_;
 };
 
-void write_segments(const FileDescriptor& file, const Write& write) {
+void write_run(const FileDescriptor& file, std::span<const Write> run) {
   std::vector<iovec> vectors;
-  for (auto segment : write.segments) {
-    vectors.push_back({const_cast<std::byte*>(segment.data()), segment.size()});
+  for (const Write& write : run) {
+    vectors.push_back({const_cast<std::byte*>(write.bytes.data()), write.bytes.size()});
   }
-  int count = std::min<int>(vectors.size(), IOV_MAX);
-  std::uint64_t done =
-      std::max<ssize_t>(0, ::pwritev(file.get(), &vectors[0], count, write.offset));
+  const int count = std::min<int>(vectors.size(), IOV_MAX);
+  const std::uint64_t reached =
+      run[0].offset +
+      std::max<ssize_t>(0, ::pwritev(file.get(), &vectors[0], count, run[0].offset));
   // Whatever is left goes piecemeal, which also finds out why it was left.
-  std::uint64_t start = 0;
-  for (auto segment : write.segments) {
-    std::uint64_t skip = std::clamp(done, start, start + segment.size()) - start;
-    if (skip < segment.size()) file.write_at(write.offset + start + skip, segment.subspan(skip));
-    start += segment.size();
+  for (const Write& write : run) {
+    const std::uint64_t from = std::max(reached, write.offset);
+    if (from < write.end()) file.write_at(from, write.bytes.subspan(from - write.offset));
   }
 }
 
@@ -105,20 +104,21 @@ std::unique_ptr<CopyReader> read_copy(const std::filesystem::path& file) {
   return std::make_unique<FileReader>(file);
 }
 
-std::uint64_t Write::bytes() const {
-  std::uint64_t total = 0;
-  for (auto segment : segments) total += segment.size();
-  return total;
+bool WriteCount::add(const Write& write) {
+  if (write.count > 0) expected_ = write.count;
+  if (++seen_ != expected_) return false;
+  seen_ = expected_ = 0;
+  return true;
 }
 
-bool CopyWriter::write(const Write& write) {
-  make_room(write.offset + write.bytes());
-  write_segments(file_, write);
+bool CopyWriter::write(std::span<const Write> run) {
+  make_room(run.back().end());
+  write_run(file_, run);
   {
     std::lock_guard lock(mutex_);
-    if (write.count > 0) count_ = write.count;
-    if (++done_ != count_) return false;
-    done_ = count_ = 0;
+    bool whole = false;
+    for (const Write& write : run) whole = count_.add(write);
+    if (!whole) return false;
   }
   sync();
   return true;

@@ -57,14 +57,22 @@ struct Write {
   std::int64_t iteration = 0;
   std::uint64_t offset = 0;
   std::uint64_t count = 0;  // On one of a checkpoint's writes, how many there are. Otherwise 0.
-  std::vector<std::span<const std::byte>> segments;
+  std::span<const std::byte> bytes;
   std::vector<Check> checks;
-  std::vector<std::shared_ptr<const void>> owners;  // Of the segments' memory.
+  std::shared_ptr<const void> owner;  // Of `bytes`.
+  bool staged = false;  // It is a worker's memory, unchanged until the checkpoint is saved.
 
-  bool staged =
-      false;  // The segments are workers' memory, unchanged until the checkpoint is saved.
+  std::uint64_t end() const { return offset + bytes.size(); }
+};
 
-  std::uint64_t bytes() const;
+/// Tells when all the writes of one checkpoint after another have come, in whatever order.
+class WriteCount {
+ public:
+  /// True if that was a checkpoint's last.
+  bool add(const Write& write);
+
+ private:
+  std::uint64_t seen_ = 0, expected_ = 0;
 };
 
 /// Takes a copy's writes from several threads, in any order, one checkpoint after another.
@@ -72,9 +80,9 @@ class CopyWriter {
  public:
   explicit CopyWriter(std::filesystem::path file) : path_(std::move(file)) {}
 
-  /// True if that was the last of a checkpoint's writes, and all are now synced. Throws a
-  /// WorldError if the disk is full or fails.
-  bool write(const Write& write);
+  /// The writes are adjacent, and in order. True if they were the last of a checkpoint's, and all
+  /// are now synced. Throws a WorldError if the disk is full or fails.
+  bool write(std::span<const Write> run);
 
  private:
   void make_room(std::uint64_t end);
@@ -83,7 +91,8 @@ class CopyWriter {
   std::filesystem::path path_;
   std::mutex mutex_;
   FileDescriptor file_;
-  std::uint64_t size_ = 0, done_ = 0, count_ = 0;
+  std::uint64_t size_ = 0;
+  WriteCount count_;
   bool name_is_synced_ = false;
 };
 

@@ -9,8 +9,6 @@
 namespace tessel::checkpoint {
 namespace {
 
-// Each write wakes three threads, so small parcels are gathered into large writes.
-constexpr std::uint64_t gathered_bytes = 3 << 20;
 constexpr std::uint64_t stretch_bytes = 2 << 20;
 constexpr std::uint64_t no_end = ~std::uint64_t{0};
 
@@ -28,6 +26,9 @@ std::vector<Write> Planner::add(const Parcel& parcel, std::span<const std::byte>
   if (arrived_ == 0) manifest_.checkpoint.iteration = parcel.iteration;
   TESSEL_CHECK(parcel.iteration == manifest_.checkpoint.iteration, "workers save one iteration");
 
+  // Room for the parcels to come as well, if they are like this one.
+  const std::uint64_t ahead = parcel.bytes * (parcels_ - arrived_);
+  wanted_ = std::min(Write::max_bytes, round_up(ahead + ahead / 8));
   std::uint64_t start = 0;
   std::size_t first = 0;
   auto cut = [&](std::size_t part, std::uint64_t offset) {
@@ -58,40 +59,26 @@ void Planner::keep(const Part& part) {
 
 void Planner::append(std::span<const Part> parts, std::uint64_t start,
                      std::span<const std::byte> stretch, const std::shared_ptr<const void>& owner) {
-  if (pending_.bytes() + stretch.size() > Write::max_bytes) flush();
-  std::uint64_t base = pending_.bytes();
+  Write write{.iteration = manifest_.checkpoint.iteration,
+              .offset = stretch.empty() ? 0 : allocate(stretch.size()),
+              .bytes = stretch,
+              .owner = owner,
+              .staged = true};
   for (Part part : parts) {
     if (part.offset == Part::kept) {
       keep(part);
       continue;
     }
-    part.offset = base + (part.offset - start);
-    pending_.checks.push_back({part.offset, part.bytes, part.hash});
-    pending_parts_.push_back(manifest_.parts.size());
+    write.checks.push_back({part.offset - start, part.bytes, part.hash});
+    part.offset = write.offset + (part.offset - start);
     manifest_.parts.push_back(part);
   }
   if (stretch.empty()) return;
-  pending_.segments.push_back(stretch);
-  pending_.owners.push_back(owner);
-  if (stretch.size() >= max_part_bytes || pending_.bytes() >= gathered_bytes) flush();
-}
-
-void Planner::flush() {
-  if (pending_.segments.empty()) return;
-  pending_.iteration = manifest_.checkpoint.iteration;
-  pending_.staged = true;
-  pending_.offset = allocate(pending_.bytes());
-  for (std::size_t i : std::exchange(pending_parts_, {})) {
-    manifest_.parts[i].offset += pending_.offset;
-  }
-  ready_.push_back(std::exchange(pending_, {}));
+  ready_.push_back(std::move(write));
   ++writes_;
 }
 
 void Planner::finish() {
-  flush();
-  pending_ = {};  // Parts without bytes may be left.
-  pending_parts_.clear();
   std::ranges::sort(manifest_.parts, {},
                     [](const Part& part) { return std::tuple(part.tile, part.key, part.index); });
   std::string encoded = encode(manifest_);
@@ -106,7 +93,7 @@ void Planner::finish() {
   find_gaps(root);
   manifest_.parts.clear();
   arrived_ = 0;
-  writes_ = 0;
+  writes_ = last_end_ = 0;
 }
 
 void Planner::add_write(std::uint64_t offset, std::span<const std::byte> bytes,
@@ -116,18 +103,23 @@ void Planner::add_write(std::uint64_t offset, std::span<const std::byte> bytes,
   ready_.push_back({.iteration = manifest_.checkpoint.iteration,
                     .offset = offset,
                     .count = count,
-                    .segments = {std::as_bytes(std::span(*pages))},
+                    .bytes = std::as_bytes(std::span(*pages)),
                     .checks = {{0, bytes.size(), hash_bytes(bytes)}},
-                    .owners = {pages}});
+                    .owner = pages});
   ++writes_;
 }
 
+/// Right after the last, if there is room, so that the disk can take both in one request.
 std::uint64_t Planner::allocate(std::uint64_t bytes) {
-  auto gap =
-      std::ranges::find_if(gaps_, [&](auto& one) { return one.second - one.first >= bytes; });
+  auto gap = gaps_.find(last_end_);
+  if (gap == gaps_.end() || gap->second - gap->first < bytes) {
+    gap = std::ranges::find_if(
+        gaps_, [&](auto& one) { return one.second - one.first >= std::max(bytes, wanted_); });
+  }
   auto [start, end] = *gap;
   gaps_.erase(gap);
   if (start + bytes < end) gaps_[start + bytes] = end;
+  last_end_ = start + bytes;
   return start;
 }
 

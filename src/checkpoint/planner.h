@@ -8,8 +8,8 @@ namespace tessel::checkpoint {
 
 /// Turns the parcels of one machine's workers into the writes that make its copy.
 ///
-/// Writes are given out as soon as there are enough bytes for one, so that the disk and the network
-/// start while other workers are still copying. A checkpoint must be saved before the next begins.
+/// A parcel's writes are given out at once, so that the disk and the network start while other
+/// workers are still copying. A checkpoint must be saved before the next begins.
 class Planner {
  public:
   Planner(CopyName name, int parcels);
@@ -23,7 +23,6 @@ class Planner {
   void keep(const Part& part);
   void append(std::span<const Part> parts, std::uint64_t start, std::span<const std::byte> stretch,
               const std::shared_ptr<const void>& owner);
-  void flush();
   void finish();
   void add_write(std::uint64_t offset, std::span<const std::byte> bytes, std::uint64_t count);
   std::uint64_t allocate(std::uint64_t bytes);
@@ -33,8 +32,7 @@ class Planner {
   std::uint64_t checkpoints_ = 0, writes_ = 0;
   Manifest manifest_, previous_;
   std::map<std::uint64_t, std::uint64_t> gaps_;  // From start to end, where nothing saved is.
-  Write pending_;
-  std::vector<std::size_t> pending_parts_;  // Their offsets are still within the pending write.
+  std::uint64_t last_end_ = 0, wanted_ = 0;  // The latter is the least gap that is worth starting.
   std::vector<Write> ready_;
 };
 

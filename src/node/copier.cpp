@@ -2,57 +2,26 @@
 
 #include <sys/socket.h>
 
-#include <algorithm>
-#include <condition_variable>
-#include <deque>
 #include <list>
 #include <thread>
 
 #include "base/errors.h"
+#include "checkpoint/planner.h"
+#include "checkpoint/write_queue.h"
+#include "node/cores.h"
 
 namespace tessel::node {
 namespace {
 
+namespace bulk = checkpoint::bulk;
 using checkpoint::Write;
 using Kind = protocol::Fault::Kind;
-
-class WriteQueue {
- public:
-  void push(std::shared_ptr<const Write> write) {
-    {
-      std::lock_guard lock(mutex_);
-      writes_.push_back(std::move(write));
-    }
-    changed_.notify_one();
-  }
-
-  /// Null once it is closed.
-  std::shared_ptr<const Write> pop() {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [this] { return closed_ || !writes_.empty(); });
-    if (closed_) return nullptr;
-    auto write = std::move(writes_.front());
-    writes_.pop_front();
-    return write;
-  }
-
-  void close() {
-    std::lock_guard lock(mutex_);
-    closed_ = true;
-    changed_.notify_all();
-  }
-
- private:
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  std::deque<std::shared_ptr<const Write>> writes_;
-  bool closed_ = false;
-};
 
 struct Copy {
   Copy(const std::filesystem::path& store, checkpoint::CopyName name)
       : name(name), writer(store / name.file_name()) {}
   checkpoint::CopyName name;
+  checkpoint::WriteQueue queue;
   checkpoint::CopyWriter writer;
 };
 
@@ -60,44 +29,34 @@ struct Copy {
 
 class Copier::Shared : public std::enable_shared_from_this<Shared> {
  public:
-  Shared(net::Loop& loop, const std::filesystem::path& store, checkpoint::CopyName own,
-         checkpoint::CopyName guarded, std::shared_ptr<Activity> activity, Handlers handlers)
-      : own_(store, own),
-        guarded_(store, guarded),
-        activity_(std::move(activity)),
+  Shared(net::Loop& loop, Setting setting, Handlers handlers)
+      : setting_(std::move(setting)),
         handlers_(std::move(handlers)),
+        own_(setting_.store, setting_.own),
+        guarded_(setting_.store, setting_.guarded),
         loop_(&loop) {}
 
-  void connect(const protocol::Dock& partner, int lanes) {
-    for (int lane = 0; lane < lanes; ++lane) {
-      start_thread([this] {
-        while (auto write = to_disk_.pop()) store(own_, *write);
+  void serve(std::shared_ptr<Board> board, const protocol::Dock& partner) {
+    board_ = std::move(board);
+    planner_.emplace(own_.name, board_->workers());
+    staging_.resize(board_->workers());
+    start_writers(own_);
+    for (int lane = 0; lane < board_->lanes(); ++lane) {
+      start_thread([=, this, &socket = sockets_.emplace_back(bulk::make_socket())] {
+        bulk::call(socket, partner, bulk::Purpose::deliver, own_.name);
+        send_parcels(lane, socket);
       });
-      start_thread(
-          [this, partner, &socket = sockets_.emplace_back(checkpoint::bulk::make_socket())] {
-            checkpoint::bulk::call(socket, partner, checkpoint::bulk::Purpose::deliver, own_.name);
-            checkpoint::bulk::Sender sender(socket);
-            while (auto write = to_partner_.pop()) {
-              sender.send(*write);
-              Activity::Scope progress(*activity_);
-            }
-          });
     }
-  }
-
-  void ship(Write write) {
-    auto shared = std::make_shared<const Write>(std::move(write));
-    to_partner_.push(shared);
-    to_disk_.push(shared);
   }
 
   void receive(const checkpoint::CopyName& copy, FileDescriptor connection) {
     if (copy != guarded_.name) return;
-    start_thread([this, &socket = sockets_.emplace_back(std::move(connection))] {
-      checkpoint::Pages buffer(checkpoint::max_part_bytes);
-      while (store(guarded_, checkpoint::bulk::receive_write(socket, buffer))) {
-      }
-    });
+    if (receivers_ == 0) start_writers(guarded_);
+    start_thread(
+        [this, lane = receivers_++, &socket = sockets_.emplace_back(std::move(connection))] {
+          move_to(lane);
+          while (true) guarded_.queue.push(bulk::receive_write(socket, landing_));
+        });
   }
 
   void close() {
@@ -105,36 +64,69 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
       std::lock_guard lock(mutex_);
       loop_ = nullptr;
     }
-    to_disk_.close();
-    to_partner_.close();
+    if (board_) board_->close_lanes();
+    own_.queue.close();
+    guarded_.queue.close();
     for (const FileDescriptor& socket : sockets_) ::shutdown(socket.get(), SHUT_RDWR);
   }
 
  private:
-  void start_thread(std::function<void()> work) {
-    std::thread([this, self = shared_from_this(), work = std::move(work)] {
+  void start_thread(std::function<void()> work, Kind failure = Kind::trouble) {
+    std::thread([this, self = shared_from_this(), work = std::move(work), failure] {
       try {
         work();
       } catch (const WorldError& error) {
-        fail(Kind::trouble, error.what());
+        tell([this, failure, text = std::string(error.what())] {
+          handlers_.on_failure(failure, text);
+        });
       }
     }).detach();
   }
 
-  bool store(Copy& copy, const Write& write) {
-    try {
-      Activity::Scope busy(*activity_);
-      if (!copy.writer.write(write)) return true;
-      tell([this, &copy, at = write.iteration] { handlers_.on_synced(copy.name.tiles, at); });
-      return true;
-    } catch (const WorldError& error) {
-      fail(Kind::disk, error.what());
-      return false;
+  void move_to(int lane) const {
+    if (!setting_.cores.empty()) pin_to(setting_.cores[lane % setting_.cores.size()]);
+  }
+
+  void send_parcels(int lane, const FileDescriptor& socket) {
+    move_to(lane);
+    bulk::Sender sender(socket);
+    while (const std::optional<int> worker = board_->await_parcel(lane)) {
+      const std::vector<Write> writes = plan(*worker, board_->take_parcel(*worker));
+      for (const Write& write : writes) own_.queue.push(write);
+      for (const Write& write : writes) {
+        sender.send(write);
+        Activity::Scope progress(*setting_.activity);
+      }
     }
   }
 
-  void fail(Kind kind, std::string text) {
-    tell([this, kind, text] { handlers_.on_failure(kind, text); });
+  std::vector<Write> plan(int worker, const Staged& staged) {
+    std::shared_ptr<checkpoint::Pages>& memory = staging_[worker];
+    if (!memory || memory->bytes().size() < staged.parcel.bytes) {
+      memory = std::make_shared<checkpoint::Pages>(
+          board_->descriptor(), Board::staging_offset(worker), staged.parcel.bytes);
+    }
+    std::lock_guard lock(planning_);
+    if (worker == 0) pace_ = staged.pace;
+    return planner_->add(staged.parcel, memory->bytes(), memory);
+  }
+
+  void start_writers(Copy& copy) {
+    constexpr int writers = 3;  // So that the disk has its next request at hand.
+    for (int i = 0; i < writers; ++i) start_thread([this, &copy] { store(copy); }, Kind::disk);
+  }
+
+  void store(Copy& copy) {
+    while (true) {
+      const std::vector<Write> run = copy.queue.pop();
+      if (run.empty()) return;
+      Activity::Scope busy(*setting_.activity);
+      if (!copy.writer.write(run)) continue;
+      std::lock_guard lock(planning_);
+      tell([this, &copy, at = run.front().iteration, pace = pace_] {
+        handlers_.on_synced(copy.name.tiles, at, pace);
+      });
+    }
   }
 
   void tell(net::Callback news) {
@@ -145,29 +137,30 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     });
   }
 
+  const Setting setting_;
+  const Handlers handlers_;
+  checkpoint::Landing landing_;
   Copy own_, guarded_;
-  std::shared_ptr<Activity> activity_;
-  Handlers handlers_;
-  WriteQueue to_disk_, to_partner_;
+
+  std::shared_ptr<Board> board_;
+  std::vector<std::shared_ptr<checkpoint::Pages>> staging_;  // By worker; only its lane uses each.
+  std::mutex planning_;
+  std::optional<checkpoint::Planner> planner_;
+  protocol::Pace pace_;
+
   std::list<FileDescriptor> sockets_;  // Changed only on the loop.
+  int receivers_ = 0;
   std::mutex mutex_;
   net::Loop* loop_;  // Null once closed.
 };
 
-Copier::Copier(net::Loop& loop, const std::filesystem::path& store, checkpoint::CopyName own,
-               checkpoint::CopyName guarded, std::shared_ptr<Activity> activity, Handlers handlers)
-    : shared_(std::make_shared<Shared>(loop, store, own, guarded, std::move(activity),
-                                       std::move(handlers))) {}
+Copier::Copier(net::Loop& loop, Setting setting, Handlers handlers)
+    : shared_(std::make_shared<Shared>(loop, std::move(setting), std::move(handlers))) {}
 
 Copier::~Copier() { shared_->close(); }
 
-void Copier::connect(const protocol::Dock& partner, int workers) {
-  // Many threads spread the work over the cores, where a few would hold up the same few workers.
-  shared_->connect(partner, std::clamp(workers, 2, 16));
-}
-
-void Copier::ship(std::vector<Write> writes) {
-  for (Write& write : writes) shared_->ship(std::move(write));
+void Copier::serve(std::shared_ptr<Board> board, const protocol::Dock& partner) {
+  shared_->serve(std::move(board), partner);
 }
 
 void Copier::receive(const checkpoint::CopyName& copy, FileDescriptor socket) {

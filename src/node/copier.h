@@ -5,31 +5,39 @@
 #include "checkpoint/bulk.h"
 #include "net/loop.h"
 #include "node/activity.h"
+#include "node/board.h"
 #include "protocol/messages.h"
 
 namespace tessel::node {
 
-/// Makes a machine's copies during one epoch. Each write of its own workers' tiles goes to its disk
-/// and to its partner at the same time, and the writes that come from the seat before go to its
-/// disk too. Each of those three streams has several threads, so that no one write holds up the
-/// others.
+/// Makes a machine's copies during one epoch. Its own workers' parcels go to its disk and to its
+/// partner at the same time, and the writes that come from the seat before go to its disk too.
+///
+/// Workers move in step, so whatever interrupts one holds up all. The work is therefore cut into
+/// lanes, each with a thread that sends and one that receives, on the cores of one worker: all are
+/// then interrupted at the same moment, and briefly. See journal/checkpoint-speed.md.
 ///
 /// Destroying it does not wait for the threads, which may be stuck in a slow disk. All that they
 /// can still touch is the unsaved part of this epoch's own files.
 class Copier {
  public:
+  struct Setting {
+    std::filesystem::path store;
+    checkpoint::CopyName own, guarded;
+    std::vector<std::vector<int>> cores;  // Of each worker, or empty if they are not pinned.
+    std::shared_ptr<Activity> activity;
+  };
   /// These are called on the loop, and not after the copier is destroyed.
   struct Handlers {
-    std::function<void(checkpoint::TileRun, std::int64_t iteration)> on_synced;
+    std::function<void(checkpoint::TileRun, std::int64_t iteration, protocol::Pace)> on_synced;
     std::function<void(protocol::Fault::Kind, std::string)> on_failure;
   };
 
-  Copier(net::Loop& loop, const std::filesystem::path& store, checkpoint::CopyName own,
-         checkpoint::CopyName guarded, std::shared_ptr<Activity> activity, Handlers handlers);
+  Copier(net::Loop& loop, Setting setting, Handlers handlers);
   ~Copier();
 
-  void connect(const protocol::Dock& partner, int workers);
-  void ship(std::vector<checkpoint::Write> writes);
+  /// From now on, saves the parcels that are posted on `board`.
+  void serve(std::shared_ptr<Board> board, const protocol::Dock& partner);
   /// Takes a connection that delivers `copy`, unless that is not the one it guards.
   void receive(const checkpoint::CopyName& copy, FileDescriptor socket);
 

@@ -17,16 +17,25 @@ using Kind = protocol::Fault::Kind;
 
 void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) {
   shift_.emplace(Shift{roster, seat, job});
+  claim_workers_cores();
   if (!job.saves) return;
-  checkpoint::CopyName own{roster.epoch, roster.tiles_of(seat)};
-  shift_->planner.emplace(own, ranks().size());
   shift_->copier = std::make_unique<Copier>(
-      loop_, setting_.store, own, checkpoint::CopyName{roster.epoch, roster.guarded_by(seat)},
-      setting_.activity,
+      loop_,
+      Copier::Setting{.store = setting_.store,
+                      .own = {roster.epoch, roster.tiles_of(seat)},
+                      .guarded = {roster.epoch, roster.guarded_by(seat)},
+                      .cores = shift_->cores.cores,
+                      .activity = setting_.activity},
       Copier::Handlers{
-          .on_synced = [this](checkpoint::TileRun tiles,
-                              std::int64_t at) { member_->copy_synced(tiles, at, shift_->pace); },
+          .on_synced = std::bind_front(&protocol::Member::copy_synced, member_),
           .on_failure = [this](Kind kind, std::string text) { fail(kind, std::move(text)); }});
+}
+
+void Crew::claim_workers_cores() {
+  const protocol::JobTerms& job = shift_->job;
+  const bool simulated = setting_.options.simulated;
+  shift_->cores = claim_cores({shift_->roster.ranks_of(shift_->seat).size(), job.threads,
+                               simulated ? job.processes : 0, simulated ? rank_of(0) : 0});
 }
 
 void Crew::take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket) {
@@ -38,7 +47,7 @@ void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& be
     start_workers(from, begin);
     const protocol::Roster& roster = shift_->roster;
     const protocol::Dock& partner = roster.seats.at(roster.partner_of(shift_->seat)).dock;
-    if (shift_->copier) shift_->copier->connect(partner, ranks().size());
+    if (shift_->copier) shift_->copier->serve(shift_->board, partner);
   } catch (const WorldError& error) {
     shift_->start_failure =
         loop_.after({}, [this, text = std::string(error.what())] { fail(Kind::trouble, text); });
@@ -78,20 +87,18 @@ void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::B
   const protocol::JobTerms& job = shift_->job;
   const int count = ranks().size();
   const bool simulated = setting_.options.simulated;
-  Board& board = shift_->board.emplace(count, job.processes);
+  shift_->board = std::make_shared<Board>(count, job.processes, !shift_->cores.cores.empty());
+  Board& board = *shift_->board;
   board.post_gate(begin.gate);
   for (int index = 0; index < count; ++index) board.vitals(index).iteration = from.iteration;
 
-  cores_ = {};
-  cores_ =
-      claim_cores({count, job.threads, simulated ? job.processes : 0, simulated ? rank_of(0) : 0});
   auto memory =
       transport::SharedMemory::create(count, (simulated ? job.processes : count) * job.threads);
   std::vector<Worker> workers = zygote_.start(loop_,
                                               {.count = count,
                                                .order = encode(order_for(from, begin)),
                                                .shared = {board.descriptor(), memory.descriptor()},
-                                               .cores = cores_.cores},
+                                               .cores = shift_->cores.cores},
                                               [this](const WorkerEnd& end) { ended(end); });
   for (int index = 0; index < count; ++index) {
     auto channel = net::adopt(loop_, std::move(workers[index].channel));
@@ -115,7 +122,6 @@ void Crew::hear(int index, WorkerMessage message) {
       [&](says::Running&) {
         if (++shift_->running == shift_->hands.size()) member_->workers_running();
       },
-      [&](says::Staged& staged) { take_parcel(index, staged); },
       [&](says::Line& line) { take_line(std::move(line)); },
       [&](says::Finished& finished) {
         flush_lines();
@@ -124,32 +130,8 @@ void Crew::hear(int index, WorkerMessage message) {
       [&](says::Failed& failed) { fail(failed.kind, std::move(failed.text)); });
 }
 
-void Crew::take_parcel(int index, const says::Staged& staged) {
-  if (!shift_->saving_since) {
-    std::chrono::duration<double> staging(staged.staging_s);
-    shift_->saving_since = net::Clock::now() - duration_cast<net::Clock::duration>(staging);
-    shift_->pace.iteration_s = staged.iteration_s;
-    if (auto before = std::exchange(shift_->last_snapshot, shift_->saving_since)) {
-      shift_->pace.period_s =
-          std::chrono::duration<double>(*shift_->saving_since - *before).count();
-    }
-  }
-  auto& memory = shift_->hands[index].staging;
-  if (!memory || memory->bytes().size() < staged.parcel.bytes) {
-    memory = std::make_shared<checkpoint::Pages>(shift_->board->descriptor(),
-                                                 Board::staging_offset(index), staged.parcel.bytes);
-  }
-  shift_->copier->ship(shift_->planner->add(staged.parcel, memory->bytes(), memory));
-}
-
 void Crew::release(const protocol::Gate& gate) {
-  if (!shift_->board) return;
-  shift_->board->post_gate(gate);
-  if (auto since = std::exchange(shift_->saving_since, std::nullopt)) {
-    double& mean = shift_->pace.save_s;
-    double took = std::chrono::duration<double>(net::Clock::now() - *since).count();
-    mean = mean == 0 ? took : (mean + took) / 2;
-  }
+  if (shift_->board) shift_->board->post_gate(gate);
 }
 
 /// Lines go on in batches, at the latest with the next tick.

@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "checkpoint/planner.h"
 #include "net/connection.h"
 #include "node/board.h"
 #include "node/copier.h"
@@ -14,7 +13,7 @@
 
 namespace tessel::node {
 
-/// A node's real workers: starts and watches them, and turns their parcels into copies.
+/// A node's real workers: starts and watches them, and has their parcels copied.
 class Crew final : public protocol::Crew {
  public:
   struct Setting {
@@ -50,7 +49,6 @@ class Crew final : public protocol::Crew {
   struct Hand {
     pid_t pid = 0;
     std::unique_ptr<net::Connection> channel;
-    std::shared_ptr<checkpoint::Pages> staging;
     std::int64_t heartbeats = 0;
     int silence = 0;
   };
@@ -59,22 +57,20 @@ class Crew final : public protocol::Crew {
     const protocol::Roster& roster;
     int seat;
     const protocol::JobTerms& job;
+    CoreClaim cores;
     std::unique_ptr<Copier> copier;
-    std::optional<checkpoint::Planner> planner;
-    std::optional<Board> board;
+    std::shared_ptr<Board> board;
     std::vector<Hand> hands;
     std::vector<protocol::WorkerContact> listening;
     std::size_t running = 0;
     protocol::Lines lines;
-    protocol::Pace pace;
-    std::optional<net::Clock::time_point> saving_since, last_snapshot;
     net::Wait start_failure;
   };
 
+  void claim_workers_cores();
   WorkerOrder order_for(const checkpoint::CheckpointId& from, const protocol::Begin& begin) const;
   void start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin);
   void hear(int index, WorkerMessage message);
-  void take_parcel(int index, const says::Staged& staged);
   void take_line(says::Line line);
   void flush_lines();
   void ended(const WorkerEnd& end);
@@ -88,7 +84,6 @@ class Crew final : public protocol::Crew {
   Setting setting_;
   std::string draft_mark_ = setting_.job_name + unique_suffix();
   protocol::Member* member_ = nullptr;
-  CoreClaim cores_;
   std::optional<Shift> shift_;
   std::uint64_t operations_at_pulse_ = 0, operations_at_tick_ = 0;
   int disk_silence_ = 0;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/encoding.h"
 #include "checkpoint/archive.h"
 #include "checkpoint/bulk.h"
@@ -28,6 +30,7 @@ WorkerHost::WorkerHost(const job::Job& job, const WorkerOrder& order, int index,
                        int channel)
     : job_(job),
       order_(order),
+      index_(index),
       rank_(order.first_rank + index),
       board_(board),
       vitals_(board.vitals(index)),
@@ -76,7 +79,7 @@ void WorkerHost::load_checkpoint() {
   checkpoint::TileRun tiles{own.begin, own.end};
   checkpoint::Parcel parcel = stager_.load(order_.from, tiles, origins());
   images_ = stager_.images(parcel, tiles);
-  tell(says::Staged{std::move(parcel)});
+  board_.post_parcel(index_, {std::move(parcel)});
   if (rank_ != 0) return;
   for (const says::Line& line : keepsakes_.take_from(images_->front()))
     print(line.number, line.text);
@@ -129,17 +132,25 @@ void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot
   Clock::time_point began = Clock::now();
   job::Snapshot state = snapshot();
   if (rank_ == 0) keepsakes_.add_to(state.images.front(), board_.logged_lines());
-  says::Staged staged{stager_.stage(iteration, state)};
-  staged.iteration_s = Seconds(began - computing_since_).count() / (iteration - staged_);
-  computing_since_ = Clock::now();
-  staged.staging_s = Seconds(computing_since_ - began).count();
+  protocol::Pace pace{Seconds(began - computing_since_).count() / (iteration - staged_)};
+  if (const auto before = std::exchange(last_snapshot_, began)) {
+    pace.save_s = Seconds(board_.gate_posted() - *before).count();
+    pace.period_s = Seconds(began - *before).count();
+  }
+  board_.post_parcel(index_, {stager_.stage(iteration, state), pace});
   staged_ = iteration;
-  tell(std::move(staged));
+  computing_since_ = Clock::now();
 }
 
 void WorkerHost::wait_until(const std::function<bool()>& done,
                             const std::function<void()>& progress) {
-  Clock::time_point began = Clock::now();
+  const Clock::time_point began = Clock::now();
+  // A core that has gone idle is slow to wake, above all a virtual one.
+  while (board_.pinned() && Clock::now() - began < 5ms) {
+    if (done()) return;
+    if (progress) progress();
+    std::this_thread::yield();
+  }
   for (std::chrono::microseconds patience = 500us;; patience = std::min(4 * patience, 50'000us)) {
     std::uint32_t posts = board_.posts();
     if (done()) return;

@@ -42,7 +42,7 @@ class WorkerHost final : public job::Host {
 
   const job::Job& job_;
   const WorkerOrder& order_;
-  int rank_;
+  int index_, rank_;
   Board& board_;
   Board::Vitals& vitals_;
   int channel_;
@@ -51,6 +51,7 @@ class WorkerHost final : public job::Host {
   std::optional<std::vector<job::SavedImage>> images_;
   std::int64_t staged_ = 0, next_line_ = 0;
   WriteNumber next_write_;
+  std::optional<Clock::time_point> last_snapshot_;
   Clock::time_point computing_since_;  // The last snapshot's end, moved on by each wait since.
 };
 

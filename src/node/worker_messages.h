@@ -3,7 +3,6 @@
 
 #include <variant>
 
-#include "checkpoint/manifest.h"
 #include "protocol/messages.h"
 
 namespace tessel::node {
@@ -42,11 +41,6 @@ struct Seeking {
 struct Running {
   TESSEL_NO_FIELDS
 };
-struct Staged {
-  checkpoint::Parcel parcel;
-  double iteration_s = 0, staging_s = 0;
-  TESSEL_FIELDS(parcel, iteration_s, staging_s)
-};
 struct Line {
   std::int64_t number = 0;
   std::string text;
@@ -64,8 +58,8 @@ struct Failed {
 
 }  // namespace says
 
-using WorkerMessage = std::variant<says::Listening, says::Seeking, says::Running, says::Staged,
-                                   says::Line, says::Finished, says::Failed>;
+using WorkerMessage = std::variant<says::Listening, says::Seeking, says::Running, says::Line,
+                                   says::Finished, says::Failed>;
 
 std::string encode(const WorkerOrder& order);
 std::string encode(const WorkerMessage& message);

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
@@ -17,6 +16,7 @@
 #include "base/errors.h"
 #include "base/process.h"
 #include "net/frames.h"
+#include "node/cores.h"
 
 namespace tessel::node {
 namespace {
@@ -38,13 +38,6 @@ void mask_child_signals(int how, sigset_t& set) {
   sigemptyset(&set);
   sigaddset(&set, SIGCHLD);
   sigprocmask(how, &set, nullptr);
-}
-
-void pin_to(const std::vector<int>& cores) {
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  for (const int core : cores) CPU_SET(core, &set);
-  ::sched_setaffinity(0, sizeof set, &set);
 }
 
 [[noreturn]] void run_worker(const Zygote::Main& main, WorkerStart start, Testament& testament) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <utility>
 
 namespace tessel::protocol {
 
@@ -9,36 +11,53 @@ bool Gate::holds(std::int64_t iteration) const {
   return iteration >= saved + max_unsaved_iterations;
 }
 
-std::int64_t Pacer::next_interval(const Pace& pace) {
-  // The first two periods of a window are shaped by the way before.
-  constexpr int window = 6, unsettled = 2;
-  if (++saves_in_window_ > unsettled && pace.period_s > 0) {
-    Timing& timing = hiding_ ? hidden_ : stopped_;
-    timing.seconds = 0.9 * timing.seconds + pace.period_s;
-    timing.iterations = 0.9 * timing.iterations + last_interval_;
-  }
-  if (saves_in_window_ == window) begin_window();
-
-  // A save that lasts L iterations is hidden if it starts L before the limit. If that is hardly any
-  // sooner, there is nothing to choose. If L is over the limit, most of it would show anyway.
-  constexpr double margin = 1.05, negligible = 5;
-  double lasts = pace.save_s / pace.iteration_s;
-  if (!(lasts > 0)) return last_interval_ = shortest_interval;
-  if (lasts > max_unsaved_iterations || (!hiding_ && lasts > negligible)) {
-    return last_interval_ = max_unsaved_iterations;
-  }
-  auto overlap = static_cast<std::int64_t>(std::ceil(margin * lasts));
-  return last_interval_ = std::max(shortest_interval, max_unsaved_iterations - overlap);
+void Pacer::Recent::add(double value) {
+  constexpr std::size_t most = 7;
+  if (!(value > 0 && std::isfinite(value))) return;
+  values.push_back(value);
+  if (values.size() > most) values.pop_front();
 }
 
-/// Takes the faster way, but ever more seldom gives the other another trial.
-void Pacer::begin_window() {
-  saves_in_window_ = 0;
-  hiding_ = hidden_.seconds * stopped_.iterations <= stopped_.seconds * hidden_.iterations;
-  if (++windows_ < next_trial_) return;
-  next_trial_ = 3 * windows_ + 2;
-  hiding_ = !hiding_;
-  (hiding_ ? hidden_ : stopped_) = {};
+double Pacer::Recent::typical() const {
+  if (values.size() < 2) return values.empty() ? 0 : values.front();
+  return (std::reduce(values.begin(), values.end()) - std::ranges::max(values)) /
+         (values.size() - 1);
+}
+
+std::int64_t Pacer::next_interval(const Pace& pace) {
+  // The period just past held the save before this one, which the interval before had placed.
+  if (last_way_ == way_before_) costs_[last_way_].add(pace.period_s / last_interval_);
+  lengths_[way_before_].add(pace.save_s / pace.iteration_s);
+
+  // If a save lasts longer than the limit, most of it would show anyway. If it is over in a few
+  // iterations, hiding it hardly adds to the number of saves.
+  constexpr double negligible = 5, margin = 1.15;
+  const double length = lengths_[way_before_].typical();
+  const Way way = length > max_unsaved_iterations ? stopped
+                  : length < negligible           ? hidden
+                                                  : next_way();
+  way_before_ = std::exchange(last_way_, way);
+  if (way == stopped) return last_interval_ = max_unsaved_iterations;
+  const double overlap = length > 0 ? margin * std::max(length, lengths_[hidden].typical()) : 1e9;
+  return last_interval_ = std::max<double>(shortest_interval, max_unsaved_iterations - overlap);
+}
+
+/// Takes the faster way, but gives the other a short trial: soon after a change of mind, which some
+/// passing disturbance may have caused, and then ever more seldom.
+Pacer::Way Pacer::next_way() {
+  constexpr std::int64_t trial_saves = 3, first_gap = 16;
+  const Way other = best_ == hidden ? stopped : hidden;
+  if (trial_left_ > 0 && --trial_left_ > 0) return other;
+  if (const double cost = costs_[other].typical(); cost > 0 && cost < costs_[best_].typical()) {
+    trial_gap_ = 0;
+    until_trial_ = first_gap;
+    return best_ = other;
+  }
+  if (--until_trial_ > 0) return best_;
+  until_trial_ = trial_gap_ = std::max(first_gap, 4 * trial_gap_);
+  trial_left_ = trial_saves;
+  costs_[other] = {};
+  return other;
 }
 
 }  // namespace tessel::protocol

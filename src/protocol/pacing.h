@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 
 #include "base/fields.h"
 
@@ -42,15 +43,22 @@ class Pacer {
   std::int64_t next_interval(const Pace& pace);
 
  private:
-  struct Timing {
-    double seconds = 0, iterations = 0;
-  };
-  void begin_window();
+  enum Way { hidden, stopped };
 
-  Timing hidden_, stopped_;  // The recent past counts most.
-  bool hiding_ = true;
-  int saves_in_window_ = 0;
-  std::int64_t windows_ = 0, next_trial_ = 1, last_interval_ = 0;
+  /// The last few of some measurement, of which one may have been disturbed.
+  struct Recent {
+    void add(double value);
+    /// The mean of all but the greatest. 0 if there are none.
+    double typical() const;
+    std::deque<double> values;
+  };
+  Way next_way();
+
+  Recent costs_[2];    // For each way, the seconds an iteration, saves included.
+  Recent lengths_[2];  // And how many iterations a save lasts.
+  Way last_way_ = hidden, way_before_ = hidden, best_ = hidden;
+  std::int64_t last_interval_ = 0;
+  std::int64_t until_trial_ = 6, trial_gap_ = 0, trial_left_ = 0;  // In saves.
 };
 
 }  // namespace tessel::protocol

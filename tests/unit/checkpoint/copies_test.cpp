@@ -80,9 +80,10 @@ class Copies : public testing::Test {
     std::vector<Write> writes = plan(iteration);
     std::uint64_t bytes = 0;
     for (const Write& write : writes) {
-      EXPECT_LE(write.bytes(), Write::max_bytes);
-      for (CopyWriter& writer : writers_) EXPECT_EQ(writer.write(write), &write == &writes.back());
-      bytes += write.bytes();
+      EXPECT_LE(write.bytes.size(), Write::max_bytes);
+      for (CopyWriter& writer : writers_)
+        EXPECT_EQ(writer.write({&write, 1}), &write == &writes.back());
+      bytes += write.bytes.size();
     }
     return bytes;
   }
@@ -133,7 +134,7 @@ TEST_F(Copies, TheSavedCheckpointSurvivesAnyPartOfTheNext) {
     state_[random_() % 4].erase(5 + random_() % 2);
     set(random_() % 4, 5 + iteration % 2, 100);
     for (const Write& write : plan(iteration)) {
-      writers_[0].write(write);
+      writers_[0].write({&write, 1});
       if (iteration > 1 && random_() % 3 == 0) expect_to_load(iteration - 1, saved, {file(0)});
     }
     if (iteration > 1) expect_to_load(iteration - 1, saved, {file(0)});
