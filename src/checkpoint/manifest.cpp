@@ -29,17 +29,15 @@ std::span<const Part> Manifest::parts_of(int tile) const {
           std::ranges::upper_bound(parts, tile, {}, &Part::tile)};
 }
 
-std::uint64_t lay_out(std::span<Part> parts) {
+std::uint64_t Shelf::next(std::uint64_t bytes) const {
   constexpr std::uint64_t cache_line = 64;
-  std::uint64_t end = 0, last_cut = 0;
-  for (Part& part : parts) {
-    if (part.offset == Part::kept) continue;
-    bool cut = part.bytes == max_part_bytes || end - last_cut >= max_part_bytes;
-    part.offset = round_up(end, cut ? page_bytes : cache_line);
-    if (cut) last_cut = part.offset;
-    end = part.offset + part.bytes;
-  }
-  return round_up(end);
+  const bool cut = bytes >= max_part_bytes || end_ - last_cut_ >= max_part_bytes;
+  return round_up(end_, cut ? page_bytes : cache_line);
+}
+
+void Shelf::add(const Part& part) {
+  if (part.offset % page_bytes == 0) last_cut_ = part.offset;
+  end_ = part.offset + part.bytes;
 }
 
 Root Root::of(const Manifest& manifest, std::string_view encoded, std::uint64_t offset) {

@@ -26,7 +26,8 @@ struct Part {
   std::uint32_t index = 0;  // Within its piece.
   std::uint64_t key = 0;
   std::uint64_t offset = 0, bytes = 0, hash = 0;
-  TESSEL_FIELDS(tile, index, key, offset, bytes, hash)
+  std::uint64_t unpacked_bytes = 0;  // Of its whole piece, if that is stored as in packing.h.
+  TESSEL_FIELDS(tile, index, key, offset, bytes, hash, unpacked_bytes)
 };
 
 /// The parts of a tile are consecutive, and so are those of a piece. Offsets are in the file.
@@ -47,9 +48,23 @@ struct Parcel {
   TESSEL_FIELDS(iteration, bytes, parts)
 };
 
-/// Gives each part that is not kept an offset, and returns the bytes used. Pieces stay contiguous,
-/// and at least every other megabyte a part starts on a page, where a write may be cut.
-std::uint64_t lay_out(std::span<Part> parts);
+/// Places pieces one after another in staging memory. At least every other megabyte a part starts
+/// on a page, where a write may be cut.
+class Shelf {
+ public:
+  /// The most that a piece of `bytes` adds, with the gaps.
+  static std::uint64_t room_for(std::uint64_t bytes) { return bytes + bytes / 128 + 64; }
+
+  /// Where the next piece goes, if it has at most `bytes`.
+  std::uint64_t next(std::uint64_t bytes) const;
+  /// Says that a part has been put there, or after the one before in its piece.
+  void add(const Part& part);
+  /// Whole pages.
+  std::uint64_t bytes() const { return round_up(end_); }
+
+ private:
+  std::uint64_t end_ = 0, last_cut_ = 0;
+};
 
 /// The first two pages of a copy's file are roots, used in turn, each of which leads to a manifest.
 struct Root {

@@ -52,24 +52,28 @@ class Origins {
   std::vector<Opened> opened_;
 };
 
-std::uint32_t parts_in(std::uint64_t bytes) {
-  return std::max<std::uint64_t>(1, round_up(bytes, max_part_bytes) / max_part_bytes);
-}
-
-/// Also sets the hashes of the piece's parts.
-void copy_piece(const job::Snapshot::Piece& piece, std::span<std::byte> into,
-                std::span<Part> parts) {
-  if (piece.for_each_run && piece.bytes >= max_part_bytes) {
-    Streamer streamer(into.data());
+/// Returns the piece's parts. `memory` has room for `packing::bound` of it, from `offset` on.
+std::vector<Part> copy_piece(int tile, const job::Snapshot::Piece& piece,
+                             std::span<std::byte> memory, std::uint64_t offset) {
+  const bool packs = piece.for_each_run && piece.bytes >= page_bytes;
+  Streamer::Result stored{piece.bytes};
+  if (packs) {
+    Streamer streamer(&memory[offset]);
     piece.for_each_run([&](std::span<const std::byte> run) { streamer.add(run); });
-    std::vector<std::uint64_t> hashes = streamer.finish();
-    TESSEL_CHECK(hashes.size() == parts.size(), "a piece has as many bytes as it says");
-    for (Part& part : parts) part.hash = hashes[part.index];
-    return;
+    stored = streamer.finish();
+  } else if (piece.bytes > 0) {
+    piece.copy_to(memory.subspan(offset, piece.bytes));
   }
-  if (!into.empty()) piece.copy_to(into);
-  for (Part& part : parts)
-    part.hash = hash_bytes(into.subspan(part.index * max_part_bytes, part.bytes));
+
+  std::vector<Part> parts;
+  for (std::uint64_t at = 0; at == 0 || at < stored.bytes; at += max_part_bytes) {
+    Part& part = parts.emplace_back(Part{tile, std::uint32_t(parts.size()), piece.key, offset + at,
+                                         std::min(max_part_bytes, stored.bytes - at)});
+    part.hash =
+        packs ? stored.hashes[part.index] : hash_bytes(memory.subspan(part.offset, part.bytes));
+    part.unpacked_bytes = packs ? piece.bytes : 0;
+  }
+  return parts;
 }
 
 }  // namespace
@@ -81,43 +85,51 @@ void Stager::reserve(std::uint64_t bytes) {
   if (bytes >= worth_a_huge_page) memory_.make_huge();
 }
 
-Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
+const Stager::Known* Stager::unchanged(int tile, const job::Snapshot::Piece& piece) const {
   // A copy that rots on its disk is replaced in the end, even if it never changes.
   constexpr std::uint64_t renewal_period = 32;
-  const bool renews = ++parcels_ % renewal_period == 0;
-  Parcel parcel{iteration};
-  std::vector<const job::Snapshot::Piece*> pieces;  // Of each part.
+  // A small piece would pin a page that it hardly uses.
+  if (piece.bytes < page_bytes || parcels_ % renewal_period == 0) return nullptr;
+  const auto found = known_.find({tile, piece.key});
+  if (found == known_.end()) return nullptr;
+  const Known& known = found->second;
+  return known.version == piece.version && known.bytes == piece.bytes ? &known : nullptr;
+}
+
+Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
+  ++parcels_;
+  unpacked_.clear();
+  std::uint64_t most_bytes = 0;
   for (const job::Snapshot::Image& image : snapshot.images) {
     for (const job::Snapshot::Piece& piece : image.pieces) {
-      auto before = known_.find({image.tile, piece.key});
-      // A small piece would pin a page that it hardly uses.
-      bool kept = piece.bytes >= page_bytes && before != known_.end() &&
-                  before->second.version == piece.version && before->second.bytes == piece.bytes &&
-                  !renews;
-      for (std::uint32_t index = 0; index < parts_in(piece.bytes); ++index) {
-        parcel.parts.push_back({image.tile, index, piece.key, kept ? Part::kept : 0,
-                                std::min(max_part_bytes, piece.bytes - index * max_part_bytes),
-                                kept ? before->second.hashes[index] : 0});
-        pieces.push_back(&piece);
-      }
+      if (!unchanged(image.tile, piece)) most_bytes += Shelf::room_for(packing::bound(piece.bytes));
     }
   }
-  parcel.bytes = lay_out(parcel.parts);
-  reserve(parcel.bytes);
+  reserve(round_up(most_bytes));
 
-  known_.clear();
-  for (std::size_t i = 0; i < pieces.size(); ++i) {
-    Part& part = parcel.parts[i];
-    if (part.offset != Part::kept && part.index == 0) {
-      copy_piece(*pieces[i], memory_.bytes().subspan(part.offset, pieces[i]->bytes),
-                 std::span(parcel.parts).subspan(i, parts_in(pieces[i]->bytes)));
+  Parcel parcel{iteration};
+  Shelf shelf;
+  decltype(known_) now_known;
+  for (const job::Snapshot::Image& image : snapshot.images) {
+    for (const job::Snapshot::Piece& piece : image.pieces) {
+      const Known* same = unchanged(image.tile, piece);
+      std::vector<Part> parts = same ? same->parts
+                                     : copy_piece(image.tile, piece, memory_.bytes(),
+                                                  shelf.next(packing::bound(piece.bytes)));
+      for (Part& part : parts) {
+        if (!same) shelf.add(part);
+        parcel.parts.push_back(part);
+        part.offset = Part::kept;
+      }
+      const bool is_new =
+          now_known
+              .insert({{image.tile, piece.key}, {piece.version, piece.bytes, std::move(parts)}})
+              .second;
+      TESSEL_CHECK(is_new, "the pieces of an image have different keys");
     }
-    Known& known = known_[{part.tile, part.key}];
-    TESSEL_CHECK(known.hashes.size() == part.index, "the pieces of an image have different keys");
-    known.version = pieces[i]->version;
-    known.bytes = pieces[i]->bytes;
-    known.hashes.push_back(part.hash);
   }
+  known_ = std::move(now_known);
+  parcel.bytes = shelf.bytes();
   return parcel;
 }
 
@@ -131,7 +143,12 @@ Parcel Stager::load(const CheckpointId& checkpoint, TileRun tiles,
       return true;
     });
   }
-  parcel.bytes = lay_out(parcel.parts);
+  Shelf shelf;
+  for (Part& part : parcel.parts) {
+    part.offset = shelf.next(part.bytes);  // Only a piece's last part ends within a page.
+    shelf.add(part);
+  }
+  parcel.bytes = shelf.bytes();
   reserve(parcel.bytes);
 
   std::size_t place = 0;  // Among the parts of its tile.
@@ -147,14 +164,24 @@ Parcel Stager::load(const CheckpointId& checkpoint, TileRun tiles,
   return parcel;
 }
 
-std::vector<job::SavedImage> Stager::images(const Parcel& loaded, TileRun tiles) const {
+std::span<const std::byte> Stager::unpack(std::span<const std::byte> packed, std::uint64_t bytes) {
+  const std::span into(unpacked_.emplace_back(new std::byte[bytes]).get(), bytes);
+  const bool fits = packing::unpack(packed, into);
+  TESSEL_CHECK(fits, "a verified piece cannot be unpacked");
+  return into;
+}
+
+std::vector<job::SavedImage> Stager::images(const Parcel& loaded, TileRun tiles) {
   std::vector<job::SavedImage> images;
   for (int tile = tiles.begin; tile < tiles.end; ++tile) images.push_back({tile});
-  for (const Part& part : loaded.parts) {
+  for (std::size_t i = 0; i < loaded.parts.size(); ++i) {
+    const Part& part = loaded.parts[i];
     auto& pieces = images[part.tile - tiles.begin].pieces;
     if (part.index == 0) pieces.push_back({part.key, memory_.bytes().subspan(part.offset, 0)});
     std::span<const std::byte>& bytes = pieces.back().bytes;
     bytes = {bytes.data(), bytes.size() + part.bytes};
+    const bool is_last = i + 1 == loaded.parts.size() || loaded.parts[i + 1].index == 0;
+    if (is_last && part.unpacked_bytes > 0) bytes = unpack(bytes, part.unpacked_bytes);
   }
   return images;
 }

@@ -27,25 +27,29 @@ class Stager {
   /// The staging memory is that of the memory file `file`, from `offset` on.
   Stager(int file, std::uint64_t offset) : file_(file), offset_(offset) {}
 
-  /// Copies and checksums the pieces that have changed. The last parcel must have been saved.
+  /// Packs and checksums the pieces that have changed. The last parcel must have been saved.
   Parcel stage(std::int64_t iteration, const job::Snapshot& snapshot);
 
   /// Reads and checks `tiles`, each part from the first of `origins` that has it intact. The parcel
   /// is ready to be saved again. Throws `Damaged`, or a WorldError if a copy was out of reach.
   Parcel load(const CheckpointId& checkpoint, TileRun tiles, const std::vector<Origin>& origins);
   /// What `load` has read. It is valid until the next `stage`.
-  std::vector<job::SavedImage> images(const Parcel& loaded, TileRun tiles) const;
+  std::vector<job::SavedImage> images(const Parcel& loaded, TileRun tiles);
 
  private:
   struct Known {
     std::uint64_t version = 0, bytes = 0;
-    std::vector<std::uint64_t> hashes;
+    std::vector<Part> parts;  // As they are when kept.
   };
+  /// Null unless the piece may stay where the last checkpoint has it.
+  const Known* unchanged(int tile, const job::Snapshot::Piece& piece) const;
+  std::span<const std::byte> unpack(std::span<const std::byte> packed, std::uint64_t bytes);
   void reserve(std::uint64_t bytes);
 
   int file_;
   std::uint64_t offset_;
   Pages memory_;
+  std::vector<std::unique_ptr<std::byte[]>> unpacked_;  // What `images` leads to.
   std::uint64_t parcels_ = 0;
   std::map<std::pair<int, std::uint64_t>, Known> known_;  // By tile and key.
 };

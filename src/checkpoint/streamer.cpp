@@ -27,26 +27,41 @@ void copy_past_caches(std::byte* to, const std::byte* from, std::size_t bytes) {
 
 void Streamer::add(std::span<const std::byte> bytes) {
   while (!bytes.empty()) {
-    std::size_t taken = std::min(bytes.size(), buffer_.size() - buffered_);
-    std::memcpy(buffer_.data() + buffered_, bytes.data(), taken);
+    std::size_t taken = std::min(bytes.size() / block_.size() * block_.size(), step_bytes);
+    if (in_block_ == 0 && taken > 0) {
+      pack(bytes.first(taken));
+    } else {
+      taken = std::min(bytes.size(), block_.size() - in_block_);
+      std::memcpy(block_.data() + in_block_, bytes.data(), taken);
+      in_block_ = (in_block_ + taken) % block_.size();
+      if (in_block_ == 0) pack(block_);
+    }
     bytes = bytes.subspan(taken);
-    if ((buffered_ += taken) == buffer_.size()) drain();
   }
 }
 
-void Streamer::drain() {
-  static_assert(max_part_bytes % sizeof buffer_ == 0);
-  copy_past_caches(into_ + done_, buffer_.data(), buffered_);
-  hasher_.add(std::span(buffer_).first(buffered_));
-  done_ += std::exchange(buffered_, 0);
-  if (done_ % max_part_bytes == 0) hashes_.push_back(std::exchange(hasher_, Hasher()).value());
+void Streamer::pack(std::span<const std::byte> blocks) {
+  in_packed_ = packing::pack(blocks, packed_.data() + in_packed_) - packed_.data();
+  if (in_packed_ >= drain_bytes) drain(drain_bytes);
 }
 
-std::vector<std::uint64_t> Streamer::finish() {
-  if (buffered_ > 0) drain();
-  if (done_ % max_part_bytes != 0) hashes_.push_back(hasher_.value());
+void Streamer::drain(std::size_t bytes) {
+  static_assert(max_part_bytes % drain_bytes == 0);
+  copy_past_caches(into_ + result_.bytes, packed_.data(), bytes);
+  hasher_.add(std::span(packed_).first(bytes));
+  std::memmove(packed_.data(), packed_.data() + bytes, in_packed_ -= bytes);
+  if ((result_.bytes += bytes) % max_part_bytes == 0) {
+    result_.hashes.push_back(std::exchange(hasher_, Hasher()).value());
+  }
+}
+
+Streamer::Result Streamer::finish() {
+  std::memcpy(packed_.data() + in_packed_, block_.data(), in_block_);
+  in_packed_ += in_block_;
+  while (in_packed_ > 0) drain(std::min(in_packed_, drain_bytes));
+  if (result_.bytes % max_part_bytes != 0) result_.hashes.push_back(hasher_.value());
   std::atomic_thread_fence(std::memory_order_seq_cst);  // Such stores are not ordered otherwise.
-  return std::move(hashes_);
+  return std::move(result_);
 }
 
 }  // namespace tessel::checkpoint

@@ -5,31 +5,39 @@
 
 #include "base/hash.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/packing.h"
 
 namespace tessel::checkpoint {
 
-/// Copies a large piece and checksums its parts in one pass over memory.
+/// Packs a piece and checksums its parts in one pass over memory.
 ///
-/// The bytes are gathered in a buffer that stays in the nearest cache, hashed there, and written
-/// past the caches. A plain copy and hash would also read the destination, twice.
+/// The packed bytes are gathered in a buffer that stays in the nearest cache, hashed there, and
+/// written past the caches. A plain copy and hash would also read the destination, twice.
 class Streamer {
  public:
-  /// `into` starts on a cache line, and has room for whole lines.
+  struct Result {
+    std::uint64_t bytes = 0;
+    std::vector<std::uint64_t> hashes;  // Of each part.
+  };
+
+  /// `into` starts on a cache line, and has room for `packing::bound` of all that is added.
   explicit Streamer(std::byte* into) : into_(into) {}
 
   void add(std::span<const std::byte> bytes);
-  /// Returns the hash of each part.
-  std::vector<std::uint64_t> finish();
+  Result finish();
 
  private:
-  void drain();
+  static constexpr std::size_t drain_bytes = 8 << 10, step_bytes = 4 * packing::block_bytes;
 
-  alignas(64) std::array<std::byte, 16 << 10> buffer_{};
-  std::size_t buffered_ = 0;
+  void pack(std::span<const std::byte> blocks);
+  void drain(std::size_t bytes);
+
+  alignas(64) std::array<std::byte, drain_bytes + packing::bound(step_bytes)> packed_{};
+  std::array<std::byte, packing::block_bytes> block_{};  // Begun by the end of one `add`.
+  std::size_t in_packed_ = 0, in_block_ = 0;
   std::byte* into_;
-  std::uint64_t done_ = 0;
   Hasher hasher_;
-  std::vector<std::uint64_t> hashes_;
+  Result result_;
 };
 
 }  // namespace tessel::checkpoint

@@ -146,7 +146,7 @@ void WorkerHost::wait_until(const std::function<bool()>& done,
                             const std::function<void()>& progress) {
   const Clock::time_point began = Clock::now();
   // A core that has gone idle is slow to wake, above all a virtual one.
-  while (board_.pinned() && Clock::now() - began < 5ms) {
+  while (board_.pinned() && Clock::now() - began < 50ms) {
     if (done()) return;
     if (progress) progress();
     std::this_thread::yield();

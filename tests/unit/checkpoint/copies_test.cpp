@@ -45,6 +45,8 @@ class Copies : public testing::Test {
     ++value.version;
     value.bytes.resize(bytes);
     for (std::size_t i = 0; i < bytes; i += 7) value.bytes[i] = static_cast<char>(random_());
+    // Packing makes some pieces smaller, and others larger.
+    for (std::size_t i = 7; value.version % 3 == 0 && i < bytes; i += 8) value.bytes[i] = 1;
   }
 
   std::vector<Write> plan(std::int64_t iteration) {

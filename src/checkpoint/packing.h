@@ -1,0 +1,31 @@
+// Makes arrays smaller without loss, at the speed of a copy, because the disk sets a save's pace.
+//
+// The mantissas of computed numbers are noise, but neighbours have nearly the same exponent. So
+// each block of 64 words is stored in one of three ways, after two bytes that say which:
+//
+//   zeros     nothing more
+//   doubles   the signs; seven bytes a word, with its mantissa and how far its exponent is below
+//             the block's highest; and two bytes for each exponent that is too far below
+//   plain     as it is
+//
+// Doubles come to 89%, and so do integers of one sign. No type need be known. Bytes after the last
+// whole block are stored as they are.
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+namespace tessel::checkpoint::packing {
+
+inline constexpr std::size_t block_bytes = 512;
+
+/// The room that `bytes` may need, with a little slack that packing may scribble on.
+constexpr std::size_t bound(std::size_t bytes) { return bytes + bytes / block_bytes * 2 + 256; }
+
+/// Packs whole blocks, and returns the end of what it has stored.
+std::byte* pack(std::span<const std::byte> blocks, std::byte* into);
+
+/// False unless `packed` makes exactly as many bytes as `into` has.
+bool unpack(std::span<const std::byte> packed, std::span<std::byte> into);
+
+}  // namespace tessel::checkpoint::packing

@@ -1,0 +1,62 @@
+#include "checkpoint/packing.h"
+
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <random>
+
+#include "checkpoint/streamer.h"
+
+namespace tessel::checkpoint {
+namespace {
+
+/// Streams `bytes` in runs of `run`, expects to get them back, and returns the share that is left.
+double round_trip(std::span<const std::byte> bytes, std::size_t run) {
+  struct alignas(64) Line {
+    std::byte bytes[64];
+  };
+  std::vector<Line> memory(round_up(packing::bound(bytes.size()), 64) / 64);
+  Streamer streamer(memory[0].bytes);
+  for (std::size_t at = 0; at < bytes.size(); at += run) {
+    streamer.add(bytes.subspan(at, std::min(run, bytes.size() - at)));
+  }
+  const auto packed = std::as_bytes(std::span(memory)).first(streamer.finish().bytes);
+  std::vector<std::byte> back(bytes.size());
+  EXPECT_FALSE(packing::unpack(packed.first(packed.size() - 1), back));
+  EXPECT_TRUE(packing::unpack(packed, back));
+  EXPECT_TRUE(std::ranges::equal(back, bytes));
+  return double(packed.size()) / bytes.size();
+}
+
+TEST(Packing, EveryBitSurvives) {
+  std::mt19937_64 random(1);
+  const double odd[] = {0.0, -0.0, INFINITY, -INFINITY, NAN, -NAN, 5e-324, 1.7e308};
+  for (int trial = 0; trial < 2000; ++trial) {
+    std::vector<std::uint64_t> words(2 + random() % 3000);
+    const std::uint64_t spread = 1 + random() % (trial % 2 ? 24 : 2048), least = random() % 2048;
+    const int oddness = random() % 4 * 12;
+    for (std::uint64_t& word : words) {
+      word = (random() & 0x800f'ffff'ffff'ffff) | (least + random() % spread) % 2048 << 52;
+      if (int(random() % 64) < oddness) word = std::bit_cast<std::uint64_t>(odd[random() % 8]);
+    }
+    std::fill_n(words.begin(), trial % 5 ? 0 : words.size() / 2, 0);
+    const auto bytes = std::as_bytes(std::span(words));
+    round_trip(bytes.subspan(trial % 7 ? 0 : 3), 1 + random() % 5000);
+  }
+}
+
+TEST(Packing, DoublesAndZerosShrinkAndNoiseHardlyGrows) {
+  std::mt19937_64 random(1);
+  std::vector<double> values(300'000);
+  const auto share = [&] { return round_trip(std::as_bytes(std::span(values)), 2048); };
+  EXPECT_LT(share(), 0.005);
+  for (double& value : values) value = std::normal_distribution()(random);
+  EXPECT_LT(share(), 0.9);
+  for (double& value : values) value = std::bit_cast<double>(random());
+  EXPECT_LT(share(), 1.005);
+}
+
+}  // namespace
+}  // namespace tessel::checkpoint
