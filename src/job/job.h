@@ -57,13 +57,16 @@ struct Summary {
   double setup_s = 0, solve_s = 0;
   std::int64_t sent_bytes = 0, max_received_bytes = 0, peak_memory_bytes = 0;
   double nonzero_imbalance = 1;
-  std::vector<StepProfile> steps;    // If a profile was asked for.
-  std::vector<double> busy_s;        // By rank, if a profile was asked for.
-  std::vector<std::string> outputs;  // The paths written.
+  /// On rank 0, from the end of one iteration to the end of the next, with any wait for a save.
+  double median_iteration_s = 0, slowest_iterations_s = 0;  // The latter: the mean of 1%.
+  std::vector<StepProfile> steps;                           // If a profile was asked for.
+  std::vector<double> busy_s;                               // By rank, if a profile was asked for.
+  std::vector<std::string> outputs;                         // The paths written.
   /// Files that only a recovery needs. The launcher removes them once the end is recorded.
   std::vector<std::string> leftovers;
   TESSEL_FIELDS(iterations, rounds, resumed_from, setup_s, solve_s, sent_bytes, max_received_bytes,
-                peak_memory_bytes, nonzero_imbalance, steps, busy_s, outputs, leftovers)
+                peak_memory_bytes, nonzero_imbalance, median_iteration_s, slowest_iterations_s,
+                steps, busy_s, outputs, leftovers)
 };
 
 }  // namespace tessel::job

@@ -10,7 +10,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepProfile, kind, file, lines, source, calls
                                    waiting_s, messages, sent_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, iterations, rounds, resumed_from, setup_s, solve_s,
                                    sent_bytes, max_received_bytes, peak_memory_bytes,
-                                   nonzero_imbalance, steps, busy_s, outputs, leftovers)
+                                   nonzero_imbalance, median_iteration_s, slowest_iterations_s,
+                                   steps, busy_s, outputs, leftovers)
 
 }  // namespace tessel::job
 

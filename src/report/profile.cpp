@@ -72,6 +72,13 @@ std::string balance(const std::vector<double>& busy_s) {
       least - busy_s.begin(), *most, most - busy_s.begin());
 }
 
+std::string evenness(const job::Summary& summary) {
+  if (summary.median_iteration_s == 0) return "";
+  return fmt::format(
+      "The median iteration took {:.3g} ms, and the slowest 1% took {:.3g} ms on average.\n",
+      1e3 * summary.median_iteration_s, 1e3 * summary.slowest_iterations_s);
+}
+
 }  // namespace
 
 std::vector<job::StepProfile> by_source_line(const job::Summary& summary) {
@@ -134,7 +141,7 @@ std::string profile_table(const job::Summary& summary, int width) {
   if (rest_s > 0)
     table += fmt::format("{:9.4f} {:5.1f} (all other lines)\n", rest_s, 100 * rest_s / total_s);
   return table + "Seconds are a mean over processes; messages and bytes are totals.\n" +
-         balance(summary.busy_s);
+         evenness(summary) + balance(summary.busy_s);
 }
 
 }  // namespace tessel::report

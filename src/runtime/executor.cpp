@@ -31,6 +31,8 @@ void Executor::run(Meter& meter) try {
     std::visit([this](const auto& action) { execute(action); },
                worker_.plan.steps[current_].action);
     if (timed) meter.end_step(current_);
+    if (std::holds_alternative<plan::Iteration>(worker_.plan.steps[current_].action))
+      meter.end_iteration();
   }
   worker_.faults.check_now();
 } catch (const std::bad_alloc&) {

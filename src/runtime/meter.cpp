@@ -74,6 +74,13 @@ void Meter::end_step(plan::StepId step) {
   cost.waiting_s += now.waited_s - at_step_start_.waited_s;
 }
 
+void Meter::end_iteration() {
+  if (worker_.team.rank() != 0) return;
+  const Clock::time_point now = Clock::now();
+  if (const auto before = std::exchange(last_iteration_, now))
+    iterations_.add(seconds(now - *before));
+}
+
 job::Summary Meter::summary() {
   struct Figures {
     double setup_s, solve_s;
@@ -102,6 +109,8 @@ job::Summary Meter::summary() {
                        .max_received_bytes = all.received_bytes,
                        .peak_memory_bytes = all.memory_bytes,
                        .nonzero_imbalance = worker_.products.nonzero_imbalance(),
+                       .median_iteration_s = iterations_.median(),
+                       .slowest_iterations_s = iterations_.mean_of_slowest(0.01),
                        .outputs = worker_.written.paths(),
                        .leftovers = worker_.written.all_versions()};
   if (worker_.job.profile) add_profile(summary);

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <vector>
 
+#include "runtime/durations.h"
 #include "runtime/worker.h"
 
 namespace tessel::runtime {
@@ -19,6 +21,7 @@ class Meter {
   bool times(plan::StepId step) const { return costs_[step].is_timed; }
   void start_step();
   void end_step(plan::StepId step);
+  void end_iteration();
 
   /// Collective. The profile is complete only on rank 0.
   job::Summary summary();
@@ -37,6 +40,8 @@ class Meter {
   Clock::time_point start_, first_step_, step_start_;
   transport::Counters at_step_start_;
   IdVector<plan::StepId, Cost> costs_;
+  std::optional<Clock::time_point> last_iteration_;
+  Durations iterations_;
 };
 
 }  // namespace tessel::runtime
