@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "codegen/operands.h"
 #include "codegen/reducers.h"
@@ -131,15 +132,18 @@ class TraversalWriter {
     return writer_.expression(expr, [&](const Expr& held) { return element(find(held)); });
   }
 
+  std::string index(int d) const {
+    return fmt::format("const int64_t {0} = tk::range_index(tk::axis({1}, {2}), p{2});\n",
+                       Writer::name(program_.indices[d]), Writer::name(source_.region.variable), d);
+  }
+
   /// Each position of a kept dimension has a state of its own, which is what `ivdep` says.
   std::string loops(Dimensions dimensions, std::string body) const {
     for (int d = out_.rank - 1; d >= out_.bound; --d) {
       if (!has(dimensions, d)) continue;
-      body = fmt::format(
-          "{0}for (int64_t p{1} = 0; p{1} < n{1}; ++p{1}) {{\n"
-          "const int64_t {2} = tk::range_index(tk::axis({3}, {1}), p{1});\n{4}}}\n",
-          has(out_.result.dimensions, d) ? "#pragma GCC ivdep\n" : "", d,
-          Writer::name(program_.indices[d]), Writer::name(source_.region.variable), body);
+      body = fmt::format("{0}for (int64_t p{1} = 0; p{1} < n{1}; ++p{1}) {{\n{2}{3}}}\n",
+                         has(out_.result.dimensions, d) ? "#pragma GCC ivdep\n" : "", d, index(d),
+                         body);
     }
     return body;
   }
@@ -170,19 +174,45 @@ class TraversalWriter {
 
   std::string reduce() const {
     const ReductionId id = *source_.reduction;
-    const bool in_registers = out_.lines() && !(out_.result.dimensions & free_) &&
-                              has_flat_state(program_.source, declaration(id));
+    const bool in_registers = out_.lines() && has_flat_state(program_.source, declaration(id));
+    const Dimensions kept = out_.result.dimensions & free_;
+    const auto entry = [&](const std::string& state) {
+      return start_entry() +
+             loops(free_, inners(true) + accumulate(id, state, source_.inputs, source_.mask));
+    };
+    if (!out_.lines())
+      return "for (int64_t e = 0; e < count; ++e) {\n" + entry(element(result())) + "}\n";
+
+    std::string line;
+    if (in_registers && kept == 0)
+      line = fmt::format("auto state = t{0}[line];\n{1}t{0}[line] = state;\n", result(),
+                         each_of_line(entry("state")));
+    else if (in_registers && kept == free_ && std::has_single_bit(kept))
+      line = line_in_lanes(std::countr_zero(kept));
+    else
+      line = each_of_line(entry(element(result())));
+    return "for (int64_t line = 0, begin = 0, end; begin < count; ++line, begin = end) {\n"
+           "end = block->line_ends[line];\n" +
+           line + "}\n";
+  }
+
+  static std::string each_of_line(const std::string& entry) {
+    return "for (int64_t e = begin; e < end; ++e) {\n" + entry + "}\n";
+  }
+
+  /// Several vectors at once: the states of a few stay in registers for the whole line.
+  std::string line_in_lanes(int d) const {
+    const std::string each_lane = "#pragma GCC unroll 1\nfor (int l = 0; l < kWidth; ++l) ";
     const std::string entry =
-        start_entry() +
-        loops(free_, inners(true) + accumulate(id, in_registers ? "state" : element(result()),
-                                               source_.inputs, source_.mask));
-    if (!out_.lines()) return fmt::format("for (int64_t e = 0; e < count; ++e) {{\n{}}}\n", entry);
-    const std::string state = fmt::format("t{}[line]", result());
+        fmt::format("{0}#pragma GCC ivdep\n{1}{{\nconst int64_t p{2} = first + l;\n{3}{4}{5}}}\n",
+                    start_entry(), each_lane, d, index(d), inners(true),
+                    accumulate(*source_.reduction, "lanes[l]", source_.inputs, source_.mask));
     return fmt::format(
-        "for (int64_t line = 0, e = 0; e < count; ++line) {{\n{}"
-        "for (const int64_t end = block->line_ends[line]; e < end; ++e) {{\n{}}}\n{}}}\n",
-        in_registers ? "auto state = " + state + ";\n" : "", entry,
-        in_registers ? state + " = state;\n" : "");
+        "tk::in_groups(n{0}, [&]<int kWidth>(int64_t first) {{\nauto* const states = t{1} + line * "
+        "n{0} + first;\n"
+        "{2} lanes[kWidth];\n__builtin_memcpy(lanes, states, sizeof lanes);\n{3}"
+        "__builtin_memcpy(states, lanes, sizeof lanes);\n}});\n",
+        d, result(), result_type(), each_of_line(entry));
   }
 
   std::string store() const {

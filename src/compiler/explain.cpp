@@ -292,6 +292,10 @@ class Explainer {
                ", with exchanges planned once for each pattern" +
                (statement.remark.empty() ? "" : "; " + statement.remark));
         },
+        [&](const MultiplyMatrices& s) {
+          tell("multiply two sparse matrices, row by row" +
+               (s.wanted ? ", only where " + name(*s.wanted) + " is nonzero" : ""));
+        },
         [&](const ListPattern& s) {
           tell("list, for visiting where " + describe(s.pattern) +
                (statement.remark.empty() ? "" : "; " + statement.remark));

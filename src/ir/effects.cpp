@@ -339,6 +339,9 @@ Effects EffectAnalysis::of(const Statement& statement) {
         reads(s.array), writes(s.array), effects.variables.read.insert(s.condition);
       },
       [&](const Traversal& s) { pattern(s), add_traversal(effects, s); },
+      [&](const MultiplyMatrices& s) {
+        reads(s.left, s.right, s.wanted.value_or(s.left)), writes(s.result);
+      },
       [&](const Clear& s) {
         if (s.only_if_unwritten) reads(s.array);
         writes(s.array);

@@ -212,6 +212,7 @@ using plan::Deliver;
 using plan::Gather;
 using plan::Iteration;
 using plan::Multiply;
+using plan::MultiplyMatrices;
 using plan::Prepare;
 using plan::Release;
 using plan::Return;
@@ -225,7 +226,7 @@ struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
                Swap, Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter,
                Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear,
-               AskSparse, MarkSparse, Traversal>
+               AskSparse, MarkSparse, Traversal, MultiplyMatrices>
       node;
   Span span;
   std::string remark;  // Why a pass left it so, for `tessel explain`.

@@ -143,6 +143,13 @@ template <class T>
     for (int l = 0; l < kLanes; ++l) tile[j][l] = from[l * share + j];
 }
 
+/// Covers 0..count with calls of `work<width>(first)`, each as wide as still fits.
+template <int kWidth = kLanes, class Work>
+inline void in_groups(int64_t count, const Work& work, int64_t first = 0) {
+  for (; first + kWidth <= count; first += kWidth) work.template operator()<kWidth>(first);
+  if constexpr (kWidth > 1) in_groups<kWidth / 2>(count, work, first);
+}
+
 template <class T>
 inline int64_t word_of(const T value) {
   int64_t word = 0;

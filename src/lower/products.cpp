@@ -3,28 +3,12 @@
 
 #include <algorithm>
 
-#include "ir/steps.h"
+#include "lower/factors.h"
 #include "lower/sparse_zeros.h"
 #include "lower/values.h"
 
 namespace tessel::lower {
 namespace {
-
-void collect_factors(const Expr& expr, std::vector<Expr>& factors) {
-  if (is_product(expr)) {
-    for (int side : {0, 1}) collect_factors(expr.operands[side], factors);
-  } else {
-    factors.push_back(expr);
-  }
-}
-
-Expr product_of(const Builder& builder, const std::vector<Expr>& factors, const Type& type) {
-  if (factors.empty()) return apply(Op::convert, type, {integer(1)});
-  Expr product = factors[0];
-  for (std::size_t i = 1; i < factors.size(); ++i)
-    product = marked_product(builder, product, factors[i]);
-  return product;
-}
 
 /// An element of an operator, one of whose sides is subscripted by exactly the summed indices.
 struct Match {
@@ -99,39 +83,36 @@ ArrayId emit_product(Builder& builder, const Match& match, const Space& summed, 
 
 }  // namespace
 
-std::optional<Expr> lower_product(Builder& builder, const Expr& expr, const Site& site) {
+std::function<Expr()> match_product(Builder& builder, const Expr& expr, const Site& site,
+                                    Factors::Quotients quotients) {
   const tree::Reduce& reduce = expr.reduce[0];
-  if (reduce.form != tree::Reduce::Form::fold || !expr.type.is_float() ||
-      !is_sum(builder.program.source.reductions[reduce.reduction]) ||
-      names_array(reduce.domain.region))
-    return std::nullopt;
-  const Space summed = lower_space(builder, reduce.domain);
-  auto uses_outer = [&](const Expr& e) { return uses(e, site.space.indices); };
   // A mask would become zeros in the vector, which do not keep out a NaN that the matrix stores.
-  if (!reduce.domain.mask.empty()) return std::nullopt;
-
-  std::vector<Expr> factors, inside, outside;
-  collect_factors(reduce.inputs[0], factors);
+  if (!expr.type.is_float() || !is_plain_sum(builder, expr) || !reduce.domain.mask.empty())
+    return {};
+  const Space summed = lower_space(builder, reduce.domain);
+  Factors outside(builder, reduce.inputs[0], quotients);
   std::optional<Match> match;
-  for (const Expr& factor : factors) {
-    if (!match && (match = match_operator(builder, factor, summed))) continue;
-    const bool varies = uses(factor, summed.indices);
-    // An operator multiplies by the zeros of its vector as by any other number.
-    if (varies && (uses_outer(factor) || constant_of(is_sparse_factor(builder, factor)) == 1))
-      return std::nullopt;
-    (varies ? inside : outside).push_back(factor);
-  }
-  if (!match || may_read_border(builder, *match, site.space)) return std::nullopt;
+  std::erase_if(outside.factors, [&](const Expr& factor) {
+    return !match && (match = match_operator(builder, factor, summed));
+  });
+  const Factors inside = outside.take_users(summed.indices);
+  const Expr vector = inside.product(builder, expr.type);
+  // An operator multiplies by the zeros of its vector as by any other number.
+  if (!match || may_read_border(builder, *match, site.space) || inside.use(site.space.indices) ||
+      constant_of(is_sparse_factor(builder, vector)) == 1)
+    return {};
 
-  Expr vector = lower_value(builder, product_of(builder, inside, expr.type), {summed});
-  const ArrayId result = emit_product(builder, *match, summed, std::move(vector), expr.span);
-  Expr sum = element(builder.program, result, match->result_subscripts, expr.span);
-  if (!outside.empty()) {
-    const Expr scale = product_of(builder, outside, expr.type);
-    sum = marked_product(scale, sum, is_sparse_factor(builder, scale),
-                         any_is_sparse(builder, {match->matrix}));
-  }
-  return lower_value(builder, std::move(sum), site);
+  return [=, &builder] {
+    const ArrayId result =
+        emit_product(builder, *match, summed, lower_value(builder, vector, {summed}), expr.span);
+    Expr sum = element(builder.program, result, match->result_subscripts, expr.span);
+    if (!outside.empty()) {
+      const Expr scale = outside.product(builder, expr.type);
+      sum = marked_product(scale, sum, is_sparse_factor(builder, scale),
+                           any_is_sparse(builder, {match->matrix}));
+    }
+    return lower_value(builder, std::move(sum), site);
+  };
 }
 
 }  // namespace tessel::lower

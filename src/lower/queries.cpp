@@ -82,7 +82,12 @@ void emit_query(Builder& builder, const Query& query) {
   if (!query.pattern || constant_of(query.condition) == 0 ||
       !std::ranges::all_of(query.pattern->divisors, testable))
     return query.otherwise();
-  emit_choices(builder, query, choices_of(builder, *query.pattern, query.space.indices));
+  const std::vector<Pattern> choices = choices_of(builder, *query.pattern, query.space.indices);
+  if (!query.shortcut) return emit_choices(builder, query, choices);
+  const VariableId serves = emit_test(builder, query.space, choices.front(), query.condition);
+  auto others = [&] { emit_choices(builder, query, std::span(choices).subspan(1)); };
+  builder.emit(
+      If{serves, builder.collect(query.shortcut), builder.collect(others), If::Asks::if_listable});
 }
 
 std::optional<Pattern> mask_pattern(const Builder& builder, const tree::Domain& domain,

@@ -26,6 +26,7 @@ struct Listing {
 struct Query {
   Space space;
   std::optional<Pattern> pattern;
+  std::function<void()> shortcut;  // If there is one, it is the best way over the whole pattern.
   /// What a traversal of that part of the pattern would do, if one is wanted.
   std::function<std::optional<EntryWork>(const Pattern&)> work;
   std::function<void(const Listing&)> over_list;  // If empty, lists are not wanted.
@@ -50,7 +51,8 @@ class SparseSums {
   /// A bool: whether any would be computed from sparse arrays alone, just now.
   Expr are_sparse() const { return are_sparse_; }
   /// Computes them, and puts their results in their places, where those can join a pattern.
-  void compute_first();
+  /// The statement has nothing to do outside `pattern`.
+  void compute_first(const std::optional<Pattern>& pattern);
 
  private:
   Builder& builder_;

@@ -5,6 +5,7 @@
 #include "ir/effects.h"
 #include "ir/steps.h"
 #include "lower/gaps.h"
+#include "lower/joins.h"
 #include "lower/patterns.h"
 #include "lower/queries.h"
 #include "lower/sparse_zeros.h"
@@ -13,6 +14,19 @@ namespace tessel::lower {
 namespace {
 
 using Form = tree::Reduce::Form;
+
+/// An array over the space whose nonzeros include all the pattern's entries.
+std::optional<ArrayId> array_that_covers(const Builder& builder, const Pattern& pattern,
+                                         const Space& space) {
+  if (!pattern.divisors.empty() || pattern.kind == Pattern::Kind::either) return std::nullopt;
+  for (const Pattern& part : pattern.parts)
+    if (const auto array = array_that_covers(builder, part, space)) return array;
+  if (pattern.kind == Pattern::Kind::both) return std::nullopt;
+  const ArrayId array = array_of(pattern.leaf);
+  const bool covers = same(pattern.leaf, builder.at_index(array, space)) &&
+                      builder.program.arrays[array].region.axes == space.region.axes;
+  return covers ? std::optional(array) : std::nullopt;
+}
 
 /// A reduction over a pattern's entries.
 class ReduceQuery {
@@ -62,7 +76,8 @@ class ReduceQuery {
     return wanted || (kept_ > 1 && leaves_of(*pattern_).size() > 1 && binds_results(*pattern_));
   }
 
-  Expr emit(bool sparse_result) {
+  Expr emit(bool sparse_result, std::optional<ArrayId> wanted = {}) {
+    wanted_ = wanted;
     own_ = lower_space(builder_, reduce_.domain).region;
     if (reduce_.form == Form::keyed)
       results_ = {indices_of(reduce_.at),
@@ -102,6 +117,10 @@ class ReduceQuery {
       query.otherwise = [this] { store_with_sums_first(); };
       return query;
     }
+    if (has_pattern())
+      query.shortcut = sparse_result
+                           ? match_matrix_product(builder_, expr_, space_, result_, wanted_)
+                           : as_product();
     auto store = [=, this](const Expr& reduce) {
       sparse_result ? add_up(reduce.reduce[0]) : store_dense(reduce);
     };
@@ -110,6 +129,14 @@ class ReduceQuery {
       reduce_.form == Form::keyed ? store(expr_) : store_dense(expr_);
     };
     return query;
+  }
+
+  /// A sum of quotients can use an operator once its divisors are tested. Only a loop repays that.
+  std::function<void()> as_product() {
+    if (builder_.loop_depth == 0) return {};
+    const auto product = match_product(builder_, expr_, {results_}, Factors::Quotients::apart);
+    if (!product) return {};
+    return [=, this] { store_value(product()); };
   }
 
   bool binds_results(const Pattern& pattern) const {
@@ -128,7 +155,7 @@ class ReduceQuery {
 
   void store_with_sums_first() {
     Expr rest = expr_;
-    sums_in(rest).compute_first();
+    sums_in(rest).compute_first(background_.empty() ? pattern_ : std::nullopt);
     store_value(lower_reduce(builder_, rest, {results_}));
   }
 
@@ -223,6 +250,7 @@ class ReduceQuery {
   Region own_;
   Space space_, results_;
   Expr result_;
+  std::optional<ArrayId> wanted_;  // Only the results at its nonzeros matter.
 };
 
 }  // namespace
@@ -240,8 +268,11 @@ void SparseSums::find(Expr& value, const Site& site, bool wanted) {
          wanted);
 }
 
-void SparseSums::compute_first() {
-  for (const auto& [sum, site] : found_) *sum = Expr(ReduceQuery(builder_, *sum, site).emit(true));
+void SparseSums::compute_first(const std::optional<Pattern>& pattern) {
+  for (const auto& [sum, site] : found_) {
+    const auto wanted = pattern ? array_that_covers(builder_, *pattern, site.space) : std::nullopt;
+    *sum = Expr(ReduceQuery(builder_, *sum, site).emit(true, wanted));
+  }
 }
 
 std::optional<Expr> lower_reduce_query(Builder& builder, const Expr& expr, const Site& site) {

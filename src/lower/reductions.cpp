@@ -6,6 +6,7 @@
 
 #include "ir/affine.h"
 #include "ir/columns.h"
+#include "lower/joins.h"
 #include "lower/strands.h"
 #include "lower/values.h"
 
@@ -252,7 +253,10 @@ tree::ReductionId declare_pick(Builder& builder, const Type& type) {
 }  // namespace
 
 Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site) {
-  if (auto product = lower_product(builder, expr, site)) return std::move(*product);
+  if (const auto product = match_product(builder, expr, site, Factors::Quotients::whole))
+    return product();
+  if (const auto nested = nest_join(builder, expr, site.space.indices))
+    return lower_reduce(builder, *nested, site);
   if (auto window = lower_window(builder, expr, site)) return std::move(*window);
   if (auto query = lower_reduce_query(builder, expr, site)) return std::move(*query);
   return lower_dense_reduce(builder, expr, site);

@@ -35,7 +35,7 @@ class StoreQuery {
       sums.find(rest.value_, {space_, domain_.mask.empty() ? boolean(true) : domain_.mask[0]},
                 storage_ == Storage::sparse);
     auto sums_first = [&] {
-      sums.compute_first();
+      sums.compute_first(pattern());
       rest.emit_without_sparse_sums();
     };
     if (sums.empty()) return sums_first();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "lower/builder.h"
+#include "lower/factors.h"
 
 namespace tessel::lower {
 
@@ -75,7 +76,9 @@ std::optional<Expr> lower_window(Builder& builder, const Expr& expr, const Site&
 
 // products.cpp
 
-/// If the reduction is a sum of products over an operator, emits it as a Product.
-std::optional<Expr> lower_product(Builder& builder, const Expr& expr, const Site& site);
+/// If the reduction is a sum of products over an operator, gives what emits it as a Product.
+/// Quotients may be taken apart only where the divisors have passed their test.
+std::function<Expr()> match_product(Builder& builder, const Expr& expr, const Site& site,
+                                    Factors::Quotients quotients);
 
 }  // namespace tessel::lower

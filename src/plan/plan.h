@@ -238,7 +238,7 @@ struct Step {
   std::variant<Scalars, Jump, JumpUnless, Call, Return, Iteration, Declare, Release, Alias, Swap,
                Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter, Multiply,
                Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear, AskSparse,
-               MarkSparse, Traversal>
+               MarkSparse, Traversal, MultiplyMatrices>
       action;
   std::vector<Span> spans;  // The statements whose work it does.
 };

@@ -51,6 +51,13 @@ struct ListPattern {
   std::optional<ArrayId> values;  // If the pattern is one leaf.
 };
 
+/// result = left right, for two matrices that count as sparse, of real numbers or integers. If
+/// there is `wanted`, over the result's region, results where that is zero may be left out.
+struct MultiplyMatrices {
+  ArrayId left, right, result;
+  std::optional<ArrayId> wanted;
+};
+
 /// Sets the bool `result` to whether the array counts as sparse (tree/sparseness.h).
 struct AskSparse {
   ArrayId array;

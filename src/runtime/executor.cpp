@@ -245,6 +245,7 @@ void Executor::execute(const plan::Read& read) { run_step(worker_, read); }
 void Executor::execute(const plan::Write& write) { run_step(worker_, write); }
 void Executor::execute(const plan::TestPattern& test) { run_step(worker_, test); }
 void Executor::execute(const plan::ListPattern& list) { run_step(worker_, list); }
+void Executor::execute(const plan::MultiplyMatrices& multiply) { run_step(worker_, multiply); }
 void Executor::execute(const plan::Clear& clear) { run_step(worker_, clear); }
 void Executor::execute(const plan::AskSparse& ask) { run_step(worker_, ask); }
 void Executor::execute(const plan::MarkSparse& mark) { run_step(worker_, mark); }

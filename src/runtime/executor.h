@@ -57,6 +57,7 @@ class Executor {
   void execute(const plan::TestPattern& test);
   void execute(const plan::ListPattern& list);
   void execute(const plan::Traversal& traversal);
+  void execute(const plan::MultiplyMatrices& multiply);
   void execute(const plan::Clear& clear);
   void execute(const plan::AskSparse& ask);
   void execute(const plan::MarkSparse& mark);

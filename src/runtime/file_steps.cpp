@@ -106,6 +106,7 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
   if (entries) {
     worker.files.note_input(location);
     worker.instances.make_sparse(instance, std::move(*entries), can_be_read_again);
+    if (array.is_queried) instance.sparse->keep_sorted(worker.team);
     if (array.is_operator) worker.products.prepare(instance);
   } else {
     instance.sparse.reset();

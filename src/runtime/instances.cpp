@@ -63,6 +63,8 @@ Instances::Instances(collectives::Team& team, const plan::Plan& plan, Faults& fa
       may_be_sparse_[read->array.value] = true;
     if (const auto* clear = std::get_if<plan::Clear>(&step.action))
       may_be_sparse_[clear->array.value] = true;
+    if (const auto* product = std::get_if<plan::MultiplyMatrices>(&step.action))
+      may_be_sparse_[product->result.value] = true;
     if (const auto* mark = std::get_if<plan::MarkSparse>(&step.action))
       may_be_sparse_[mark->array.value] = true;
   }

@@ -11,10 +11,10 @@ namespace {
 
 /// In the order of plan::Step::action.
 constexpr const char* kKinds[] = {
-    "scalars", "jump",   "branch",  "call",     "return", "saving", "declare", "release",
-    "alias",   "swap",   "settle",  "prepare",  "sweep",  "halo",   "round",   "deliver",
-    "scan",    "gather", "scatter", "multiply", "print",  "fail",   "measure", "read",
-    "write",   "test",   "list",    "clear",    "ask",    "mark",   "traverse"};
+    "scalars", "jump",   "branch",  "call",     "return", "saving", "declare",  "release",
+    "alias",   "swap",   "settle",  "prepare",  "sweep",  "halo",   "round",    "deliver",
+    "scan",    "gather", "scatter", "multiply", "print",  "fail",   "measure",  "read",
+    "write",   "test",   "list",    "clear",    "ask",    "mark",   "traverse", "join"};
 static_assert(std::size(kKinds) == std::variant_size_v<decltype(plan::Step::action)>);
 
 bool reads_a_file(const plan::Step& step) {

@@ -5,7 +5,9 @@
 #include "collectives/setup.h"
 #include "kernel/ranges.h"
 #include "runtime/patterns.h"
+#include "sparse/convert.h"
 #include "sparse/indirect.h"
+#include "sparse/matrix_product.h"
 
 namespace tessel::runtime {
 
@@ -28,6 +30,25 @@ void run_step(Worker& worker, const plan::ListPattern& list) {
   std::vector<arrays::Array*> indices;
   for (plan::ArrayId id : list.indices) indices.push_back(declare(id));
   tabulate(worker.team, entries, indices, list.values ? declare(*list.values) : nullptr);
+}
+
+void run_step(Worker& worker, const plan::MultiplyMatrices& multiply) {
+  const auto stored_sparsely = [&](plan::ArrayId id) {
+    Instance& instance = worker.instances[id];
+    const plan::Array& array = worker.plan.arrays[id];
+    if (instance.is_sparse()) return instance.sparse;
+    return std::make_shared<sparse::Array>(
+        sparse::entries_of(worker.team, worker.instances.dense(instance), row_rank_of(array),
+                           array.element, sparse::Zeros::drop));
+  };
+  const auto left = stored_sparsely(multiply.left), right = stored_sparsely(multiply.right);
+  Instance& result = worker.instances[multiply.result];
+  const sparse::Shape shape{result.region, left->shape().row_rank};
+  const Instance* wanted = multiply.wanted ? &worker.instances[*multiply.wanted] : nullptr;
+  const bool restricts = wanted && wanted->is_sparse() && wanted->sparse->shape() == shape;
+  worker.instances.make_sparse(result,
+                               sparse::multiply(worker.team, *left, *right, shape,
+                                                restricts ? wanted->sparse.get() : nullptr));
 }
 
 void run_step(Worker& worker, const plan::Clear& clear) {

@@ -7,6 +7,7 @@ namespace tessel::runtime {
 
 void run_step(Worker& worker, const plan::TestPattern& test);
 void run_step(Worker& worker, const plan::ListPattern& list);
+void run_step(Worker& worker, const plan::MultiplyMatrices& multiply);
 void run_step(Worker& worker, const plan::Clear& clear);
 void run_step(Worker& worker, const plan::AskSparse& ask);
 void run_step(Worker& worker, const plan::MarkSparse& mark);

@@ -28,6 +28,12 @@ void combine(const reductions::Operation& operation, char* totals, const sparse:
   }
 }
 
+sparse::Sorted keys_of(const sparse::Sorted& entries) {
+  sparse::Sorted keys{entries.shape, entries.element, entries.count, {}, entries.before};
+  for (const sparse::EntryList& list : entries.tiles) keys.tiles.push_back(list.keys());
+  return keys;
+}
+
 }  // namespace
 
 Traverser::Traverser(Worker& worker, const plan::Traversal& step)
@@ -248,7 +254,7 @@ void Traverser::store() {
   // The old and the new values take turns in two buffers, if the keys can stay.
   const bool keys_stay = target.is_sparse() && target.sparse->skeleton() == array_->skeleton();
   sparse::Sorted stored =
-      keys_stay ? std::move(*target.sparse).take_sorted(worker_.team) : *entries_;
+      keys_stay ? std::move(*target.sparse).take_sorted(worker_.team) : keys_of(*entries_);
   stored.element = element;
   for (int tile = 0; tile < tiles(); ++tile)
     stored.tiles[tile].swap_values(values_[tile], size_of(element));

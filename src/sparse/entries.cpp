@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <functional>
+#include <utility>
 
 namespace tessel::sparse {
 namespace {
@@ -94,6 +95,29 @@ void EntryList::surround(std::size_t begin, std::size_t end, const EntryList& ot
   splice(columns_, others.columns_, 1);
   splice(values_, others.values_, element_bytes_);
   *this = EntryList(element_bytes_, std::move(runs), std::move(columns_), std::move(values_));
+}
+
+void EntryList::drop_zeros(const Type& element) {
+  const ZeroTest is_zero = zero_test(element);
+  std::size_t kept = 0;
+  const auto sift = [&](auto bytes, auto test) {
+    for (Run& run : runs_) {
+      for (std::size_t i = std::exchange(run.begin, kept); i < run.end; ++i) {
+        if (test(value(i), bytes)) continue;
+        if (kept < i) columns_[kept] = columns_[i], std::memcpy(value(kept), value(i), bytes);
+        ++kept;
+      }
+      run.end = kept;
+    }
+  };
+  if (element.kind == Type::Kind::f64)
+    sift(std::integral_constant<std::size_t, 8>(),
+         [](auto... at) { return all_parts_zero<double>(at...); });
+  else
+    sift(element_bytes_, is_zero);
+  if (kept == size()) return;
+  std::erase_if(runs_, [](const Run& run) { return run.size() == 0; });
+  columns_.resize(kept), values_.resize(kept * element_bytes_);
 }
 
 bool EntryList::is_sorted() const {

@@ -82,6 +82,7 @@ class EntryList {
     append(part.row, from.columns(part), from.value(part.begin));
   }
   void append(const EntryList& from);
+  void drop_zeros(const Type& element);
   /// Keeps only the entries begin <= i < end, and puts those of `others` around them, the first
   /// `earlier` in front. It stays in its own memory, if there is room.
   void surround(std::size_t begin, std::size_t end, const EntryList& others, std::size_t earlier);
@@ -101,6 +102,12 @@ class EntryList {
       for (std::size_t i = run.begin; i < run.end; ++i) visit(Key{run.row, columns_[i]}, value(i));
   }
 
+  /// A copy whose values have no bytes.
+  EntryList keys() const {
+    EntryList keys;
+    keys.runs_ = runs_, keys.columns_ = columns_;
+    return keys;
+  }
   /// Trades its values for others, one for each entry.
   void swap_values(LargeVector<std::byte>& values, std::size_t element_bytes) {
     values_.swap(values), element_bytes_ = element_bytes;

@@ -43,14 +43,14 @@ const std::byte* find(const EntryList& list, Key key) {
 
 struct Front {
   Key key;
-  std::int64_t tile;
+  std::int64_t tile, last_row;
 };
 
 /// The first key of each tile that has any.
 std::vector<Front> fronts_of(Team& team, const Sorted& sorted) {
   std::vector<Front> own;
   for (int tile = team.own_tiles().begin; const EntryList& list : sorted.tiles) {
-    if (!list.empty()) own.push_back({list.front(), tile});
+    if (!list.empty()) own.push_back({list.front(), tile, list.back().row});
     ++tile;
   }
   return collectives::concatenate(team, own);
@@ -88,6 +88,40 @@ void look_up(Team& team, const Sorted& source, const std::function<void(const Wa
   for (const Letter& reply : deliver(team, std::move(replies)))
     for (std::size_t i = 0; void* place : by_holder[reply.from].places)
       std::memcpy(place, &reply.bytes[bytes * i++], bytes);
+}
+
+std::vector<EntryList> fetch_rows(Team& team, const Sorted& source,
+                                  const std::function<std::vector<std::int64_t>(int)>& rows_for) {
+  const int first_tile = team.own_tiles().begin;
+  const auto fronts = fronts_of(team, source);
+  std::vector<Letter> requests, replies;
+  for (int tile = 0; tile < team.own_tiles().size(); ++tile) {
+    const std::vector<std::int64_t> rows = rows_for(tile);
+    for (const Front& front : fronts) {
+      const std::span held(std::ranges::lower_bound(rows, front.key.row),
+                           std::ranges::upper_bound(rows, front.last_row));
+      if (!held.empty()) requests.push_back(Letter::of(first_tile + tile, front.tile, held));
+    }
+  }
+  for (const Letter& request : deliver(team, std::move(requests))) {
+    const EntryList& list = source.tiles[request.to - first_tile];
+    EntryList rows(list.element_bytes());
+    auto run = list.runs().begin();
+    for (const std::int64_t row : request.as<std::int64_t>()) {
+      if (run->row < row)
+        run = std::ranges::lower_bound(run, list.runs().end(), row, {}, &EntryList::Run::row);
+      if (run->row == row) rows.append(list, *run);
+    }
+    rows.write_image(
+        replies.emplace_back(request.to, request.from, Bytes(rows.image_bytes())).bytes);
+  }
+  std::vector fetched(team.own_tiles().size(), EntryList(size_of(source.element)));
+  for (const Letter& reply : deliver(team, std::move(replies))) {
+    EntryList rows = EntryList::from_image(reply.bytes, size_of(source.element));
+    EntryList& all = fetched[reply.to - first_tile];
+    all.empty() ? void(all = std::move(rows)) : all.append(rows);
+  }
+  return fetched;
 }
 
 void gather(Team& team, const Sorted& source, const arrays::Array& positions,

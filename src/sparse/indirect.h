@@ -12,6 +12,11 @@ using Want = std::function<void(Key, void* place)>;
 void look_up(collectives::Team& team, const Sorted& source,
              const std::function<void(const Want&)>& ask);
 
+/// For each of this worker's tiles, counted from 0, all the entries in the rows that it asks for in
+/// rising order.
+std::vector<EntryList> fetch_rows(collectives::Team& team, const Sorted& source,
+                                  const std::function<std::vector<std::int64_t>(int)>& rows_for);
+
 /// target[i] = source at positions[i].
 void gather(collectives::Team& team, const Sorted& source, const arrays::Array& positions,
             arrays::Array& target);

@@ -39,6 +39,11 @@ class Skeleton {
   std::map<unsigned long, std::vector<Slots>> slots_, lines_;
 };
 
+/// The distinct positions, and the slot of each one given.
+Skeleton::Slots number_in_order(std::span<const std::int64_t> positions);
+
+Dimensions column_dimensions(const Shape& shape);
+
 /// The shape's positions, with only 0 left in all but these dimensions.
 arrays::Box box_along(const Shape& shape, Dimensions dimensions);
 

@@ -109,19 +109,6 @@ EntryList sort_and_merge(const EntryList& list, const Merge& merge) {
   return sorted;
 }
 
-void drop_zeros(EntryList& list, const Type& element) {
-  const ZeroTest is_zero = zero_test(element);
-  const std::size_t bytes = list.element_bytes();
-  std::size_t first_zero = 0;
-  while (first_zero < list.size() && !is_zero(list.value(first_zero), bytes)) ++first_zero;
-  if (first_zero == list.size()) return;
-  EntryList kept(bytes);
-  list.for_each([&](Key key, const std::byte* value) {
-    if (!is_zero(value, bytes)) kept.append(key, value);
-  });
-  list = std::move(kept);
-}
-
 /// Rows are cut into pieces of the longest whole length. A piece goes where its first entry would
 /// if all were dealt out evenly. Calls `visit(piece, tile)`.
 void for_each_piece(const EntryList& list, const Summary& earlier, std::int64_t count,
@@ -193,7 +180,7 @@ Sorted sort_entries(Team& team, const Shape& shape, const Type& element, EntryLi
     entries = split_by_key(team, std::move(entries), all.count);
     entries = sort_and_merge(entries, merge);
   }
-  if (zeros == Zeros::drop) drop_zeros(entries, element);
+  if (zeros == Zeros::drop) entries.drop_zeros(element);
   Sorted sorted{shape, element};
   deal(team, std::move(entries), sorted);
   return sorted;
@@ -202,7 +189,9 @@ Sorted sort_entries(Team& team, const Shape& shape, const Type& element, EntryLi
 Sorted without_zeros(Team& team, Sorted sorted) {
   EntryList all = std::move(sorted.tiles.front());
   for (const EntryList& tile : std::span(sorted.tiles).subspan(1)) all.append(tile);
-  return sort_entries(team, sorted.shape, sorted.element, std::move(all), adding(sorted.element));
+  all.drop_zeros(sorted.element);
+  deal(team, std::move(all), sorted);
+  return sorted;
 }
 
 }  // namespace tessel::sparse

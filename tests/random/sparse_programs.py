@@ -164,6 +164,18 @@ class Sparse:
         value = f"{self.element(indices)} {self.pick('*', '*', '-')} clamp({total}, -9, 9)"
         return self.pick(self.assign(name, domain, value), [f"print sum[{domain}]({value})"])
 
+    def joined(self):
+        """A sum over a chain of matrices, perhaps divided by powers of two, in a loop."""
+        name = self.target("RC", "RR", "R", "C")
+        domain, outer = self.domain(SHAPES[name], parts=self.chance(0.3))
+        over, indices = self.domain(self.pick("R", "C", "RC", "CR"), outer, self.chance(0.3))
+        chain = [outer[0], *indices[len(outer) :], *outer[1:]]
+        term = " * ".join(self.value(list(pair), self.pick(0, 0, 1)) for pair in zip(chain, chain[1:]))
+        if self.type == "f64" and self.chance(0.4):
+            term += " / f64(1 + flatten({}, {}) % 2)".format(*self.pick(*chain))
+        lines = self.assign(name, domain, f"trunc(sum[{over}]({term}))" if "/" in term else f"sum[{over}]({term})")
+        return [f"for {self.fresh('k')} in 0..2 {{", *lines, "}"]
+
     def against_nan(self):
         """Counts the zeros that a NaN does not spoil."""
         domain, outer = self.domain("R")
@@ -217,7 +229,7 @@ class Sparse:
 
     def block(self, count, nesting):
         makers = 4 * [self.store] + 3 * [self.along, self.whole]
-        makers += 2 * [self.nested, self.against_nan]
+        makers += 2 * [self.joined, self.nested, self.against_nan]
         makers += [self.keyed, self.scatter, self.scan, self.copy] + [self.call] * (nesting > 0)
         lines = []
         for _ in range(count):
