@@ -47,6 +47,12 @@ cache, is worth 2 to 5%. It is legal because lanes are closed at the end of each
 whatever order they ran in. The wrong guess was that prefetching and block shapes would matter. Both solvers move the
 same 64 bytes a cell at the speed of memory, and moving fewer would change the recurrence.
 
+A second look, with a bare loop of the same shape on the EPYC, found the floor. Flat arrays with no stencil, ghosts or operator took
+15.5 ns a cell on each of 32 cores, and the real shape 19; Tessel's whole iteration takes 22 to 23. One further idea would move fewer
+bytes without changing the recurrence: never store `p` in the first sweep, and update `m` for two iterations at once. That is 56 bytes a
+cell, and was worth 6 to 8% in the bare loop. It would have to delay each iteration's statistics of `m` by an iteration, past a branch and
+a checkpoint, so it was not built. Prefetching into the first-level cache, in every loop, made `latency` 7% faster and left `grid` alone.
+
 ## What failed
 A lead marked as fresh the ghosts of every array that it touched, even one that it only read and that the same sweep then
 overwrote. That gave wrong answers in programs unlike the main job, and the random programs found it.

@@ -31,7 +31,7 @@ void Operands::note_reads(const Expr& expr, bool guarded) {
   if (expr.op == Op::element) {
     const ArrayId array = array_of(expr);
     if (!writer_.program.arrays[array].product && !in_registers_.contains(array))
-      note(expr, false, guarded);
+      note(expr, false, guarded || is_table(expr));
     return;
   }
   for (std::size_t i = 0; i < expr.operands.size(); ++i)
@@ -51,6 +51,9 @@ void Operands::note(const Expr& element, bool writes, bool guarded) {
 void Operands::assign(Use& use) {
   constexpr std::int64_t kFarthest = 16;
   const plan::Access wanted = access(use.element);
+  std::vector<int> anywhere;
+  for (int d = 0; d < std::ssize(use.element.name); ++d)
+    if (use.element.name[d] == kAnywhere) anywhere.push_back(d);
   const bool dense_rows = writer_.program.arrays[wanted.array].region.axes.back().unit_stride;
   for (std::uint32_t i = 0; dense_rows && i < operands_.size(); ++i) {
     plan::Operand& operand = operands_[i];
@@ -59,8 +62,8 @@ void Operands::assign(Use& use) {
     std::int64_t distance;
     const std::int64_t centre = operand.access.subscripts.back().offset.constant;
     if (__builtin_sub_overflow(std::exchange(constant, centre), centre, &distance)) continue;
-    if (moved != operand.access || use.guarded != operand.guarded || use.writes ||
-        distance < -kFarthest || distance > kFarthest)
+    if (moved != operand.access || use.guarded != operand.guarded || !anywhere.empty() ||
+        !operand.anywhere.empty() || use.writes || distance < -kFarthest || distance > kFarthest)
       continue;
     operand.reads = true;
     operand.before = std::max(operand.before, -distance);
@@ -69,7 +72,8 @@ void Operands::assign(Use& use) {
     return;
   }
   use.reference = {std::uint32_t(operands_.size())};
-  operands_.push_back({wanted, use.reads, use.writes, 0, 0, use.guarded, use.element.span});
+  operands_.push_back(
+      {wanted, use.reads, use.writes, 0, 0, use.guarded, use.element.span, anywhere});
 }
 
 Operands::Reference Operands::find(const Expr& element) const {

@@ -69,7 +69,7 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
       if (expr.type.is_integer() && expr.operands[0].type.is_float())
         return fmt::format("tk::float_to_integer<{}>(k, {})", type(expr.type), operand(0));
       return generic("convert");
-    case Op::builtin: return function(expr.name);
+    case Op::builtin: return expr.name == "tile_count" ? "k.context->tiles" : function(expr.name);
     case Op::call: return call(tree::FunctionId(expr.id), operands());
     case Op::nonzero: return check("nonzero");
     case Op::within: return check("within");

@@ -86,6 +86,11 @@ class BodyWriter {
 
   void load(const Expr& element) {
     if (known(element) != elements_.end()) return;
+    if (is_table(element)) {
+      const std::string table =
+          fmt::format("tk::table(&{}, view{})", address(element), operands_.find(element).operand);
+      return void(elements_.emplace_back(element, local(table)));
+    }
     const auto product = writer_.program.arrays[array_of(element)].product;
     if (!product) return void(elements_.emplace_back(element, local(address(element))));
     const plan::ColumnId emitted = add_column(element.type);

@@ -88,8 +88,10 @@ int Writer::add_check(plan::Check check) {
 }
 
 Generated Writer::finish() && {
-  const std::string prelude = "#include \"kernel/generated.h\"\nnamespace tk = tessel::kernel;\n" +
-                              types_.definitions() + declarations_ + definitions_;
+  const std::string prelude =
+      "#include \"kernel/generated.h\"\n#include \"kernel/tables.h\"\nnamespace tk = "
+      "tessel::kernel;\n" +
+      types_.definitions() + declarations_ + definitions_;
   return {std::move(plan), {prelude, std::move(pieces_)}};
 }
 

@@ -23,7 +23,7 @@ struct TripCost {
 std::vector<const Block*> distinct_blocks(const Statement& statement) {
   const auto* branch = statement.as<If>();
   if (!branch || branch->asks == If::Asks::the_program) return blocks_of(statement);
-  return {branch->asks == If::Asks::if_listable ? &branch->then : &branch->otherwise};
+  return {branch->asks == If::Asks::if_inputs_are_sparse ? &branch->otherwise : &branch->then};
 }
 
 /// Of a trip on which no conditional statement runs. Inner loops count once.
@@ -236,7 +236,8 @@ class Explainer {
   }
 
   void describe(const If& branch, Span span) {
-    if (is_brief_ && branch.asks != If::Asks::the_program) {
+    if (is_brief_ && branch.asks != If::Asks::the_program &&
+        branch.asks != If::Asks::if_table_fits) {
       hid_dense_versions_ = true;
       for (const Statement& statement : branch.then)
         if (branch.asks != If::Asks::if_listable ||
@@ -245,9 +246,10 @@ class Explainer {
       return;
     }
     static const char* const kQuestions[] = {"if", "if its operands are stored sparsely",
-                                             "if an input is sparse"};
+                                             "if an input is sparse",
+                                             "if each tile can hold all that it might look up"};
     static const char* const kElse[] = {"else", "else, visiting the zeros too",
-                                        "else, the same program for dense inputs"};
+                                        "else, the same program for dense inputs", "else"};
     nested(span, kQuestions[int(branch.asks)], branch.then);
     nested(span, kElse[int(branch.asks)], branch.otherwise);
   }

@@ -115,8 +115,8 @@ struct Scalar {
 struct If {
   VariableId condition;
   Block then, otherwise;
-  /// In the last two, both branches mean the same, and `then` is the one for sparse arrays.
-  enum class Asks { the_program, if_listable, if_inputs_are_sparse };
+  /// In all but the first, both branches mean the same, and `then` is the faster where it serves.
+  enum class Asks { the_program, if_listable, if_inputs_are_sparse, if_table_fits };
   Asks asks = Asks::the_program;
 };
 /// Runs until something exits a scope around it.

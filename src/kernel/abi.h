@@ -35,6 +35,7 @@ struct Context {
   char* frame;
   Fault* fault;
   void* const* externs;  // The addresses of the plan's extern functions.
+  int64_t tiles;
 };
 
 /// Where an operand's elements lie. The element for position p of the sweep's region is at
@@ -42,6 +43,7 @@ struct Context {
 struct View {
   char* origin;
   int64_t step[kMaxRank];
+  int64_t array_step[kMaxRank];  // To the next element along each of the array's own dimensions.
 };
 
 /// One call's share of a sweep: the positions low[d] <= p[d] < high[d], which is never empty.

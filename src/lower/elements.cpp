@@ -10,58 +10,10 @@
 namespace tessel::lower {
 namespace {
 
-Expr has_border(const Array& array, Border border) {
-  return equal(array.border, integer(int(border)));
-}
-
 std::string quoted(const Array& array) { return "`" + array.info.name + "`"; }
 
 Expr check(Op op, std::vector<Expr> operands, std::string message, Span span) {
   return {op, Type::integer(), span, std::move(operands), 0, std::move(message)};
-}
-
-/// Moves the subscripts inside the array, if its border does that.
-std::vector<Expr> fold_into(const Builder& builder, const Array& array,
-                            std::vector<Expr> subscripts) {
-  static const std::pair<Border, const char*> kFolds[] = {{Border::clamp, "clamp_index"},
-                                                          {Border::wrap, "wrap_index"},
-                                                          {Border::reflect, "reflect_index"}};
-  for (std::size_t d = 0; d < subscripts.size(); ++d) {
-    const std::vector operands{axis(builder.program, array.region, d), subscripts[d]};
-    for (const auto& [border, name] : kFolds)
-      subscripts[d] = select(has_border(array, border), builtin(name, Type::integer(), operands),
-                             subscripts[d]);
-  }
-  return subscripts;
-}
-
-/// The position that a read resolves to, or -1 for the border's constant.
-Expr position_read(const Builder& builder, const Expr& element) {
-  const Array& array = builder.program.arrays[array_of(element)];
-  const auto subscripts = fold_into(builder, array, element.operands);
-  const Expr on_border = both(has_border(array, Border::constant),
-                              negation(is_inside(builder, array.region, subscripts)));
-  // The test stops at the first subscript that is outside, but a later one may still fail.
-  Expr nowhere = integer(-1);
-  for (const Expr& subscript : element.operands | std::views::drop(1))
-    if (EffectAnalysis(builder.program).of(subscript).can_fail) nowhere = after(subscript, nowhere);
-  return select(on_border, nowhere,
-                checked_position(builder, array.region, subscripts, quoted(array), element.span));
-}
-
-Expr lower_gather(Builder& builder, const Expr& element, const Site& site) {
-  const Array source = builder.program.arrays[array_of(element)];
-  const ArrayId positions =
-      builder.materialise("the subscripts of " + source.info.name, site.space,
-                          select(site.guard, position_read(builder, element), integer(-1)));
-  const ArrayId values = builder.temporary("the values gathered from " + source.info.name,
-                                           element.type, site.space.region);
-  builder.emit(Gather{array_of(element), positions, values});
-  const Expr missing =
-      apply(Op::less, Type::boolean(), {builder.at_index(positions, site.space), integer(0)});
-  const Expr on_border = both(has_border(source, Border::constant), missing);
-  if (constant_of(on_border) == 0) return builder.at_index(values, site.space);
-  return select(on_border, builder.read(source.border_value), builder.at_index(values, site.space));
 }
 
 Expr has_indices(const Builder& builder, const Region& region) {
@@ -104,6 +56,40 @@ bool at_own_index(const Builder& builder, const Expr& element, const Space& spac
 
 }  // namespace
 
+Expr has_border(const Array& array, Border border) {
+  return equal(array.border, integer(int(border)));
+}
+
+std::vector<Expr> fold_into(const Builder& builder, const Array& array,
+                            std::vector<Expr> subscripts) {
+  static const std::pair<Border, const char*> kFolds[] = {{Border::clamp, "clamp_index"},
+                                                          {Border::wrap, "wrap_index"},
+                                                          {Border::reflect, "reflect_index"}};
+  for (std::size_t d = 0; d < subscripts.size(); ++d) {
+    const std::vector operands{axis(builder.program, array.region, d), subscripts[d]};
+    for (const auto& [border, name] : kFolds)
+      subscripts[d] = select(has_border(array, border), builtin(name, Type::integer(), operands),
+                             subscripts[d]);
+  }
+  return subscripts;
+}
+
+Expr unless_on_border(const Builder& builder, const Expr& element, Expr inside, Expr outside) {
+  const Array& array = builder.program.arrays[array_of(element)];
+  // The test stops at the first subscript that is outside, but a later one may still fail.
+  for (const Expr& subscript : element.operands | std::views::drop(1))
+    if (EffectAnalysis(builder.program).of(subscript).can_fail) outside = after(subscript, outside);
+  return select(both(has_border(array, Border::constant),
+                     negation(is_inside(builder, array.region, element.operands))),
+                outside, inside);
+}
+
+Expr checked_index(const Expr& range, const Expr& subscript, const std::string& what, Span span) {
+  auto of_range = [&](const char* name) { return builtin(name, Type::integer(), {range}); };
+  return check(Op::within, {subscript, of_range("range_first"), of_range("range_end")},
+               "this index is outside " + what, span);
+}
+
 Expr is_inside(const Builder& builder, const Region& region, const std::vector<Expr>& subscripts) {
   Expr inside = boolean(true);
   for (int d = 0; d < region.rank(); ++d)
@@ -118,9 +104,7 @@ Expr checked_position(const Builder& builder, const Region& region,
   for (int d = 0; d < region.rank(); ++d) {
     const Expr range = axis(builder.program, region, d);
     auto of_range = [&](const char* name) { return builtin(name, Type::integer(), {range}); };
-    const Expr index =
-        check(Op::within, {subscripts[d], of_range("range_first"), of_range("range_end")},
-              "this index is outside " + what, span);
+    const Expr index = checked_index(range, subscripts[d], what, span);
     Expr here = apply(Op::subtract, Type::integer(), {index, of_range("range_first")});
     if (!region.axes[d].unit_stride) {
       const Expr hit = builtin("range_contains", Type::boolean(), {range, index});

@@ -32,6 +32,18 @@ Expr lower_element(Builder& builder, Expr element, const Site& site);
 /// Puts affine subscripts in normal form. Returns false, having changed nothing, for others.
 bool normalise_subscripts(Builder& builder, Expr& element, const Site& site);
 
+Expr has_border(const Array& array, Border border);
+
+/// Moves the subscripts inside the array, if its border does that.
+std::vector<Expr> fold_into(const Builder& builder, const Array& array,
+                            std::vector<Expr> subscripts);
+
+/// `outside` where the element is its array's constant border, and otherwise `inside`.
+Expr unless_on_border(const Builder& builder, const Expr& element, Expr inside, Expr outside);
+
+/// The subscript. It fails, with a message that names `what`, if that is beyond the range's ends.
+Expr checked_index(const Expr& range, const Expr& subscript, const std::string& what, Span span);
+
 /// Whether the subscripts are an index of the region.
 Expr is_inside(const Builder& builder, const Region& region, const std::vector<Expr>& subscripts);
 
@@ -39,6 +51,11 @@ Expr is_inside(const Builder& builder, const Region& region, const std::vector<E
 /// region `what`, if they are not an index of it.
 Expr checked_position(const Builder& builder, const Region& region,
                       const std::vector<Expr>& subscripts, const std::string& what, Span span);
+
+// look_ups.cpp
+
+/// Reads an element at any lowered subscripts into an array over the site, and gives that.
+Expr lower_gather(Builder& builder, const Expr& element, const Site& site);
 
 // stores.cpp
 

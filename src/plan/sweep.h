@@ -59,6 +59,8 @@ struct Operand {
   /// the runtime does not refuse the sweep for reaching outside. What lies there may be anything.
   bool guarded = false;
   Span span;
+  /// Dimensions of the array whose subscript is only the first index: the kernel may read them all.
+  std::vector<int> anywhere;
 };
 
 /// Runs a kernel::BlockKernel.

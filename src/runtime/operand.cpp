@@ -87,6 +87,7 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   border_ = array.format().border;
   below_ = above_ = {};
   below_[region_.rank - 1] = operand.before, above_[region_.rank - 1] = operand.after;
+  for (int a : operand.anywhere) above_[a] = region_.ranges[a].count - 1;
   writes_ = operand.writes;
   lender_ = nullptr;
   const std::optional<Affine> positions = to_positions(indices, region_);
@@ -95,7 +96,7 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
 
   if (computed_ahead || setting.partition.whole().empty())
     reach_ = Reach::own;
-  else if (is_scattered(setting))
+  else if (operand.anywhere.empty() && is_scattered(setting))
     reach_ = Reach::scattered, picked_ = PickedCells(operand, indices, region_);
   else if (spread_ ||
            (setting.partition.layout().is_replicated() && !array.layout().is_replicated()))
@@ -142,6 +143,7 @@ bool BoundOperand::share_copies_with(BoundOperand& other) {
 void BoundOperand::bind(const Setting& setting, const Array& array) {
   shares_.resize(setting.shares.size());
   transfer_.reset();
+  fetched_ = {};
   if (reach_ == Reach::scattered) return bind_scattered(setting, array);
   for (std::size_t i = 0; i < shares_.size(); ++i) {
     shares_[i].copied = false;
@@ -240,7 +242,7 @@ void BoundOperand::find_storage(Share& share, const Box& box, int tile, const Ar
 
 void BoundOperand::find_view(Share& share, const arrays::Patch& storage) const {
   share.offset = std::uintptr_t(storage.at(cells_.base));
-  share.step = {};
+  share.step = {}, share.array_step = storage.step;
   for (int a = 0; a < cells_.array_rank; ++a)
     for (int d = 0; d < cells_.sweep_rank; ++d)
       share.step[d] = add(share.step[d], multiply(cells_.slope[a][d], storage.step[a]));
@@ -273,6 +275,14 @@ void BoundOperand::plan_fetch(const Setting& setting, const Array& array) {
 }
 
 void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
+  constexpr double kKeptBytes = 256 << 10;
+  // Every worker must decide alike, so this goes by the size of the array and not of its copies.
+  const bool keeps = !writes_ && array.version() != 0 &&
+                     double(region_.size()) * array.element_bytes() <= kKeptBytes;
+  const Values values{keeps ? array.version() : 0, array.format().border_value};
+  is_fetching_ = !keeps || values != fetched_;
+  fetched_ = values;
+  if (!is_fetching_) return;
   for (std::size_t i = 0; i < shares_.size(); ++i) {
     Share& share = shares_[i];
     if (!share.copied) continue;
@@ -290,7 +300,7 @@ void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
 }
 
 void BoundOperand::finish_fetch() {
-  if (!transfer_) return;
+  if (!transfer_ || !is_fetching_) return;
   transfer_->finish(targets_);
   if (!spread_ || !arrays::echoes(border_)) return;
   for (const Share& share : shares_)
@@ -309,12 +319,14 @@ void BoundOperand::put_back(const Array& array) const {
 
 void BoundOperand::drop_copies() {
   constexpr std::size_t kKeptBytes = 16 << 10;
+  if (fetched_.version != 0) return;
   for (Share& share : shares_)
     if (share.copy.size() > kKeptBytes) share.copy = {};
 }
 
 void BoundOperand::set_steps(std::size_t i, kernel::View& view) const {
   std::ranges::copy(shares_[i].step, view.step);
+  std::ranges::copy(shares_[i].array_step, view.array_step);
 }
 
 }  // namespace tessel::runtime

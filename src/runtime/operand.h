@@ -64,7 +64,7 @@ class BoundOperand {
     std::size_t home = 0;   // Which of this worker's tiles of the array it uses.
     arrays::Patch storage;  // By cells, with the tile's origin or the copy's start at address 0.
     std::uintptr_t offset = 0;
-    arrays::Point step{};
+    arrays::Point step{}, array_step{};
 
     bool copied = false;
     arrays::Box needed, cells;
@@ -101,6 +101,15 @@ class BoundOperand {
   std::vector<Share> shares_;
   std::vector<arrays::Patch> targets_;
   std::optional<arrays::Transfer> transfer_;
+
+  /// The copies of a small array, such as a profile or a table, last for as long as its values do.
+  struct Values {
+    std::uint64_t version = 0;  // 0 if the copies are not kept.
+    Bytes border;
+    bool operator==(const Values&) const = default;
+  };
+  Values fetched_;
+  bool is_fetching_ = false;
 };
 
 /// The first position of `region` at which an unguarded operand names an index that has no value.

@@ -17,7 +17,8 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
       frame(plan, job.parameters),
       instances(team, plan, faults, host.saves()),
       products(team, plan, instances, threads) {
-  for (Bench& bench : benches) bench.context = {frame.data(), &bench.fault, library.externs()};
+  for (Bench& bench : benches)
+    bench.context = {frame.data(), &bench.fault, library.externs(), team.tiles()};
   groupings.items.resize(plan.reductions.size());
   wholes_.items.resize(plan.reductions.size());
   keyeds_.items.resize(plan.reductions.size());
