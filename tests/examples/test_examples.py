@@ -23,13 +23,16 @@ def run(tessel, name, way, *options, **parameters):
     return printed, {path.stem: np.load(path) for path in tessel.directory.glob("out/*.npy")}
 
 
-@pytest.mark.parametrize("way", ["-n 1", "-n 3", "-n 8 --tiles 27"])
-def test_nas_cg_gives_the_published_eigenvalue(tessel, way):
+@pytest.mark.parametrize(
+    "size, way", [("S", "-n 1"), ("S", "-n 3"), ("S", "-n 8 --tiles 27"), ("A", "-n 3")]
+)
+def test_nas_cg_gives_the_published_eigenvalue(tessel, size, way):
     subprocess.run(
-        [sys.executable, EXAMPLES / "nas_cg_matrix.py", "S", tessel.directory], check=True
+        [sys.executable, EXAMPLES / "nas_cg_matrix.py", size, tessel.directory], check=True
     )
     printed, _ = run(tessel, "nas_cg", way, "--params", "params.json")
-    assert float(printed.split()[-1]) == pytest.approx(8.5971775078648, rel=1e-10)
+    published = {"S": 8.5971775078648, "A": 17.130235054029}
+    assert float(printed.split()[-1]) == pytest.approx(published[size], rel=1e-10)
 
 
 def shot(shape, steps, sponge):
