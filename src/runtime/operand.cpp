@@ -96,7 +96,7 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
 
   if (computed_ahead || setting.partition.whole().empty())
     reach_ = Reach::own;
-  else if (operand.anywhere.empty() && is_scattered(setting))
+  else if (operand.anywhere.empty() && is_scattered(setting, array))
     reach_ = Reach::scattered, picked_ = PickedCells(operand, indices, region_);
   else if (spread_ ||
            (setting.partition.layout().is_replicated() && !array.layout().is_replicated()))
@@ -107,14 +107,24 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
     reach_ = array.format().has_ghosts() ? reach_by_tiles(setting, array) : Reach::anywhere;
 }
 
-/// Whether the box around its cells is far larger than both the sweep and the array.
-bool BoundOperand::is_scattered(const Setting& setting) const {
-  constexpr double kMostWaste = 64;
+/// Whether the box around some share's cells would dwarf both the share and a tile of the array, as
+/// for `flat[j * n + i]`. All workers judge by the whole sweep, and by its first share.
+bool BoundOperand::is_scattered(const Setting& setting, const Array& array) const {
+  constexpr double kMostWaste = 16, kFewCells = 4096;
+  const auto dwarfs = [&](const Box& share, int tiles) {
+    const Box cells = cells_.image(share);
+    double volume = 1;
+    for (int a = 0; a < cells.rank; ++a) volume *= double(cells.high[a]) - double(cells.low[a]);
+    return volume > kFewCells &&
+           volume > kMostWaste * (double(share.size()) + double(region_.size()) / tiles);
+  };
   if (writes_) return false;
-  const Box whole = setting.partition.whole(), cells = cells_.image(whole);
-  double volume = 1;
-  for (int a = 0; a < cells.rank; ++a) volume *= double(cells.high[a]) - double(cells.low[a]);
-  return volume > kMostWaste * (double(whole.size()) + double(region_.size()));
+  if (dwarfs(setting.partition.whole(), 1)) return true;
+  if (array.layout().is_replicated()) return false;
+  std::optional<Box> first;
+  setting.partition.search([&](const Box&) { return !first; },
+                           [&](int, const Box& share) { first = share; });
+  return dwarfs(*first, array.layout().tiles());
 }
 
 bool BoundOperand::share_copies_with(BoundOperand& other) {

@@ -78,7 +78,7 @@ class BoundOperand {
   std::optional<Reach> reach_by_shift(const Setting& setting, const arrays::Affine& indices,
                                       const arrays::Array& array) const;
   Reach reach_by_tiles(const Setting& setting, const arrays::Array& array) const;
-  bool is_scattered(const Setting& setting) const;
+  bool is_scattered(const Setting& setting, const arrays::Array& array) const;
   void bind_scattered(const Setting& setting, const arrays::Array& array);
   void plan_fetch(const Setting& setting, const arrays::Array& array);
   bool must_copy(int tile, const arrays::Box& needed, const arrays::Array& array) const;

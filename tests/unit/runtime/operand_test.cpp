@@ -40,12 +40,15 @@ Case draw_case(Dice& dice, int tiles) {
     drawn.indices = {drawn.sweep.rank, drawn.layout->region().rank};
     for (int a = 0; a < drawn.indices.array_rank; ++a)
       for (int terms = dice(0, 2); terms > 0; --terms)
-        drawn.indices.slope[a][dice(0, drawn.sweep.rank - 1)] = dice(-2, 2);
+        drawn.indices.slope[a][dice(0, drawn.sweep.rank - 1)] =
+            dice(-2, 2) * (dice(0, 29) == 0 ? 1'000'003 : 1);
   }
   const Region& region = drawn.layout->region();
   for (int a = 0; a < region.rank; ++a) drawn.indices.base[a] += dice(0, 1) * dice(-2, 2);
   if (region.ranges[region.rank - 1].stride == 1 && dice(0, 1))
     drawn.operand.before = dice(0, 2), drawn.operand.after = dice(0, 2);
+  const std::int64_t along = drawn.indices.slope[region.rank - 1][drawn.sweep.rank - 1];
+  drawn.operand.access.subscripts = {{.factors = {{std::abs(along) < 9 ? dice(0, 1) * along : 0}}}};
   return drawn;
 }
 
