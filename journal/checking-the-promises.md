@@ -27,7 +27,7 @@ This harness has not been run on separate machines.
 
 ## What was found
 
-Each has a test in `tests/promises/test_promises.py` that failed before the fix, except 7.
+Each has a test in `tests/promises/test_promises.py` that failed before the fix, except 7, whose test is in `tests/launch/test_jobs.py`.
 
 | | Finding | Seeds | Now |
 |---|---|---|---|
@@ -37,7 +37,7 @@ Each has a test in `tests/promises/test_promises.py` that failed before the fix,
 | 4 | `failed` gave an iteration before the last save | 312, 376 | Fixed in `f659314` |
 | 5 | A submitter killed while it received an output left a hidden file for ever | 1112, 518 | Fixed in `62cdbc9` |
 | 6 | `--accept-older` chose a checkpoint whose files' old versions were gone, and then always failed | 588 | Fixed in `2f9abcf` |
-| 7 | A node that started just as the job's keys were replaced served the new job from the old job's store | 713, 782 | Not fixed as such. Keys are now replaced only after a job without checkpoints, so there is no store to mistake |
+| 7 | A node that started just as the job's keys were replaced served the new job from the old job's store | 713, 782 | Fixed in `a4a3038`: a node checks that the keys it has loaded are those of the store it has opened, or starts over |
 | 8 | **A false `saved`**: with `--accept-older`, a checkpoint that was only being tried, and was on one machine, was announced | 265 | Fixed in `4496a9d` |
 
 Also, at a load of 1,100 a slow start was called a pause (seed 890); a new job now waits a minute. The harness grew meanwhile, so
@@ -86,8 +86,9 @@ These raised false alarms, and were changed. The last two accept what was refuse
 
 ## A further campaign, on 8dca4b7
 Seeds 5000 to 5299: 300 runs, 285 of them faulted, with 1,046 faults and the disks verified at 5,591 events. No output byte or line was
-wrong, and at most 50 iterations were lost. Two runs had findings. Both are **open**, and neither is a test yet:
+wrong, and at most 50 iterations were lost. Two runs had findings. Both are mended in `a4a3038`:
 - Seed 5035: a machine was frozen and woken while an output was being written. The job finished with the right files, but a hidden
-  `.latest.npy.partial-*` stayed beside them, although that output was written again later.
-- Seed 5053: a second command died of SIGINT without a word, where Ctrl-C should end it with a message and a status. The signal probably
-  came before its handler was set.
+  `.latest.npy.partial-*` stayed beside them, although that output was written again later. The seed did not show it again. The only way that we found is a
+  woken worker that begins a draft after the last good write, and is then killed. Its node now removes such drafts when the job is over, and so does the client (`tests/faults/test_moments.py`).
+- Seed 5053: a second command died of SIGINT without a word, where Ctrl-C should end it with a message and a status. It was still asking
+  whether the job ran, across a cut, and had no handler yet. It now has one from its first line (`tests/launch/test_jobs.py`).

@@ -30,6 +30,12 @@ and losing the coordinator left fewer than 30 links a machine (the unit test run
 
 **Links are tested only when every worker waits.** Testing all pairs all the time is quadratic, and a watch on the iteration count alone takes a long kernel for a failure.
 
+**A broken link of the workers' network is found by elimination.** Nodes cannot test that network, and when it fails, everyone waits for someone. But a program cannot deadlock,
+so the broken link is in a ring of waits; those who only queue behind the ring are cleared. The rest gather suspicion, and the most suspect become spares. Leaving them out altogether,
+as after a cut between nodes, would have cost their votes, and with three machines the second guess would have had no majority. With real namespaces the job went on about 16 s after the cut when the
+first guess was right, and 47 s when it was wrong. The second attempt at first hung for over two minutes: a worker inside UCX's `connect` does not say that it waits, and
+`UCX_TCP_SYN_CNT` makes UCX 1.13 fail to start. So the worker now says so beforehand.
+
 **Time is counted in ticks,** which a frozen node does not get, so it does not wake up and accuse the rest.
 
 ## What the simulator found
@@ -54,6 +60,10 @@ with a client that has heard of no save, start it from the beginning.
 
 Planted bugs are real edits to the protocol's source, compiled by the test, so that the product has no switches for them.
 
+The planted bug "no majority" showed in only about one seed in 3,000, so any change to the protocol could make its test fail by luck. We blamed the referee, which excuses even splits.
+The cause was the shapes: with at most two spares, a minority hardly ever has the machines to run on. One seed in twenty now also plays a split of five to seven hosts with a copy of every
+tile on each side, and the bug shows in 104 of the first 3,000 seeds. The schedules that seeds had before are unchanged.
+
 ## Where it stands
 The first million schedules gave 15 alarms and the second 3. The million of commit 62cdbc9 gave none: 3,485 simulated hours and 1,013,083 failures, with 999,508 jobs finished and the rest,
 which had lost disks faster than they were replaced, paused with a reason. The parsers of messages, deliveries and manifests took 1.9 million fuzzed inputs under ASan and UBSan.
@@ -62,7 +72,5 @@ Real processes found what the simulator's start-up never does: at a load of 1,10
 So a new job now waits 15 s for its spares, and 60 s before it calls the wait a pause.
 
 Open:
-- The simulator's referee excuses forgetting an unannounced save after any even split, so it sees a missing majority rule in only about one schedule in 3,000.
-- It does not model the archive or `--accept-older`; only real-process tests hold those.
-- If only the workers' own network is cut between two machines, neither is blamed, so the job retries and pauses although a spare might help.
+- The simulator does not model the archive or `--accept-older`; only real-process tests hold those.
 - Any failure restarts all workers, even the loss of a spare.

@@ -89,8 +89,7 @@ void WorkerHost::read_input(const std::string& path, std::uint64_t hash) {
   if (keepsakes_.note_input(input_name(job_, path), hash)) return;
   std::string text = fmt::format(
       "the job cannot resume, because the input {} has changed since it was saved. Put the old "
-      "file "
-      "back, or start afresh with another --job",
+      "file back, or start afresh with another --job",
       path);
   tell(says::Failed{protocol::Fault::Kind::refusal, text});
   throw UserError(text);
