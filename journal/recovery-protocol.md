@@ -69,7 +69,7 @@ The first million schedules gave 15 alarms and the second 3. The million of comm
 which had lost disks faster than they were replaced, paused with a reason. The parsers of messages, deliveries and manifests took 1.9 million fuzzed inputs under ASan and UBSan.
 
 Real processes found what the simulator's start-up never does: at a load of 1,100 on 32 cores nodes took over 9 s to start, and at a few hundred a spare missed the first epoch.
-So a new job now waits 15 s for its spares, and 60 s before it calls the wait a pause.
+So a new job now waits 15 s for its spares (up to 60 s if the other machines were slow too), and 60 s before it calls the wait a pause.
 
 Open:
 - The simulator does not model the archive or `--accept-older`; only real-process tests hold those.

@@ -26,7 +26,9 @@ void Coordinator::try_to_begin() {
   if (conductor_ || ending_ || !hold_.empty()) return;
   std::int64_t quiet = now_ - last_arrival_;
   bool complete = std::ssize(followers_) >= expected_;
-  int patience = is_new() ? ticks::first_arrivals : appointed_ ? ticks::returns : ticks::latecomers;
+  std::int64_t patience = is_new()     ? ticks::first_arrivals(last_arrival_)
+                          : appointed_ ? ticks::returns
+                                       : ticks::latecomers;
   if (!complete && quiet < patience) return;
   if (unanswered_ > 0 && std::min(quiet, now_ - gathering_since_) < ticks::silence) return;
 

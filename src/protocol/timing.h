@@ -20,8 +20,7 @@ inline constexpr int call = 5;         // Between attempts to find other nodes.
 inline constexpr int ballot = 15;      // For etcd to answer, and for the winner to call.
 inline constexpr int latecomers = 10;  // For machines that would be welcome but are not needed.
 inline constexpr int returns = 30;     // The same, when all the machines have just been restarted.
-inline constexpr int first_arrivals = 150;  // For a new job's spares, which vote only if they come.
-inline constexpr int before_pause = 20;     // A shortage that lasts this long is called a pause.
+inline constexpr int before_pause = 20;  // A shortage that lasts this long is called a pause.
 inline constexpr int before_unsure_pause =
     90;                                   // The same, if machines may be starting or electing.
 inline constexpr int retry = 40;          // Before a machine that failed is tried again.
@@ -34,6 +33,11 @@ inline constexpr int linger = 100;        // For a client to come and hear how t
 inline constexpr int long_linger =
     1200;  // The same, if one went silent and may be frozen or cut off.
 inline constexpr int etcd_change = 150;  // For a new etcd member to work.
+
+/// For a new job's spares, which vote only if they come. If the others took long, so may they.
+constexpr std::int64_t first_arrivals(std::int64_t others_took) {
+  return std::clamp<std::int64_t>(4 * others_took, 15 * second, 60 * second);
+}
 
 /// Until a new job calls the wait for its machines a pause. A loaded cluster starts them slowly.
 constexpr std::int64_t before_first_pause(std::int64_t pause_limit_s) {
