@@ -58,17 +58,26 @@ def add_options(parser):
     parser.add_argument("--work", type=Path, default=ROOT / "build/bench-sparse", help="keeps the matrices")
 
 
-def run_tessel(args, directory, repeats, transposed):
-    """Returns the `finished` event, and the norm of the result."""
-    settings = dict(repeats=repeats, transposed=str(transposed).lower())
+def grid_of(directory):
+    """The extents of the columns' region, by name, for a shape of the yardstick."""
     parameters = directory / "params.json"
-    grid = json.loads(parameters.read_text()) if parameters.exists() else {}
-    settings |= {name: grid[name] for name in ("nx", "ny", "nz") if name in grid}
+    values = json.loads(parameters.read_text()) if parameters.exists() else {}
+    return {name: values[name] for name in ("nx", "ny", "nz") if name in values}
+
+
+def run_program(args, program, directory, **settings):
+    """Returns the `finished` event, and the number that was printed."""
     with tempfile.NamedTemporaryFile("r") as events:
-        command = [args.tessel, "run", HERE / ("rays.tsl" if "nx" in grid else "square.tsl"), "-n", args.n]
-        command += ["--input", directory, "--events", events.name]
+        command = [args.tessel, "run", HERE / program, "-n", args.n, "--input", directory, "--events", events.name]
         command += [word for name, value in settings.items() for word in ("--set", f"{name}={value}")]
         result = subprocess.run(list(map(str, command)), capture_output=True, text=True)
         if result.returncode != 0:
             sys.exit(result.stderr)
         return json.loads(events.readlines()[-1]), float(result.stdout)
+
+
+def run_tessel(args, directory, repeats, transposed):
+    """Multiplies by a vector of ones. The number is the norm of the result."""
+    grid = grid_of(directory)
+    program = "rays.tsl" if grid else "square.tsl"
+    return run_program(args, program, directory, repeats=repeats, transposed=str(transposed).lower(), **grid)

@@ -2,7 +2,8 @@
 """Times Tessel's sparse products against PETSc's MatMult and MatMultTranspose, in turn.
 
 Run it after scripts/build. Times are medians, and both answers are checked against SciPy's.
-Set-up is all that Tessel does before the first product: reading, placing and planning.
+Planning is all that Tessel does between reading the matrix and the first product: placing the
+nonzeros, moving them, filing them and working out the messages. Both are given in products.
 """
 
 import argparse
@@ -45,7 +46,7 @@ def run_petsc(args, rival, path, transposed):
 
 def compare(args, rival, directory, matrix, transposed):
     expected = np.linalg.norm(matrix.sum(axis=0 if transposed else 1))
-    ours, theirs, setups = [], [], []
+    ours, theirs, setups, readings = [], [], [], []
     for _ in range(args.runs):
         finished, our_norm = matrices.run_tessel(args, directory, args.repeats, transposed)
         seconds, their_norm = run_petsc(args, rival, directory / "A.petsc", transposed)
@@ -54,11 +55,12 @@ def compare(args, rival, directory, matrix, transposed):
         ours.append(finished["solve_s"] / args.repeats)
         theirs.append(seconds)
         setups.append(finished["setup_s"])
+        readings.append(matrices.run_program(args, "read.tsl", directory)[0]["setup_s"])
     ratios = [a / b for a, b in zip(ours, theirs)]
-    our, their, setup, ratio = map(statistics.median, (ours, theirs, setups, ratios))
+    our, their, setup, reading, ratio = map(statistics.median, (ours, theirs, setups, readings, ratios))
     print(
         f"| {directory.name} | {'A^T x' if transposed else 'A x'} | {our * 1e6:.0f} | {their * 1e6:.0f} "
-        f"| {ratio:.2f} ({min(ratios):.2f}-{max(ratios):.2f}) | {setup / our:.0f} |",
+        f"| {ratio:.2f} ({min(ratios):.2f}-{max(ratios):.2f}) | {reading / our:.0f} | {(setup - reading) / our:.0f} |",
         flush=True,
     )
 
@@ -71,7 +73,7 @@ def main():
     args = parser.parse_args()
     args.work.mkdir(parents=True, exist_ok=True)
     rival = build_rival(args.work)
-    print("| Matrix | Product | Tessel, us | PETSc, us | Ratio | Set-up, in products |\n|---|---|---|---|---|---|")
+    print("| Matrix | Product | Tessel, us | PETSc, us | Ratio | Reading | Planning |\n|---|---|---|---|---|---|---|")
     for name in args.names:
         directory = matrices.prepare(name, args.work)
         matrix = sparse.load_npz(directory / "A.npz").tocsr()
