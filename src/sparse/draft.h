@@ -36,6 +36,7 @@ struct Line {
 struct Draft {
   LargeVector<Line> lines;
   std::vector<std::size_t> starts{0};  // Of the panels among the lines, and last their end.
+  std::size_t strips = 1;              // So many panels in a row share their majors.
 
   std::size_t panels() const { return starts.size() - 1; }
   std::span<const Line> operator[](std::size_t panel) const {

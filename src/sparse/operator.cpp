@@ -161,11 +161,11 @@ EntryList Operator::entries(Team& team) const {
     std::vector<Nonzero> factors(shard.factor_count());
     for (const Panel& panel : shard.factors)
       shard.factors.for_each(panel, [&](const Nonzero& factor) { factors[factor.major] = factor; });
-    for (std::size_t block = 0; block < shard.home.size(); ++block) {
+    for (std::int64_t block = 0; block < shard.home.blocks(); ++block) {
       const Link& side = link(*home());
       const auto majors =
           positions_in(side.owners[tile].blocks[block], side.layout->region().box());
-      shard.home.for_each(shard.home[block], [&](Nonzero nonzero) {
+      for (const Panel& panel : shard.home.of_block(block)) shard.home.for_each(panel, [&](Nonzero nonzero) {
         if (!factors.empty())
           nonzero = {nonzero.major, factors[nonzero.minor].minor, factors[nonzero.minor].value};
         add(home() == Side::rows ? Key{majors[nonzero.major], columns.position(tile, nonzero.minor)}

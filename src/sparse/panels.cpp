@@ -145,7 +145,7 @@ FormatCounts FormatCounts::operator+(const FormatCounts& other) const {
 }
 
 Panels::Panels(const Nonzeros& nonzeros, const Draft& draft, LineOrder order)
-    : element_bytes_(nonzeros.element_bytes) {
+    : element_bytes_(nonzeros.element_bytes), strips_(draft.strips) {
   if (draft.lines.empty()) return;
   std::size_t count = 0;
   for (const Line& line : draft.lines) count += line.size;

@@ -31,8 +31,11 @@ class Panels {
   Panels(const Nonzeros& nonzeros, const Draft& draft, LineOrder order);
 
   bool empty() const { return counts_.lines == 0; }
-  std::size_t size() const { return panels_.size(); }
-  const Panel& operator[](std::size_t i) const { return panels_[i]; }
+  /// A block is a panel of the draft as it was before it was cut into strips.
+  std::int64_t blocks() const { return std::ssize(panels_) / std::int64_t(strips_); }
+  std::span<const Panel> of_block(std::int64_t block) const {
+    return std::span(panels_).subspan(block * strips_, strips_);
+  }
   auto begin() const { return panels_.begin(); }
   auto end() const { return panels_.end(); }
   const FormatCounts& counts() const { return counts_; }
@@ -41,7 +44,7 @@ class Panels {
   void for_each(const Panel& panel, const std::function<void(const Nonzero&)>& visit) const;
 
  private:
-  std::size_t element_bytes_ = 0;
+  std::size_t element_bytes_ = 0, strips_ = 1;
   std::vector<Panel> panels_;
   arrays::Buffer structure_, values_;
   FormatCounts counts_;

@@ -65,7 +65,7 @@ void Product::feed_home(int tile, std::int64_t block, const char* column) {
   for (auto first = work.early.begin(); first != work.early.end() && first->first == work.next;
        first = work.early.erase(first))
     feed_in_turn(tile, first->second.data());
-  if (work.next == std::ssize(matrix_->shards()[tile].home)) contract(tile);
+  if (work.next == matrix_->shards()[tile].home.blocks()) contract(tile);
 }
 
 void Product::feed_in_turn(int tile, const char* column) {
@@ -73,19 +73,23 @@ void Product::feed_in_turn(int tile, const char* column) {
   Work& work = work_[tile];
   const std::int64_t block = work.next++;
   if (work.by_factor.data()) {  // Setting blocks aside would take a second pass over the factors.
-    kernels_.update(shard.home[block], column, work.by_factor.data());
+    update_from(shard.home.of_block(block), column, work.by_factor.data());
   } else if (work.set_aside < shard.interior.size() && shard.interior[work.set_aside] == block) {
     std::memcpy(interior_column(tile, work.set_aside++), column,
                 matrix_->link(from_).owners[tile].sizes[block] * matrix_->element_bytes());
   } else {
-    kernels_.update(shard.home[block], column, collect_->slots(tile));
+    update_from(shard.home.of_block(block), column, collect_->slots(tile));
   }
+}
+
+void Product::update_from(std::span<const Panel> panels, const char* column, char* sums) const {
+  for (const Panel& panel : panels) kernels_.update(panel, column, sums);
 }
 
 void Product::feed_interior(int tile) {
   const Shard& shard = matrix_->shards()[tile];
   for (std::size_t i = 0; i < work_[tile].set_aside; ++i)
-    kernels_.update(shard.home[shard.interior[i]], interior_column(tile, i), collect_->slots(tile));
+    update_from(shard.home.of_block(shard.interior[i]), interior_column(tile, i), collect_->slots(tile));
 }
 
 /// Takes the sums for a tile's factors to its slots, and leaves zeros for the next time.
@@ -110,7 +114,7 @@ void Product::multiply(const ForEachTile& for_each_tile, RoundTrip round_trip) {
   if (std::exchange(emissions_, 0) > 1) keep_costly_results();
   for (Work& work : work_) std::ranges::fill(work.in_result, false);
   for (int tile = 0; feeds_home_ && tile < tiles_; ++tile)
-    TESSEL_CHECK(work_[tile].next == std::ssize(matrix_->shards()[tile].home),
+    TESSEL_CHECK(work_[tile].next == matrix_->shards()[tile].home.blocks(),
                  "a product was not fed every block of its vector");
   const bool spreading = spreads();
   if (spreading) spread_->send();
@@ -240,8 +244,9 @@ void Product::compute(int tile, std::int64_t block, char* column, std::size_t by
     std::memset(column, 0, bytes);
   if (!emits_home_ || matrix_->shards()[tile].home.empty()) return;
   const char* by_factor = work_[tile].by_factor.data();
-  kernels_.dot(matrix_->shards()[tile].home[block], by_factor ? by_factor : spread_->slots(tile),
-               column, collect_.has_value());
+  const char* vector = by_factor ? by_factor : spread_->slots(tile);
+  for (bool adds = collect_.has_value(); const Panel& panel : matrix_->shards()[tile].home.of_block(block))
+    kernels_.dot(panel, vector, column, std::exchange(adds, true));
 }
 
 void Product::settle() {

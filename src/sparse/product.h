@@ -70,6 +70,7 @@ class Product {
   char* interior_column(int tile, std::size_t i) const;
   void feed_home(int tile, std::int64_t block, const char* column);
   void feed_in_turn(int tile, const char* column);
+  void update_from(std::span<const Panel> panels, const char* column, char* sums) const;
   void feed_interior(int tile);
   void work_ahead();
   void keep_costly_results();

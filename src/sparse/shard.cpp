@@ -9,6 +9,7 @@
 #include "sparse/clusters.h"
 #include "sparse/numbering.h"
 #include "sparse/repeats.h"
+#include "sparse/strips.h"
 #include "sparse/transpose.h"
 
 namespace tessel::sparse {
@@ -185,6 +186,7 @@ struct Drafts {
 
   Shard file() && {
     for (Draft* draft : {&factors, &whole_rows, &cut_rows}) cut_into_panels(*draft);
+    cut_into_strips(home, at_home);
     return {Panels(at_home, home, LineOrder::by_length),
             Panels(of_factors, factors, LineOrder::as_given),
             Panels(of_guests, whole_rows, LineOrder::as_given),

@@ -10,7 +10,7 @@ namespace tessel::sparse {
 
 /// One tile's nonzeros.
 struct Shard {
-  /// A panel for each of the tile's blocks on the home side, or none. Majors are offsets in the
+  /// Panels for each of the tile's blocks on the home side, or none. Majors are offsets in the
   /// block, and minors are slots of the other side.
   Panels home;
   /// If there are any, the minors of `home` are instead the majors of these, and its values ones.

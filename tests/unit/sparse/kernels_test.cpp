@@ -53,12 +53,12 @@ void expect_agreement(std::uint32_t minors, bool ones) {
   const FormatCounts& counts = panels.counts();
   ASSERT_TRUE(counts.banded > 0 && counts.grouped > 0 && counts.single > 0 && counts.dense > 0 &&
               counts.points > 0 && counts.without_values > 0);
-  ASSERT_EQ(panels[0].wide, minors > 65536);
+  ASSERT_EQ(panels.begin()->wide, minors > 65536);
 
-  const std::vector<Real> expected = run_all<Real>(panels[0], minors, Instructions::baseline);
+  const std::vector<Real> expected = run_all<Real>(*panels.begin(), minors, Instructions::baseline);
   for (const Instructions instructions : {Instructions::avx2, Instructions::avx512})
     if (instructions <= available_instructions()) {
-      EXPECT_TRUE(run_all<Real>(panels[0], minors, instructions) == expected);
+      EXPECT_TRUE(run_all<Real>(*panels.begin(), minors, instructions) == expected);
     }
 }
 

@@ -248,6 +248,19 @@ TEST(Product, WorksOnItsInteriorWhileItsMessagesAreLate) {
   });
 }
 
+TEST(Product, KeepsIndicesNarrowForLongLinesAcrossALongVector) {
+  const Matrix matrix =
+      random_matrix("", {arrays::Region::of({100000, 100000})}, 600000, [](auto& random, int i) {
+        return Key{i % 2500, std::int64_t(random() % 100000)};
+      });
+  testing::run_workers({.workers = 1}, [&](Team& team) {
+    arrays::Registry registry(team.tiles());
+    check_products<double>(team, matrix, Policy::with_rows, registry);
+    const Operator prepared(team, matrix.distribute(team), registry, Policy::with_rows);
+    for (const Panel& panel : prepared.shards()[0].home) EXPECT_FALSE(panel.wide);
+  });
+}
+
 TEST(Product, WorksInSinglePrecisionAndWithMoreTilesThanRows) {
   for (const Matrix& matrix : assorted_matrices()) {
     SCOPED_TRACE(matrix.name);
