@@ -3,7 +3,8 @@
 
 Tessel's are the difference between a long run and a short one. The others are counted here. It fails
 if Tessel sends over 1.25 times what is needed, or twice what the better split does. It needs
-scripts/build --tests.
+scripts/build --tests. A side of a few thousand positions, like the rays of `latency`, is summed whole in
+a reduction round to save a step, and does not meet these limits.
 """
 
 import argparse

@@ -51,8 +51,10 @@ Link::Link(Team& team, arrays::SharedLayout shared_layout, const std::vector<Tra
 
   for (int tile = team.own_tiles().begin; const TravelOrder& of_tile : slots) {
     slot_counts.push_back(of_tile.numbers.size());
-    for (const auto& [owner, begin, end] : of_tile.owners)
+    for (const auto& [owner, begin, end] : of_tile.owners) {
       if (owner != tile) remote_slots += end - begin;
+      if (!team.endpoint().is_near(team.owner_of(owner))) reaches_another_machine = true;
+    }
     owners.emplace_back(layout->box(tile++));
   }
   const Relays relays(team, most_peers(team, slots));

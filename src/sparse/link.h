@@ -40,6 +40,7 @@ struct Link {
   std::shared_ptr<const Wiring> copies, sums;  // Often the same.
   /// Slots whose position another tile owns, on this worker.
   std::int64_t remote_slots = 0;
+  bool reaches_another_machine = false;
 };
 
 }  // namespace tessel::sparse

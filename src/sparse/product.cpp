@@ -210,9 +210,11 @@ void Product::begin_emit(const ForEachTile& for_each_tile) {
   if (!std::exchange(collected_, true)) collect_->wait();
 }
 
-/// Goes on only until the messages are there, so it costs nothing if they come in time.
+/// Goes on only until the messages are there. Inside a machine they take no time, and this measured
+/// slower than waiting.
 void Product::work_ahead() {
   for (Work& work : work_) work.set_aside = 0;
+  if (!matrix_->link(from_).reaches_another_machine) return;
   for (int tile = 0; tile < tiles_; ++tile)
     for (const std::int64_t block : matrix_->shards()[tile].interior) {
       if (spread_->has_arrived()) return;

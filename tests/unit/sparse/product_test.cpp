@@ -231,7 +231,7 @@ TEST(Product, WorksOnItsInteriorWhileItsMessagesAreLate) {
       random_matrix("", {arrays::Region::of({30000, 30000})}, 90000, [](auto&, int i) {
         return Key{i / 3, (i / 3 + i % 3 * 7) % 30000};
       });
-  testing::run_workers({.workers = 2}, [&](Team& team) {
+  testing::run_workers({.workers = 2, .machines = 2}, [&](Team& team) {
     arrays::Registry registry(team.tiles());
     const auto prepared =
         std::make_shared<Operator>(team, matrix.distribute(team), registry, Policy::with_rows);
