@@ -8,6 +8,7 @@
 #include "check/modules.h"
 #include "check/statements.h"
 #include "check/tidy.h"
+#include "tree/sparseness.h"
 
 namespace tessel::check {
 namespace {
@@ -49,6 +50,7 @@ tree::Program check_program(const std::string& name, std::string text,
   check_aliasing(context);
   stop_if_mistaken(context);
   tidy(context.program);
+  tree::find_arrays_built_sparse(context.program);
   return std::move(context.program);
 }
 

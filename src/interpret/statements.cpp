@@ -53,6 +53,7 @@ Flow Machine::run(const tree::DeclareArray& stmt, Span span) {
          fmt::format("`{}` does not fit in memory: it needs {:.3g} GB", declared.name, bytes / 1e9),
          "the interpreter stores every element, so use a smaller input, or leave out --interpret");
   made.is_matrix = tree::is_matrix(declared.rank, declared.factors);
+  made.became_sparse = declared.starts_sparse;
   made.elements.resize(std::size_t(bytes));
   frame().arrays[stmt.array] = std::make_shared<Array>(std::move(made));
   return Flow::next;

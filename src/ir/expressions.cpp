@@ -163,6 +163,13 @@ bool names_array(const Expr& expr) {
   return contains(expr, [](const Expr& e) { return e.op == Op::element || e.op == Op::reduce; });
 }
 
+bool has_plain_subscripts(const Expr& expr) {
+  return !contains(expr, [](const Expr& part) {
+    return part.op == Op::element &&
+           std::ranges::any_of(part.operands, [](const Expr& e) { return e.op != Op::variable; });
+  });
+}
+
 std::size_t node_count(const Expr& expr) {
   std::size_t count = 0;
   walk(expr, [&](const Expr&) { ++count; });

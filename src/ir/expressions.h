@@ -58,6 +58,7 @@ void rewrite(Expr& expr, const std::function<void(Expr&)>& change);
 bool contains(const Expr& expr, const std::function<bool(const Expr&)>& wanted);
 bool uses(const Expr& expr, std::span<const VariableId> variables);
 bool names_array(const Expr& expr);  // Has an element or a reduction.
+bool has_plain_subscripts(const Expr& expr);  // Each of its elements' is just a variable.
 std::size_t node_count(const Expr& expr);
 
 /// Visits the statements of scalar code, parents first.

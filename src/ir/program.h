@@ -48,6 +48,7 @@ struct Array {
   VariableId border_value;
   /// The array is the result of this product. It is never stored: sweeps emit it as they go.
   std::optional<ProductId> product;
+  bool starts_sparse = false;  // It is annotated so, or is built entry by entry.
 
   bool is_swappable() const {
     return !product && !info.is_operator && info.storage != Storage::sparse;

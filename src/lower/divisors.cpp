@@ -19,6 +19,14 @@ bool stays_inside(const Builder& builder, const Expr& element, const Space& spac
   return true;
 }
 
+/// Whether every element outside the reductions is inside its array, tested in a safe order.
+Expr is_readable(const Builder& builder, const Expr& expr, const Space& space) {
+  Expr all = boolean(true);
+  for (const Expr& operand : expr.operands) all = both(all, is_readable(builder, operand, space));
+  if (expr.op != Op::element || stays_inside(builder, expr, space)) return all;
+  return both(all, is_inside(builder, builder.program.arrays[array_of(expr)].region, expr.operands));
+}
+
 /// reduction divisors(flag) { state { all: bool }; ... }
 tree::ReductionId declare_all(Builder& builder) {
   tree::Reduction all{.name = "a test of divisors", .span = builder.span, .commutative = true};
@@ -38,6 +46,7 @@ tree::ReductionId declare_all(Builder& builder) {
 Expr lower_test(Builder& builder, const Expr& divisor, const Space& space) {
   Expr usable = apply(Op::less, Type::boolean(),
                       {zero(divisor.type), builtin("abs", divisor.type, {divisor})});
+  usable = both(is_readable(builder, divisor, space), usable);
   tree::Domain domain;
   std::vector<std::pair<Region, int>> dimensions;
   for (int d = 0; const VariableId& index : space.indices) {
@@ -60,7 +69,7 @@ bool can_test(const Builder& builder, const Expr& divisor, const Space& space) {
   // A whole reduction, as in `A / norm(A)`, is computed before the statement in any case.
   if (divisor.op == Op::reduce && !uses(divisor, space.indices)) return true;
   return !contains(divisor, [&](const Expr& part) {
-    return part.op == Op::reduce || (part.op == Op::element && !stays_inside(builder, part, space));
+    return part.op == Op::reduce && (part.reduce[0].form != tree::Reduce::Form::fold || !has_plain_subscripts(part));
   });
 }
 

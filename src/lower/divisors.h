@@ -7,7 +7,7 @@
 
 namespace tessel::lower {
 
-/// Whether the divisor can be computed at every index of the space, with no risk of an error.
+/// Whether the divisor can be looked at for every index of the space, with no risk of an error.
 bool can_test(const Builder& builder, const Expr& divisor, const Space& space);
 
 /// Emits what finds whether no divisor is zero or NaN anywhere in the space, and returns that bool.

@@ -45,7 +45,7 @@ class SparseSums {
   explicit SparseSums(Builder& builder) : builder_(builder) {}
 
   /// Takes note of those in `value`, which must outlive this. If `wanted`, the statement's target
-  /// is annotated `sparse`, and so any sum counts that is zero where no entry falls.
+  /// starts sparse, and so any sum counts that is zero where no entry falls.
   void find(Expr& value, const Site& site, bool wanted);
   bool empty() const { return found_.empty(); }
   /// A bool: whether any would be computed from sparse arrays alone, just now.

@@ -126,7 +126,7 @@ class ReduceQuery {
     };
     query.over_list = [=, this](const Listing& listing) { store(over(listed, listing)); };
     query.otherwise = [=, this] {
-      reduce_.form == Form::keyed ? store(expr_) : store_dense(expr_);
+      reduce_.form == Form::keyed && sparse_result ? add_up_unless_crowded() : store_dense(expr_);
     };
     return query;
   }
@@ -226,6 +226,21 @@ class ReduceQuery {
   void store_value(const Expr& value) {
     if (results_.indices.empty()) return builder_.assign(VariableId(result_.id), value);
     builder_.emit_sweep(results_, {Store{result_, value}});
+  }
+
+  /// A histogram, whose elements outnumber its keys, is far better served by a table than by sorting.
+  void add_up_unless_crowded() {
+    auto size = [&](const Region& region) {
+      Expr product = apply(Op::convert, Type::real(), {integer(1)});
+      for (int d = 0; d < region.rank(); ++d) {
+        const Expr count = builtin("range_count", Type::integer(), {axis(builder_.program, region, d)});
+        product = apply(Op::multiply, product.type, {product, apply(Op::convert, product.type, {count})});
+      }
+      return product;
+    };
+    const Expr are_few = apply(Op::less, Type::boolean(), {size(own_), size(results_.region)});
+    builder_.emit(If{builder_.hold(are_few), builder_.collect([&] { add_up(reduce_); }),
+                     builder_.collect([&] { store_dense(expr_); }), If::Asks::if_listable});
   }
 
   /// A keyed sum, by a scatter that adds.

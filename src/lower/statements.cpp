@@ -72,8 +72,8 @@ ArrayId StatementLowering::array(tree::ArrayId source) {
   info.span = declared.span;
   info.size_origins = declared.size_origins;
   // [0..rows, 0..columns] is as good a way to declare a matrix as [Rows, Columns].
-  if (declared.rank == 2 &&
-      (declared.storage == Storage::sparse || survey_.is_read_from_file(source)))
+  if (declared.rank == 2 && (declared.storage == Storage::sparse || declared.starts_sparse ||
+                             survey_.is_read_from_file(source)))
     info.factors = {1, 1};
   // Preparing an operator costs tens of products, which one that keeps changing would not repay.
   const bool lasts = builder_.loop_depth == 0 && !survey_.changes_in_loop(source);
@@ -83,6 +83,8 @@ ArrayId StatementLowering::array(tree::ArrayId source) {
 }
 
 ArrayId StatementLowering::new_array(tree::ArrayId source, Array array) {
+  array.starts_sparse =
+      array.info.storage == Storage::sparse || source_.arrays[source].starts_sparse;
   const ArrayId id = builder_.new_array(std::move(array));
   sources_[id] = source;
   if (may_be_sparse_.contains(source)) builder_.may_be_sparse.insert(id);
@@ -196,7 +198,9 @@ void StatementLowering::lower(const tree::DeclareArray& declare) {
   declared.border = integer(int(declare.border));
   declared.border_value = border_value;
   builder_.emit(Declare{id});
-  if (source_.arrays[declare.array].storage == Storage::sparse) builder_.emit(Clear{id});
+  if (declared.starts_sparse) builder_.emit(Clear{id});
+  if (source_.arrays[declare.array].starts_sparse)
+    builder_.emit(MarkSparse{id, builder_.hold(boolean(true))});
 }
 
 void StatementLowering::lower(const tree::Parallel& parallel) {
@@ -208,14 +212,14 @@ void StatementLowering::lower(const tree::Parallel& parallel) {
   lower_parallel(builder_, domain, std::move(target), rename(parallel.value));
 
   const ArrayId stored = array(parallel.array);
-  if (!builder_.may_be_sparse.contains(stored) ||
-      builder_.program.arrays[stored].info.storage != Storage::automatic)
-    return;
+  if (!builder_.may_be_sparse.contains(stored)) return;
+  const bool is_annotated = builder_.program.arrays[stored].info.storage != Storage::automatic;
   auto is_sparse = [&](tree::ArrayId id) { return any_is_sparse(builder_, {array(id)}); };
   Expr inherits = boolean(false);
   for (const auto& [one, other] : tree::parents_of(source_, parallel))
-    inherits =
-        either(inherits, both(is_sparse(one), one == other ? boolean(true) : is_sparse(other)));
+    if (!is_annotated)
+      inherits =
+          either(inherits, both(is_sparse(one), one == other ? boolean(true) : is_sparse(other)));
   builder_.emit(MarkSparse{stored, builder_.hold(lower_value(builder_, inherits))});
 }
 

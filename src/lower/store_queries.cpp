@@ -33,7 +33,7 @@ class StoreQuery {
     SparseSums sums(builder_);
     if (storage_ != Storage::dense)
       sums.find(rest.value_, {space_, domain_.mask.empty() ? boolean(true) : domain_.mask[0]},
-                storage_ == Storage::sparse);
+                builder_.program.arrays[array_].starts_sparse);
     auto sums_first = [&] {
       sums.compute_first(pattern());
       rest.emit_without_sparse_sums();

@@ -15,13 +15,6 @@ bool reads_array(const tree::Stmt& stmt) {
   return found;
 }
 
-/// What a parameter's declaration says need not be true of the array that it is given.
-bool is_parameter(const tree::Program& program, tree::ArrayId array) {
-  return std::ranges::any_of(program.functions, [&](const tree::Function& function) {
-    return std::ranges::count(function.array_parameters, array) > 0;
-  });
-}
-
 bool is_scalar(const tree::Stmt& stmt, bool in_loop) {
   auto all = [](const tree::Block& block, bool inside) {
     return std::ranges::all_of(block, [=](const tree::Stmt& s) { return is_scalar(s, inside); });
@@ -45,8 +38,6 @@ Survey::Survey(const tree::Program& program) : program_(program) {
     if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
       assigned_.insert(ir::root_of(assign->target));
     if (const auto* read = std::get_if<tree::Read>(&stmt.node)) read_.insert(read->array);
-    if (const auto* store = std::get_if<tree::Parallel>(&stmt.node)) stores_.push_back(store);
-    if (const auto* call = std::get_if<tree::Call>(&stmt.node)) calls_.push_back(call);
     if (std::holds_alternative<tree::Loop>(stmt.node))
       ir::walk(stmt, [&](const tree::Stmt& inner) {
         if (const auto* store = std::get_if<tree::Parallel>(&inner.node))
@@ -68,43 +59,17 @@ bool Survey::is_matrix_read_once(tree::ArrayId id) const {
 
 std::set<tree::ArrayId> Survey::arrays_that_may_be_sparse(
     const std::set<tree::ArrayId>& dense_inputs) const {
-  std::set<tree::ArrayId> found;
-  std::set<tree::ArrayId> changed(read_.begin(), read_.end());
-  for (const tree::Parallel* store : stores_) changed.insert(store->array);
-  auto add_if = [&](bool holds, tree::ArrayId id) {
-    if (holds && (program_.arrays[id].storage != Storage::dense || is_parameter(program_, id)))
-      found.insert(id);
-  };
+  std::set<tree::ArrayId> sources;
   for (tree::ArrayId id : program_.arrays.ids()) {
     const tree::Array& array = program_.arrays[id];
-    const bool is_matrix = tree::is_matrix(array.rank, array.factors) || is_parameter(program_, id);
-    add_if(array.storage == Storage::sparse, id);
-    add_if(is_matrix && read_.contains(id) && !dense_inputs.contains(id), id);
+    const bool is_matrix =
+        tree::is_parameter(program_, id) ||
+        (array.storage == Storage::automatic && tree::is_matrix(array.rank, array.factors));
+    if (array.storage == Storage::sparse || array.starts_sparse ||
+        (is_matrix && read_.contains(id) && !dense_inputs.contains(id)))
+      sources.insert(id);
   }
-
-  auto follow = [&](const tree::Call& call) {
-    const tree::Function& function = program_.functions[call.function];
-    for (std::size_t i = 0; i < call.arrays.size(); ++i) {
-      const tree::ArrayId argument = call.arrays[i], parameter = function.array_parameters[i];
-      add_if(found.contains(argument), parameter);
-      if (changed.contains(parameter))
-        changed.insert(argument), add_if(found.contains(parameter), argument);
-    }
-    ir::walk(function.body, [&](const tree::Stmt& stmt) {
-      const auto* result = std::get_if<tree::Return>(&stmt.node);
-      if (!result || !result->array || !call.result_array) return;
-      add_if(found.contains(*result->array), *call.result_array);
-      add_if(found.contains(*call.result_array), *result->array);
-    });
-  };
-  for (std::size_t known = 0; known < found.size() + changed.size();) {
-    known = found.size() + changed.size();
-    for (const tree::Parallel* store : stores_)
-      for (const auto& [one, other] : tree::parents_of(program_, *store))
-        add_if(found.contains(one) && found.contains(other), store->array);
-    for (const tree::Call* call : calls_) follow(*call);
-  }
-  return found;
+  return tree::descendants_of(program_, std::move(sources));
 }
 
 std::set<tree::FunctionId> Survey::reached_from(const tree::Block& block) const {

@@ -39,8 +39,6 @@ class Survey {
   std::set<tree::FunctionId> recursive_;
   std::set<tree::ArrayId> changed_in_loop_;
   std::multiset<tree::ArrayId> read_;
-  std::vector<const tree::Parallel*> stores_;
-  std::vector<const tree::Call*> calls_;
 };
 
 /// Whether the statement can be scalar code: it names no array, has no effect but on variables,

@@ -13,13 +13,6 @@
 namespace tessel::lower {
 namespace {
 
-bool has_plain_subscripts(const Expr& expr) {
-  return !contains(expr, [](const Expr& part) {
-    return part.op == Op::element &&
-           std::ranges::any_of(part.operands, [](const Expr& e) { return e.op != Op::variable; });
-  });
-}
-
 Expr with_index(Expr subscript, VariableId index, const Expr& value) {
   rewrite(subscript, [&](Expr& part) {
     if (is_variable(part, index)) part = value;

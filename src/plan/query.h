@@ -64,7 +64,7 @@ struct AskSparse {
   Slot result;
 };
 
-/// Follows a store to an array without an annotation, which from now on counts as sparse if the
+/// Follows a store to an array. Unless that is annotated, from now on it counts as sparse if the
 /// bool `condition` holds. An array that does not count as sparse is never left stored so.
 struct MarkSparse {
   ArrayId array;

@@ -10,21 +10,23 @@ namespace {
 using Kind = plan::Pattern::Kind;
 using SharedArray = std::shared_ptr<sparse::Array>;
 
-bool can_list(Worker& worker, const plan::Access& leaf, const arrays::Region& region) {
+/// What keeps the leaf from being listed, or null.
+const char* obstacle(Worker& worker, const plan::Access& leaf, const arrays::Region& region) {
   // An entry costs about as much as this many elements of a sweep. Beyond a size, though, the dense
   // copy that a sweep needs would be the greater cost.
   constexpr double kElementsPerEntry = 3, kLargeCopy = 1e9;
   const Instance& instance = worker.instances[leaf.array];
-  if (!instance.is_sparse()) return false;
+  if (!instance.is_sparse()) return "is stored densely";
   const double size = instance.sparse->shape().size();
   if (worker.plan.arrays[instance.declared_as].storage != Storage::sparse && size < kLargeCopy &&
       kElementsPerEntry * instance.sparse->nonzeros() > size)
-    return false;
+    return "is over a third full";
   const arrays::Format& format = instance.format;
   const bool zero_outside =
       format.border == Border::constant && format.border_value == Bytes(format.element_bytes);
-  return zero_outside ||
-         !first_stray(indices_of(leaf, region, worker.frame), region.box(), instance.region);
+  const bool strays = !zero_outside && first_stray(indices_of(leaf, region, worker.frame),
+                                                   region.box(), instance.region);
+  return strays ? "is read outside its region" : nullptr;
 }
 
 sparse::Dimensions dimensions_of(const plan::Pattern& pattern) {
@@ -80,13 +82,23 @@ SharedArray own_array(Worker& worker, const plan::Pattern& pattern, const arrays
 }  // namespace
 
 bool can_list(Worker& worker, const plan::Pattern& pattern, const arrays::Region& region) {
-  if (pattern.kind == Kind::nonzero) return can_list(worker, pattern.leaf, region);
+  if (pattern.kind == Kind::nonzero) return !obstacle(worker, pattern.leaf, region);
   std::size_t listable = 0;
   sparse::Dimensions bound;
   for (const plan::Pattern& part : pattern.parts)
     if (can_list(worker, part, region)) ++listable, bound |= dimensions_of(part);
   return pattern.kind == Kind::either ? listable == pattern.parts.size()
                                       : listable > 0 && bound == dimensions_of(pattern);
+}
+
+std::string why_not_listed(Worker& worker, const plan::Pattern& pattern,
+                           const arrays::Region& region) {
+  std::string why = "its region is empty, or too vast to number";
+  pattern.for_each_leaf([&](const plan::Access& leaf) {
+    if (const char* reason = obstacle(worker, leaf, region))
+      why = "`" + worker.plan.arrays[leaf.array].name + "` " + reason;
+  });
+  return why;
 }
 
 sparse::Sorted list_entries(Worker& worker, const plan::Pattern& pattern,
@@ -113,7 +125,7 @@ SharedArray PatternEntries::find(Worker& worker, const plan::Pattern& pattern,
   std::vector<Leaf> leaves;
   pattern.for_each_leaf([&](const plan::Access& leaf) {
     const Instance& instance = worker.instances[leaf.array];
-    leaves.push_back({can_list(worker, leaf, region) ? instance.sparse->skeleton() : nullptr,
+    leaves.push_back({obstacle(worker, leaf, region) ? nullptr : instance.sparse->skeleton(),
                       indices_of(leaf, region, worker.frame)});
   });
   if (!listed_ || listed_->shape() != shape || leaves != leaves_) {

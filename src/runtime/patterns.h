@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "runtime/worker.h"
@@ -12,6 +13,10 @@ namespace tessel::runtime {
 
 /// Whether the pattern's entries can be found from how its arrays are stored just now.
 bool can_list(Worker& worker, const plan::Pattern& pattern, const arrays::Region& region);
+
+/// For a person, if they cannot.
+std::string why_not_listed(Worker& worker, const plan::Pattern& pattern,
+                           const arrays::Region& region);
 
 /// Each entry once, with the values of its array if the pattern is one leaf and they are wanted.
 sparse::Sorted list_entries(Worker& worker, const plan::Pattern& pattern,

@@ -5,6 +5,7 @@
 #include "collectives/setup.h"
 #include "kernel/ranges.h"
 #include "runtime/patterns.h"
+#include "runtime/survey.h"
 #include "sparse/convert.h"
 #include "sparse/indirect.h"
 #include "sparse/matrix_product.h"
@@ -13,14 +14,20 @@ namespace tessel::runtime {
 
 void run_step(Worker& worker, const plan::TestPattern& test) {
   const arrays::Region region = worker.frame.region(test.region, test.rank);
-  worker.frame.set(test.result, !region.box().empty() && sparse::shape_for(region) &&
-                                    can_list(worker, test.pattern, region));
+  const bool serves =
+      !region.box().empty() && sparse::shape_for(region) && can_list(worker, test.pattern, region);
+  worker.frame.set(test.result, serves);
+  if (worker.job.survey)
+    note_method(
+        worker,
+        serves ? "" : "visits every index, since " + why_not_listed(worker, test.pattern, region));
 }
 
 void run_step(Worker& worker, const plan::ListPattern& list) {
   const sparse::Shape shape =
       sparse::shape_for(worker.frame.region(list.region, list.rank)).value();
   const sparse::Sorted entries = list_entries(worker, list.pattern, shape, list.values.has_value());
+  note_method(worker, "lists " + std::to_string(entries.count) + " entries each time");
   const arrays::Region region = arrays::Region::of({entries.count});
   worker.frame.set(list.entries, region.ranges[0]);
   auto declare = [&](plan::ArrayId id) {
@@ -71,6 +78,7 @@ void run_step(Worker& worker, const plan::MarkSparse& mark) {
   if (worker.plan.arrays[instance.declared_as].storage == Storage::automatic)
     instance.counts_as_sparse |= worker.frame.get<bool>(mark.condition);
   if (instance.is_sparse() && !instance.counts_as_sparse) worker.instances.for_writing(instance);
+  note_storage(worker, instance);
 }
 
 void check_listed_sweep(Worker& worker, const plan::Listed& listed) {

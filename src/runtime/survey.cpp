@@ -15,6 +15,27 @@ std::string storage_reason(const plan::Array& array, const std::optional<sparse:
                      entries->shape.size());
 }
 
+void note_storage(Worker& worker, const Instance& instance) {
+  if (!worker.job.survey) return;
+  const plan::Array& array = worker.plan.arrays[instance.declared_as];
+  const char* const why = array.storage == Storage::automatic
+                              ? "since it is computed from few entries"
+                              : "as annotated";
+  if (instance.is_sparse())
+    worker.storage_reasons[instance.declared_as] =
+        fmt::format("sparse, {}: {} of {:.0f} elements are nonzero", why,
+                    instance.sparse->nonzeros(), instance.sparse->shape().size());
+  else if (instance.counts_as_sparse)
+    worker.storage_reasons[instance.declared_as] =
+        "dense, since its latest statement visited every index";
+}
+
+void note_method(Worker& worker, std::string method) {
+  if (!worker.job.survey) return;
+  const Span span = worker.plan.steps[plan::StepId(worker.progress.next.value - 1)].spans.front();
+  worker.query_methods[{span.file, line_of(worker.plan.sources, span)}] = std::move(method);
+}
+
 void print_survey(Worker& worker) {
   const auto print = [&](const std::string& line) {
     worker.host.print(worker.progress.lines++, line);
@@ -31,6 +52,12 @@ void print_survey(Worker& worker) {
     std::istringstream lines(operators.contains(id) ? operators.at(id) : "");
     for (std::string line; std::getline(lines, line);) print("    " + line);
   }
+  for (const auto& [place, method] : worker.query_methods)
+    if (!method.empty())
+      print(fmt::format(
+          "  {}{} {}",
+          place.first == FileId() ? "line " : worker.plan.sources[place.first].name + ":",
+          place.second, method));
 }
 
 }  // namespace tessel::runtime

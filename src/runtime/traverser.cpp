@@ -6,6 +6,7 @@
 #include "arrays/transfer.h"
 #include "collectives/setup.h"
 #include "runtime/operand.h"
+#include "runtime/survey.h"
 #include "sparse/indirect.h"
 
 namespace tessel::runtime {
@@ -52,6 +53,8 @@ void Traverser::run() {
     tables_ = std::vector<KeptTable>(step_.tables.size());
     result_ = {};
   }
+  if (worker_.job.survey)
+    note_method(worker_, "visits " + std::to_string(entries_->count) + " entries where they lie");
   for (std::size_t t = 0; t < tables_.size(); ++t) fill(step_.tables[t], tables_[t]);
 
   if (!step_.reduction)

@@ -77,8 +77,10 @@ struct Worker {
   arrays::WrittenFiles written;
 
   Products products;
-  /// For a survey: why each array that was read is sparse, or is not.
+  /// For a survey: why each array that might be sparse is so, or is not.
   std::map<plan::ArrayId, std::string> storage_reasons;
+  /// And how each statement over such arrays ran, by its place in the source.
+  std::map<std::pair<FileId, std::size_t>, std::string> query_methods;
 
   /// For each keyed reduction, the sweep's Group stage that began it.
   struct Grouping {

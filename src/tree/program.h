@@ -28,6 +28,7 @@ struct Array {
   Span span;
   /// Of an input: for each dimension, which other input gave its size. As in files::Declared.
   std::vector<std::string> size_origins;
+  bool starts_sparse = false;  // Without an annotation; see sparseness.h.
 };
 
 /// Text with values in it. A piece is `literal`, then `value` (if any) as `format` says.

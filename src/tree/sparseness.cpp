@@ -1,5 +1,7 @@
 #include "tree/sparseness.h"
 
+#include <algorithm>
+
 namespace tessel::tree {
 namespace {
 
@@ -14,6 +16,90 @@ std::vector<const Expr*> find(Op wanted, const Expr& value, const Domain& domain
   collect(value, wanted, found);
   for (const Expr& mask : domain.mask) collect(mask, wanted, found);
   return found;
+}
+
+/// What the program's statements do to arrays.
+struct Uses {
+  explicit Uses(const Program& program) {
+    note(program.main, nullptr);
+    for (const Function& function : program.functions) note(function.body, &function);
+    for (std::size_t i = 0; i < called_in_loops.size(); ++i)
+      note_in_loop(program.functions[called_in_loops[i]].body);
+  }
+
+  std::vector<const Parallel*> stores;
+  std::vector<const Call*> calls;
+  std::vector<std::pair<const Function*, ArrayId>> returned;
+  std::set<ArrayId> read, stored_in_loops;
+  std::vector<FunctionId> called_in_loops;
+
+ private:
+  static void walk(const Block& block, auto&& visit) {
+    for (const Stmt& stmt : block) {
+      visit(stmt);
+      if (const auto* branch = std::get_if<If>(&stmt.node))
+        walk(branch->then, visit), walk(branch->otherwise, visit);
+      if (const auto* loop = std::get_if<Loop>(&stmt.node))
+        walk(loop->prelude, visit), walk(loop->body, visit);
+    }
+  }
+
+  void note(const Block& body, const Function* function) {
+    walk(body, [&](const Stmt& stmt) {
+      if (const auto* store = std::get_if<Parallel>(&stmt.node)) stores.push_back(store);
+      if (const auto* call = std::get_if<Call>(&stmt.node)) calls.push_back(call);
+      if (const auto* file = std::get_if<Read>(&stmt.node)) read.insert(file->array);
+      if (const auto* loop = std::get_if<Loop>(&stmt.node)) note_in_loop(loop->body);
+      if (const auto* result = std::get_if<Return>(&stmt.node); result && result->array)
+        returned.emplace_back(function, *result->array);
+    });
+  }
+
+  void note_in_loop(const Block& body) {
+    walk(body, [&](const Stmt& stmt) {
+      if (const auto* store = std::get_if<Parallel>(&stmt.node))
+        stored_in_loops.insert(store->array);
+      const auto* call = std::get_if<Call>(&stmt.node);
+      if (call && !std::ranges::count(called_in_loops, call->function))
+        called_in_loops.push_back(call->function);
+    });
+  }
+};
+
+bool has(const Expr& expr, auto wanted) {
+  return wanted(expr) ||
+         std::ranges::any_of(expr.operands, [&](const Expr& part) { return has(part, wanted); });
+}
+
+bool has_an_index_twice(const Domain& domain, const std::vector<Expr>& subscripts) {
+  return std::ranges::any_of(domain.indices, [&](VariableId index) {
+    const auto is_index = [&](const Expr& e) { return e.op == Op::variable && e.id == index.value; };
+    return std::ranges::count_if(subscripts, [&](const Expr& e) { return has(e, is_index); }) > 1;
+  });
+}
+
+/// The checker writes A[row[e], column[e]] += v[e] as A = A + a sum by key.
+const Reduce* added_by_key(const Parallel& store) {
+  if (store.value.op != Op::add && store.value.op != Op::subtract) return nullptr;
+  const Expr &old = store.value.operands[0], &sum = store.value.operands[1];
+  const bool adds = old.op == Op::element && old.id == store.array.value && sum.op == Op::reduce &&
+                    sum.reduce[0].form == Reduce::Form::keyed;
+  return adds ? &sum.reduce[0] : nullptr;
+}
+
+/// Whether no store covers much of the array, and some store is not to a box.
+bool is_built_sparse(const Uses& uses, ArrayId array) {
+  bool scattered = false;
+  for (const Parallel* store : uses.stores) {
+    if (store->array != array) continue;
+    const Reduce* added = added_by_key(*store);
+    const Domain& domain = added ? added->domain : store->domain;
+    if (has_an_index_twice(domain, added ? added->keys : store->subscripts))
+      scattered = true;
+    else if (domain.indices.size() >= store->subscripts.size())
+      return false;
+  }
+  return scattered;
 }
 
 }  // namespace
@@ -39,6 +125,52 @@ std::vector<std::pair<ArrayId, ArrayId>> parents_of(const Program& program,
       for (std::size_t j = 0; j < i; ++j) parents.emplace_back(elements[j]->id, elements[i]->id);
   }
   return parents;
+}
+
+std::set<ArrayId> descendants_of(const Program& program, std::set<ArrayId> found) {
+  const Uses uses(program);
+  std::set<ArrayId> changed = uses.read;
+  for (const Parallel* store : uses.stores) changed.insert(store->array);
+  auto inherit = [&](ArrayId parent, ArrayId child) {
+    if (found.contains(parent) &&
+        (program.arrays[child].storage != Storage::dense || is_parameter(program, child)))
+      found.insert(child);
+  };
+  auto follow = [&](const Call& call) {
+    const Function& function = program.functions[call.function];
+    for (std::size_t i = 0; i < call.arrays.size(); ++i) {
+      const ArrayId argument = call.arrays[i], parameter = function.array_parameters[i];
+      inherit(argument, parameter);
+      if (changed.contains(parameter)) changed.insert(argument), inherit(parameter, argument);
+    }
+    for (const auto& [from, result] : uses.returned)
+      if (from == &function && call.result_array)
+        inherit(result, *call.result_array), inherit(*call.result_array, result);
+  };
+  for (std::size_t known = 0; known < found.size() + changed.size();) {
+    known = found.size() + changed.size();
+    for (const Parallel* store : uses.stores)
+      for (const auto& [one, other] : parents_of(program, *store))
+        if (found.contains(other)) inherit(one, store->array);
+    for (const Call* call : uses.calls) follow(*call);
+  }
+  return found;
+}
+
+void find_arrays_built_sparse(Program& program) {
+  const Uses uses(program);
+  for (ArrayId id : program.arrays.ids())
+    program.arrays[id].starts_sparse =
+        program.arrays[id].storage == Storage::automatic && !uses.read.contains(id) &&
+        is_built_sparse(uses, id) && !is_parameter(program, id) &&
+        std::ranges::none_of(descendants_of(program, {id}),
+                             [&](ArrayId child) { return uses.stored_in_loops.contains(child); });
+}
+
+bool is_parameter(const Program& program, ArrayId array) {
+  return std::ranges::any_of(program.functions, [&](const Function& function) {
+    return std::ranges::count(function.array_parameters, array) > 0;
+  });
 }
 
 }  // namespace tessel::tree

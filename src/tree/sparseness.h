@@ -3,6 +3,7 @@
 // and on the inputs' values, and never on how anything is stored.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "tree/program.h"
@@ -23,5 +24,16 @@ std::vector<const Expr*> elements_named(const Expr& value);
 /// any other is for two elements of one reduction.
 std::vector<std::pair<ArrayId, ArrayId>> parents_of(const Program& program,
                                                     const Parallel& statement);
+
+/// The arrays that may become sparse if these are, and these themselves.
+std::set<ArrayId> descendants_of(const Program& program, std::set<ArrayId> arrays);
+
+/// Sets `starts_sparse` for the arrays that are built entry by entry, as in A[i, i + 1] = -1 or
+/// A[row[e], column[e]] = v[e]. It spares those that a loop changes, or computes others from: those
+/// are fields with a few sources, whose loops would gain nothing and lose their fusion.
+void find_arrays_built_sparse(Program& program);
+
+/// What a parameter's declaration says need not be true of the array that it is given.
+bool is_parameter(const Program& program, ArrayId array);
 
 }  // namespace tessel::tree

@@ -9,11 +9,11 @@ from support import events_in, files_in
 DECLARATIONS = """
 region Rows = [0..41]
 region Columns = [0..67]
-region Few = [0..3]
+region Few = [0..15]
 input A, B: ANNOTATION [Rows, Columns] f64 border 0
 input C: ANNOTATION [Columns, Rows] f64
 input w: [Rows] f64
-input P: dense [Columns, Few] f64
+input P: [Columns, Few] f64
 var M: [Rows, Columns] f64
 var Square: [Rows, Rows] f64
 var Tall: [Rows, Few] f64
@@ -96,13 +96,69 @@ CASES = {
     "keyed": ("[Rows] by_row = sum[(i, j) in nonzero(A) per j % 41](A)", "by_row",
               "np.bincount(np.arange(67) % 41, A.sum(0))"),
     "gathered": ("[i in Rows] by_row = A[i, (i * i) % 67]", "by_row", "A[np.arange(41), np.arange(41)**2 % 67]"),
+    "vectors, transposed": ("[i in Rows, k in Few] Tall = sum[j in Columns](C[j, i] * P[j, k] / 2)", "Tall", "C.T @ P / 2"),
+    "masked product": (
+        "[i in Rows] by_row = sum[j in Columns where j != i](A[i, j] * P[j, 2])",
+        "by_row",
+        "(A * (1 - np.eye(41, 67))) @ P[:, 2]",
+    ),
+    "quotients in a loop": (
+        "for k in 0..2 { [j in Columns] by_column = sum[i in Rows](A[i, j] * w[i] / 2^w[i] / (k + P[j, 0]^2)) }",
+        "by_column",
+        "(w / 2**w) @ A / (1 + P[:, 0]**2)",
+    ),
+    "min-plus": (
+        "[j in Columns] by_column = min[i in Rows where A[i, j] != 0](A[i, j] + w[i])",
+        "by_column",
+        "np.where(A != 0, A + w[:, None], np.inf).min(0)",
+    ),
+    "sampled product": (
+        "[i in Rows, k in Few] Tall = w[i] + k\n[(i, j) in nonzero(A)] M = A - sum[k in Few](Tall[i, k] * P[j, k])",
+        "M",
+        "(A != 0) * (A - (w[:, None] + np.arange(15)) @ P.T)",
+    ),
+    "rows scaled by their sums": (
+        "[i in Rows, j in Columns] M = A * sum[k in Columns](B[i, k])",
+        "M",
+        "A * B.sum(1)[:, None]",
+    ),
+    "rows divided by their sums": (
+        "[i in Rows, j in Columns] M = A / (1 + sum[k in Columns](abs(A[i, k])))",
+        "M",
+        "A / (1 + abs(A).sum(1)[:, None])",
+    ),
+    "triangles": (
+        "by_row = sum[i in Rows, j in Columns, k in Rows](A[i, j] * C[j, k] * B[i, k])",
+        "by_row",
+        "((A @ C) * B[:, :41]).sum()",
+    ),
+    "masked matrices": (
+        "[i in Rows, j in Columns] M = A * sum[k in Rows](B[i, k] * C[j, k])",
+        "M",
+        "A * (B[:, :41] @ C.T)",
+    ),
+    "paths": ("[i in Rows] by_row = sum[j in Columns, k in Rows](A[i, j] * C[j, k] * w[k])", "by_row", "A @ C @ w"),
+    "shrinking": (
+        "M = A\niterate k in 0..4 { M = if M > k then M - 1 else 0; [i in Rows] by_row += sum[j in Columns](M[i, j]) }",
+        "by_row",
+        "sum(np.where(A > 2 * k, A - k - 1, 0) for k in range(4)).sum(1)",
+    ),
     "changing": ("M = A\niterate k in 0..5 { M = M + f64(k) * B - A }", "M", "10 * B - 4 * A"),
+}
+# What `explain` says of those that are not plain queries.
+WAYS = {
+    "gathered": "gather from `A`",
+    "matrices": "multiply two sparse matrices",
+    "triangles": "multiply two sparse matrices",
+    "masked matrices": "row by row, only where `A` is nonzero",
+    "quotients in a loop": "the product with the transpose of `A`",
+    "paths": "the product with `C`",
 }
 
 
 def make_inputs(directory, density):
     random = np.random.default_rng(3)
-    values = {"w": random.integers(-4, 5, 41) * 1.0, "P": random.integers(-4, 5, (67, 3)) * 1.0}
+    values = {"w": random.integers(-4, 5, 41) * 1.0, "P": random.integers(-4, 5, (67, 15)) * 1.0}
     for name, array in values.items():
         np.save(directory / name, array)
     for name, shape in ("A", (41, 67)), ("B", (41, 67)), ("C", (67, 41)):
@@ -119,8 +175,8 @@ def make_inputs(directory, density):
 def test_meaning(tessel, case, annotation):
     statement, name, meaning = CASES[case]
     program = tessel.write(DECLARATIONS.replace("ANNOTATION", annotation) + f"{statement}\noutput {name}")
-    if case != "gathered":
-        assert "visiting where" in tessel("explain", program).stdout
+    way = WAYS.get(case, "visiting where")
+    assert way in tessel("explain", program).stdout
     for density, layouts in (0.02, [(1, 1), (3, 3), (2, 50)]), (0, [(3, 3)]), (0.6, [(2, 2)]):
         values = make_inputs(tessel.directory, density)
         with np.errstate(all="ignore"):
@@ -144,17 +200,18 @@ def test_bits_depend_only_on_the_tiles(tessel):
     assert files_in(tessel.directory / "out0") == files_in(tessel.directory / "out2")
 
 
-def test_twenty_billion_cells_take_the_memory_of_their_nonzeros(tessel):
+@pytest.mark.parametrize("annotation", ["", "sparse"])
+def test_twenty_billion_cells_take_the_memory_of_their_nonzeros(tessel, annotation):
     program = tessel.write("""
         region Grid = [0..2000, 0..2500, 0..4000]
         region Sources = [0..1000]
-        var field, moved: sparse [Grid] f64 border 0
+        var field, moved: ANNOTATION [Grid] f64 border 0
         [s in Sources] field[2 * s, 7 * s % 2500, 5] = s + 1
         [s in Sources] field[0, 0, s % 10] += 1
         moved = field@(0, 0, 1) + 2 * field
         let both = moved * field
         print sum(moved), max(both), count(field == 0), min_at(-field).index, mean(field) * size(Grid)
-    """)
+    """.replace("ANNOTATION", annotation))
     printed = tessel("run", program, "-n", 3, "--events", "events").stdout.split()
     where = (1998 * 2500 + 7 * 999 % 2500) * 4000 + 5
     assert list(map(float, printed)) == pytest.approx(
@@ -178,3 +235,53 @@ def test_a_vast_matrix_stays_sparse_when_it_is_divided(tessel):
         print sum(B), sum(C), sum(y)
     """
     assert tessel("run", tessel.write(program), "-n", 3).stdout == "3 2 52\n"
+
+
+def test_a_vast_matrix_is_built_and_its_diagonal_used_without_an_annotation(tessel):
+    program = tessel.write("""
+        region Line = [0..1000000]
+        var A: [Line, Line] f64
+        [i in Line] A[i, i] = 2
+        [i in 1..1000000] A[i, i - 1] = -1
+        [i in 0..2000000] A[i / 2, i / 2] += 1
+        var x, diagonal: [Line] f64
+        [i in Line] diagonal = A[i, i]
+        iterate k in 0..2 { [i in Line] x = (4 - sum[j in Line where j != i](A[i, j] * x[j])) / diagonal }
+        print sum(x)
+    """)
+    assert tessel("run", program, "-n", 3).stdout == "1249999.75\n"
+    explained = tessel("explain", program, "--input", ".", "-n", 2).stdout
+    assert "`A` is sparse, since it is computed from few entries: 1999999 of" in explained
+    assert "visits 1999999 entries where they lie" in explained
+
+
+def test_explain_says_why_a_statement_visits_every_index(tessel):
+    make_inputs(tessel.directory, 0.02)
+    program = tessel.write(DECLARATIONS.replace("ANNOTATION", "") + "M = A + 1\nprint max(M)")
+    explained = tessel("explain", program, "--input", ".").stdout
+    assert "`M` is dense, since its latest statement visited every index" in explained
+    assert "visits every index, since `M` is stored densely" in explained
+
+
+def test_a_traversal_sends_only_the_elements_that_it_needs_and_plans_once(tessel):
+    n = 400_000
+    rows = np.arange(n)
+    sparse.save_npz(tessel.directory / "A.npz", sparse.coo_matrix((np.ones(n), (rows, (rows % 100) * 4000)), (n, n)))
+    program = tessel.write("""
+        param trips: int
+        region Line = [0..?]
+        input A: [Line, Line] f64
+        var B: [Line, Line] f64 = A
+        var x: [Line] f64 = 1
+        iterate k in 0..trips {
+          [i in Line, j in Line] B = B * x[j]
+          [i in Line] x = min[j in Line where B[i, j] != 0](B[i, j] * x[j])
+        }
+        print sum(x)
+    """)
+
+    def sent(trips):
+        tessel("run", program, "-n", 4, "--set", f"trips={trips}", "--events", f"events{trips}")
+        return events_in(tessel.directory / f"events{trips}")[-1]["sent_bytes"]
+
+    assert sent(22) - sent(2) < 20 * 16_000  # One copy of x is 3,200,000.
