@@ -24,12 +24,26 @@ needs only ghosts. The first version had two faults, both found by reading it ag
   1.5 x of its model's fullest tile.
 - Any region could be the model, so layouts depended on the order of sweeps, which fusion changes. Two
   sums over 1..3333 and 200..3033 in 7 tiles gave 38.0427013616994 fused and 38.042701361699386 unfused.
-  Only the regions of arrays are models now.
 
-**What is still not true.** If fusion removes or reorders the only arrays over one region, a *different*
-region that overlaps it by 70% or more can get another layout than with `--no-fusion`, and floats
-summed over it other last bits. Reruns, resumes and process counts are not affected. The cure is for
-the compiler to name each region's model before it optimises.
+**The wrong cure** for the second was to let only the regions of arrays be models. Fusion also removes arrays,
+and frees them at other times, and the registry forgot whatever no array held. A random program showed it once;
+`tests/language/reductions/layouts_ignore_fusion.tsl` shows it on demand. We weighed three real cures:
+
+| | |
+|---|---|
+| A layout is a function of its region alone | An interior no longer lines up with its grid, so its stencils would copy whole tiles. Rounding bounds to a coarse lattice only moves that cliff to sizes that nobody can foresee. Operators could not choose layouts at all. |
+| The compiler names each region's model | Equal regions must share a layout, and in a recursion it cannot tell which are equal. |
+| Settle layouts by steps of their own, in source order | Chosen (9a7d887). |
+
+Before any other pass, `choose_layouts` puts a `Settle` step before the first use of each region, and a `Prepare`
+before the first product with each operator. Passes keep these in order and never remove them. Uses may still
+move freely, because the registry now only grows: an answer, once given, stands. Nearly all such steps run once,
+outside loops, and the main job has as many rounds and passes as before. One test of fusion did fail at first: a
+`Settle` at the head of a loop hid the sweep behind it from `rotate_loops`, so they are hoisted.
+
+A registry that only grows must stop somewhere. It keeps how to make each layout, not its cuts, for the first 256
+regions of each rank. Those then decide the layouts of all others, which need no entry. The price is speed alone:
+after so many regions, a new grid is no model for its interior, and a new operator cannot choose its layouts.
 
 ## Operands
 A sweep's tile uses its own storage, or that and its ghosts, or a copy of the bounding box that it
@@ -47,6 +61,11 @@ The last row is a loss. Planning went from sorting to hash tables, which I guess
 on random positions they miss the cache at every step. It was accepted for the row above it, since
 meshes outnumber particles. The first version kept a gather's plan by the positions' version, which
 never matched: the compiler computes them anew each time.
+
+The box can be far more than a tile reads. `flat[j * n + i]` brought most of the array to every process (5.0 of
+8.4 MB at 40 processes), and a region with a stride of 10^12 over a bordered array asked for terabytes. A box over 16
+times the tile's own share of sweep and array is now picked element by element (1f539e2, 7b54642).
+`tests/runtime/test_nothing_is_collected.py` holds twenty constructs to a quarter of an array at 128 processes.
 
 A copy is made of the whole box even if only a layer of it is missing. So three time levels in one
 array, `u[k % 3, x, y, z]`, pay for a temporary and a copy that three arrays do not.

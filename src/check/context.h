@@ -83,8 +83,8 @@ struct Frame {
   std::vector<Expr> mask;
   /// Where an array without subscripts is read: `indices`, except in a reduction along an index.
   std::vector<VariableId> position;
-  std::vector<VariableId>
-      replaced;  // For each index, the outer one whose name it took, if all did.
+  /// For each index, the outer one whose name it took, if all did.
+  std::vector<VariableId> replaced;
   bool is_reduction = false;
   bool names_indices = false;
   bool has_adopted = false;  // No region was written, so all arrays read whole must agree.
