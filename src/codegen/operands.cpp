@@ -104,7 +104,8 @@ std::optional<std::int64_t> Operands::known_step(std::uint32_t operand) const {
     return std::nullopt;
   const plan::Integer factor = access.subscripts.back().factors.back();
   const Axis along = writer_.program.arrays[access.array].region.axes.back();
-  if (factor.slot) return std::nullopt;
+  constexpr std::int64_t kLongest = plan::Operand::kLongestKnownStep;
+  if (factor.slot || factor.constant < -kLongest || factor.constant > kLongest) return std::nullopt;
   if (factor.constant == 0) return 0;
   if (along.unit_stride && sweep_.region.axes.back().unit_stride) return factor.constant;
   // If any subscript falls between strides, the runtime spreads the elements out in a copy.

@@ -49,6 +49,9 @@ struct Access {
 /// Elements that are neighbours along the array's last dimension are adjacent in the view, and no
 /// two views overlap unless they are of one array.
 struct Operand {
+  /// A kernel may take for granted a step along its rows that is a literal of at most this size.
+  static constexpr std::int64_t kLongestKnownStep = 16;
+
   Access access;
   bool reads = false;
   /// A written operand has the anchor's subscripts, in an array over the anchor's region.

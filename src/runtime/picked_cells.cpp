@@ -9,8 +9,9 @@ PickedCells::PickedCells(const plan::Operand& operand, const arrays::Affine& ind
     : indices_(indices), before_(operand.before), after_(operand.after) {
   const int along = indices.sweep_rank - 1, last = array.rank - 1;
   const std::int64_t slope = indices.slope[last][along];
-  follows_row_ = slope == 0 || (array.ranges[last].stride == 1 &&
-                                slope == operand.access.subscripts.back().factors.back().constant);
+  constexpr std::int64_t kLongest = plan::Operand::kLongestKnownStep;
+  follows_row_ =
+      slope == 0 || (array.ranges[last].stride == 1 && -kLongest <= slope && slope <= kLongest);
   for (int a = 0; a < last; ++a) follows_row_ &= indices.slope[a][along] == 0;
   step_ = follows_row_ ? slope : before_ + 1 + after_;
 }

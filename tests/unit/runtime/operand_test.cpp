@@ -47,8 +47,6 @@ Case draw_case(Dice& dice, int tiles) {
   for (int a = 0; a < region.rank; ++a) drawn.indices.base[a] += dice(0, 1) * dice(-2, 2);
   if (region.ranges[region.rank - 1].stride == 1 && dice(0, 1))
     drawn.operand.before = dice(0, 2), drawn.operand.after = dice(0, 2);
-  const std::int64_t along = drawn.indices.slope[region.rank - 1][drawn.sweep.rank - 1];
-  drawn.operand.access.subscripts = {{.factors = {{std::abs(along) < 9 ? dice(0, 1) * along : 0}}}};
   return drawn;
 }
 
