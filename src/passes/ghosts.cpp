@@ -94,6 +94,17 @@ bool ghosts_read_next(const Program& program, const Block& block, std::size_t i,
   return false;
 }
 
+/// Whether a round follows statement `i` before anything touches the array or control may leave.
+bool round_comes_first(const Program& program, const Block& block, std::size_t i, ArrayId array) {
+  EffectAnalysis analysis(program);
+  for (const Statement& statement : std::span(block).subspan(i + 1)) {
+    if (statement.as<Round>()) return true;
+    const Effects effects = analysis.of(statement);
+    if (effects.barrier || effects.arrays.has(array)) break;
+  }
+  return false;
+}
+
 void start_halos_in(const Program& program, Block& block, bool loops) {
   for (std::size_t i = 0; i < block.size(); ++i) {
     for (Block* inner : blocks_of(block[i])) start_halos_in(program, *inner, block[i].as<Repeat>());
@@ -105,7 +116,7 @@ void start_halos_in(const Program& program, Block& block, bool loops) {
           written.insert(array_of(store->target));
     for (ArrayId array : written)
       if (ghosts_read_next(program, block, i, loops, array)) {
-        block.insert(block.begin() + i + 1, {StartHalo{array}, block[i].span});
+        block.insert(block.begin() + i + 1, {StartHalo{array, round_comes_first(program, block, i, array)}, block[i].span});
         ++i;
       }
   }

@@ -172,6 +172,7 @@ struct Prepare {
 /// for, whatever it needs.
 struct StartHalo {
   ArrayId array;
+  bool before_round = false;  // A Round comes before the ghosts are needed.
 };
 
 /// Combines the tiles' states of whole reductions in one round, and finalizes each into its slot.

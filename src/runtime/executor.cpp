@@ -157,7 +157,14 @@ void Executor::execute(const plan::Traversal& traversal) {
 }
 
 void Executor::execute(const plan::StartHalo& start) {
-  if (const SharedInstance& instance = instances_.name(start.array); instance && instance->dense)
+  // Others wait for a worker to join a round, so a short halo is better sent just after it has.
+  constexpr std::int64_t kMostElementsToDelay = 1 << 17;
+  static const bool off = getenv("X_EARLY");
+  const SharedInstance& instance = instances_.name(start.array);
+  if (!instance || !instance->dense) return;
+  if (!off && start.before_round && instance->region.size() / worker_.team.size() <= kMostElementsToDelay)
+    delayed_halos_.push_back(instance);
+  else
     instances_.start_halo(*instance);
 }
 
@@ -170,6 +177,9 @@ void Executor::after_combining(std::span<const plan::ReductionId> reductions) {
 }
 
 void Executor::execute(const plan::Round& round) {
+  if (!delayed_halos_.empty()) worker_.team.start_round();
+  for (const SharedInstance& instance : delayed_halos_) instances_.start_halo(*instance);
+  delayed_halos_.clear();
   bool suspicious = false;
   for (plan::ReductionId id : round.reductions) suspicious |= worker_.whole(id).finish();
   worker_.note_fault();

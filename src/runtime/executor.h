@@ -72,6 +72,7 @@ class Executor {
   Instances& instances_;
   plan::StepId current_;
   IdVector<plan::StepId, Kept> kept_;
+  std::vector<SharedInstance> delayed_halos_;  // Until the next round has started.
 };
 
 }  // namespace tessel::runtime
