@@ -53,7 +53,6 @@ Meeting::Meeting(transport::Endpoint& endpoint, const Ownership& ownership, cons
       ownership_(ownership),
       ranks_(endpoint.placement().ranks_on(endpoint.placement().machine_of(endpoint.rank()))),
       seat_(endpoint.placement().seat_of(endpoint.rank())),
-      leader_(endpoint.placement().leader_of(endpoint.placement().machine_of(endpoint.rank()))),
       own_fold_(own_fold) {
   const transport::Tag tag = endpoint.new_tag();
   std::uint64_t offset;
@@ -61,10 +60,10 @@ Meeting::Meeting(transport::Endpoint& endpoint, const Ownership& ownership, cons
     const std::size_t bytes = alignof(Board) + Board::bytes_for(ranks_.size());
     std::memset(reserve(board_memory_, bytes), 0, bytes);
     offset = (endpoint.offset_of(board_memory_.data()) / alignof(Board) + 1) * alignof(Board);
-    for (const int rank : ranks_)
-      if (rank != leader_) endpoint.send(rank, tag, std::as_bytes(std::span(&offset, 1)));
+    for (const int rank : std::span(ranks_).subspan(1))
+      endpoint.send(rank, tag, std::as_bytes(std::span(&offset, 1)));
   } else {
-    offset = endpoint.receive(leader_, tag).as<std::uint64_t>()[0];
+    offset = endpoint.receive(ranks_.front(), tag).as<std::uint64_t>()[0];
   }
   board_ = reinterpret_cast<Board*>(endpoint.at(offset));
   plan_visits();

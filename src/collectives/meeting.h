@@ -23,7 +23,7 @@ class Meeting {
   Meeting(transport::Endpoint& endpoint, const Ownership& ownership, const Fold& own_fold);
   ~Meeting();
 
-  bool is_leader() const { return endpoint_.rank() == leader_; }
+  bool is_leader() const { return seat_ == 0; }
   /// In the machine's forest.
   std::size_t nodes() const {
     return (visits_.empty() ? own_fold_ : visits_.back().merge.fold).outputs().size();
@@ -78,7 +78,7 @@ class Meeting {
   transport::Endpoint& endpoint_;
   Ownership ownership_;
   const std::vector<int>& ranks_;
-  int seat_, leader_;
+  int seat_;
   const Fold& own_fold_;
   std::vector<Visit> visits_;
   std::optional<Merge> everyone_;  // Of all the seats' forests at once.

@@ -117,7 +117,7 @@ Routes Routes::narrow(int workers, int rank) {
 Routes Routes::between_machines(const transport::Placement& placement, int machine) {
   Routes routes;
   for (int other = 0; other < placement.machines(); ++other)
-    routes.ranks_.push_back(placement.leader_of(other));
+    routes.ranks_.push_back(placement.ranks_on(other).front());
   for (Run group{0, placement.machines()}; group.size() > 1;) {
     const std::vector<Run> subgroups = split(group, kNetworkRadix);
     group = subgroups[routes.descend(subgroups, machine)];

@@ -56,7 +56,7 @@ class Routes {
   /// Members are ranks, in groups of about four that follow the fixed tree and not the machines.
   /// That takes more stages, but each brings a member few states.
   static Routes narrow(int workers, int rank);
-  /// Members are machines, for which their leaders speak.
+  /// Members are machines, for which their lowest ranks speak.
   static Routes between_machines(const transport::Placement& placement, int machine);
 
   /// Smallest group first. There are none if there is one member.

@@ -116,7 +116,9 @@ void start_halos_in(const Program& program, Block& block, bool loops) {
           written.insert(array_of(store->target));
     for (ArrayId array : written)
       if (ghosts_read_next(program, block, i, loops, array)) {
-        block.insert(block.begin() + i + 1, {StartHalo{array, round_comes_first(program, block, i, array)}, block[i].span});
+        block.insert(
+            block.begin() + i + 1,
+            {StartHalo{array, round_comes_first(program, block, i, array)}, block[i].span});
         ++i;
       }
   }

@@ -159,10 +159,9 @@ void Executor::execute(const plan::Traversal& traversal) {
 void Executor::execute(const plan::StartHalo& start) {
   // Others wait for a worker to join a round, so a short halo is better sent just after it has.
   constexpr std::int64_t kMostElementsToDelay = 1 << 17;
-  static const bool off = getenv("X_EARLY");
   const SharedInstance& instance = instances_.name(start.array);
   if (!instance || !instance->dense) return;
-  if (!off && start.before_round && instance->region.size() / worker_.team.size() <= kMostElementsToDelay)
+  if (start.before_round && instance->region.size() / worker_.team.size() <= kMostElementsToDelay)
     delayed_halos_.push_back(instance);
   else
     instances_.start_halo(*instance);

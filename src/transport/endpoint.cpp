@@ -22,7 +22,6 @@ using Channel = std::pair<Tag, int>;
 using namespace std::chrono_literals;
 
 constexpr auto kNap = 100ms, kTrimEvery = 250ms;
-constexpr auto kIdlePollEvery = 100us;
 constexpr int kSpinsBetweenPolls = 16;
 
 void relax() {
@@ -80,32 +79,16 @@ struct Endpoint::Parts {
     transport::wake(commons, to_seat);
   }
 
-  void take_mail() {
+  /// Returns whether the network had anything to do.
+  bool poll() {
     commons.seat(seat).mail.drain(commons.base(), [&](BufferHeader* message) {
       file({heap, message});
     });
-  }
-
-  /// Returns whether the network had anything to do.
-  bool poll() {
-    take_mail();
     if (!network) return false;
     const bool moved = network->progress(arrived);
     for (Buffer& message : arrived) file(std::move(message));
     arrived.clear();
     return moved;
-  }
-
-  /// For a wait on this machine. Asking the network is a system call, which takes much from a
-  /// worker on the core's other hardware thread, so one that is not using it asks only now and then.
-  bool poll_lightly(Clock::time_point now) {
-    static const int in_use = getenv("X_USE") ? atoi(getenv("X_USE")) : 300;
-    if (!network) return poll();
-    if (messages_seen != network->messages()) messages_seen = network->messages(), used_at = now;
-    if (!network->is_busy() && now - used_at >= in_use * 1us && now - polled_at < kIdlePollEvery)
-      return take_mail(), false;
-    polled_at = now;
-    return poll();
   }
 
   void trim_if_due(Clock::time_point now) {
@@ -123,8 +106,7 @@ struct Endpoint::Parts {
   std::multiset<Channel> unwanted;
   std::vector<Buffer> arrived;
   std::optional<Network> network;
-  Clock::time_point next_trim, polled_at, used_at;
-  std::int64_t messages_seen = 0;
+  Clock::time_point next_trim;
 };
 
 Endpoint::Endpoint(const SharedMemory& memory, Placement placement, int rank, Options options)
@@ -215,13 +197,13 @@ void Endpoint::wake_machine() { wake_all(parts_->commons); }
 void Endpoint::wait(Condition done, int rank) {
   const Clock::time_point start = Clock::now();
   parts_->trim_if_due(start);
-  if (!wait_awake(done, rank >= 0 && !is_near(rank), start)) wait_asleep(done, rank, start);
+  if (!wait_awake(done, start)) wait_asleep(done, rank, start);
   counters_.waited_s += seconds(Clock::now() - start);
 }
 
-bool Endpoint::wait_awake(Condition done, bool is_far, Clock::time_point start) {
+bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
   for (Clock::time_point now = start, resumed = start;;) {
-    const bool moved = is_far ? parts_->poll() : parts_->poll_lightly(now);
+    const bool moved = parts_->poll();
     if (done()) return true;
     if (moved) continue;
     switch (parts_->patience.way(start, resumed, now)) {

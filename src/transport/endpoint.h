@@ -114,7 +114,7 @@ class Endpoint {
   };
 
   void wait(Condition done, int rank);
-  bool wait_awake(Condition done, bool is_far, std::chrono::steady_clock::time_point start);
+  bool wait_awake(Condition done, std::chrono::steady_clock::time_point start);
   void wait_asleep(Condition done, int rank, std::chrono::steady_clock::time_point start);
 
   Placement placement_;

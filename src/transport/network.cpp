@@ -58,7 +58,6 @@ void Network::send(int to, Buffer message) {
       checked_request(ucp_tag_send_nbx(connection.endpoint, &message.header()->envelope,
                                        kEnvelopeBytes + message.size(), fence_ | rank_, &defaults),
                       to);
-  ++messages_;
   if (request) sending_.push_back({to, std::move(message), request});
 }
 
@@ -127,7 +126,6 @@ void Network::start_receives() {
     void* request = checked_request(ucp_tag_msg_recv_nbx(ucx_.worker(), &message.header()->envelope,
                                                          seen.length, handle, &defaults),
                                     from);
-    ++messages_;
     receiving_.push_back({from, std::move(message), request});
   }
 }

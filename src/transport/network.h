@@ -26,9 +26,6 @@ class Network {
   /// Appends whole messages to `arrived`, each sender's in order. Returns whether anything moved.
   bool progress(std::vector<Buffer>& arrived);
   bool is_sending() const { return !sending_.empty(); }
-  bool is_busy() const { return is_sending() || !receiving_.empty(); }
-  /// How many have been sent or seen.
-  std::int64_t messages() const { return messages_; }
 
   /// Throws if `rank` is known to be dead and nothing more will come from it.
   void expect_alive(int rank) const;
@@ -61,7 +58,6 @@ class Network {
   std::function<std::string(int)> address_of_;
   std::unordered_map<int, Connection> connections_;
   std::vector<Transfer> sending_, receiving_;
-  std::int64_t messages_ = 0;
   std::function<void(int)> on_connecting_;
   Ucx ucx_;  // Last, so that it is gone before the memory that it may still write.
 };

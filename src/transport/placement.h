@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdlib>
 #include <vector>
 
 namespace tessel::transport {
@@ -22,13 +21,6 @@ class Placement {
   const std::vector<int>& ranks_on(int machine) const { return ranks_[machine]; }
   /// Where `rank` comes among the ranks of its machine.
   int seat_of(int rank) const { return seat_[rank]; }
-  /// The worker that speaks for a machine in rounds. Its first and last workers hold the corners of
-  /// its part of a grid, and are busy with halos for other machines; this one is mostly inside.
-  int leader_of(int machine) const {
-    static const bool off = getenv("X_SEAT0");
-    const std::vector<int>& ranks = ranks_on(machine);
-    return ranks[off ? 0 : ranks.size() * 3 / 16];
-  }
 
  private:
   std::vector<int> machine_, seat_;
