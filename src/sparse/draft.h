@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "sparse/kernels/kernels.h"
 #include "sparse/large_vector.h"
 
 namespace tessel::sparse {
@@ -23,6 +24,13 @@ struct Nonzeros {
   template <class Real>
   const Real* values_as() const {
     return values.empty() ? nullptr : reinterpret_cast<const Real*>(values.data());
+  }
+  double value(std::size_t i) const {
+    return with_real(element_bytes,
+                     [&]<class Real>(Real) -> double { return values_as<Real>()[i]; });
+  }
+  Factors view() const {
+    return {minors.data(), reinterpret_cast<const char*>(values.data()), minors.size()};
   }
 };
 

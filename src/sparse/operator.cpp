@@ -158,20 +158,20 @@ EntryList Operator::entries(Team& team) const {
   };
   for (int tile = 0; tile < std::ssize(shards_); ++tile) {
     const Shard& shard = shards_[tile];
-    std::vector<Nonzero> factors(shard.factor_count());
-    for (const Panel& panel : shard.factors)
-      shard.factors.for_each(panel, [&](const Nonzero& factor) { factors[factor.major] = factor; });
+    const Nonzeros& factors = shard.factors;
     for (std::int64_t block = 0; block < shard.home.blocks(); ++block) {
       const Link& side = link(*home());
       const auto majors =
           positions_in(side.owners[tile].blocks[block], side.layout->region().box());
-      for (const Panel& panel : shard.home.of_block(block)) shard.home.for_each(panel, [&](Nonzero nonzero) {
-        if (!factors.empty())
-          nonzero = {nonzero.major, factors[nonzero.minor].minor, factors[nonzero.minor].value};
-        add(home() == Side::rows ? Key{majors[nonzero.major], columns.position(tile, nonzero.minor)}
-                                 : Key{rows.position(tile, nonzero.minor), majors[nonzero.major]},
-            nonzero.value);
-      });
+      for (const Panel& panel : shard.home.of_block(block))
+        shard.home.for_each(panel, [&](Nonzero nonzero) {
+          if (!factors.minors.empty())
+            nonzero = {nonzero.major, factors.minors[nonzero.minor], factors.value(nonzero.minor)};
+          add(home() == Side::rows
+                  ? Key{majors[nonzero.major], columns.position(tile, nonzero.minor)}
+                  : Key{rows.position(tile, nonzero.minor), majors[nonzero.major]},
+              nonzero.value);
+        });
     }
     for (const Panels* guests : {&shard.whole_rows, &shard.cut_rows})
       for (const Panel& panel : *guests)

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 
 #include "arrays/array.h"
+#include "sparse/home_work.h"
 #include "sparse/operator.h"
 #include "sparse/transfer.h"
 
@@ -53,30 +53,7 @@ class Product {
   void settle();
 
  private:
-  /// What a tile keeps between the calls of one product.
-  struct Work {
-    std::int64_t next = 0;                            // The block that is to be fed.
-    std::map<std::int64_t, std::vector<char>> early;  // Blocks that were fed before their turn.
-    arrays::Buffer by_factor;                         // An element for each factor.
-    /// Columns of the first `set_aside` interior blocks: of x until the sums of all other blocks
-    /// are on their way, or of y if they were done while waiting for x.
-    arrays::Buffer interior;
-    std::size_t set_aside = 0;
-    /// A column for each block of y, if y is emitted again and costs more to compute than to keep.
-    arrays::Buffer result;
-    std::vector<char> in_result;  // For each block.
-  };
-
-  char* interior_column(int tile, std::size_t i) const;
-  void feed_home(int tile, std::int64_t block, const char* column);
-  void feed_in_turn(int tile, const char* column);
-  void update_from(std::span<const Panel> panels, const char* column, char* sums) const;
-  void feed_interior(int tile);
   void work_ahead();
-  void keep_costly_results();
-  void compute(int tile, std::int64_t block, char* column, std::size_t bytes) const;
-  void contract(int tile);
-  void expand(int tile);
   void apply_guests(int tile, RoundTrip round_trip);
   void fetch_weights(const arrays::Array& weights);
   /// Whether the slots of the vector are needed this time.
@@ -91,11 +68,13 @@ class Product {
   int tiles_;
   bool feeds_home_, emits_home_;
 
-  std::optional<Spread> spread_;    // Unless all nonzeros are at home with the vector.
-  std::optional<Collect> collect_;  // Unless all are at home with the result.
-  std::vector<Work> work_;
+  std::optional<Spread> spread_;       // Unless all nonzeros are at home with the vector.
+  std::optional<Collect> collect_;     // Unless all are at home with the result.
+  std::vector<HomeFeeder> feeders_;    // By tile, if the vector is at home.
+  std::vector<HomeEmitter> emitters_;  // Or if the result is.
   bool unpacked_ = true, collected_ = true;
-  int emissions_ = 0;  // Of this result.
+  int emissions_ = 0;           // Of this result.
+  bool emitted_again_ = false;  // Once some result has been, costly ones are kept.
 
   bool whole_rows_done_ = false;  // By a round trip.
   std::optional<Spread> weights_;

@@ -105,18 +105,20 @@ class Renumbering {
   std::uint32_t next_ = 0;
 };
 
-/// A line for each factor, numbered in the order in which the home panels use them.
-Draft draft_factors(std::size_t count, const Draft& home, Nonzeros& pattern) {
-  Draft draft{LargeVector<Line>(count)};
-  if (count == 0) return draft;
-  Renumbering numbers(count);
+/// Numbers factors in the order in which the home panels use them.
+Nonzeros in_order_of_use(const Nonzeros& factors, const Draft& home, Nonzeros& pattern) {
+  if (factors.minors.empty()) return {};
+  Renumbering numbers(factors.minors.size());
   numbers.apply_to_minors(home, pattern);
-  for (std::uint32_t i = 0; i < count; ++i) {
-    std::uint32_t major = i;
-    numbers.apply(major);
-    draft.lines[major] = {major, 1, i};
+  Nonzeros ordered = factors;
+  const std::size_t bytes = factors.element_bytes;
+  for (std::uint32_t i = 0; i < factors.minors.size(); ++i) {
+    std::uint32_t place = i;
+    numbers.apply(place);
+    ordered.minors[place] = factors.minors[i];
+    std::memcpy(&ordered.values[place * bytes], &factors.values[i * bytes], bytes);
   }
-  return draft;
+  return ordered;
 }
 
 enum class SlotOrder {
@@ -139,19 +141,21 @@ TravelOrder assign_slots(Numbering numbering, const arrays::Layout& layout, Slot
   return travel;
 }
 
-/// The last few blocks that have nonzeros, and no slot of another tile's position. `slot_of` takes
-/// a minor.
+/// The last few blocks that have nonzeros, and no slot of another tile's position.
 std::vector<std::int64_t> interior_blocks(const Draft& home, const Nonzeros& nonzeros,
-                                          const TravelOrder& slots, int tile, auto slot_of) {
+                                          const Nonzeros& factors, const TravelOrder& slots,
+                                          int tile) {
   // They are copied, so there should be no more than take as long as a message on a network does.
   constexpr std::size_t kMostBlocks = 4, kEnoughNonzeros = 40'000;
   const auto own = std::ranges::find(slots.owners, tile, &TravelOrder::Owner::tile);
-  if (own == slots.owners.end()) return {};
+  if (own == slots.owners.end() || slots.owners.size() == 1) return {};
   std::vector<char> is_own(slots.numbers.size());
   for (std::size_t i = own->begin; i < own->end; ++i) is_own[slots.numbers[i]] = true;
   const auto is_interior = [&](const Line& line) {
-    return std::ranges::all_of(std::span(&nonzeros.minors[line.begin], line.size),
-                               [&](std::uint32_t minor) { return is_own[slot_of(minor)]; });
+    return std::ranges::all_of(
+        std::span(&nonzeros.minors[line.begin], line.size), [&](std::uint32_t minor) {
+          return is_own[factors.minors.empty() ? minor : factors.minors[minor]];
+        });
   };
   std::vector<std::int64_t> blocks;
   std::size_t count = 0;
@@ -166,31 +170,33 @@ std::vector<std::int64_t> interior_blocks(const Draft& home, const Nonzeros& non
 
 /// A shard before it is filed.
 struct Drafts {
-  Nonzeros at_home, of_factors, of_guests;
-  Draft home, factors, whole_rows, cut_rows;
+  Nonzeros at_home, factors, of_guests;
+  Draft home, whole_rows, cut_rows;
 
-  bool has_factors() const { return !factors.lines.empty(); }
+  bool has_factors() const { return !factors.minors.empty(); }
 
   void add_home(EntryList list, Side side, const arrays::Layout& layout, int tile,
                 Numbering& minors) {
     at_home = nonzeros_of(list, side == Side::rows ? Side::columns : Side::rows, minors);
-    of_factors = factor_out_values(at_home, minors.positions().size());
+    factors = factor_out_values(at_home, minors.positions().size());
     home = draft_home(std::move(list), at_home, side, layout, tile);
-    factors = draft_factors(of_factors.minors.size(), home, at_home);
+    factors = in_order_of_use(factors, home, at_home);
   }
 
   void renumber_home(Renumbering& slots) {
-    has_factors() ? slots.apply_to_minors(factors, of_factors)
-                  : slots.apply_to_minors(home, at_home);
+    if (!has_factors()) slots.apply_to_minors(home, at_home);
+    for (std::uint32_t& minor : factors.minors) slots.apply(minor);
   }
 
-  Shard file() && {
-    for (Draft* draft : {&factors, &whole_rows, &cut_rows}) cut_into_panels(*draft);
+  /// `slots` are those of the side that is not home.
+  Shard file(const TravelOrder& slots, int tile) && {
+    std::vector<std::int64_t> interior = interior_blocks(home, at_home, factors, slots, tile);
     cut_into_strips(home, at_home);
-    return {Panels(at_home, home, LineOrder::by_length),
-            Panels(of_factors, factors, LineOrder::as_given),
+    cut_into_panels(whole_rows);
+    cut_into_panels(cut_rows);
+    return {Panels(at_home, home, LineOrder::by_length), std::move(factors),
             Panels(of_guests, whole_rows, LineOrder::as_given),
-            Panels(of_guests, cut_rows, LineOrder::as_given)};
+            Panels(of_guests, cut_rows, LineOrder::as_given), std::move(interior)};
   }
 };
 
@@ -229,18 +235,7 @@ Shard build_shard(const Placement& placement, int tile, EntryList home, EntryLis
           numbers.apply_to_minors(*draft, drafts.of_guests);
         if (by_rows) drafts.renumber_home(numbers);
       });
-
-  std::vector<std::int64_t> interior;
-  if (placement.rows->tiles() > 1)
-    interior = interior_blocks(
-        drafts.home, drafts.at_home, by_rows ? slots.columns : slots.rows, tile,
-        [&](std::uint32_t minor) {
-          return drafts.has_factors() ? drafts.of_factors.minors[drafts.factors.lines[minor].begin]
-                                      : minor;
-        });
-  Shard shard = std::move(drafts).file();
-  shard.interior = std::move(interior);
-  return shard;
+  return std::move(drafts).file(by_rows ? slots.columns : slots.rows, tile);
 }
 
 }  // namespace tessel::sparse

@@ -13,9 +13,9 @@ struct Shard {
   /// Panels for each of the tile's blocks on the home side, or none. Majors are offsets in the
   /// block, and minors are slots of the other side.
   Panels home;
-  /// If there are any, the minors of `home` are instead the majors of these, and its values ones.
+  /// If there are any, the minors of `home` are instead the numbers of these, and its values ones.
   /// See repeats.h.
-  Panels factors;
+  Nonzeros factors;
   /// Guests, whose majors are row slots and whose minors are column slots: the rows that this tile
   /// has all of, and pieces of other rows.
   Panels whole_rows, cut_rows;
@@ -23,10 +23,10 @@ struct Shard {
   /// work that can overlap an exchange.
   std::vector<std::int64_t> interior;
 
-  std::size_t factor_count() const { return factors.counts().nonzeros(); }
   FormatCounts counts() const {
     return home.counts() + whole_rows.counts() + cut_rows.counts() +
-           FormatCounts{.bytes = factors.counts().bytes};
+           FormatCounts{.bytes = std::int64_t(factors.minors.size() * sizeof(std::uint32_t) +
+                                              factors.values.size())};
   }
 };
 

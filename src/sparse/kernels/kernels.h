@@ -61,6 +61,13 @@ struct Panel {
   bool wide = false;                          // Minors have 32 bits rather than 16.
 };
 
+/// See repeats.h. Each has a minor and a value.
+struct Factors {
+  const uint32_t* minors;
+  const char* values;
+  size_t count;
+};
+
 /// For one element type and one kind of processor. All kinds give the same bits.
 struct Kernels {
   /// majors[i] += line i . minors. Unless `add` is set, the majors must be zeros.
@@ -71,6 +78,10 @@ struct Kernels {
   /// one reading. Null `weights` are ones.
   void (*round_trip)(const Panel&, const char* minors, const char* weights, char* majors,
                      char* back);
+  /// terms[i] = value i * minors[minor i].
+  void (*expand)(Factors, const char* minors, char* terms);
+  /// minors[minor i] += value i * sums[i], which becomes zero.
+  void (*contract)(Factors, char* sums, char* minors);
 
   // These take indices that all differ.
   /// to[i] = from[at[i]].

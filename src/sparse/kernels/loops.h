@@ -144,6 +144,33 @@ struct Loops {
          [&](auto lines) { lines.round_trip(in(minors), in(weights), out(majors), out(back)); });
   }
 
+  static void expand(Factors factors, const char* minors, char* terms) {
+    const auto [at, values, count] = factors;
+    size_t i = 0;
+    for (; i + kLanes <= count; i += kLanes) {
+      prefetch_ahead(in(values) + i), prefetch_ahead(at + i);
+      (Lanes::load(in(values) + i) * Lanes::gather(in(minors), at + i)).store(out(terms) + i);
+    }
+    for (; i < count; ++i) out(terms)[i] = in(values)[i] * in(minors)[at[i]];
+  }
+  /// Minors may repeat, so it goes one by one. It loads before it stores, as for a group.
+  static void contract(Factors factors, char* sums, char* minors) {
+    const auto [at, values, count] = factors;
+    size_t i = 0;
+    for (; i + kLanes <= count; i += kLanes) {
+      prefetch_ahead(in(values) + i), prefetch_ahead(at + i);
+      size_t places[kLanes];
+      Real terms[kLanes];
+#pragma GCC unroll 8
+      for (int k = 0; k < kLanes; ++k) places[k] = at[i + k];
+      (Lanes::load(in(values) + i) * Lanes::load(in(sums) + i)).store(terms);
+      Lanes::all(0).store(out(sums) + i);
+#pragma GCC unroll 8
+      for (int k = 0; k < kLanes; ++k) out(minors)[places[k]] += terms[k];
+    }
+    for (; i < count; ++i) out(minors)[at[i]] += in(values)[i] * in(sums)[i], out(sums)[i] = 0;
+  }
+
   template <class Index>
   static void pick(const char* from, const Index* at, size_t count, char* to) {
     size_t i = 0;
@@ -183,17 +210,9 @@ struct Loops {
     for (; i < count; ++i) out(to)[i] += in(from)[i], out(from)[i] = 0;
   }
 
-  static constexpr Kernels kTable{dot,
-                                  update,
-                                  round_trip,
-                                  pick<uint16_t>,
-                                  pick<uint32_t>,
-                                  put,
-                                  add_at<uint16_t>,
-                                  add_at<uint32_t>,
-                                  add,
-                                  drain_at,
-                                  drain};
+  static constexpr Kernels kTable{
+      dot, update,           round_trip,       expand, contract, pick<uint16_t>, pick<uint32_t>,
+      put, add_at<uint16_t>, add_at<uint32_t>, add,    drain_at, drain};
 };
 
 template <template <class> class Lanes>

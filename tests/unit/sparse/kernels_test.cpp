@@ -44,6 +44,10 @@ std::vector<Real> run_all(const Panel& panel, std::uint32_t minors, Instructions
   kernels.dot(panel, y, at(kLines), true);
   kernels.update(panel, at(0), y);
   kernels.round_trip(panel, x, at(2 * kLines), at(3 * kLines), y);
+  std::vector<std::uint32_t> places(kLines);
+  for (std::uint32_t& place : places) place = random() % 40;
+  kernels.expand({places.data(), at(0), kLines}, y, x);
+  kernels.contract({places.data(), at(0), kLines}, at(2 * kLines), x);
   return all;
 }
 
