@@ -56,3 +56,12 @@ a checkpoint, so it was not built. Prefetching into the first-level cache, in ev
 ## What failed
 A lead marked as fresh the ghosts of every array that it touched, even one that it only read and that the same sweep then
 overwrote. That gave wrong answers in programs unlike the main job, and the random programs found it.
+
+## When to send a halo
+"As early as possible" was wrong for short halos. The round that follows waits for its slowest worker, and a worker at the edge of its
+machine spent some 20 us packing and sending before it joined. It now joins first, and sends while the round travels. On `latency`, as two
+simulated machines on the EPYC, the median iteration went from 158 us (151-158) to 141 (135-166) in four alternating runs, and on one machine
+from 81 to 77.
+
+Two more guesses were tried in the same runs (9c16463), changed nothing, and were removed (a7707e8): making a machine's leader a worker with
+no halo for another machine, and sparing the system calls of workers that wait only on shared memory.
