@@ -10,6 +10,7 @@ of a plain loop. Those below did not. Times are from a busy Xeon, before and aft
 | `u += dt * laplacian(u)` | The function's result was stored, since computing it in place would read new values | The new `u` goes where that result was, and the two swap | 2 passes to 1 |
 | A red-black sweep | Likewise, and then a masked copy | The mask becomes a choice between the new value and the old | 2 passes to 1 |
 | `u = stencil(u)`, then `sum(u)` | The swap stood between them | The swap waits | 2 passes to 1 |
+| `[Interior] v += dx(s) + dy(s)`, with functions of the whole grid | Each result was stored, as its region was another | Substitute, and test once that the interior is inside | 5 x |
 | A recursive V-cycle | It knew neither its arrays' borders nor that they share a region, so every read was checked | The checker passes on what it knows | With the above, 1.2 x |
 | The library's `cg` on a stencil | `if curvature == 0 { break }` kept `q` stored, and a check that two regions agree kept the loop from rotating | Substitute past an exit; drop checks that are known to hold | 96 bytes a cell to 64 |
 | NAS CG | `q = A p` is used twice, and was **computed twice**: "a product is free to emit" is true only if its sums are made before it is emitted | A product that is emitted again keeps its result, if it has over two nonzeros a row | 1.4 to 1.6 x |
@@ -30,7 +31,5 @@ row that the process already has. Three designs were weighed, and the last was b
 The copy of a small array is kept until the array changes, which also spares a depth profile or a filter its messages on every step.
 
 ## Left alone
-- A function's result over the whole grid, used only on the interior, is still stored: substituting it would need a proof that one region
-  lies inside the other.
 - A dense matrix product takes 1.4 ns a term, a scan down the first dimension 14 ns an element, and a scatter without `+=` 35 ns.
 - Kirchhoff migration stores a value for each pair of pixel and trace, so it must be written as a loop over groups of traces.

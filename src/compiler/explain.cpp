@@ -236,6 +236,7 @@ class Explainer {
   }
 
   void describe(const If& branch, Span span) {
+    if (branch.asks == If::Asks::if_inside) return;
     if (is_brief_ && branch.asks != If::Asks::the_program &&
         branch.asks != If::Asks::if_table_fits) {
       hid_dense_versions_ = true;

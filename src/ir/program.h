@@ -116,8 +116,14 @@ struct Scalar {
 struct If {
   VariableId condition;
   Block then, otherwise;
-  /// In all but the first, both branches mean the same, and `then` is the faster where it serves.
-  enum class Asks { the_program, if_listable, if_inputs_are_sparse, if_table_fits };
+  enum class Asks {
+    the_program,
+    // In these three both branches mean the same, and `then` is the faster where it serves.
+    if_listable,
+    if_inputs_are_sparse,
+    if_table_fits,
+    if_inside,  // Has only an `otherwise`, which reports a read outside an array.
+  };
   Asks asks = Asks::the_program;
 };
 /// Runs until something exits a scope around it.

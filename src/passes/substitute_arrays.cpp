@@ -5,6 +5,7 @@
 #include "ir/liveness.h"
 #include "ir/traverse.h"
 #include "passes/passes.h"
+#include "passes/stray_reads.h"
 
 namespace tessel::passes {
 namespace {
@@ -44,8 +45,8 @@ Store& store_of(Sweep& sweep) { return std::get<Store>(sweep.tasks[0].work); }
 
 class Substitution {
  public:
-  explicit Substitution(Program& program)
-      : program_(program), effects_(program), liveness_(program) {}
+  Substitution(Program& program, Procedure& procedure)
+      : program_(program), procedure_(procedure), effects_(program), liveness_(program) {}
 
   /// Returns whether it stopped early because it added a statement, which makes it stale.
   bool run(Block& block) {
@@ -54,33 +55,50 @@ class Substitution {
         if (run(*inner)) return true;
       const auto* sweep = statement->as<Sweep>();
       if (!sweep || !overwritten_by(program_, sweep->tasks[0], sweep->region)) continue;
-      if (Statement* user = substitute(*statement, {statement + 1, block.end()})) {
-        const Statement copy = store_aside(*user, store_of(*statement->as<Sweep>()).target);
-        block.insert(block.begin() + (user - block.data()) + 1, copy);
-        return true;
-      }
+      const Expr element = store_of(*statement->as<Sweep>()).target;
+      const std::vector<User> users = substitute(*statement, {statement + 1, block.end()});
+      if (mend(block, users, element)) return true;
     }
     return false;
   }
 
  private:
-  /// Returns the user, if any, that now reads other elements of the array that it stores.
-  Statement* substitute(Statement& definition, std::span<Statement> rest) {
+  struct User {
+    Statement* statement;
+    bool clashes;                     // It now reads other elements of the array that it stores.
+    std::optional<Expr> might_stray;  // A read that it no longer makes, and that could have failed.
+  };
+
+  /// Adds the statements that the users now need. Returns whether there were any.
+  bool mend(Block& block, const std::vector<User>& users, const Expr& element) {
+    const Statement* const first = block.data();
+    const std::size_t before = block.size();
+    for (auto user = users.rbegin(); user != users.rend(); ++user) {
+      const std::size_t at = user->statement - first;
+      if (user->clashes) block.insert(block.begin() + at + 1, store_aside(block[at], element));
+      if (!user->might_stray) continue;
+      const Block check =
+          fail_if_outside(program_, procedure_, block[at].as<Sweep>()->region, *user->might_stray);
+      block.insert(block.begin() + at, check.begin(), check.end());
+    }
+    return block.size() != before;
+  }
+
+  std::vector<User> substitute(Statement& definition, std::span<Statement> rest) {
     Sweep& source = *definition.as<Sweep>();
     const Store& store = store_of(source);
     const ArrayId array = array_of(store.target);
     Effects inputs = effects_.of(definition);
     if (inputs.can_fail || inputs.arrays.read.contains(array) ||
         program_.arrays[array].info.is_operator)
-      return nullptr;
+      return {};
     inputs.arrays.written.clear();
 
     // A product must be taken before the job can be saved.
     const bool takes_product = contains(store.value, [&](const Expr& part) {
       return part.op == Op::element && program_.arrays[array_of(part)].product;
     });
-    std::vector<Sweep*> users;
-    Statement* clashing = nullptr;
+    std::vector<User> users;
     bool still_needed = liveness_.after(definition).contains(array);
     for (Statement& statement : rest) {
       Effects effects = effects_.of(statement);
@@ -89,14 +107,15 @@ class Substitution {
       if (!still_needed || effects.barrier) break;
       if (effects.arrays.read.contains(array)) {
         auto* user = statement.as<Sweep>();
-        if (!user || !can_take(*user, source, store)) break;
+        if (!user || !can_take(*user, store)) break;
         const bool needed_later = liveness_.after(statement).contains(array) &&
                                   overwritten_by(program_, user->tasks[0], user->region) != array;
-        if (clashes(*user, store.value)) {
-          if (needed_later || !can_store_aside(*user, store.target)) break;
-          clashing = &statement;
-        }
-        users.push_back(user);
+        const bool clash = clashes(*user, store.value);
+        if (clash && (needed_later || !can_store_aside(*user, store.target))) break;
+        const bool is_part = !same_placement(program_, *user, source);
+        if (is_part && (clash || takes_product || !can_take_part(*user, source, array))) break;
+        users.push_back(
+            {&statement, clash, is_part ? sure_read(user->tasks[0], array) : std::nullopt});
         still_needed = needed_later;
       }
       if (effects.arrays.written.contains(array) || conflict(inputs, effects)) break;
@@ -105,17 +124,25 @@ class Substitution {
     // A product's result is free to emit, even if the array must be stored as well.
     const bool is_product = takes_product && store.value.op == Op::element;
     if (!is_product && (still_needed || (users.size() > 1 && !is_cheap(program_, store.value))))
-      return nullptr;
-    for (Sweep* user : users)
-      for (Expr* value : values_of(user->tasks[0]))
+      return {};
+    for (const User& user : users)
+      for (Expr* value : values_of(user.statement->as<Sweep>()->tasks[0]))
         rewrite(*value, [&](Expr& part) {
           if (same(part, store.target)) part = store.value;
         });
-    return clashing;
+    return users;
   }
 
-  bool can_take(const Sweep& user, const Sweep& source, const Store& store) const {
-    if (!same_placement(program_, user, source)) return false;
+  /// For a function of the whole grid that is used on its interior.
+  bool can_take_part(const Sweep& user, const Sweep& source, ArrayId array) const {
+    return user.region.rank() == source.region.rank() && user.region.axes != source.region.axes &&
+           std::ranges::all_of(source.region.axes, &Axis::unit_stride) &&
+           constant_of(program_.arrays[array].border) == int(Border::none) &&
+           program_.arrays[array].is_swappable() && !user.ordered &&
+           !(user.anchor && array_of(*user.anchor) == array);
+  }
+
+  bool can_take(const Sweep& user, const Store& store) const {
     std::size_t copies = 0;
     for (const Expr* read : elements_read(user.tasks[0]))
       if (read->id == store.target.id) {
@@ -156,6 +183,7 @@ class Substitution {
   }
 
   Program& program_;
+  Procedure& procedure_;
   EffectAnalysis effects_;
   Liveness liveness_;
 };
@@ -164,7 +192,7 @@ class Substitution {
 
 void substitute_arrays(Program& program) {
   for (Procedure& procedure : program.procedures)
-    while (Substitution(program).run(procedure.body)) continue;
+    while (Substitution(program, procedure).run(procedure.body)) continue;
 }
 
 }  // namespace tessel::passes

@@ -94,9 +94,10 @@ fn around<R>(u: [R] f64) -> [R] f64 = u@(1, 0) + u@(-1, 0) + u@(0, 1) + u@(0, -1
         "a += 0.1 * around(a) - around(b)",
         "[(i, j) in Grid where (i + j + k) % 2 == 0] a = (b + around(a)) / 4",
         "[Grid where a@(1, 0) > 0] a = a@(0, 1)",
+        "[shrink(Grid, 1)] { a += around(c); b -= around(c) }",
     ],
 )
-def test_an_array_takes_its_own_stencil_in_one_pass(tessel, body):
+def test_a_stencil_from_a_function_takes_one_pass(tessel, body):
     assert trip(tessel, tessel.write(in_loop(body, GRID + STENCIL))) == (0, 1)
 
 
