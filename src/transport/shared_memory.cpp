@@ -32,7 +32,12 @@ std::size_t limit_on(int resource) {
 /// More than the machine's memory, because freed addresses serve only buffers of the same size.
 std::size_t address_space() {
   const std::size_t page = sysconf(_SC_PAGESIZE), memory = sysconf(_SC_PHYS_PAGES) * page;
-  return std::min({4 * memory, limit_on(RLIMIT_AS) / 4, limit_on(RLIMIT_FSIZE)}) / page * page;
+#ifdef __SANITIZE_THREAD__
+  const std::size_t wanted = memory / 8;  // It leaves a program few addresses.
+#else
+  const std::size_t wanted = 4 * memory;
+#endif
+  return std::min({wanted, limit_on(RLIMIT_AS) / 4, limit_on(RLIMIT_FSIZE)}) / page * page;
 }
 
 std::byte* map(int descriptor, std::size_t size) {

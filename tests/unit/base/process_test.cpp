@@ -25,6 +25,9 @@ TEST(Process, NamesTheSignalThatKilledIt) {
 }
 
 TEST(Process, AMissingProgramIsAnError) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "the sanitizer turns vfork into fork, so the child cannot report back";
+#endif
   EXPECT_THROW(run_command({.words = {"no-such-program-anywhere"}}), WorldError);
 }
 

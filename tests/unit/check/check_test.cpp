@@ -87,10 +87,11 @@ TEST(Check, RegionsThatAreEvidentlyEqualAreNotCompared) {
   const std::string start = "param n = 4\nregion R = [0..n]\nfn f(x: [R] f64) -> [R] f64 = 2 * x\n";
   EXPECT_EQ(count_statements<tree::Fail>(checked(start + "var a: [0..n] f64\na = f(f(a))").main),
             0);
-  EXPECT_EQ(count_statements<tree::Fail>(checked(start + "var a: [0..4] f64\na = f(a)").main), 1);
-  EXPECT_EQ(
-      count_statements<tree::Fail>(checked(start + "var m = n\nvar a: [0..m] f64\na = f(a)").main),
-      1);
+  EXPECT_EQ(count_statements<tree::Fail>(checked(start + "var a: [0..4] f64\nlet b = f(a)").main),
+            1);
+  EXPECT_EQ(count_statements<tree::Fail>(
+                checked(start + "var m = n\nvar a: [0..m] f64\nlet b = f(a)").main),
+            1);
 }
 
 TEST(Check, ArraysAreCopiedOnlyWhereOrderRequiresIt) {
