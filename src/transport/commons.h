@@ -1,6 +1,8 @@
 // What lies at the start of a machine's shared memory. All of it begins as zeros.
 #pragma once
 
+#include <sched.h>
+
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -50,6 +52,7 @@ struct Seat {
 struct Commons {
   std::int32_t seats;
   std::int32_t threads_per_core;  // On the whole host, rounded up.
+  cpu_set_t cores;                // All that the job may use there.
   alignas(kApart) std::atomic<std::uint64_t> heap_end;
   alignas(kApart) std::atomic<std::int32_t> sleepers;
 

@@ -13,6 +13,7 @@
 #include "transport/heap.h"
 #include "transport/network.h"
 #include "transport/patience.h"
+#include "transport/pin.h"
 #include "transport/sleep.h"
 
 namespace tessel::transport {
@@ -42,14 +43,14 @@ long involuntary_switches() {
 
 /// A yield is also long when a hypervisor takes the processor away. Sleeping would make that worse,
 /// so only those count in which this kernel ran another thread.
-void yield(Patience& patience) {
-  if (!patience.minds_strangers()) return void(sched_yield());
-  const long switches = involuntary_switches();
+void yield(Patience& patience, Pin& pin) {
+  const long switches = patience.is_in_crowd() ? -1 : involuntary_switches();
   const Clock::time_point before = Clock::now();
   sched_yield();
   const Clock::time_point after = Clock::now();
-  if (patience.is_long(after - before) && involuntary_switches() != switches)
-    patience.note_absence(before, after);
+  if (!patience.is_long(after - before) || involuntary_switches() == switches) return;
+  patience.note_absence(before, after);
+  if (patience.is_wary(after)) patience.note_move(pin.move_on());
 }
 
 }  // namespace
@@ -60,7 +61,8 @@ struct Endpoint::Parts {
         seat(seat),
         options(std::move(options)),
         heap(commons, memory.size(), seat),
-        patience(commons.threads_per_core) {}
+        patience(commons.threads_per_core),
+        pin(commons.cores) {}
 
   void file(Buffer message) {
     const BufferHeader::Envelope& envelope = message.header()->envelope;
@@ -102,6 +104,7 @@ struct Endpoint::Parts {
   Options options;
   Heap heap;
   Patience patience;
+  Pin pin;
   std::multimap<Channel, Buffer> inbox;  // Equal keys stay in order of arrival.
   std::multiset<Channel> unwanted;
   std::vector<Buffer> arrived;
@@ -197,6 +200,7 @@ void Endpoint::wake_machine() { wake_all(parts_->commons); }
 void Endpoint::wait(Condition done, int rank) {
   const Clock::time_point start = Clock::now();
   parts_->trim_if_due(start);
+  if (!parts_->patience.is_wary(start)) parts_->pin.go_home();
   if (!wait_awake(done, start)) wait_asleep(done, rank, start);
   counters_.waited_s += seconds(Clock::now() - start);
 }
@@ -215,7 +219,7 @@ bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
         now = Clock::now();
         break;
       case Patience::Way::yield:
-        yield(parts_->patience);
+        yield(parts_->patience, parts_->pin);
         if (done()) return true;
         now = resumed = Clock::now();
         break;

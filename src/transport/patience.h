@@ -12,9 +12,10 @@ using Clock = std::chrono::steady_clock;
 /// Sleep comes late. A virtual processor that halts may take milliseconds to get back from its
 /// host; the others then wait long enough to sleep too, and every round pays again.
 ///
-/// But a stranger that computes keeps the core for a whole time slice after a yield, whereas a
-/// sleeper that is woken gets it back at once. So when yields have been giving away most of its
-/// time, a worker sleeps instead for a while, and for longer if the stranger is then still there.
+/// But a stranger that computes keeps the core for a whole time slice after a yield. So when yields
+/// have been giving away most of its time, a worker is wary for a while, and for longer if the
+/// stranger is then still there. It moves to another core if it can, and otherwise sleeps instead
+/// of yielding, since a sleeper that is woken gets its core back sooner.
 class Patience {
  public:
   enum class Way { spin, yield, sleep };
@@ -29,11 +30,15 @@ class Patience {
     const bool has_core = threads_per_core_ <= 1;
     if (has_core && now - resumed < kSpin) return Way::spin;
     const bool is_early = now - start < (has_core ? kYieldAlone : kYieldInCrowd);
-    return is_early && now >= wary_until_ ? Way::yield : Way::sleep;
+    const bool must_sleep = is_wary(now) && !has_moved_ && !is_in_crowd();
+    return is_early && !must_sleep ? Way::yield : Way::sleep;
   }
 
-  /// With more to a core, our own workers make yields long, and waking them all is slow.
-  bool minds_strangers() const { return threads_per_core_ <= 4; }
+  /// With so many to a core, every yield runs some other worker, and waking them all is slow.
+  bool is_in_crowd() const { return threads_per_core_ > 4; }
+  bool is_wary(Clock::time_point now) const { return now < wary_until_; }
+  /// Says whether a wary worker has found another core.
+  void note_move(bool has_moved) { has_moved_ = has_moved; }
   bool is_long(Clock::duration yield) const { return yield >= long_yield_; }
 
   /// Says that a long yield let another thread have the core from `before` until `after`.
@@ -50,12 +55,13 @@ class Patience {
  private:
   using Microseconds = std::chrono::microseconds;
   static constexpr Microseconds kSpin{20}, kYieldAlone{200'000}, kYieldInCrowd{20'000};
-  static constexpr Microseconds kLongYield{1000}, kMostLost{16'000};
+  static constexpr Microseconds kLongYield{1000}, kMostLost{48'000};
   static constexpr Microseconds kLeastWariness{30'000}, kMostWariness{2'000'000};
 
   int threads_per_core_;
   Microseconds long_yield_, wariness_{};
   Clock::duration lost_{};  // To strangers, less the time that the worker has had between.
+  bool has_moved_ = false;
   Clock::time_point back_at_, wary_until_;
 };
 

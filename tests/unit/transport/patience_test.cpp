@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "transport/pin.h"
+
 namespace tessel::transport {
 namespace {
 
@@ -27,11 +29,39 @@ TEST(Patience, SeldomYieldsToAStrangerThatStaysButForgetsOneThatLeaves) {
     patience.note_absence(now, now + 4ms);
     now += 4ms, ++slices_lost;
   }
-  EXPECT_LE(slices_lost, 12);
+  EXPECT_LE(slices_lost, 20);
 
   now += 3s;
   patience.note_absence(now, now + 4ms);
   EXPECT_EQ(patience.way(now + 4ms, now + 4ms, now + 5ms), Way::yield);
+}
+
+TEST(Patience, StaysAwakeIfItCouldMoveAwayFromAStranger) {
+  Patience patience(1);
+  patience.note_absence(kStart, kStart + 60ms);
+  EXPECT_EQ(patience.way(kStart + 60ms, kStart + 60ms, kStart + 61ms), Way::sleep);
+  patience.note_move(true);
+  EXPECT_EQ(patience.way(kStart + 60ms, kStart + 60ms, kStart + 61ms), Way::yield);
+}
+
+TEST(Pin, LeavesItsCoreForAWhileAndComesBack) {
+  cpu_set_t allowed, home;
+  ASSERT_EQ(sched_getaffinity(0, sizeof allowed, &allowed), 0);
+  if (CPU_COUNT(&allowed) < 2) GTEST_SKIP() << "there is only one core";
+  Pin pin(allowed);
+  EXPECT_FALSE(pin.move_on()) << "it is not pinned";
+
+  const int core = sched_getcpu();
+  CPU_ZERO(&home);
+  CPU_SET(core, &home);
+  ASSERT_EQ(sched_setaffinity(0, sizeof home, &home), 0);
+  EXPECT_TRUE(pin.move_on());
+  EXPECT_NE(sched_getcpu(), core);
+  int moves = 1;
+  while (pin.move_on()) ASSERT_LT(++moves, 100);
+  pin.go_home();
+  EXPECT_EQ(sched_getcpu(), core);
+  sched_setaffinity(0, sizeof allowed, &allowed);
 }
 
 TEST(Patience, StaysAwakeBesideAThreadThatSavesCheckpoints) {
