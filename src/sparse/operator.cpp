@@ -120,7 +120,7 @@ std::string Operator::describe() const {
   const FormatCounts& formats = counts_.formats;
   const double nonzeros = double(std::max<std::int64_t>(1, formats.nonzeros()));
   std::string text = fmt::format("nonzeros live {}", to_string(policy_));
-  if (estimates_.empty()) text += ", the only choice for a matrix of this shape";
+  if (estimates_.empty()) text += ", the plain choice for a matrix of this shape";
   for (const char* joint = ", the cheapest estimate: "; const Estimate& estimate : estimates_)
     text += fmt::format("{}{:.2f} a nonzero {}", std::exchange(joint, "; "),
                         estimate.cost / nonzeros, to_string(estimate.policy));

@@ -7,6 +7,7 @@
 #include "collectives/setup.h"
 #include "sparse/clusters.h"
 #include "sparse/locator.h"
+#include "sparse/sample.h"
 #include "sparse/slot_sample.h"
 
 namespace tessel::sparse {
@@ -65,14 +66,28 @@ Estimate estimate(Team& team, const Sorted& matrix, const std::array<SlotSample,
   return estimate;
 }
 
+/// Whether a square matrix has next to nothing to send, whichever side is its home.
+bool is_nearly_diagonal(Team& team, const Sorted& matrix) {
+  constexpr std::int64_t kSample = 8192, kOneIn = 200;
+  const Layout layout = Layout::balanced(matrix.shape.row_region(), team.tiles());
+  Locator locator(layout);
+  const auto crosses =
+      sample_entries<int>(matrix, kSample, [&](const EntryList& list, const auto& run, std::size_t i) {
+        return locator.owner(run.row) != locator.owner(list.columns()[i]);
+      });
+  return collectives::sum_of_all(team, std::ranges::count(crosses, 1)) * kOneIn <=
+         std::min(kSample, matrix.count);
+}
+
 /// The policies that might be best. Every worker has all of a replicated side, so it is no home.
-std::vector<Policy> candidates(const Sorted& matrix, const Layouts& layouts) {
+std::vector<Policy> candidates(Team& team, const Sorted& matrix, const Layouts& layouts) {
   const auto can_be_home = [&](Side side) {
     const SharedLayout& layout = layouts[index(side)];
     return !(layout && layout->is_replicated()) && !is_far_shorter(matrix.shape, side);
   };
   std::vector<Policy> policies;
   if (can_be_home(Side::rows)) policies.push_back(Policy::with_rows);
+  if (!policies.empty() && is_square(matrix.shape) && is_nearly_diagonal(team, matrix)) return policies;
   if (can_be_home(Side::columns)) policies.push_back(Policy::with_columns);
   const bool shares_columns = matrix.count / 8 >= matrix.shape.column_region().size();
   if (policies.empty() || (shares_columns && !is_square(matrix.shape)))
@@ -120,10 +135,6 @@ Choice cheapest(Team& team, const Sorted& matrix, const std::vector<Policy>& pol
             .cost;
     // A later policy must be clearly better, since these are estimates.
     if (cost < 0.95 * least) least = cost, best.policy = policy, best.layouts = layouts;
-    // With next to nothing to send, the other side of a square would be no better a home.
-    if (is_square(matrix.shape) &&
-        kRemoteSlotCost * best.estimates.back().remote_slots < 0.02 * cost)
-      break;
   }
   if (best.policy != Policy::clustered) best.clusters = Bins();
   return best;
@@ -147,7 +158,7 @@ Placement place(Team& team, const Sorted& matrix, arrays::Registry& registry,
   Layouts layouts{registry.find(matrix.shape.row_region()),
                   registry.find(matrix.shape.column_region())};
   Choice choice =
-      cheapest(team, matrix, forced ? std::vector{*forced} : candidates(matrix, layouts));
+      cheapest(team, matrix, forced ? std::vector{*forced} : candidates(team, matrix, layouts));
   for (std::size_t i = 0; i < layouts.size(); ++i)
     if (!layouts[i]) layouts[i] = choice.layouts[i];
   layouts = completed(team, matrix, choice.policy, layouts);

@@ -46,6 +46,19 @@ class Pairs {
   std::array<std::uint32_t, 1024> guesses_{};  // By a hash. They spare a search that mispredicts.
 };
 
+/// Tells from a few of the minors, at a fraction of the cost of numbering all pairs.
+template <class Real>
+bool hardly_repeats(const Nonzeros& nonzeros, std::size_t minors) {
+  constexpr std::uint32_t kOneIn = 64;
+  constexpr std::size_t kEnough = 2000;
+  Pairs<Real> pairs(minors / kOneIn + 1, kEnough);
+  std::size_t uses = 0;
+  for (std::size_t i = 0; i < nonzeros.minors.size(); ++i)
+    if (const std::uint32_t minor = nonzeros.minors[i]; minor % kOneIn == 0)
+      pairs.number(minor / kOneIn, nonzeros.values_as<Real>()[i]), ++uses;
+  return uses >= kEnough && uses < 2 * pairs.all().size();
+}
+
 template <class Real>
 Nonzeros factor_out(Nonzeros& nonzeros, std::size_t minors) {
   // A factor costs each product about 28 bytes, and a nonzero saves it 8.
@@ -53,7 +66,7 @@ Nonzeros factor_out(Nonzeros& nonzeros, std::size_t minors) {
   const std::size_t count = nonzeros.minors.size();
   const std::size_t most = std::min<std::size_t>(count / kLeastUses, INT32_MAX);
   const Real* values = nonzeros.values_as<Real>();
-  if (!values || minors > most) return {};
+  if (!values || minors > most || hardly_repeats<Real>(nonzeros, minors)) return {};
 
   Pairs<Real> pairs(minors, most);
   LargeVector<std::uint32_t> numbers(count);

@@ -1,5 +1,4 @@
-// Placement is decided by one worker, from a sample of the nonzeros that depends only on the
-// matrix.
+// Placement is decided from samples of the nonzeros that depend only on the matrix.
 #pragma once
 
 #include <algorithm>

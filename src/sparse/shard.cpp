@@ -130,8 +130,10 @@ enum class SlotOrder {
 /// all.
 TravelOrder assign_slots(Numbering numbering, const arrays::Layout& layout, SlotOrder order,
                          auto renumber) {
-  Renumbering slots(numbering.positions().size());
   TravelOrder travel(layout, numbering.positions());
+  if (!layout.is_replicated() && order == SlotOrder::travel && std::ranges::is_sorted(travel.numbers))
+    return travel;
+  Renumbering slots(travel.numbers.size());
   for (std::uint32_t i = 0; i < travel.numbers.size(); ++i)
     if (layout.is_replicated() || order == SlotOrder::travel)
       slots.fix(travel.numbers[i], layout.is_replicated() ? travel.addresses[i] : i);
