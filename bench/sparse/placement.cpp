@@ -1,7 +1,8 @@
 // print_placement MATRIX.npz TILES [EXTENT...]: writes, as 32-bit numbers, the tile that holds each
-// nonzero in row-major order, then the tile that owns each row, and each column. The EXTENTs are those
-// of the columns' region. Placement depends only on the tile count, so one process can work it out.
-#include "sparse/placement.h"
+// nonzero in row-major order, then the tile that owns each row, and each column. The EXTENTs are
+// those of the columns' region. Placement depends only on the tile count, so one process can work
+// it out.
+#include "sparse/placing/placement.h"
 
 #include <cstdio>
 #include <string>

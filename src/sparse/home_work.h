@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "arrays/memory.h"
-#include "sparse/link.h"
-#include "sparse/shard.h"
+#include "sparse/filing/shard.h"
+#include "sparse/links/link.h"
 
 namespace tessel::sparse {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "collectives/setup.h"
+#include "sparse/links/transfer.h"
 #include "sparse/ship.h"
-#include "sparse/transfer.h"
 
 namespace tessel::sparse {
 namespace {

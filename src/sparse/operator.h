@@ -3,9 +3,9 @@
 #include <string>
 #include <vector>
 
-#include "sparse/link.h"
-#include "sparse/placement.h"
-#include "sparse/shard.h"
+#include "sparse/filing/shard.h"
+#include "sparse/links/link.h"
+#include "sparse/placing/placement.h"
 
 namespace tessel::sparse {
 

@@ -6,8 +6,8 @@
 
 #include "arrays/array.h"
 #include "sparse/home_work.h"
+#include "sparse/links/transfer.h"
 #include "sparse/operator.h"
-#include "sparse/transfer.h"
 
 namespace tessel::sparse {
 

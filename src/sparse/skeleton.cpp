@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "sparse/numbering.h"
+#include "sparse/filing/numbering.h"
 
 namespace tessel::sparse {
 namespace {

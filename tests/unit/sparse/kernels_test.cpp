@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "sparse/panels.h"
+#include "sparse/filing/panels.h"
 
 namespace tessel::sparse {
 namespace {
