@@ -119,6 +119,13 @@ def pruning(A):
         yield lambda: norm(x)
 
 
+def aggregation(A):
+    x, group = np.ones(A.shape[0]), np.arange(A.shape[0]) // 4
+    while True:
+        x = 0.5 + 0.01 * np.bincount(group, A @ x, A.shape[0])
+        yield lambda: norm(x)
+
+
 def triangles(A):
     total = 0
     while True:

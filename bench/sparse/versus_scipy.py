@@ -20,7 +20,7 @@ import scipy.sparse as sparse
 import twins
 
 HERE = Path(__file__).resolve().parent
-FEW_TRIPS = 2
+FEW_TRIPS = 3
 OF_TWO_MATRICES = ("triangles", "square")
 
 
@@ -81,7 +81,7 @@ def main():
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--tessel", type=Path, default=HERE.parents[1] / "build/bin/tessel")
     args = parser.parse_args()
-    print("| Program | Tessel, ms a trip | SciPy | Ratio | In plain products | Reading and two trips, ms |")
+    print("| Program | Tessel, ms a trip | SciPy | Ratio | In plain products | Reading and three trips, ms |")
     print("|---|---|---|---|---|---|")
     with tempfile.TemporaryDirectory() as directory:
         sparse.save_npz(Path(directory, "A.npz"), make_matrix(args.size), compressed=False)

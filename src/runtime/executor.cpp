@@ -7,7 +7,6 @@
 #include "base/errors.h"
 #include "reductions/scan.h"
 #include "runtime/file_steps.h"
-#include "runtime/query_steps.h"
 #include "runtime/snapshot.h"
 #include "runtime/survey.h"
 
@@ -253,7 +252,7 @@ void Executor::execute(const plan::Measure& measure) { run_step(worker_, measure
 void Executor::execute(const plan::Read& read) { run_step(worker_, read); }
 void Executor::execute(const plan::Write& write) { run_step(worker_, write); }
 void Executor::execute(const plan::TestPattern& test) { run_step(worker_, test); }
-void Executor::execute(const plan::ListPattern& list) { run_step(worker_, list); }
+void Executor::execute(const plan::ListPattern& list) { kept_[current_].list.run(worker_, list); }
 void Executor::execute(const plan::MultiplyMatrices& multiply) { run_step(worker_, multiply); }
 void Executor::execute(const plan::Clear& clear) { run_step(worker_, clear); }
 void Executor::execute(const plan::AskSparse& ask) { run_step(worker_, ask); }

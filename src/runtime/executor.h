@@ -5,6 +5,7 @@
 
 #include "arrays/indirect.h"
 #include "runtime/meter.h"
+#include "runtime/query_steps.h"
 #include "runtime/sweeper.h"
 #include "runtime/traverser.h"
 #include "runtime/worker.h"
@@ -24,6 +25,7 @@ class Executor {
     kernel::ScalarKernel scalars = nullptr;
     std::unique_ptr<Sweeper> sweeper;
     std::unique_ptr<Traverser> traverser;
+    KeptList list;
     std::unique_ptr<arrays::Gather> gather;
     std::unique_ptr<arrays::Scatter> scatter;
     bool has_run = false;

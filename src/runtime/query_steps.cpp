@@ -4,6 +4,7 @@
 
 #include "collectives/setup.h"
 #include "kernel/ranges.h"
+#include "runtime/operand.h"
 #include "runtime/patterns.h"
 #include "runtime/survey.h"
 #include "sparse/convert.h"
@@ -23,20 +24,35 @@ void run_step(Worker& worker, const plan::TestPattern& test) {
         serves ? "" : "visits every index, since " + why_not_listed(worker, test.pattern, region));
 }
 
-void run_step(Worker& worker, const plan::ListPattern& list) {
-  const sparse::Shape shape =
-      sparse::shape_for(worker.frame.region(list.region, list.rank)).value();
-  const sparse::Sorted entries = list_entries(worker, list.pattern, shape, list.values.has_value());
-  note_method(worker, "lists " + std::to_string(entries.count) + " entries each time");
-  const arrays::Region region = arrays::Region::of({entries.count});
-  worker.frame.set(list.entries, region.ranges[0]);
-  auto declare = [&](plan::ArrayId id) {
-    worker.instances.name(id) = worker.instances.declare(id, region, Border::none, {});
-    return &worker.instances.for_writing(id);
-  };
-  std::vector<arrays::Array*> indices;
-  for (plan::ArrayId id : list.indices) indices.push_back(declare(id));
-  tabulate(worker.team, entries, indices, list.values ? declare(*list.values) : nullptr);
+void KeptList::run(Worker& worker, const plan::ListPattern& list) {
+  const arrays::Region region = worker.frame.region(list.region, list.rank);
+  std::vector<plan::ArrayId> names = list.indices;
+  if (list.values) names.push_back(*list.values);
+  std::vector<Leaf> leaves;
+  list.pattern.for_each_leaf([&](const plan::Access& leaf) {
+    leaves.push_back(
+        {worker.instances[leaf.array].version(), indices_of(leaf, region, worker.frame)});
+  });
+  const bool is_unchanged = region == region_ && leaves == leaves_;
+  region_ = region, leaves_ = std::move(leaves);
+
+  if (!is_unchanged || arrays_.empty()) {
+    arrays_.clear();
+    const sparse::Sorted entries = list_entries(
+        worker, list.pattern, sparse::shape_for(region).value(), list.values.has_value());
+    note_method(worker, "lists " + std::to_string(entries.count) + " entries");
+    std::vector<arrays::Array*> columns;
+    for (plan::ArrayId id : names) {
+      arrays_.push_back(
+          worker.instances.declare(id, arrays::Region::of({entries.count}), Border::none, {}));
+      columns.push_back(&worker.instances.for_writing(*arrays_.back()));
+    }
+    tabulate(worker.team, entries, std::span(columns).first(list.indices.size()),
+             list.values ? columns.back() : nullptr);
+  }
+  worker.frame.set(list.entries, arrays_.front()->region.ranges[0]);
+  for (std::size_t i = 0; i < names.size(); ++i) worker.instances.name(names[i]) = arrays_[i];
+  if (!is_unchanged) arrays_.clear();
 }
 
 void run_step(Worker& worker, const plan::MultiplyMatrices& multiply) {

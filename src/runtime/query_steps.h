@@ -1,12 +1,29 @@
 // The steps of queries, and gathers and scatters of arrays that are stored sparsely.
 #pragma once
 
+#include "arrays/affine.h"
 #include "runtime/worker.h"
 
 namespace tessel::runtime {
 
+/// Runs a ListPattern. Once it has been asked for the same list twice running, it keeps that.
+class KeptList {
+ public:
+  void run(Worker& worker, const plan::ListPattern& list);
+
+ private:
+  struct Leaf {
+    std::uint64_t version;
+    arrays::Affine indices;
+    bool operator==(const Leaf&) const = default;
+  };
+
+  arrays::Region region_;
+  std::vector<Leaf> leaves_;
+  std::vector<SharedInstance> arrays_;
+};
+
 void run_step(Worker& worker, const plan::TestPattern& test);
-void run_step(Worker& worker, const plan::ListPattern& list);
 void run_step(Worker& worker, const plan::MultiplyMatrices& multiply);
 void run_step(Worker& worker, const plan::Clear& clear);
 void run_step(Worker& worker, const plan::AskSparse& ask);

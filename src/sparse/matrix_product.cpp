@@ -17,17 +17,19 @@ class Accumulator {
  public:
   explicit Accumulator(std::size_t columns) : sums_(columns), touched_(columns / 64 + 1) {}
 
-  void add(std::uint32_t column, Number term) {
+  void touch(std::uint32_t column) {
     std::uint64_t& word = touched_[column / 64];
     if (word == 0) words_.push_back(column / 64);
     word |= std::uint64_t{1} << column % 64;
-    sums_[column] += term;
   }
-  Number operator[](std::uint32_t column) const { return sums_[column]; }
+  void add(std::uint32_t column, Number term) { sums_[column] += term; }
+  void add_if_touched(std::uint32_t column, Number term) {
+    if (touched_[column / 64] >> column % 64 & 1) add(column, term);
+  }
 
-  /// Calls `visit(column, sum)` for each that was touched, and starts the next row.
-  void drain(bool in_order, auto visit) {
-    if (in_order) std::ranges::sort(words_);
+  /// Calls `visit(column, sum)` for each that was touched, in order, and starts the next row.
+  void drain(auto visit) {
+    std::ranges::sort(words_);
     for (const std::uint32_t word : words_)
       for (std::uint64_t bits = std::exchange(touched_[word], 0); bits != 0; bits &= bits - 1) {
         const std::uint32_t column = 64 * word + std::countr_zero(bits);
@@ -84,28 +86,32 @@ void multiply(const Share& share, EntryList& result) {
   if (result.empty() && !share.wanted) result.reserve(std::min(terms, kMostReserved));
 
   Accumulator<Number> sums(columns.positions.size());
-  std::vector<std::int64_t> found;
-  std::vector<Number> values;
-  const auto keep = [&](std::uint32_t column, Number sum) {
-    if (sum != 0) found.push_back(columns.positions[column]), values.push_back(sum);
-  };
-  for (std::size_t r = 0; const Run& run : share.left.runs()) {
+  const auto for_each_term = [&](const Run& run, auto visit) {
     for (std::size_t e = run.begin; e < run.end; ++e) {
       const Run row = rows[share.inner.numbers[e]];
       const Number factor = lefts[e];
       for (std::size_t f = row.begin; f < row.end; ++f)
-        sums.add(columns.numbers[f], factor * rights[f]);
+        visit(columns.numbers[f], factor * rights[f]);
+    }
+  };
+  std::vector<std::int64_t> found;
+  std::vector<Number> values;
+  for (auto keys = wanted.begin(); const Run& run : share.left.runs()) {
+    if (share.wanted) {
+      for (std::size_t f = keys->begin; f < keys->end; ++f)
+        sums.touch(columns.numbers[share.right.size() + f]);
+      ++keys;
+      for_each_term(run,
+                    [&](std::uint32_t column, Number term) { sums.add_if_touched(column, term); });
+    } else {
+      for_each_term(run, [&](std::uint32_t column, Number term) {
+        sums.touch(column), sums.add(column, term);
+      });
     }
     found.clear(), values.clear();
-    if (share.wanted) {
-      for (const std::uint32_t column :
-           std::span(columns.numbers)
-               .subspan(share.right.size() + wanted[r].begin, wanted[r].size()))
-        keep(column, sums[column]);
-      sums.drain(false, [](std::uint32_t, Number) {}), ++r;
-    } else {
-      sums.drain(true, keep);
-    }
+    sums.drain([&](std::uint32_t column, Number sum) {
+      if (sum != 0) found.push_back(columns.positions[column]), values.push_back(sum);
+    });
     result.append(run.row, found, values.data());
   }
 }
