@@ -73,7 +73,8 @@ class Builder {
   Program program;
   ProcedureId procedure = kMain;
   Span span;  // Of the statement being lowered.
-  /// The program's arrays that may count as sparse, and the results of sums that may be stored so.
+  /// The program's arrays that may count as sparse, and the compiler's own that may be stored so,
+  /// such as the results of sums, whose zeros are ordinary ones.
   /// Statements over any of them are emitted as queries too.
   std::set<ArrayId> may_be_sparse, sparse_sums;
   std::set<ArrayId> changing;  // By the innermost loop.

@@ -60,14 +60,38 @@ bool follows_fewer(const Expr& expr, std::span<const VariableId> indices) {
   });
 }
 
+Expr number(const Type& type, int value) { return apply(Op::convert, type, {integer(value)}); }
+
+/// Divisors that follow fewer indices, and that are all usable only if this one is. There are some
+/// for d[i] * d[j], its square root, and d[i] + d[j].
+std::vector<Expr> separated(const Expr& divisor, std::span<const VariableId> indices,
+                            bool positive) {
+  if (follows_fewer(divisor, indices)) return {divisor};
+  if (divisor.op == Op::builtin && divisor.name == "sqrt") {
+    const Expr& square = divisor.operands[0];
+    return is_product(square) || square.op == Op::add ? separated(square, indices, true)
+                                                      : std::vector<Expr>();
+  }
+  if (!is_product(divisor) && divisor.op != Op::add) return {};
+  std::vector<Expr> sides;
+  for (const Expr& side : std::span(divisor.operands).first(2)) {
+    if (!follows_fewer(side, indices)) return {};
+    // If neither square underflows then nor does the product.
+    const Expr square = apply(Op::multiply, side.type, {side, side}), none = zero(side.type);
+    sides.push_back(positive || divisor.op == Op::add
+                        ? select(apply(Op::less, Type::boolean(), {none, side}), square, none)
+                        : square);
+  }
+  return sides;
+}
+
 std::optional<Pattern> divided(std::optional<Pattern> dividend, const Expr& divisor,
                                std::span<const VariableId> indices) {
   if (real_constant(divisor) > 0.0) return dividend;
-  if (!dividend || is_empty(*dividend) || !divisor.type.is_float() ||
-      !follows_fewer(divisor, indices))
-    return std::nullopt;
-  dividend->divisors.push_back(divisor);
-  return dividend;
+  if (!dividend || is_empty(*dividend) || !divisor.type.is_float()) return std::nullopt;
+  const std::vector<Expr> divisors = separated(divisor, indices, false);
+  dividend->divisors.insert(dividend->divisors.end(), divisors.begin(), divisors.end());
+  return divisors.empty() ? std::nullopt : dividend;
 }
 
 /// The zeros of a sum's result are ordinary ones, which stay zero only against a finite factor.
@@ -77,8 +101,8 @@ std::optional<Pattern> times(const Builder& builder, std::optional<Pattern> patt
   if (!pattern || factor.type.is_integer() || std::ranges::none_of(leaves_of(*pattern), is_sum) ||
       std::isfinite(real_constant(factor).value_or(NAN)))
     return pattern;
-  const Expr one = apply(Op::convert, factor.type, {integer(1)});
-  return divided(std::move(pattern), apply(Op::divide, factor.type, {one, factor}), indices);
+  return divided(std::move(pattern),
+                 apply(Op::divide, factor.type, {number(factor.type, 1), factor}), indices);
 }
 
 /// Keeps a side with divisors unless the other could stand in for it.
@@ -100,7 +124,7 @@ std::optional<Pattern> only_if(const Expr& condition, std::optional<Pattern> bra
                                std::span<const VariableId> indices) {
   if (!branch) return branch;
   for (Expr& divisor : branch->divisors)
-    if (Expr used = select(condition, divisor, apply(Op::convert, divisor.type, {integer(1)}));
+    if (Expr used = select(condition, divisor, number(divisor.type, 1));
         follows_fewer(used, indices))
       divisor = std::move(used);
   return branch;
@@ -143,6 +167,9 @@ std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
       return in_both(of(0), of(1));
     case Op::divide:
       return divided(of(0), expr.operands[1], indices);
+    case Op::less_equal:
+      if (real_constant(expr.operands[0]) > 0.0) return of(1);
+      return real_constant(expr.operands[1]).value_or(0) < 0.0 ? of(0) : std::nullopt;
     case Op::less:
       if (real_constant(expr.operands[0]) >= 0.0) return of(1);
       if (real_constant(expr.operands[1]) <= 0.0) return of(0);
@@ -170,6 +197,12 @@ std::optional<Background> background_of(const Builder& builder, const Expr& expr
                                         std::span<const VariableId> indices) {
   if (auto pattern = nonzero_pattern(builder, expr, indices))
     return Background{std::move(*pattern), zero(expr.type)};
+  if (expr.op == Op::select) {
+    const auto taken = nonzero_pattern(builder, expr.operands[0], indices);
+    auto elsewhere = background_of(builder, expr.operands[2], indices);
+    if (taken && elsewhere)
+      return Background{*in_either(taken, elsewhere->pattern), elsewhere->value};
+  }
   Background background{{}, expr};
   rewrite(background.value, [&](Expr& part) {
     if (!is_leaf(builder, part, indices)) return;
@@ -181,6 +214,25 @@ std::optional<Background> background_of(const Builder& builder, const Expr& expr
       EffectAnalysis(builder.program).of(background.value).can_fail)
     return std::nullopt;
   return background;
+}
+
+std::optional<Pattern> pattern_by_trial(const Builder& builder, const Expr& expr,
+                                        std::span<const VariableId> indices) {
+  Pattern pattern;
+  const std::function<void(Expr&)> put_zeros = [&](Expr& part) {
+    if (part.op != Op::element) return void(std::ranges::for_each(part.operands, put_zeros));
+    if (!is_leaf(builder, part, indices) || follows_fewer(part, indices)) return;
+    pattern = *in_either(pattern, Pattern{Kind::nonzero, part});
+    part = zero(part.type);
+  };
+  Expr at_zeros = expr;
+  put_zeros(at_zeros);
+  if (is_empty(pattern) || !follows_fewer(at_zeros, indices) ||
+      !(expr.type.is_number() || expr.type == Type::boolean()))
+    return std::nullopt;
+  const Expr stays_zero = apply(Op::equal, Type::boolean(), {at_zeros, zero(expr.type)});
+  pattern.divisors = {select(stays_zero, number(Type::real(), 1), zero(Type::real()))};
+  return pattern;
 }
 
 std::vector<const Expr*> leaves_of(const Pattern& pattern) {

@@ -11,6 +11,11 @@ namespace tessel::lower {
 std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
                                        std::span<const VariableId> indices);
 
+/// For an expression like log(1 + A), of which `nonzero_pattern` can tell nothing: its sparse
+/// operands, with a divisor that passes only if trying it on zeros gives zero.
+std::optional<Pattern> pattern_by_trial(const Builder& builder, const Expr& expr,
+                                        std::span<const VariableId> indices);
+
 /// The pattern of the expression's sparse operands, if outside it the expression has the same value
 /// at every index; and that value.
 struct Background {

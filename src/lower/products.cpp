@@ -95,10 +95,15 @@ std::function<Expr()> match_product(Builder& builder, const Expr& expr, const Si
   std::erase_if(outside.factors, [&](const Expr& factor) {
     return !match && (match = match_operator(builder, factor, summed));
   });
+  // One row's sum is not worth a whole product.
+  if (!match || std::ranges::none_of(match->result_subscripts, [&](const Expr& subscript) {
+        return uses(subscript, site.space.indices);
+      }))
+    return {};
   const Factors inside = outside.take_users(summed.indices);
   const Expr vector = inside.product(builder, expr.type);
   // An operator multiplies by the zeros of its vector as by any other number.
-  if (!match || may_read_border(builder, *match, site.space) || inside.use(site.space.indices) ||
+  if (may_read_border(builder, *match, site.space) || inside.use(site.space.indices) ||
       constant_of(is_sparse_factor(builder, vector)) == 1)
     return {};
 

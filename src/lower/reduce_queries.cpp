@@ -71,7 +71,8 @@ class ReduceQuery {
   /// statement's target is sparse; otherwise this must be a product of sparse matrices.
   bool suits_sparse_result(bool wanted) const {
     if (!is_sum_ || reduce_.form > Form::keyed || !background_.empty()) return false;
-    if (reduce_.form == Form::keyed) return wanted && !outer_.is_guarded();
+    if (reduce_.form == Form::keyed)
+      return (wanted || (has_pattern() && outer_.space.indices.size() > 1)) && !outer_.is_guarded();
     if (!has_pattern() || kept_ != outer_.space.indices.size()) return false;
     return wanted || (kept_ > 1 && leaves_of(*pattern_).size() > 1 && binds_results(*pattern_));
   }
@@ -126,7 +127,7 @@ class ReduceQuery {
     };
     query.over_list = [=, this](const Listing& listing) { store(over(listed, listing)); };
     query.otherwise = [=, this] {
-      reduce_.form == Form::keyed && sparse_result ? add_up_unless_crowded() : store_dense(expr_);
+      reduce_.form == Form::keyed&& sparse_result ? add_up_unless_crowded() : store_dense(expr_);
     };
     return query;
   }
@@ -176,6 +177,7 @@ class ReduceQuery {
       pattern_ = background ? in_either(pattern_, background->pattern) : std::nullopt;
       if (background) background_.push_back(background->value);
     }
+    if (!pattern_ && is_sum_) pattern_ = pattern_by_trial(builder_, reduce_.inputs[0], indices_);
   }
 
   /// The same reduction, for when it is given only the pattern's entries.
@@ -228,13 +230,16 @@ class ReduceQuery {
     builder_.emit_sweep(results_, {Store{result_, value}});
   }
 
-  /// A histogram, whose elements outnumber its keys, is far better served by a table than by sorting.
+  /// A histogram, whose elements outnumber its keys, is far better served by a table than by
+  /// sorting.
   void add_up_unless_crowded() {
     auto size = [&](const Region& region) {
       Expr product = apply(Op::convert, Type::real(), {integer(1)});
       for (int d = 0; d < region.rank(); ++d) {
-        const Expr count = builtin("range_count", Type::integer(), {axis(builder_.program, region, d)});
-        product = apply(Op::multiply, product.type, {product, apply(Op::convert, product.type, {count})});
+        const Expr count =
+            builtin("range_count", Type::integer(), {axis(builder_.program, region, d)});
+        product =
+            apply(Op::multiply, product.type, {product, apply(Op::convert, product.type, {count})});
       }
       return product;
     };

@@ -4,6 +4,7 @@
 
 #include "lower/patterns.h"
 #include "lower/queries.h"
+#include "lower/sparse_zeros.h"
 
 namespace tessel::lower {
 namespace {
@@ -29,6 +30,7 @@ class StoreQuery {
   /// A sum inside is a plain loop at each entry if its own arrays are dense, and otherwise a
   /// statement of its own.
   void emit() const {
+    if (const auto banded = with_diagonal()) return banded->emit();
     StoreQuery rest = *this;
     SparseSums sums(builder_);
     if (storage_ != Storage::dense)
@@ -54,16 +56,58 @@ class StoreQuery {
     whole.value_ = select(domain_.mask[0], value_, target_);
     whole.domain_.mask.clear();
     if (!has_leaves(whole.pattern())) return *this;
-    // Until the statement ends, zeros that it reads in its own target are not yet sparse ones.
-    auto names_target = [&](const Expr& e) { return e.op == Op::element && e.id == target_.id; };
-    if (storage_ == Storage::automatic && !contains(value_, names_target) &&
-        !contains(domain_.mask[0], names_target))
-      builder_.emit(Clear{array_, true});
     return whole;
+  }
+
+  /// Makes `i == j` an array, if that gives the statement a pattern, as it does for A + f64(i ==
+  /// j).
+  std::optional<StoreQuery> with_diagonal() const {
+    auto compares_indices = [&](const Expr& part) {
+      auto compares = [&](int first) {
+        return is_variable(part.operands[first], space_.indices[0]) &&
+               is_variable(part.operands[1 - first], space_.indices[1]);
+      };
+      return (part.op == Op::equal || part.op == Op::not_equal) && space_.indices.size() == 2 &&
+             (compares(0) || compares(1));
+    };
+    if (!replaces_all() || pattern() || !contains(value_, compares_indices)) return std::nullopt;
+    const ArrayId diagonal = builder_.temporary("a diagonal", Type::boolean(), space_.region);
+    builder_.sparse_sums.insert(diagonal);
+    StoreQuery banded = *this;
+    const Expr on_diagonal = builder_.at_index(diagonal, space_);
+    rewrite(banded.value_, [&](Expr& part) {
+      if (compares_indices(part) && part.op == Op::equal) part = on_diagonal;
+      if (part.op == Op::select && compares_indices(part.operands[0]))
+        part = select(on_diagonal, part.operands[2], part.operands[1]);
+    });
+    if (!banded.pattern()) return std::nullopt;
+
+    const Expr i = builder_.read(builder_.new_local("", Type::integer()));
+    const tree::Domain rows{{VariableId(i.id)},
+                            axis(builder_.program, space_.region, 0),
+                            {is_inside(builder_, space_.region, {i, i})}};
+    lower_scatter(builder_, rows, element(builder_.program, diagonal, {i, i}, builder_.span),
+                  boolean(true), Scattering::store_in_zeros);
+    return banded;
+  }
+
+  /// Lets a target that has never been written join a pattern, or take a few entries. Its zeros do
+  /// not yet count as sparse, so no product may name it.
+  void start_target_sparse() const {
+    auto multiplies_target = [&](const Expr& part) {
+      return is_product(part) && contains(part, [&](const Expr& e) {
+               return e.op == Op::element && e.id == target_.id;
+             });
+    };
+    if (storage_ == Storage::automatic && builder_.may_be_sparse.contains(array_) &&
+        !contains(value_, multiplies_target) &&
+        (domain_.mask.empty() || !contains(domain_.mask[0], multiplies_target)))
+      builder_.emit(Clear{array_, true});
   }
 
   std::optional<Pattern> pattern() const {
     auto changed = nonzero_pattern(builder_, value_, space_.indices);
+    if (!changed && replaces_all()) changed = pattern_by_trial(builder_, value_, space_.indices);
     if (!replaces_all())  // Zeros must then be stored over old nonzeros.
       changed = std::ranges::equal(target_.operands, space_.indices, is_variable)
                     ? in_either(changed, nonzero_pattern(builder_, target_, space_.indices))
@@ -74,7 +118,12 @@ class StoreQuery {
 
   Query query(std::function<void()> otherwise) const {
     Query query{.space = space_, .pattern = pattern(), .otherwise = std::move(otherwise)};
-    if (!has_leaves(query.pattern) && storage_ != Storage::sparse) query.pattern.reset();
+    if (!has_leaves(query.pattern) && storage_ != Storage::sparse && !replaces_all())
+      query.pattern.reset();
+    auto is_target = [&](const Expr* leaf) { return leaf->id == target_.id; };
+    if (query.pattern &&
+        (!replaces_all() || std::ranges::any_of(leaves_of(*query.pattern), is_target)))
+      start_target_sparse();
     query.work = [this](const Pattern&) -> std::optional<EntryWork> {
       if (!replaces_all()) return std::nullopt;
       return EntryWork{.inputs = {value_}, .target = target_};

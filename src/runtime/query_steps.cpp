@@ -93,7 +93,10 @@ void run_step(Worker& worker, const plan::MarkSparse& mark) {
   Instance& instance = worker.instances[mark.array];
   if (worker.plan.arrays[instance.declared_as].storage == Storage::automatic)
     instance.counts_as_sparse |= worker.frame.get<bool>(mark.condition);
-  if (instance.is_sparse() && !instance.counts_as_sparse) worker.instances.for_writing(instance);
+  if (instance.is_sparse() && !instance.counts_as_sparse) {
+    if (instance.sparse->nonzeros() > 0) worker.instances.dense(instance);
+    instance.sparse.reset(), instance.windows.clear(), instance.needs_zeros = true;
+  }
   note_storage(worker, instance);
 }
 

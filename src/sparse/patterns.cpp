@@ -25,6 +25,19 @@ std::optional<Point> preimage(const arrays::Affine& map, const arrays::Box& box,
   return position;
 }
 
+/// The first and last rows of `shape` in which the map could find an entry.
+std::pair<std::int64_t, std::int64_t> rows_reached(const Shape& shape,
+                                                   const arrays::Affine& indices,
+                                                   const arrays::Box& box) {
+  const auto positions = to_positions(indices, shape.region);
+  arrays::Box reached =
+      positions ? intersection(positions->image(box), shape.region.box()) : shape.region.box();
+  if (reached.empty()) return {0, -1};
+  for (int d = 0; d < reached.rank; ++d) --reached.high[d];
+  const Coordinates coordinates(shape);
+  return {coordinates.key_of(reached.low).row, coordinates.key_of(reached.high).row};
+}
+
 /// Writes out the dimensions that are not bound.
 void complete(Relation& relation) {
   if (relation.is_complete()) return;
@@ -93,12 +106,16 @@ Relation select(Team& team, const Shape& shape, const Sorted& source, const arra
         std::ranges::any_of(indices.slope, [&](const Point& row) { return row[d] != 0; });
   const Coordinates from(source.shape), to(shape);
   const arrays::Box box = shape.region.box();
+  const auto [first_row, last_row] = rows_reached(source.shape, indices, box);
   for (const EntryList& tile : source.tiles)
-    tile.for_each([&](Key key, const std::byte* value) {
-      if (const auto position =
-              preimage(indices, box, source.shape.region.index_at(from.position_of(key))))
-        relation.entries.append(to.key_of(*position), with_values ? value : &kNoValue);
-    });
+    for (auto run = std::ranges::lower_bound(tile.runs(), first_row, {}, &EntryList::Run::row);
+         run != tile.runs().end() && run->row <= last_row; ++run)
+      for (std::size_t i = run->begin; i < run->end; ++i) {
+        const Point index =
+            source.shape.region.index_at(from.position_of({run->row, tile.columns()[i]}));
+        if (const auto position = preimage(indices, box, index))
+          relation.entries.append(to.key_of(*position), with_values ? tile.value(i) : &kNoValue);
+      }
   relation.count = collectives::sum_of_all(team, relation.entries.size());
   return relation;
 }

@@ -70,11 +70,12 @@ class Sparse:
             *3 * [f"{one} * {other}", f"({one} + {other})"],
             *[f"({one} - {other})", f"(-{one})", f"abs({one})", f"2 * {one}", f"s * {one}"],
             *[f"({one} + 1)", f"max({one}, {other})", f"min({one}, 2)", f"({one})^2"],
+            *[f"clamp({one}, -1, s - 1)", f"max({one} - 1, 0)"],
             f"(if {self.test(indices)} then {one} else {self.pick('0', '0', other)})",
         )
 
     def test(self, indices):
-        one = f"{self.element(indices)} {self.pick('!= 0', '!= 0', '> 0', '< -1', '== 0', '<= 1')}"
+        one = f"{self.element(indices)} {self.pick('!= 0', '!= 0', '> 0', '< -1', '== 0', '<= 1', '>= 2')}"
         place = f"flatten({indices[0][0]}, {indices[0][1]}) % 2 == 0"
         return self.pick(
             one, one, f"{one} and {place}", f"{one} or {self.element(indices)} > 0", place
@@ -117,7 +118,11 @@ class Sparse:
     def store(self):
         name = self.target()
         domain, indices = self.domain(SHAPES[name])
-        return self.assign(name, domain, self.value(indices))
+        value = self.value(indices)
+        if len(indices) == 2 and len(self.sides["C"]) == 1 and self.chance(0.2):
+            test = f"{indices[0][0]} {self.pick('==', '!=')} {indices[1][0]}"
+            value = self.pick(f"if {test} then 3 else {value}", f"if {test} then {value} else 3")
+        return self.assign(name, domain, value)
 
     def along(self):
         name = self.target()

@@ -127,6 +127,17 @@ CASES = {
         "M",
         "A / (1 + abs(A).sum(1)[:, None])",
     ),
+    "a function that keeps zeros": ("[i in Rows, j in Columns] M = max(abs(A) - abs(w[i]), 0) + log(1 + B^2)", "M",
+                                    "np.maximum(abs(A) - abs(w[:, None]), 0) + np.log(1 + B**2)"),
+    "one that does not": ("[i in Rows, j in Columns] M = max(A - w[i], 0)", "M", "np.maximum(A - w[:, None], 0)"),
+    "with a diagonal": ("[i in Rows, j in Columns] M = if i != j then -A else w[i]", "M", "np.where(np.eye(41, 67), w[:, None], -A)"),
+    "divided on both sides": (
+        "by_row = 1 + w^2; by_column = 2; [i in Rows, j in Columns] M = A / sqrt(by_row[i] * by_column[j])",
+        "M",
+        "A / np.sqrt(2 + 2 * w[:, None]**2)",
+    ),
+    "and by some zeros": ("[i in Rows, j in Columns] M = A / (w[i] * P[j, 0])", "M", "A / np.outer(w, P[:, 0])"),
+    "one row": ("by_row = sum[j in Columns](A[7, j] * P[j, 1])", "by_row", "A[7] @ P[:, 1]"),
     "triangles": (
         "by_row = sum[i in Rows, j in Columns, k in Rows](A[i, j] * C[j, k] * B[i, k])",
         "by_row",
@@ -253,6 +264,33 @@ def test_a_vast_matrix_is_built_and_its_diagonal_used_without_an_annotation(tess
     explained = tessel("explain", program, "--input", ".", "-n", 2).stdout
     assert "`A` is sparse, since it is computed from few entries: 1999999 of" in explained
     assert "visits 1999999 entries where they lie" in explained
+
+
+VAST = {
+    "[i in Line, j in Line] M = A[j, i] + A": 32,
+    "[i in Line, j in Line] M = A + f64(i == j)": 1_000_016,
+    "[i in Line, j in Line] M = A / sqrt(x[i] * x[j])": 8,
+    "M = if A >= 6 then 1 else 0": 2,
+    "M = clamp(A, -3, 3)": 8,
+    "M = 0; [(i, j) in nonzero(A)] M[j, i / 2] = A": 16,
+    "[(i, j) in nonzero(A)] M[i / 8, j / 8] += A": 16,
+    "[i in Line, j in Line] M = sum[k in Line](A[i, k] * A[j, k])": 128,
+}
+
+
+@pytest.mark.parametrize("statement", VAST)
+def test_a_vast_result_stays_sparse(tessel, statement):
+    n = 1_000_000
+    sparse.save_npz(tessel.directory / "A.npz", sparse.coo_matrix(([2.0, 6.0, 8.0], ([0, 5, n - 1], [7, 7, 3])), (n, n)))
+    program = f"""
+        region Line = [0..?]
+        input A: [Line, Line] f64
+        var M: [Line, Line] f64
+        var x: [Line] f64 = 2
+        {statement}
+        print sum(M), sum(x)
+    """
+    assert tessel("run", tessel.write(program), "-n", 3).stdout == f"{VAST[statement]} 2000000\n"
 
 
 def test_explain_says_why_a_statement_visits_every_index(tessel):
