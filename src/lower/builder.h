@@ -76,7 +76,7 @@ class Builder {
   /// The program's arrays that may count as sparse, and the compiler's own that may be stored so,
   /// such as the results of sums, whose zeros are ordinary ones.
   /// Statements over any of them are emitted as queries too.
-  std::set<ArrayId> may_be_sparse, sparse_sums;
+  std::set<ArrayId> may_be_sparse, sparse_temporaries;
   std::set<ArrayId> changing;  // By the innermost loop.
   int loop_depth = 0;          // A recursive function counts as a loop.
 

@@ -26,7 +26,7 @@ std::optional<double> real_constant(const Expr& expr) {
 bool is_leaf(const Builder& builder, const Expr& expr, std::span<const VariableId> indices) {
   return expr.op == Op::element &&
          (builder.may_be_sparse.contains(array_of(expr)) ||
-          builder.sparse_sums.contains(array_of(expr))) &&
+          builder.sparse_temporaries.contains(array_of(expr))) &&
          std::ranges::all_of(expr.operands, [&](const Expr& subscript) {
            const auto affine = affine_in(subscript, indices);
            return affine && affine->dimensions().size() <= 1 &&
@@ -94,11 +94,15 @@ std::optional<Pattern> divided(std::optional<Pattern> dividend, const Expr& divi
   return divisors.empty() ? std::nullopt : dividend;
 }
 
-/// The zeros of a sum's result are ordinary ones, which stay zero only against a finite factor.
+/// The zeros of a temporary, such as a sum's result, are ordinary ones, which stay zero only
+/// against a finite factor.
 std::optional<Pattern> times(const Builder& builder, std::optional<Pattern> pattern,
                              const Expr& factor, std::span<const VariableId> indices) {
-  auto is_sum = [&](const Expr* leaf) { return builder.sparse_sums.contains(array_of(*leaf)); };
-  if (!pattern || factor.type.is_integer() || std::ranges::none_of(leaves_of(*pattern), is_sum) ||
+  auto is_temporary = [&](const Expr* leaf) {
+    return builder.sparse_temporaries.contains(array_of(*leaf));
+  };
+  if (!pattern || factor.type.is_integer() ||
+      std::ranges::none_of(leaves_of(*pattern), is_temporary) ||
       std::isfinite(real_constant(factor).value_or(NAN)))
     return pattern;
   return divided(std::move(pattern),

@@ -17,6 +17,7 @@ void emit_list(Builder& builder, const Query& query, const Pattern& pattern) {
     const ArrayId id = builder.new_array(
         {{"a list of nonzeros", of.type, 1, {1}}, entries.region, integer(int(Border::none))});
     builder.program.arrays[id].info.span = builder.span;
+    builder.program.arrays[id].is_list = true;
     pairs.emplace_back(of, builder.at_index(id, entries));
     return id;
   };

@@ -91,7 +91,7 @@ class ReduceQuery {
         results_.indices.empty()
             ? builder_.read(builder_.new_variable(name, expr_.type))
             : builder_.at_index(builder_.temporary(name, expr_.type, results_.region), results_);
-    if (sparse_result) builder_.sparse_sums.insert(array_of(result_));
+    if (sparse_result) builder_.sparse_temporaries.insert(array_of(result_));
 
     auto dimensions = dimensions_;
     for (int d = 0; d < own_.rank(); ++d) dimensions.emplace_back(own_, d);

@@ -55,12 +55,10 @@ class StoreQuery {
     StoreQuery whole = *this;
     whole.value_ = select(domain_.mask[0], value_, target_);
     whole.domain_.mask.clear();
-    if (!has_leaves(whole.pattern())) return *this;
-    return whole;
+    return has_leaves(whole.pattern()) ? whole : *this;
   }
 
-  /// Makes `i == j` an array, if that gives the statement a pattern, as it does for A + f64(i ==
-  /// j).
+  /// Makes `i == j` an array, if that gives the statement a pattern, as for A + f64(i == j).
   std::optional<StoreQuery> with_diagonal() const {
     auto compares_indices = [&](const Expr& part) {
       auto compares = [&](int first) {
@@ -72,7 +70,7 @@ class StoreQuery {
     };
     if (!replaces_all() || pattern() || !contains(value_, compares_indices)) return std::nullopt;
     const ArrayId diagonal = builder_.temporary("a diagonal", Type::boolean(), space_.region);
-    builder_.sparse_sums.insert(diagonal);
+    builder_.sparse_temporaries.insert(diagonal);
     StoreQuery banded = *this;
     const Expr on_diagonal = builder_.at_index(diagonal, space_);
     rewrite(banded.value_, [&](Expr& part) {

@@ -88,15 +88,17 @@ std::vector<SavedInstance> describe_instances(Worker& worker, const plan::Iterat
   for (plan::ArrayId id : iteration.live) live.insert(worker.instances.name(id).get());
   for (const Caller& caller : worker.stack)
     for (const SharedInstance& instance : caller.arrays) live.insert(instance.get());
+  std::set<const Instance*> named = live;  // The others are only kept by steps, to spare work.
+  for (const SharedInstance& instance : worker.instances.names()) named.insert(instance.get());
 
   std::vector<SavedInstance> saved;
   for (const auto& [serial, instance] : worker.instances.all()) {
+    if (!named.contains(instance)) continue;
     SavedInstance& entry = saved.emplace_back(SavedInstance{serial,
                                                             instance->declared_as.value,
                                                             {instance->region},
                                                             instance->format.border,
                                                             instance->format.border_value,
-
                                                             instance->counts_as_sparse});
     if (!live.contains(instance) || instance->version() == 0) continue;
     using enum SavedInstance::Values;
