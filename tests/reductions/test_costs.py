@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from support import ROOT, events_in
+from support import ROOT, SANITIZED, events_in
 
 PROCESSES, MACHINES = (1000, 20) if "TESSEL_FULL_SCALE" in os.environ else (48, 3)
 ON_MACHINES = ["-n", PROCESSES, "--simulate-machines", MACHINES, "--checkpoint", "off"]
@@ -87,7 +87,7 @@ def test_a_million_buckets_touched_everywhere_flood_nobody(tessel, program, most
     printed, costs = costs_of(tessel, program)
     assert printed == [str(PROCESSES)] * 2
     assert costs["max_received_bytes"] <= most_received
-    assert costs["peak_memory_bytes"] <= 64e6
+    assert SANITIZED or costs["peak_memory_bytes"] <= 64e6
 
 
 @pytest.mark.heavy

@@ -2,6 +2,8 @@
 
 import pytest
 
+from support import SANITIZED
+
 CREWS = [("-n", 1), ("-n", 5), ("-n", 2, "--tiles", 9, "--threads", 3)]
 
 
@@ -86,6 +88,7 @@ def test_small_arrays_may_be_larger_than_an_ordinary_stack(tessel):
 
 
 @pytest.mark.parametrize("length, status", [(400_000_000, 1), (180_000_000, 75)], ids=["foreseen", "unforeseen"])
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer cannot start under the limit")
 def test_running_out_of_memory_under_ulimit_names_the_arrays(tessel, length, status):
     text = f"var a, b: [0..{length}] f64\n[i in 0..{length}] {{ a = i; b = -i }}\noutput a, b"
     result = tessel("run", tessel.write(text), prefix=["prlimit", "--as=3000000000"], status=status)

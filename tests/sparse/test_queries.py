@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import scipy.sparse as sparse
 
-from support import events_in, files_in
+from support import SANITIZED, events_in, files_in
 
 DECLARATIONS = """
 region Rows = [0..41]
@@ -227,7 +227,7 @@ def test_twenty_billion_cells_take_the_memory_of_their_nonzeros(tessel, annotati
     where = (1998 * 2500 + 7 * 999 % 2500) * 4000 + 5
     assert list(map(float, printed)) == pytest.approx(
         [3 * 501500 - 100, 2e6, 2e10 - 1009, where, 501500], rel=1e-12)
-    assert events_in(tessel.directory / "events")[-1]["peak_memory_bytes"] < 100e6
+    assert SANITIZED or events_in(tessel.directory / "events")[-1]["peak_memory_bytes"] < 100e6
 
 
 def test_a_vast_matrix_stays_sparse_when_it_is_divided(tessel):

@@ -12,6 +12,7 @@ from .observing import events_in, wait_until
 
 ROOT = Path(__file__).resolve().parents[2]
 TESSEL = Path(os.environ.get("TESSEL", ROOT / "build" / "bin" / "tessel")).resolve()
+SANITIZED = "TESSEL_SANITIZED" in os.environ  # Then most of a process's memory is the sanitizer's.
 
 
 @dataclass
