@@ -3,7 +3,7 @@
 namespace tessel::checkpoint {
 
 void WriteQueue::push(Write write) {
-  constexpr std::uint64_t worthwhile_bytes = 1 << 20;
+  constexpr std::uint64_t worthwhile_bytes = 3 << 20;
   std::unique_lock lock(mutex_);
   if (closed_) return;
   bytes_ += write.bytes.size();

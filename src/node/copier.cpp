@@ -8,7 +8,6 @@
 #include "base/errors.h"
 #include "checkpoint/planner.h"
 #include "checkpoint/write_queue.h"
-#include "node/cores.h"
 
 namespace tessel::node {
 namespace {
@@ -51,12 +50,10 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
 
   void receive(const checkpoint::CopyName& copy, FileDescriptor connection) {
     if (copy != guarded_.name) return;
-    if (receivers_ == 0) start_writers(guarded_);
-    start_thread(
-        [this, lane = receivers_++, &socket = sockets_.emplace_back(std::move(connection))] {
-          move_to(lane);
-          while (true) guarded_.queue.push(bulk::receive_write(socket, landing_));
-        });
+    if (!std::exchange(receiving_, true)) start_writers(guarded_);
+    start_thread([this, &socket = sockets_.emplace_back(std::move(connection))] {
+      while (true) guarded_.queue.push(bulk::receive_write(socket, landing_));
+    });
   }
 
   void close() {
@@ -83,12 +80,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     }).detach();
   }
 
-  void move_to(int lane) const {
-    if (!setting_.cores.empty()) pin_to(setting_.cores[lane % setting_.cores.size()]);
-  }
-
   void send_parcels(int lane, const FileDescriptor& socket) {
-    move_to(lane);
     bulk::Sender sender(socket);
     while (const std::optional<int> worker = board_->await_parcel(lane)) {
       const std::vector<Write> writes = plan(*worker, board_->take_parcel(*worker));
@@ -149,7 +141,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   protocol::Pace pace_;
 
   std::list<FileDescriptor> sockets_;  // Changed only on the loop.
-  int receivers_ = 0;
+  bool receiving_ = false;
   std::mutex mutex_;
   net::Loop* loop_;  // Null once closed.
 };

@@ -14,8 +14,8 @@ namespace tessel::node {
 /// partner at the same time, and the writes that come from the seat before go to its disk too.
 ///
 /// Workers move in step, so whatever interrupts one holds up all. The work is therefore cut into
-/// lanes, each with a thread that sends and one that receives, on the cores of one worker: all are
-/// then interrupted at the same moment, and briefly. See journal/checkpoint-speed.md.
+/// lanes, each with a thread that a worker wakes to send its parcel, and one that receives: all
+/// workers are then interrupted at the same moment, and briefly. See journal/checkpoint-speed.md.
 ///
 /// Destroying it does not wait for the threads, which may be stuck in a slow disk. All that they
 /// can still touch is the unsaved part of this epoch's own files.
@@ -24,7 +24,6 @@ class Copier {
   struct Setting {
     std::filesystem::path store;
     checkpoint::CopyName own, guarded;
-    std::vector<std::vector<int>> cores;  // Of each worker, or empty if they are not pinned.
     std::shared_ptr<Activity> activity;
   };
   /// These are called on the loop, and not after the copier is destroyed.

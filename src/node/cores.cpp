@@ -5,8 +5,6 @@
 #include <hwloc.h>
 #include <sched.h>
 #include <sys/file.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -109,20 +107,6 @@ void pin_to(const std::vector<int>& cores) {
   CPU_ZERO(&set);
   for (const int core : cores) CPU_SET(core, &set);
   ::sched_setaffinity(0, sizeof set, &set);
-}
-
-void take_short_turns() {
-  struct {  // The kernel's `sched_attr`, whose header clashes with the C library's.
-    std::uint32_t size, policy;
-    std::uint64_t flags;
-    std::int32_t nice;
-    std::uint32_t priority;
-    std::uint64_t runtime_ns, deadline_ns, period_ns;
-  } attributes{};
-  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
-  if (attributes.policy != SCHED_OTHER) return;
-  attributes.runtime_ns = 400'000;
-  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 void survey_cores() { host_cores(); }

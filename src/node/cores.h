@@ -28,10 +28,6 @@ CoreClaim claim_cores(const CoreRequest& request);
 /// Keeps the calling thread on these cores.
 void pin_to(const std::vector<int>& cores);
 
-/// Asks that the calling thread, and those that it starts, get a core as soon as they wake, in
-/// return for short turns. It needs no privilege, and does nothing before Linux 6.12.
-void take_short_turns();
-
 /// Spares the first claim a few milliseconds. Any thread may call it.
 void survey_cores();
 

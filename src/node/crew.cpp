@@ -17,25 +17,16 @@ using Kind = protocol::Fault::Kind;
 
 void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) {
   shift_.emplace(Shift{roster, seat, job});
-  claim_workers_cores();
   if (!job.saves) return;
   shift_->copier = std::make_unique<Copier>(
       loop_,
       Copier::Setting{.store = setting_.store,
                       .own = {roster.epoch, roster.tiles_of(seat)},
                       .guarded = {roster.epoch, roster.guarded_by(seat)},
-                      .cores = shift_->cores.cores,
                       .activity = setting_.activity},
       Copier::Handlers{
           .on_synced = std::bind_front(&protocol::Member::copy_synced, member_),
           .on_failure = [this](Kind kind, std::string text) { fail(kind, std::move(text)); }});
-}
-
-void Crew::claim_workers_cores() {
-  const protocol::JobTerms& job = shift_->job;
-  const bool simulated = setting_.options.simulated;
-  shift_->cores = claim_cores({shift_->roster.ranks_of(shift_->seat).size(), job.threads,
-                               simulated ? job.processes : 0, simulated ? rank_of(0) : 0});
 }
 
 void Crew::take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket) {
@@ -87,6 +78,8 @@ void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::B
   const protocol::JobTerms& job = shift_->job;
   const int count = ranks().size();
   const bool simulated = setting_.options.simulated;
+  shift_->cores =
+      claim_cores({count, job.threads, simulated ? job.processes : 0, simulated ? rank_of(0) : 0});
   shift_->board = std::make_shared<Board>(count, job.processes, !shift_->cores.cores.empty());
   Board& board = *shift_->board;
   board.post_gate(begin.gate);

@@ -67,7 +67,6 @@ class Crew final : public protocol::Crew {
     net::Wait start_failure;
   };
 
-  void claim_workers_cores();
   WorkerOrder order_for(const checkpoint::CheckpointId& from, const protocol::Begin& begin) const;
   void start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin);
   void hear(int index, WorkerMessage message);

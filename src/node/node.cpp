@@ -186,7 +186,6 @@ ExitStatus run(const NodeOptions& given) {
   allow_many_descriptors();
   for (int ignored : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(ignored, SIG_IGN);
   Zygote zygote(run_worker);
-  take_short_turns();
   const std::jthread survey(survey_cores);
   while (true) {
     try {

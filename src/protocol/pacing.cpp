@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 #include <utility>
+#include <vector>
 
 namespace tessel::protocol {
 
@@ -19,9 +20,11 @@ void Pacer::Recent::add(double value) {
 }
 
 double Pacer::Recent::typical() const {
-  if (values.size() < 2) return values.empty() ? 0 : values.front();
-  return (std::reduce(values.begin(), values.end()) - std::ranges::max(values)) /
-         (values.size() - 1);
+  if (values.empty()) return 0;
+  std::vector<double> sorted(values.begin(), values.end());
+  std::ranges::sort(sorted);
+  sorted.resize(sorted.size() - (sorted.size() + 1) / 3);
+  return std::reduce(sorted.begin(), sorted.end()) / sorted.size();
 }
 
 std::int64_t Pacer::next_interval(const Pace& pace) {
@@ -45,12 +48,12 @@ std::int64_t Pacer::next_interval(const Pace& pace) {
 /// Takes the faster way, but gives the other a short trial: soon after a change of mind, which some
 /// passing disturbance may have caused, and then ever more seldom.
 Pacer::Way Pacer::next_way() {
-  constexpr std::int64_t trial_saves = 3, first_gap = 16;
+  constexpr std::int64_t trial_saves = 3, second_thoughts = 8, first_gap = 32;
   const Way other = best_ == hidden ? stopped : hidden;
   if (trial_left_ > 0 && --trial_left_ > 0) return other;
   if (const double cost = costs_[other].typical(); cost > 0 && cost < costs_[best_].typical()) {
     trial_gap_ = 0;
-    until_trial_ = first_gap;
+    until_trial_ = second_thoughts;
     return best_ = other;
   }
   if (--until_trial_ > 0) return best_;

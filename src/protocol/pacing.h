@@ -45,10 +45,10 @@ class Pacer {
  private:
   enum Way { hidden, stopped };
 
-  /// The last few of some measurement, of which one may have been disturbed.
+  /// The last few of some measurement, of which some may have been disturbed.
   struct Recent {
     void add(double value);
-    /// The mean of all but the greatest. 0 if there are none.
+    /// The mean of all but the greatest third. 0 if there are none.
     double typical() const;
     std::deque<double> values;
   };

@@ -10,6 +10,7 @@
 #include "checkpoint/stager.h"
 #include "checkpoint/store.h"
 #include "checkpoint/verify.h"
+#include "checkpoint/write_queue.h"
 #include "temporary_directory.h"
 
 namespace tessel::checkpoint {
@@ -155,6 +156,18 @@ TEST_F(Copies, UnchangedPiecesAreNotWrittenAgainAndTheFileStopsGrowing) {
   }
   EXPECT_EQ(std::filesystem::file_size(file(1)), size);
   expect_to_load(29, state_, {file(1)});
+}
+
+TEST_F(Copies, SmallParcelsReachTheDiskInOneRequest) {
+  for (int tile = 0; tile < 4; ++tile) set(tile, 0, 50'000);
+  for (std::int64_t iteration = 1; iteration < 10; ++iteration) {
+    for (int tile = 0; tile < 4; ++tile) set(tile, 1, 100'000);
+    WriteQueue queue;
+    for (Write& write : plan(iteration)) queue.push(std::move(write));
+    EXPECT_FALSE(writers_[0].write(queue.pop()));  // The root.
+    ASSERT_TRUE(writers_[0].write(queue.pop()));
+    expect_to_load(iteration, state_, {file(0)});
+  }
 }
 
 TEST_F(Copies, EachPartComesFromWhicheverCopyHasItIntact) {

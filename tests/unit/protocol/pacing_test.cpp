@@ -37,5 +37,18 @@ TEST(Pacer, HidesSavesOnlyIfThatIsFaster) {
   EXPECT_LT(mean_time(25), 1.47);  // Always hiding would take 1.86.
 }
 
+TEST(Pacer, IsNotMisledForLongByASlowSpell) {
+  Pacer pacer;
+  int stops = 0;
+  std::int64_t before = 25, interval = 25;
+  for (int save = 0; save < 300; ++save) {
+    const double slowness = save >= 50 && save < 60 ? 5 : 1;
+    const double period = slowness * (interval + (before == 50 ? 20 : 0));
+    before = std::exchange(interval, pacer.next_interval({1, 20, period}));
+    stops += interval == 50;
+  }
+  EXPECT_LT(stops, 35);
+}
+
 }  // namespace
 }  // namespace tessel::protocol
