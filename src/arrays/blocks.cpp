@@ -52,11 +52,16 @@ void Blocks::get_bounds(std::int64_t block, std::int64_t* low, std::int64_t* hig
   }
   for (int d = last; d >= 0; --d) {
     std::int64_t step = 0, count = counts_[d];
-    if (strip_ > 0 && d == last - 1) step = strip_start, count = std::min(strip_, count - step);
-    if (block < count)
+    if (strip_ > 0 && d == last - 1) {
+      step = strip_start;
+      count = std::min(strip_, count - step);
+    }
+    if (block < count) {
       step += std::exchange(block, 0);
-    else if (count > 1)
-      step += block % count, block /= count;
+    } else if (count > 1) {
+      step += block % count;
+      block /= count;
+    }
     low[d] = box_.low[d] + step * shape_[d];
     high[d] = std::min(box_.high[d], low[d] + shape_[d]);
   }

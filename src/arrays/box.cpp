@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "types/values.h"
+
 namespace tessel::arrays {
 
 bool Box::contains(const Box& other) const {
@@ -84,14 +86,8 @@ std::optional<std::int64_t> checked_size(const Region& region) {
 }
 
 std::string to_string(const Region& region) {
-  std::string text = "[";
-  for (int d = 0; d < region.rank; ++d) {
-    const auto [first, count, stride] = region.ranges[d];
-    const std::int64_t end = count == 0 ? first : first + (count - 1) * stride + 1;
-    text += fmt::format("{}{}..{}", d == 0 ? "" : ", ", first, end);
-    if (stride != 1) text += fmt::format(" by {}", stride);
-  }
-  return text + "]";
+  return format_value(Type::region(region.rank),
+                      reinterpret_cast<const std::byte*>(region.ranges.data()));
 }
 
 std::string to_string(const Point& index, int rank) {

@@ -89,10 +89,13 @@ std::map<int, Offer> make_offers(const collectives::Team& team, const Array& val
         if (const Claim claim{*next++, row + i}; claim.position >= 0 && claim.position < size) {
           Offer& offer = offers[team.owner_of(target.owner(whole.position_at(claim.position)))];
           const auto [at, is_new] = claim_at.try_emplace(claim.position, offer.claims.size());
-          if (is_new)
-            offer.claims.push_back(claim), offer.values.push_back(value);
-          else if (offer.claims[at->second].order < claim.order)
-            offer.claims[at->second] = claim, offer.values[at->second] = value;
+          if (is_new) {
+            offer.claims.push_back(claim);
+            offer.values.push_back(value);
+          } else if (offer.claims[at->second].order < claim.order) {
+            offer.claims[at->second] = claim;
+            offer.values[at->second] = value;
+          }
         }
         value.offset += values.element_bytes();
       }
@@ -147,7 +150,10 @@ void Gather::plan(collectives::Team& team, const Array& source) {
     const auto [known, is_new] = fetched.try_emplace(position);
     if (!is_new) return known->second;
     const std::size_t message = message_from.try_emplace(rank, receives.size()).first->second;
-    if (message == receives.size()) receives.push_back({rank}), requested.emplace_back();
+    if (message == receives.size()) {
+      receives.push_back({rank});
+      requested.emplace_back();
+    }
     requested[message].push_back(position);
     return known.value() = {
                source.owned().count + message,
@@ -210,7 +216,9 @@ void Scatter::plan(collectives::Team& team, const Array& values, const Array& ta
   const std::size_t bytes = target.element_bytes();
   std::vector<Exchange::Peer> sends, receives;
   std::vector<Parcel> parcels;
-  sent_.clear(), stored_.clear(), written_tiles_.clear();
+  sent_.clear();
+  stored_.clear();
+  written_tiles_.clear();
   for (auto& [rank, offer] : make_offers(team, values, pattern_.positions(), target.layout())) {
     sends.push_back({rank, offer.values.size() * bytes});
     sent_.push_back(std::move(offer.values));

@@ -44,7 +44,10 @@ Layout::Cut balanced_cut(const Box& box, int, int tiles) {
     double merit = double(box.extent(d));
     if (d == box.rank - 1) merit /= box.extent(d) < 2 * kShortRow ? 64 : 8;
     merit /= 1 + 20 * (imbalance(box, cut, tiles) - 1);
-    if (merit > best_merit) best = cut, best_merit = merit;
+    if (merit > best_merit) {
+      best = cut;
+      best_merit = merit;
+    }
   }
   return best;
 }
@@ -136,10 +139,13 @@ Box Layout::box(int tile) const {
     const Cut& cut = cuts_[node];
     if (tile < cut.left_tiles) {
       box.high[cut.dimension] = cut.position;
-      node += 1, count = cut.left_tiles;
+      node += 1;
+      count = cut.left_tiles;
     } else {
       box.low[cut.dimension] = cut.position;
-      node += cut.left_tiles, tile -= cut.left_tiles, count -= cut.left_tiles;
+      node += cut.left_tiles;
+      tile -= cut.left_tiles;
+      count -= cut.left_tiles;
     }
   }
   return box;

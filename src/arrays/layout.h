@@ -30,7 +30,7 @@ class Layout {
   /// Nearly equal tiles whose order is row-major order.
   static Layout in_order(const Region& region, int tiles);
   /// Tile 0 has the whole region, and every other worker holds and computes a copy of it. Whatever
-  /// stores into tile 0 alone must then call `replicate` (arrays/replicate.h).
+  /// stores into tile 0 alone must then call `replicate` (arrays/transfer.h).
   static Layout replicated(const Region& region, int tiles);
   /// From the `cuts()` of an earlier layout.
   static Layout from_cuts(const Region& region, const std::vector<Cut>& cuts, bool replicated);
@@ -52,9 +52,12 @@ class Layout {
     for (int node = 0, count = tiles(); count > 1;) {
       const Cut& cut = cuts_[node];
       if (position[cut.dimension] < cut.position) {
-        node += 1, count = cut.left_tiles;
+        node += 1;
+        count = cut.left_tiles;
       } else {
-        node += cut.left_tiles, first += cut.left_tiles, count -= cut.left_tiles;
+        node += cut.left_tiles;
+        first += cut.left_tiles;
+        count -= cut.left_tiles;
       }
     }
     return first;

@@ -101,7 +101,8 @@ Buffer::Buffer(std::size_t bytes, Start start) : size_(bytes) {
     if (!data_) throw std::bad_alloc();
   } else {
     const Pool::Taken taken = pool().take(mapped_length(bytes));
-    data_ = taken.data, used = taken.used;
+    data_ = taken.data;
+    used = taken.used;
   }
   if (used && start == Start::zeros) std::memset(data_, 0, bytes);
 }

@@ -33,10 +33,13 @@ Box Partition::share(int tile) const {
     const int left = cut->left_tiles;
     if (tile < left) {
       box = side_of(*cut, Side::left, box);
-      cut += 1, count = left;
+      cut += 1;
+      count = left;
     } else {
       box = side_of(*cut, Side::right, box);
-      cut += left, tile -= left, count -= left;
+      cut += left;
+      tile -= left;
+      count -= left;
     }
   }
   return box;

@@ -19,7 +19,10 @@ void copy_runs(const char* from, char* to, const Loop& loop, std::size_t bytes =
 
 /// `loops` is innermost first.
 void copy_nest(const char* from, char* to, const Loop* loops, int depth, std::size_t run_bytes) {
-  if (depth == 0) return void(std::memcpy(to, from, run_bytes));
+  if (depth == 0) {
+    std::memcpy(to, from, run_bytes);
+    return;
+  }
   const Loop& loop = loops[depth - 1];
   if (depth > 1) {
     for (std::int64_t i = 0; i < loop.count; ++i)
@@ -83,14 +86,10 @@ void unpack(const void* from, const Patch& to, const Box& box) {
 void for_each_row(const Patch& from, const Box& box,
                   const std::function<void(std::span<const std::byte>)>& visit) {
   if (box.empty()) return;
-  const int last = box.rank - 1;
-  const std::size_t bytes = box.extent(last) * from.element_bytes;
-  for (Point row = box.low;;) {
+  const std::size_t bytes = box.extent(box.rank - 1) * from.element_bytes;
+  for_each_row(box, [&](const Point& row) {
     visit({reinterpret_cast<const std::byte*>(from.at(row)), bytes});
-    int d = last - 1;
-    for (; d >= 0 && ++row[d] == box.low[d] + box.extent(d); --d) row[d] = box.low[d];
-    if (d < 0) return;
-  }
+  });
 }
 
 void fill(const Patch& to, const Box& box, const void* value) {

@@ -87,8 +87,10 @@ Registry::Entry Registry::decide(const Region& region, bool prefer_order) {
   double greatest = kLeastLikeness;
   for (int i = 0; i < std::ssize(entries_); ++i) {
     if (entries_[i].region.rank != region.rank || !can_be_model(entries_[i])) continue;
-    if (const double like = likeness(entries_[i].region, region); like > greatest)
-      nearest = i, greatest = like;
+    if (const double like = likeness(entries_[i].region, region); like > greatest) {
+      nearest = i;
+      greatest = like;
+    }
   }
   if (nearest >= 0 && stays_balanced(*find(entries_[nearest].region), region))
     return {.region = region, .model = nearest};

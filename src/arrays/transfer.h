@@ -1,3 +1,4 @@
+// Moving boxes of an array between workers.
 #pragma once
 
 #include <optional>

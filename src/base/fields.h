@@ -1,3 +1,4 @@
+// Lets a header say how its structs are encoded without including cereal.
 #pragma once
 
 /// Lists the members of a struct that base/encoding.h turns into bytes.

@@ -13,16 +13,6 @@
 #include "base/errors.h"
 
 namespace tessel {
-namespace {
-
-template <class Call>
-auto despite_signals(Call call) {
-  auto result = call();
-  while (result < 0 && errno == EINTR) result = call();
-  return result;
-}
-
-}  // namespace
 
 FileDescriptor& FileDescriptor::operator=(FileDescriptor&& other) noexcept {
   if (this == &other) return *this;
@@ -33,7 +23,7 @@ FileDescriptor& FileDescriptor::operator=(FileDescriptor&& other) noexcept {
 }
 
 FileDescriptor FileDescriptor::open(const std::string& path, int flags, unsigned mode) {
-  const int number = despite_signals([&] { return ::open(path.c_str(), flags | O_CLOEXEC, mode); });
+  const int number = TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, mode));
   if (number < 0) throw_errno("cannot open " + path);
   return FileDescriptor(number, path);
 }
@@ -49,14 +39,12 @@ std::int64_t FileDescriptor::size() const {
 }
 
 void FileDescriptor::resize(std::int64_t bytes) const {
-  if (despite_signals([&] { return ftruncate(number_, bytes); }) < 0)
-    throw_errno("cannot resize " + name_);
+  if (TEMP_FAILURE_RETRY(ftruncate(number_, bytes)) < 0) throw_errno("cannot resize " + name_);
 }
 
 void FileDescriptor::read_at(std::int64_t offset, std::span<std::byte> into) const {
   while (!into.empty()) {
-    const auto count =
-        despite_signals([&] { return pread(number_, into.data(), into.size(), offset); });
+    const auto count = TEMP_FAILURE_RETRY(pread(number_, into.data(), into.size(), offset));
     if (count < 0) throw_errno("cannot read " + name_);
     if (count == 0) throw WorldError(fmt::format("{} ends early, by byte {}", name_, offset));
     offset += count;
@@ -66,8 +54,7 @@ void FileDescriptor::read_at(std::int64_t offset, std::span<std::byte> into) con
 
 void FileDescriptor::write_at(std::int64_t offset, std::span<const std::byte> bytes) const {
   while (!bytes.empty()) {
-    const auto count =
-        despite_signals([&] { return pwrite(number_, bytes.data(), bytes.size(), offset); });
+    const auto count = TEMP_FAILURE_RETRY(pwrite(number_, bytes.data(), bytes.size(), offset));
     if (count < 0) throw_errno("cannot write " + name_);
     offset += count;
     bytes = bytes.subspan(count);
@@ -77,7 +64,7 @@ void FileDescriptor::write_at(std::int64_t offset, std::span<const std::byte> by
 std::string FileDescriptor::read_to_end() const {
   std::string contents;
   char buffer[32 << 10];
-  while (const auto count = despite_signals([&] { return read(number_, buffer, sizeof buffer); })) {
+  while (const auto count = TEMP_FAILURE_RETRY(read(number_, buffer, sizeof buffer))) {
     if (count < 0) throw_errno("cannot read " + name_);
     contents.append(buffer, count);
   }
@@ -86,15 +73,14 @@ std::string FileDescriptor::read_to_end() const {
 
 void FileDescriptor::write(std::span<const std::byte> bytes) const {
   while (!bytes.empty()) {
-    const auto count =
-        despite_signals([&] { return ::write(number_, bytes.data(), bytes.size()); });
+    const auto count = TEMP_FAILURE_RETRY(::write(number_, bytes.data(), bytes.size()));
     if (count < 0) throw_errno("cannot write " + name_);
     bytes = bytes.subspan(count);
   }
 }
 
 void FileDescriptor::sync() const {
-  if (despite_signals([&] { return fdatasync(number_); }) < 0) throw_errno("cannot sync " + name_);
+  if (TEMP_FAILURE_RETRY(fdatasync(number_)) < 0) throw_errno("cannot sync " + name_);
 }
 
 std::string read_file(const std::string& path) {
@@ -104,7 +90,7 @@ std::string read_file(const std::string& path) {
 void sync_directory(const std::string& path) {
   const auto directory = FileDescriptor::open(path, O_RDONLY | O_DIRECTORY);
   // Some network file systems refuse, because their directories are always synced.
-  if (despite_signals([&] { return fsync(directory.get()); }) < 0 && errno != EINVAL)
+  if (TEMP_FAILURE_RETRY(fsync(directory.get())) < 0 && errno != EINVAL)
     throw_errno("cannot sync " + path);
 }
 
@@ -130,7 +116,7 @@ void write_file_atomically(const std::string& path, std::string_view contents,
 
 std::string unique_suffix() {
   std::uint64_t bits = 0;
-  if (despite_signals([&] { return getrandom(&bits, sizeof bits, 0); }) < 0)
+  if (TEMP_FAILURE_RETRY(getrandom(&bits, sizeof bits, 0)) < 0)
     throw_errno("cannot get random bytes");
   return fmt::format("{:016x}", bits);
 }

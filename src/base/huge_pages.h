@@ -1,3 +1,4 @@
+// Memory straight from the system, for large arrays.
 #pragma once
 
 #include <cstddef>

@@ -1,3 +1,4 @@
+// A `switch` over the alternatives of a std::variant.
 #pragma once
 
 #include <utility>

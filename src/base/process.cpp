@@ -36,10 +36,8 @@ std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
 }
 
 FileDescriptor open_log(const std::string& path) {
-  FileDescriptor log(::open(path.empty() ? "/dev/null" : path.c_str(),
-                            O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-  if (!log) throw_errno("cannot open " + path);
-  return log;
+  return FileDescriptor::open(path.empty() ? "/dev/null" : path, O_WRONLY | O_CREAT | O_APPEND,
+                              0600);
 }
 
 // A file in memory, unlike a pipe, holds any amount without anyone feeding it.
@@ -153,15 +151,8 @@ CommandResult run_command(const Command& command) {
   if (::pipe2(ends, O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
   const FileDescriptor reader(ends[0]);
   Process process(command, FileDescriptor(ends[1]).get());
-  CommandResult result;
-  char buffer[16384];
-  while (true) {
-    const ssize_t count = TEMP_FAILURE_RETRY(::read(reader.get(), buffer, sizeof buffer));
-    if (count <= 0) break;
-    result.output.append(buffer, count);
-  }
-  result.end = process.wait();
-  return result;
+  std::string output = reader.read_to_end();
+  return {process.wait(), std::move(output)};
 }
 
 std::optional<std::string> find_program(const std::string& name) {

@@ -15,7 +15,10 @@ void radix_sort(Vector& items, Key key) {
   constexpr int kBits = 11;
   constexpr std::size_t kDigits = 1 << kBits, kFewItems = 256;
   if (std::ranges::is_sorted(items, {}, key)) return;
-  if (items.size() < kFewItems) return void(std::ranges::stable_sort(items, {}, key));
+  if (items.size() < kFewItems) {
+    std::ranges::stable_sort(items, {}, key);
+    return;
+  }
 
   std::uint64_t differing = 0;
   for (const auto& item : items) differing |= std::uint64_t(key(item) ^ key(items.front()));

@@ -1,3 +1,4 @@
+// The first half of binding.h: which written argument goes to which parameter.
 #include <algorithm>
 
 #include "check/binding.h"

@@ -1,3 +1,4 @@
+// Assignments: to variables, elements, parts of either, and tuples of targets.
 #include <algorithm>
 
 #include "check/arrays.h"

@@ -10,7 +10,7 @@
 #include "check/names.h"
 #include "check/regions.h"
 #include "check/types.h"
-#include "check/walk.h"
+#include "tree/walk.h"
 
 namespace tessel::check {
 namespace {
@@ -195,8 +195,8 @@ void substitute_pinned(const Context& context, tree::Block& block,
     const auto pinned = context.variables[parameter].pinned;
     if (!pinned || context.program.variables[parameter].type != Type::integer()) continue;
     for_each_statement(block, [&](tree::Stmt& statement) {
-      for_each_expr(statement,
-                    [&](Expr& expr) { replace_reads(expr, parameter, integer(*pinned)); });
+      for_each_expression(statement,
+                          [&](Expr& expr) { replace_reads(expr, parameter, integer(*pinned)); });
     });
   }
 }

@@ -8,7 +8,7 @@
 #include "check/frames.h"
 #include "check/operators.h"
 #include "check/types.h"
-#include "check/walk.h"
+#include "tree/walk.h"
 
 namespace tessel::check {
 namespace {

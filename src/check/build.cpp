@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "check/walk.h"
 #include "kernel/scalar.h"
 #include "types/values.h"
 
@@ -138,12 +137,6 @@ bool is_cheap(const Expr& expr) {
     default:
       return false;
   }
-}
-
-std::size_t node_count(const Expr& expr) {
-  std::size_t count = 1;
-  for_each_child(expr, [&](const Expr& child) { count += node_count(child); });
-  return count;
 }
 
 }  // namespace tessel::check

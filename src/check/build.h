@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "tree/expr.h"
+#include "tree/walk.h"
 
 namespace tessel::check {
 
@@ -55,6 +56,5 @@ Expr volume(const Expr& region);
 
 /// Whether it costs nothing to evaluate `expr` twice.
 bool is_cheap(const Expr& expr);
-std::size_t node_count(const Expr& expr);
 
 }  // namespace tessel::check

@@ -1,3 +1,4 @@
+// `let`, `var`, `param`, `region` and `direction`.
 #include <algorithm>
 
 #include "check/arrays.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
-#include "check/walk.h"
+#include "tree/walk.h"
 
 namespace tessel::check {
 namespace {
@@ -63,7 +63,8 @@ Footprint footprint_of(const Context& context, const tree::Function& function,
   Footprint footprint;
   std::set<ArrayId> local;
   for_each_statement(function.body, [&](const tree::Stmt& statement) {
-    for_each_expr(statement, [&](const Expr& expr) { add_arrays_read(expr, footprint.used); });
+    for_each_expression(statement,
+                        [&](const Expr& expr) { add_arrays_read(expr, footprint.used); });
     match(
         statement.node, [&](const tree::Parallel& store) { footprint.written.insert(store.array); },
         [&](const tree::Read& read) { footprint.written.insert(read.array); },
@@ -76,7 +77,10 @@ Footprint footprint_of(const Context& context, const tree::Function& function,
         [](const auto&) {});
   });
   footprint.used.insert(footprint.written.begin(), footprint.written.end());
-  for (ArrayId array : local) footprint.used.erase(array), footprint.written.erase(array);
+  for (ArrayId array : local) {
+    footprint.used.erase(array);
+    footprint.written.erase(array);
+  }
   return footprint;
 }
 
@@ -110,7 +114,7 @@ std::optional<Effect> find_effect(const Context& context, const tree::Block& blo
   for_each_statement(block, [&](const tree::Stmt& statement) {
     if (std::string doing = effect_of(context, statement, first_own); !first && !doing.empty())
       first = {statement.span, std::move(doing)};
-    for_each_expr(statement, [&](const Expr& expr) {
+    for_each_expression(statement, [&](const Expr& expr) {
       if (const Expr* found = first ? nullptr : find_expr(expr, is_distributed))
         first = {found->op == Op::region_of ? statement.span : found->span,
                  found->op == Op::reduce ? "reduces over a region" : "uses a distributed array"};

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "check/walk.h"
+#include "tree/walk.h"
 
 namespace tessel::check {
 namespace {

@@ -1,3 +1,4 @@
+// `input`, `output`, `read` and `write`, and the sizes (`?`) that come from files.
 #include "check/arrays.h"
 #include "check/expressions.h"
 #include "check/facts.h"
@@ -6,7 +7,7 @@
 #include "check/regions.h"
 #include "check/statements.h"
 #include "check/types.h"
-#include "check/walk.h"
+#include "tree/walk.h"
 
 namespace tessel::check {
 namespace {

@@ -7,7 +7,7 @@
 #include "check/frames.h"
 #include "check/regions.h"
 #include "check/statements.h"
-#include "check/walk.h"
+#include "tree/walk.h"
 
 namespace tessel::check {
 namespace {

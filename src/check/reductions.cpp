@@ -5,7 +5,7 @@
 #include "check/functions.h"
 #include "check/names.h"
 #include "check/types.h"
-#include "check/walk.h"
+#include "tree/walk.h"
 
 namespace tessel::check {
 namespace {
@@ -29,7 +29,8 @@ bool mentions(const tree::Block& block, VariableId variable) {
     return expr.op == Op::variable && expr.id == variable.value;
   };
   for_each_statement(block, [&](const tree::Stmt& statement) {
-    for_each_expr(statement, [&](const Expr& expr) { found = found || find_expr(expr, reads); });
+    for_each_expression(statement,
+                        [&](const Expr& expr) { found = found || find_expr(expr, reads); });
   });
   return found;
 }

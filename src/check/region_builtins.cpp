@@ -1,3 +1,4 @@
+// The built-in functions that measure, make and reshape regions and arrays.
 #include "check/arrays.h"
 #include "check/builtins.h"
 #include "check/expressions.h"

@@ -6,7 +6,7 @@
 #include "check/facts.h"
 #include "check/frames.h"
 #include "check/reductions.h"
-#include "check/walk.h"
+#include "tree/walk.h"
 
 namespace tessel::check {
 namespace {

@@ -164,7 +164,10 @@ void dispatch(Context& context, const syntax::Stmt& statement) {
 }  // namespace
 
 void check_statement(Context& context, const syntax::Stmt& statement) {
-  if (is_exhausted(context)) return void(++context.failures);
+  if (is_exhausted(context)) {
+    ++context.failures;
+    return;
+  }
   try {
     dispatch(context, statement);
   } catch (Mistake& mistake) {

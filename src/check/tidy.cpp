@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "check/walk.h"
+#include "tree/walk.h"
 
 namespace tessel::check {
 namespace {
@@ -19,7 +19,7 @@ class Tidier {
       Renaming renaming;
       if (auto* store = std::get_if<tree::Parallel>(&statement.node))
         claim(store->domain, renaming);
-      for_each_expr(statement, [&](tree::Expr& expr) { tidy(expr, renaming); });
+      for_each_expression(statement, [&](tree::Expr& expr) { tidy(expr, renaming); });
     });
   }
 

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "base/errors.h"
-#include "check/walk.h"
+#include "tree/walk.h"
 
 namespace tessel::cli {
 namespace {
@@ -21,8 +21,8 @@ std::set<std::string> names_of(const tree::Program& program) {
     const auto* transfer = std::get_if<Transfer>(&statement.node);
     if (transfer && !transfer->file.name.empty()) names.insert(transfer->file.name);
   };
-  check::for_each_statement(program.main, note);
-  for (const auto& function : program.functions) check::for_each_statement(function.body, note);
+  tree::for_each_statement(program.main, note);
+  for (const auto& function : program.functions) tree::for_each_statement(function.body, note);
   return names;
 }
 

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/overloaded.h"
-#include "check/walk.h"
+#include "tree/walk.h"
 #include "types/values.h"
 
 namespace tessel::cli {
@@ -29,9 +29,9 @@ class Forecast {
       const auto* assign = std::get_if<Assign>(&statement.node);
       if (assign && assign->target.op == Op::variable) changing_.insert(assign->target.id);
     };
-    check::for_each_statement(program_.main, note_assignment);
+    tree::for_each_statement(program_.main, note_assignment);
     for (const Function& function : program_.functions)
-      check::for_each_statement(function.body, note_assignment);
+      tree::for_each_statement(function.body, note_assignment);
 
     for (const Parameter& parameter : program_.parameters) {
       const auto& [name, type, span] = program_.variables[parameter.variable];

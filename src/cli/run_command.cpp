@@ -1,3 +1,4 @@
+// `tessel run`: from its options to a request for the launcher.
 #include <fmt/format.h>
 
 #include <cmath>

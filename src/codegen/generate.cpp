@@ -65,10 +65,13 @@ class PlanWriter {
       span_ = next->span;
       const auto end =
           std::find_if(next, block.end(), [](const Statement& s) { return !s.as<Scalar>(); });
-      if (end == next)
-        std::visit([this](const auto& node) { write(node); }, next++->node);
-      else
-        write_scalars({std::exchange(next, end), end});
+      if (end == next) {
+        std::visit([this](const auto& node) { write(node); }, next->node);
+        ++next;
+      } else {
+        write_scalars({next, end});
+        next = end;
+      }
     }
   }
 
@@ -79,7 +82,8 @@ class PlanWriter {
     for (const Statement& statement : statements) {
       tree::Stmt stmt = statement.as<Scalar>()->code;
       Effects effects = writer_.effects.of(stmt);
-      variables.merge(effects.variables.read), variables.merge(effects.variables.written);
+      variables.merge(effects.variables.read);
+      variables.merge(effects.variables.written);
       if (const auto* declare = std::get_if<tree::Declare>(&stmt.node)) {
         const Expr target = variable(program_, declare->variable);
         stmt.node = tree::Assign{target, declare->value.value_or(zero(target.type))};

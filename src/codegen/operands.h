@@ -1,3 +1,4 @@
+// The array elements that a sweep names, as the plan and a kernel see them.
 #pragma once
 
 #include "codegen/writer.h"

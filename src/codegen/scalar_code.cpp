@@ -105,7 +105,7 @@ std::string Writer::call(tree::FunctionId id, const std::string& values) {
     std::string head = fmt::format("template <class K> static inline {} f{}(K& k",
                                    type(function.result), id.value);
     std::set<VariableId> assigned;
-    walk(function.body, [&](const tree::Stmt& stmt) {
+    for_each_statement(function.body, [&](const tree::Stmt& stmt) {
       if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
         assigned.insert(root_of(assign->target));
     });

@@ -89,10 +89,14 @@ class BodyWriter {
     if (is_table(element)) {
       const std::string table =
           fmt::format("tk::table(&{}, view{})", address(element), operands_.find(element).operand);
-      return void(elements_.emplace_back(element, local(table)));
+      elements_.emplace_back(element, local(table));
+      return;
     }
     const auto product = writer_.program.arrays[array_of(element)].product;
-    if (!product) return void(elements_.emplace_back(element, local(address(element))));
+    if (!product) {
+      elements_.emplace_back(element, local(address(element)));
+      return;
+    }
     const plan::ColumnId emitted = add_column(element.type);
     out_.stages.push_back(plan::Emit{*product, emitted});
     elements_.emplace_back(element, local(fmt::format("c{}[x]", emitted.value)));

@@ -62,8 +62,10 @@ class TraversalWriter {
   void add_tables(const Expr& expr) {
     const bool is_index =
         expr.op == Op::variable && (dimensions_of(expr) & out_.bound_dimensions());
-    if (expr.op != Op::element && !is_index)
-      return void(std::ranges::for_each(expr.operands, [&](const Expr& x) { add_tables(x); }));
+    if (expr.op != Op::element && !is_index) {
+      std::ranges::for_each(expr.operands, [&](const Expr& x) { add_tables(x); });
+      return;
+    }
     if (find(expr) < held_.size()) return;
     held_.push_back(expr);
     out_.tables.push_back(is_index ? Table{dimensions_of(expr)} : table_of(expr));

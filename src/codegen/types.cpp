@@ -4,28 +4,21 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
 
 #include "base/errors.h"
+#include "types/values.h"
 
 namespace tessel::codegen {
 namespace {
 
 using Kind = Type::Kind;
 
-template <class T>
-T load(std::span<const std::byte> bytes) {
-  T value;
-  std::memcpy(&value, bytes.data(), sizeof value);
-  return value;
-}
-
 template <class Real, class Bits>
 std::string real(std::span<const std::byte> bytes, const char* type) {
-  const Real value = load<Real>(bytes);
+  const Real value = from_bytes<Real>(bytes.data());
   if (std::isfinite(value)) return fmt::format("{}({:a})", type, double(value));
   return fmt::format("__builtin_bit_cast({}, uint{}_t({}u))", type, 8 * sizeof(Bits),
-                     load<Bits>(bytes));
+                     from_bytes<Bits>(bytes.data()));
 }
 
 /// The types and offsets of the members of a value that is not a scalar.
@@ -75,10 +68,10 @@ std::string TypeNames::literal(const Type& type, std::span<const std::byte> byte
     case Kind::boolean:
       return "true";
     case Kind::i32:
-      return fmt::format("int32_t({})", load<std::int32_t>(bytes));
+      return fmt::format("int32_t({})", from_bytes<std::int32_t>(bytes.data()));
     case Kind::i64:
-      if (load<std::int64_t>(bytes) == INT64_MIN) return "int64_t(INT64_MIN)";
-      return fmt::format("int64_t({})", load<std::int64_t>(bytes));
+      if (from_bytes<std::int64_t>(bytes.data()) == INT64_MIN) return "int64_t(INT64_MIN)";
+      return fmt::format("int64_t({})", from_bytes<std::int64_t>(bytes.data()));
     case Kind::f32:
       return real<float, std::uint32_t>(bytes, "float");
     case Kind::f64:

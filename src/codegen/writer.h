@@ -1,3 +1,4 @@
+// What all parts of code generation write to. Defined in writer.cpp and scalar_code.cpp.
 #pragma once
 
 #include <functional>

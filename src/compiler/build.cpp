@@ -1,7 +1,6 @@
 // Builds kernels into a shared object for each processor level, cached by all that went into it.
 
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -13,6 +12,7 @@
 #include "base/file.h"
 #include "base/hash.h"
 #include "base/process.h"
+#include "base/processor.h"
 #include "base/version.h"
 #include "compiler/compiler.h"
 
@@ -34,14 +34,8 @@ const Words kFlags = {"-std=c++20",         "-O3",     "-ffp-contract=off", "-fn
 Words levels_for([[maybe_unused]] Processors processors) {
 #ifdef __x86_64__
   if (processors == Processors::any) return {"x86-64-v4", "x86-64-v3", "x86-64"};
-  const bool v3 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2") &&
-                  __builtin_cpu_supports("fma");
-  const bool v4 = v3 && __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512dq") &&
-                  __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512cd");
-  return {v4 ? "x86-64-v4" : v3 ? "x86-64-v3" : "x86-64"};
-#else
-  return {"generic"};
 #endif
+  return {processor_levels().front()};
 }
 
 Words flags_for(const std::string& level) {
@@ -120,11 +114,6 @@ std::optional<job::Executable> read_cached_plan(const fs::path& path) {
   return executable;
 }
 
-std::size_t usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
-
 /// Deals the pieces out to translation units. Each costs a compiler's start, so small programs get
 /// one.
 std::vector<std::string> split(const codegen::Source& source, std::size_t most) {
@@ -140,9 +129,9 @@ std::vector<std::string> split(const codegen::Source& source, std::size_t most) 
 }
 
 /// A folder that holds the kernel headers, and is removed with all that is built in it.
-class Workshop {
+class BuildFolder {
  public:
-  Workshop() : folder_(fs::temp_directory_path() / ("tessel-" + unique_suffix())) {
+  BuildFolder() : folder_(fs::temp_directory_path() / ("tessel-" + unique_suffix())) {
     const char* named = std::getenv("TESSEL_CXX");
     const auto found = find_program(named ? named : "g++");
     if (!found)
@@ -156,7 +145,7 @@ class Workshop {
     for (const EmbeddedFile& header : kernel_headers())
       write_file_atomically(folder_ / header.name, header.text, Durability::cached);
   }
-  ~Workshop() {
+  ~BuildFolder() {
     std::error_code ignored;
     fs::remove_all(folder_, ignored);
   }
@@ -214,13 +203,13 @@ job::Executable build(const Compiled& compiled, Processors processors) {
   if (missing.empty()) return executable;
 
   constexpr std::size_t kMostUnits = 8;
-  const Workshop workshop;
+  const BuildFolder folder;
   const auto units = split(compiled.source,
                            std::clamp<std::size_t>(usable_cores() / missing.size(), 1, kMostUnits));
   std::map<std::string, std::future<std::string>> builds;
   for (const std::string& level : missing)
     builds[level] =
-        std::async(std::launch::async, [&, level] { return workshop.build(units, level); });
+        std::async(std::launch::async, [&, level] { return folder.build(units, level); });
   for (auto& [level, built] : builds) {
     const std::string& object = executable.kernels[level] = built.get();
     if (!cache.empty()) write_cached(cache / cache_name(compiled.source, level), object);

@@ -1,3 +1,4 @@
+// From a checked program to something that workers can run, and to `tessel explain`.
 #pragma once
 
 #include <string>

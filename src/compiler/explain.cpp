@@ -1,3 +1,4 @@
+// `tessel explain`: the optimised IR in words, or its counts of rounds and passes as JSON.
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -231,7 +232,9 @@ class Explainer {
     const std::size_t before = text_.size();
     say(span, heading);
     const std::size_t after_heading = text_.size();
-    ++depth_, describe(block), --depth_;
+    ++depth_;
+    describe(block);
+    --depth_;
     if (text_.size() == after_heading) text_.resize(before);
   }
 

@@ -8,6 +8,7 @@
 #include <limits>
 
 #include "files/elements.h"
+#include "types/values.h"
 
 namespace tessel::files {
 namespace {
@@ -17,13 +18,6 @@ using Kind = Number::Kind;
 /// Holds every stored real number exactly, 64-bit integers included.
 using Wide = long double;
 static_assert(std::numeric_limits<Wide>::digits >= 64);
-
-template <class T>
-T load(const std::byte* bytes) {
-  T value;
-  std::memcpy(&value, bytes, sizeof value);
-  return value;
-}
 
 Wide from_half(std::uint16_t bits) {
   const int exponent = bits >> 10 & 31, fraction = bits & 1023;
@@ -42,16 +36,16 @@ Wide load_real(Number number, const std::byte* stored) {
     case Kind::boolean:
       return bytes[0] != std::byte{};
     case Kind::integer:
-      return load<std::int64_t>(bytes) << spare_bits >> spare_bits;
+      return from_bytes<std::int64_t>(bytes) << spare_bits >> spare_bits;
     case Kind::natural:
-      return load<std::uint64_t>(bytes);
+      return from_bytes<std::uint64_t>(bytes);
     case Kind::ibm_real:
       segy_to_native(SEGY_IBM_FLOAT_4_BYTE, 1, bytes);
-      return load<float>(bytes);
+      return from_bytes<float>(bytes);
     default:
-      if (number.bytes == 2) return from_half(load<std::uint16_t>(bytes));
-      if (number.bytes == 4) return load<float>(bytes);
-      return number.bytes == 8 ? load<double>(bytes) : load<Wide>(bytes);
+      if (number.bytes == 2) return from_half(from_bytes<std::uint16_t>(bytes));
+      if (number.bytes == 4) return from_bytes<float>(bytes);
+      return number.bytes == 8 ? from_bytes<double>(bytes) : from_bytes<Wide>(bytes);
   }
 }
 
@@ -100,7 +94,7 @@ template <class From, class To>
 void widen(const std::byte* in, std::int64_t in_step, std::byte* out, std::int64_t out_step,
            std::int64_t count) {
   for (std::int64_t i = 0; i < count; ++i) {
-    const To value = load<From>(in + i * in_step);
+    const To value = from_bytes<From>(in + i * in_step);
     std::memcpy(out + i * out_step, &value, sizeof value);
   }
 }

@@ -117,8 +117,9 @@ const std::byte* pack(const Element& element, const std::byte* elements, std::in
     for (const auto& field : element.fields) {
       std::memcpy(out, elements + i * element.bytes + field.offset, field.number.bytes);
       const int width = float_bytes(field.number);
-      for (int at = 0; width && at < field.number.bytes; at += width)
-        width == 4 ? make_nan_canonical<float>(out + at) : make_nan_canonical<double>(out + at);
+      const auto make_canonical =
+          width == 4 ? make_nan_canonical<float> : make_nan_canonical<double>;
+      for (int at = 0; width && at < field.number.bytes; at += width) make_canonical(out + at);
       out += field.number.bytes;
     }
   }

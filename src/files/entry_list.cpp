@@ -3,10 +3,10 @@
 #include <fmt/core.h>
 
 #include "base/errors.h"
-#include "files/archive.h"
 #include "files/entry_batch.h"
 #include "files/matrix_market.h"
 #include "files/npy.h"
+#include "files/zip_archive.h"
 
 namespace tessel::files {
 

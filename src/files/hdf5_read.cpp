@@ -1,3 +1,4 @@
+// The reading half of hdf5.h: asks a quarantined process for boxes of a dataset.
 #include <algorithm>
 
 #include "base/encoding.h"

@@ -1,3 +1,4 @@
+// The writing half of hdf5.h: has the library make room, which workers then fill directly.
 #include <fcntl.h>
 
 #include <filesystem>

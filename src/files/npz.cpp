@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "files/archive.h"
 #include "files/entry_batch.h"
 #include "files/npy.h"
+#include "files/zip_archive.h"
 
 namespace tessel::files {
 namespace {
@@ -14,7 +14,7 @@ namespace {
 /// A member with one dimension.
 class Vector {
  public:
-  Vector(const Archive& archive, std::string name) : name_(std::move(name)) {
+  Vector(const ZipArchive& archive, std::string name) : name_(std::move(name)) {
     auto contents = archive.open(name_ + ".npy");
     try {
       array_ = open_npy(std::move(contents));
@@ -118,7 +118,7 @@ class Offsets {
 
 class SciPyMatrix : public SparseSource {
  public:
-  explicit SciPyMatrix(const Archive& archive) : data_(archive, "data") {
+  explicit SciPyMatrix(const ZipArchive& archive) : data_(archive, "data") {
     Vector extents(archive, "shape");
     extents.expect_size(2, "a matrix");
     shape.resize(2);
@@ -155,7 +155,7 @@ class SciPyMatrix : public SparseSource {
 
 class Coordinates : public SciPyMatrix {
  public:
-  explicit Coordinates(const Archive& archive)
+  explicit Coordinates(const ZipArchive& archive)
       : SciPyMatrix(archive), rows_(archive, "row"), columns_(archive, "col") {
     rows_.expect_size(entries, "as in `data`");
     columns_.expect_size(entries, "as in `data`");
@@ -173,7 +173,7 @@ class Coordinates : public SciPyMatrix {
 /// CSR, whose lines are rows, or CSC, whose lines are columns.
 class CompressedLines : public SciPyMatrix {
  public:
-  CompressedLines(const Archive& archive, bool by_rows)
+  CompressedLines(const ZipArchive& archive, bool by_rows)
       : SciPyMatrix(archive),
         by_rows_(by_rows),
         indices_(archive, "indices"),
@@ -195,7 +195,7 @@ class CompressedLines : public SciPyMatrix {
   }
 
  private:
-  Vector open_offsets(const Archive& archive) const {
+  Vector open_offsets(const ZipArchive& archive) const {
     Vector offsets(archive, "indptr");
     offsets.expect_size(shape[by_rows_ ? 0 : 1] + 1, "for the shape " + to_string(shape));
     return offsets;
@@ -226,7 +226,7 @@ class CompressedLines : public SciPyMatrix {
 };
 
 /// SciPy stores three letters, as bytes or as UTF-32.
-std::string sparse_format(const Archive& archive) {
+std::string sparse_format(const ZipArchive& archive) {
   const auto text = open_npy(archive.open("format.npy"));
   std::string letters(text->shape.empty() ? std::min<std::size_t>(text->element.bytes, 12) : 0, 0);
   text->contents->read_at(text->offset, std::as_writable_bytes(std::span(letters)));
@@ -234,7 +234,7 @@ std::string sparse_format(const Archive& archive) {
   return letters;
 }
 
-std::unique_ptr<Source> open_sparse(const Archive& archive) {
+std::unique_ptr<Source> open_sparse(const ZipArchive& archive) {
   const std::string format = sparse_format(archive);
   if (format == "coo") return std::make_unique<Coordinates>(archive);
   if (format == "csr" || format == "csc")
@@ -247,7 +247,7 @@ std::unique_ptr<Source> open_sparse(const Archive& archive) {
 }  // namespace
 
 std::unique_ptr<Source> open_npz(FileDescriptor file, const Location& location) {
-  const Archive archive(std::move(file));
+  const ZipArchive archive(std::move(file));
   std::vector<std::string> names;
   for (const std::string& member : archive.members())
     if (member.ends_with(".npy")) names.push_back(member.substr(0, member.size() - 4));

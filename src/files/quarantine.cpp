@@ -32,7 +32,8 @@ bool transfer(auto call, int socket, Byte* bytes, std::size_t count) {
   while (count > 0) {
     const ssize_t done = TEMP_FAILURE_RETRY(call(socket, bytes, count, MSG_NOSIGNAL));
     if (done <= 0) return false;
-    bytes += done, count -= done;
+    bytes += done;
+    count -= done;
   }
   return true;
 }

@@ -10,13 +10,13 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
-#include "files/archive.h"
 #include "files/hdf5.h"
 #include "files/matching.h"
 #include "files/matrix_market.h"
 #include "files/npy.h"
 #include "files/npz.h"
 #include "files/segy.h"
+#include "files/zip_archive.h"
 
 namespace tessel::files {
 namespace {
@@ -196,8 +196,10 @@ void Reader::read_box(const Box& box, std::byte* out, const Shape& strides) {
   Shape byte_strides = strides.empty() ? row_major_strides(box.count) : strides;
   for (std::int64_t& stride : byte_strides) stride *= size_of(array_.element);
   naming(opened_->location, array_, [&] {
-    opened_->sparse ? opened_->read_sparse_box(array_, box, out, byte_strides)
-                    : opened_->read_dense_box(box, out, byte_strides);
+    if (opened_->sparse)
+      opened_->read_sparse_box(array_, box, out, byte_strides);
+    else
+      opened_->read_dense_box(box, out, byte_strides);
   });
 }
 
@@ -240,7 +242,7 @@ Description describe(const Location& location) {
 std::uint32_t checksum_share(const Location& location, Share share) {
   if (format_of(location) != Format::npz) return 0;
   return naming(location, {},
-                [&] { return Archive(open_input(location.path)).checksum_share(share); });
+                [&] { return ZipArchive(open_input(location.path)).checksum_share(share); });
 }
 
 void expect_intact(const Location& location, std::uint32_t all_shares) {

@@ -1,9 +1,10 @@
+// Evaluates expressions.
 #include <fmt/core.h>
 
 #include <algorithm>
 
 #include "base/errors.h"
-#include "interpret/machine.h"
+#include "interpret/interpreter.h"
 #include "interpret/scalars.h"
 #include "kernel/ranges.h"
 #include "tree/sparseness.h"
@@ -13,7 +14,7 @@ namespace tessel::interpret {
 
 using tree::Expr, tree::Op;
 
-Bytes Machine::evaluate(const Expr& expr) {
+Bytes Interpreter::evaluate(const Expr& expr) {
   const std::vector<Expr>& operands = expr.operands;
   switch (expr.op) {
     case Op::literal:
@@ -69,21 +70,21 @@ Bytes Machine::evaluate(const Expr& expr) {
   TESSEL_UNREACHABLE("unknown kind of expression");
 }
 
-std::vector<Bytes> Machine::evaluate_all(const std::vector<Expr>& exprs) {
+std::vector<Bytes> Interpreter::evaluate_all(const std::vector<Expr>& exprs) {
   std::vector<Bytes> values;
   values.reserve(exprs.size());
   for (const Expr& expr : exprs) values.push_back(evaluate(expr));
   return values;
 }
 
-bool Machine::holds(const Expr& condition) { return evaluate(condition)[0] != std::byte{0}; }
+bool Interpreter::holds(const Expr& condition) { return evaluate(condition)[0] != std::byte{0}; }
 
-std::int64_t Machine::integer(const Expr& expr) {
+std::int64_t Interpreter::integer(const Expr& expr) {
   TESSEL_CHECK(expr.type.kind == Type::Kind::i64, "an index must be an int");
   return from_bytes<std::int64_t>(evaluate(expr).data());
 }
 
-Index Machine::integers(const std::vector<Expr>& exprs) {
+Index Interpreter::integers(const std::vector<Expr>& exprs) {
   Index values;
   values.reserve(exprs.size());
   for (const Expr& expr : exprs) values.push_back(integer(expr));
@@ -91,13 +92,13 @@ Index Machine::integers(const std::vector<Expr>& exprs) {
 }
 
 /// Where a variable or a part of one lies.
-std::byte* Machine::locate(const Expr& expr) {
+std::byte* Interpreter::locate(const Expr& expr) {
   if (expr.op == Op::variable) return variable(tree::VariableId(expr.id)).data();
   std::byte* whole = locate(expr.operands[0]);
   return whole + offset_of_part(expr);
 }
 
-std::size_t Machine::offset_of_part(const Expr& part) {
+std::size_t Interpreter::offset_of_part(const Expr& part) {
   const Type& whole = part.operands[0].type;
   if (part.op == Op::field) return offset_of(whole, part.id);
   const std::int64_t place = part.op == Op::axis ? part.id : integer(part.operands[1]);
@@ -105,7 +106,7 @@ std::size_t Machine::offset_of_part(const Expr& part) {
   return place * size_of(part.type);
 }
 
-Bytes Machine::part_of(const Expr& expr) {
+Bytes Interpreter::part_of(const Expr& expr) {
   const Expr* root = &expr;
   while (root->op == Op::field || root->op == Op::small_element) root = &root->operands[0];
   // A state can be megabytes, so a variable is not copied for the sake of one part.
@@ -115,7 +116,7 @@ Bytes Machine::part_of(const Expr& expr) {
   return Bytes(part, part + size_of(expr.type));
 }
 
-Bytes Machine::assemble(const Expr& expr) {
+Bytes Interpreter::assemble(const Expr& expr) {
   std::vector<Bytes> parts = evaluate_all(expr.operands);
   const std::size_t count = expr.op == Op::fill_small ? expr.type.length : parts.size();
   Bytes whole(size_of(expr.type));
@@ -128,7 +129,7 @@ Bytes Machine::assemble(const Expr& expr) {
   return whole;
 }
 
-Bytes Machine::arithmetic(const Expr& expr) {
+Bytes Interpreter::arithmetic(const Expr& expr) {
   const std::vector<Bytes> operands = evaluate_all(expr.operands);
   // The one departure from IEEE: a zero of a sparse array is zero even times a NaN.
   for (std::size_t i = 0; expr.op == Op::multiply && i < operands.size(); ++i)
@@ -137,13 +138,13 @@ Bytes Machine::arithmetic(const Expr& expr) {
   return apply_scalar(expr, operands);
 }
 
-bool Machine::is_sparse(const Expr& factor) {
+bool Interpreter::is_sparse(const Expr& factor) {
   return std::ranges::any_of(tree::elements_named(factor), [&](const Expr* element) {
     return array(tree::ArrayId(element->id))->is_sparse();
   });
 }
 
-Bytes Machine::checked(const Expr& expr) {
+Bytes Interpreter::checked(const Expr& expr) {
   if (expr.op == Op::nonzero) {
     Bytes value = evaluate(expr.operands[0]);
     if (is_zero(expr.type, value)) fail(expr.span, expr.name);
@@ -156,7 +157,7 @@ Bytes Machine::checked(const Expr& expr) {
   return to_bytes(value);
 }
 
-Bytes Machine::element(const Expr& expr) {
+Bytes Interpreter::element(const Expr& expr) {
   const tree::ArrayId id(expr.id);
   const Index index = integers(expr.operands);
   std::optional<Bytes> value = array(id)->read(index);
@@ -164,7 +165,7 @@ Bytes Machine::element(const Expr& expr) {
   return std::move(*value);
 }
 
-Bytes Machine::call(const Expr& expr) {
+Bytes Interpreter::call(const Expr& expr) {
   std::vector<Bytes> arguments = evaluate_all(expr.operands);
   if (expr.op == Op::extern_call)
     return call_extern(program_.externs[expr.id], externs_[expr.id], arguments);

@@ -1,3 +1,4 @@
+// Calls `extern fn`s, through libffi.
 #pragma once
 
 #include <span>

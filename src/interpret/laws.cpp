@@ -28,8 +28,8 @@ struct Claim {
 /// Makes random claims of each law about one reduction.
 class Trials {
  public:
-  Trials(const tree::Program& program, Machine& machine, const Reducer& reducer)
-      : program_(program), machine_(machine), reducer_(reducer), steps_(reducer.steps) {}
+  Trials(const tree::Program& program, Interpreter& interpreter, const Reducer& reducer)
+      : program_(program), interpreter_(interpreter), reducer_(reducer), steps_(reducer.steps) {}
 
   /// Later trials have longer and more varied inputs, so the first to fail is a small one.
   void start(int trial) {
@@ -75,7 +75,7 @@ class Trials {
     const Elements after = sampler_.below(2) ? draw() : Elements();
     return {fmt::format("the run {}, between {} and {}", show(run), show(before), show(after)),
             "accumulate", fold(after, fold(run, fold(before))), "accumulate_run",
-            fold(after, machine_.accumulate_run(reducer_, fold(before), run[0], run.size()))};
+            fold(after, interpreter_.accumulate_run(reducer_, fold(before), run[0], run.size()))};
   }
 
  private:
@@ -99,14 +99,14 @@ class Trials {
     return elements;
   }
 
-  Bytes fold(const Elements& elements) { return fold(elements, machine_.identity(reducer_)); }
+  Bytes fold(const Elements& elements) { return fold(elements, interpreter_.identity(reducer_)); }
   Bytes fold(const Elements& elements, Bytes state) {
     for (const Element& element : elements)
-      state = machine_.accumulate(reducer_, std::move(state), element);
+      state = interpreter_.accumulate(reducer_, std::move(state), element);
     return state;
   }
   Bytes combine(Bytes left, Bytes right) {
-    return machine_.combine(reducer_, std::move(left), std::move(right));
+    return interpreter_.combine(reducer_, std::move(left), std::move(right));
   }
 
   std::string show(const Elements& elements) const {
@@ -124,7 +124,7 @@ class Trials {
   }
 
   const tree::Program& program_;
-  Machine& machine_;
+  Interpreter& interpreter_;
   const Reducer& reducer_;
   const tree::Reduction& steps_;
   Sampler sampler_;
@@ -166,19 +166,19 @@ struct Verdict {
   std::string refusal;  // The last error that a made-up input caused.
 };
 
-Verdict try_law(const tree::Program& program, Machine& machine, const Reducer& reducer,
+Verdict try_law(const tree::Program& program, Interpreter& interpreter, const Reducer& reducer,
                 const Law& law) {
   const tree::Reduction& steps = reducer.steps;
   const Type& state = program.variables[steps.state].type;
   const double tolerance = std::max(tolerance_for(state), tolerance_for(steps.result));
   const int count = std::clamp<int>(1'000'000 / size_of(state), 4, 300);
-  Trials trials(program, machine, reducer);
+  Trials trials(program, interpreter, reducer);
   Verdict verdict;
   for (int trial = 0; trial < count; ++trial) try {
       trials.start(trial * 300 / count);
       const Claim claim = (trials.*law.claim)();
-      const Bytes one = machine.finalize(reducer, claim.one);
-      const Bytes other = machine.finalize(reducer, claim.other);
+      const Bytes one = interpreter.finalize(reducer, claim.one);
+      const Bytes other = interpreter.finalize(reducer, claim.other);
       if (nearly_equal(steps.result, one.data(), other.data(), tolerance)) {
         ++verdict.passed;
         continue;
@@ -203,13 +203,13 @@ Verdict try_law(const tree::Program& program, Machine& machine, const Reducer& r
 }  // namespace
 
 std::string check_laws(const tree::Program& program, const Settings& settings) {
-  Machine machine(program, settings, [](std::string_view) {});
+  Interpreter interpreter(program, settings, [](std::string_view) {});
   std::string report, mistakes;
-  for (const Reducer& reducer : prepare_reducers(program, settings, machine)) {
+  for (const Reducer& reducer : prepare_reducers(program, settings, interpreter)) {
     int passed = 0;
     std::string refusal;
     for (const Law& law : laws_of(reducer.steps)) {
-      const Verdict verdict = try_law(program, machine, reducer, law);
+      const Verdict verdict = try_law(program, interpreter, reducer, law);
       if (!verdict.counter_example.empty()) mistakes += verdict.counter_example;
       if (verdict.passed == 0) refusal = verdict.refusal;
       passed += verdict.passed;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "check/walk.h"
 #include "interpret/samples.h"
+#include "tree/walk.h"
 
 namespace tessel::interpret {
 namespace {
@@ -23,18 +23,19 @@ bool is_known(const Expr& expr, const Known& known) {
 
 void find_uses(const Expr& expr, Uses& uses) {
   for (const tree::Reduce& use : expr.reduce) uses.emplace(use.reduction, &use);
-  check::for_each_child(expr, [&](const Expr& child) { find_uses(child, uses); });
+  tree::for_each_child(expr, [&](const Expr& child) { find_uses(child, uses); });
 }
 
 void find_uses(const tree::Block& block, Uses& uses) {
-  check::for_each_statement(block, [&](const tree::Stmt& stmt) {
-    check::for_each_expr(stmt, [&](const Expr& expr) { find_uses(expr, uses); });
+  tree::for_each_statement(block, [&](const tree::Stmt& stmt) {
+    tree::for_each_expression(stmt, [&](const Expr& expr) { find_uses(expr, uses); });
   });
 }
 
-Known declare_variables(const tree::Program& program, const Settings& settings, Machine& machine) {
+Known declare_variables(const tree::Program& program, const Settings& settings,
+                        Interpreter& interpreter) {
   for (tree::VariableId id : program.variables.ids())
-    machine.declare(id, filled_with(program.variables[id].type, kMadeUp));
+    interpreter.declare(id, filled_with(program.variables[id].type, kMadeUp));
   Known set_at_launch, known;
   for (const tree::Parameter& parameter : program.parameters)
     if (settings.parameters.contains(program.variables[parameter.variable].name))
@@ -45,7 +46,7 @@ Known declare_variables(const tree::Program& program, const Settings& settings, 
     if (!set_at_launch.contains(declare->variable) &&
         !(declare->value && is_known(*declare->value, known)))
       continue;
-    machine.execute(stmt);
+    interpreter.execute(stmt);
     known.insert(declare->variable);
   }
   return known;
@@ -54,8 +55,8 @@ Known declare_variables(const tree::Program& program, const Settings& settings, 
 }  // namespace
 
 std::vector<Reducer> prepare_reducers(const tree::Program& program, const Settings& settings,
-                                      Machine& machine) {
-  const Known known = declare_variables(program, settings, machine);
+                                      Interpreter& interpreter) {
+  const Known known = declare_variables(program, settings, interpreter);
   Uses uses;
   find_uses(program.main, uses);
   for (const tree::Function& function : program.functions) find_uses(function.body, uses);
@@ -69,7 +70,7 @@ std::vector<Reducer> prepare_reducers(const tree::Program& program, const Settin
       // Made-up floats rise, so that a `low` is less than the `high` after it.
       const Type& type = program.variables[steps.parameters[i]].type;
       parameters.push_back(given && is_known(*given, known)
-                               ? machine.evaluate(*given)
+                               ? interpreter.evaluate(*given)
                                : filled_with(type, type.is_float() ? 1 + 2 * i : kMadeUp));
     }
     reducers.push_back({steps, std::move(parameters), steps.span});

@@ -1,9 +1,10 @@
+// Runs reductions of every form, one element at a time in row-major order.
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <utility>
 
-#include "interpret/machine.h"
+#include "interpret/interpreter.h"
 #include "types/values.h"
 
 namespace tessel::interpret {
@@ -29,8 +30,8 @@ bool uses(const std::vector<Expr>& exprs, tree::VariableId variable) {
 
 }  // namespace
 
-void Machine::for_each_index(const tree::Domain& domain,
-                             const std::function<void(const Index&)>& visit) {
+void Interpreter::for_each_index(const tree::Domain& domain,
+                                 const std::function<void(const Index&)>& visit) {
   const Region region = to_region(evaluate(domain.region));
   const std::int64_t count = files::volume(shape_of(region));
   lone_indices_.erase(domain.indices[0]);
@@ -46,7 +47,7 @@ void Machine::for_each_index(const tree::Domain& domain,
   indices.resize(indices.size() - domain.indices.size());
 }
 
-Bytes Machine::reduce(const Expr& expr) {
+Bytes Interpreter::reduce(const Expr& expr) {
   const tree::Reduce& use = expr.reduce[0];
   const Reducer reducer{program_.reductions[use.reduction], evaluate_all(use.parameters),
                         expr.span};
@@ -69,7 +70,7 @@ Bytes Machine::reduce(const Expr& expr) {
   return finalize(reducer, found == states.end() ? identity(reducer) : found->second);
 }
 
-Machine::States Machine::fold(const Reducer& reducer, const tree::Reduce& use) {
+Interpreter::States Interpreter::fold(const Reducer& reducer, const tree::Reduce& use) {
   const bool is_scan = use.form == Form::scan || use.form == Form::exclusive_scan;
   States states;
   for_each_index(use.domain, [&](const Index& index) {
@@ -82,7 +83,7 @@ Machine::States Machine::fold(const Reducer& reducer, const tree::Reduce& use) {
   return states;
 }
 
-Index Machine::key_of(const tree::Reduce& use) {
+Index Interpreter::key_of(const tree::Reduce& use) {
   const Index key = integers(use.keys);
   for (const Expr& allowed : use.key_region)
     if (const Region region = to_region(evaluate(allowed)); !position_in(region, key))
@@ -91,46 +92,46 @@ Index Machine::key_of(const tree::Reduce& use) {
   return key;
 }
 
-void Machine::enter_step(const Reducer& reducer, Bytes state, std::span<const Bytes> inputs) {
+void Interpreter::enter_step(const Reducer& reducer, Bytes state, std::span<const Bytes> inputs) {
   for (std::size_t i = 0; i < reducer.parameters.size(); ++i)
     declare(reducer.steps.parameters[i], reducer.parameters[i]);
   for (std::size_t i = 0; i < inputs.size(); ++i) declare(reducer.steps.inputs[i], inputs[i]);
   declare(reducer.steps.state, std::move(state));
 }
 
-Bytes Machine::run_step(const Reducer& reducer, const tree::Block& step) {
+Bytes Interpreter::run_step(const Reducer& reducer, const tree::Block& step) {
   execute(step);
   return std::move(variable(reducer.steps.state));
 }
 
-Bytes Machine::identity(const Reducer& reducer) {
+Bytes Interpreter::identity(const Reducer& reducer) {
   const Activation activation(*this, reducer.use);
   enter_step(reducer, Bytes(size_of(program_.variables[reducer.steps.state].type)));
   return run_step(reducer, reducer.steps.identity);
 }
 
-Bytes Machine::accumulate(const Reducer& reducer, Bytes state, std::span<const Bytes> inputs) {
+Bytes Interpreter::accumulate(const Reducer& reducer, Bytes state, std::span<const Bytes> inputs) {
   const Activation activation(*this, reducer.use);
   enter_step(reducer, std::move(state), inputs);
   return run_step(reducer, reducer.steps.accumulate);
 }
 
-Bytes Machine::accumulate_run(const Reducer& reducer, Bytes state, std::span<const Bytes> inputs,
-                              std::int64_t length) {
+Bytes Interpreter::accumulate_run(const Reducer& reducer, Bytes state,
+                                  std::span<const Bytes> inputs, std::int64_t length) {
   const Activation activation(*this, reducer.use);
   enter_step(reducer, std::move(state), inputs);
   declare(reducer.steps.accumulate_run->length, to_bytes(length));
   return run_step(reducer, reducer.steps.accumulate_run->body);
 }
 
-Bytes Machine::combine(const Reducer& reducer, Bytes left, Bytes right) {
+Bytes Interpreter::combine(const Reducer& reducer, Bytes left, Bytes right) {
   const Activation activation(*this, reducer.use);
   enter_step(reducer, std::move(left));
   declare(reducer.steps.right, std::move(right));
   return run_step(reducer, reducer.steps.combine);
 }
 
-Bytes Machine::finalize(const Reducer& reducer, Bytes state) {
+Bytes Interpreter::finalize(const Reducer& reducer, Bytes state) {
   const Activation activation(*this, reducer.use);
   enter_step(reducer, std::move(state));
   execute(reducer.steps.finalize);

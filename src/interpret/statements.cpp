@@ -1,3 +1,4 @@
+// Executes statements.
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -5,7 +6,7 @@
 
 #include "files/reader.h"
 #include "files/writer.h"
-#include "interpret/machine.h"
+#include "interpret/interpreter.h"
 #include "interpret/scalars.h"
 #include "kernel/ranges.h"
 #include "tree/sparseness.h"
@@ -13,33 +14,33 @@
 
 namespace tessel::interpret {
 
-using Flow = Machine::Flow;
+using Flow = Interpreter::Flow;
 
-Flow Machine::execute(const tree::Block& block) {
+Flow Interpreter::execute(const tree::Block& block) {
   for (const tree::Stmt& stmt : block)
     if (const Flow flow = execute(stmt); flow != Flow::next) return flow;
   return Flow::next;
 }
 
-Flow Machine::execute(const tree::Stmt& stmt) {
+Flow Interpreter::execute(const tree::Stmt& stmt) {
   frame().reduced.clear();
   return std::visit([&](const auto& node) { return run(node, stmt.span); }, stmt.node);
 }
 
-Flow Machine::run(const tree::Declare& stmt, Span) {
+Flow Interpreter::run(const tree::Declare& stmt, Span) {
   declare(stmt.variable, parameters_.contains(stmt.variable) ? parameters_[stmt.variable]
                          : stmt.value                        ? evaluate(*stmt.value)
                                       : Bytes(size_of(program_.variables[stmt.variable].type)));
   return Flow::next;
 }
 
-Flow Machine::run(const tree::Assign& stmt, Span) {
+Flow Interpreter::run(const tree::Assign& stmt, Span) {
   const Bytes value = evaluate(stmt.value);
   std::ranges::copy(value, locate(stmt.target));
   return Flow::next;
 }
 
-Flow Machine::run(const tree::DeclareArray& stmt, Span span) {
+Flow Interpreter::run(const tree::DeclareArray& stmt, Span span) {
   const tree::Array& declared = program_.arrays[stmt.array];
   Array made{.region = to_region(evaluate(stmt.region)),
              .element_bytes = size_of(declared.element),
@@ -59,7 +60,7 @@ Flow Machine::run(const tree::DeclareArray& stmt, Span span) {
   return Flow::next;
 }
 
-Flow Machine::run(const tree::Parallel& stmt, Span span) {
+Flow Interpreter::run(const tree::Parallel& stmt, Span span) {
   Array& target = *array(stmt.array);
   std::vector<std::int64_t> positions;
   Bytes values;
@@ -78,11 +79,11 @@ Flow Machine::run(const tree::Parallel& stmt, Span span) {
   return Flow::next;
 }
 
-Flow Machine::run(const tree::If& stmt, Span) {
+Flow Interpreter::run(const tree::If& stmt, Span) {
   return execute(holds(stmt.condition) ? stmt.then : stmt.otherwise);
 }
 
-Flow Machine::run(const tree::Loop& stmt, Span) {
+Flow Interpreter::run(const tree::Loop& stmt, Span) {
   const auto& counter = stmt.counter;
   const kernel::Range range = counter ? to_region(evaluate(counter->range))[0] : kernel::Range{};
   for (std::int64_t trip = 0; !counter || trip < range.count; ++trip) {
@@ -101,7 +102,7 @@ Flow Machine::run(const tree::Loop& stmt, Span) {
   return Flow::next;
 }
 
-Flow Machine::run(const tree::Call& stmt, Span span) {
+Flow Interpreter::run(const tree::Call& stmt, Span span) {
   const tree::Function& function = program_.functions[stmt.function];
   const std::vector<Bytes> values = evaluate_all(stmt.values);
   std::vector<std::shared_ptr<Array>> arrays;
@@ -118,13 +119,13 @@ Flow Machine::run(const tree::Call& stmt, Span span) {
   return Flow::next;
 }
 
-Flow Machine::run(const tree::Return& stmt, Span) {
+Flow Interpreter::run(const tree::Return& stmt, Span) {
   if (stmt.value) frame().result = evaluate(*stmt.value);
   if (stmt.array) frame().result_array = array(*stmt.array);
   return Flow::returned;
 }
 
-std::string Machine::show(const tree::Text& text) {
+std::string Interpreter::show(const tree::Text& text) {
   std::string shown;
   for (const tree::TextPiece& piece : text) {
     shown += piece.literal;
@@ -134,14 +135,14 @@ std::string Machine::show(const tree::Text& text) {
   return shown;
 }
 
-Flow Machine::run(const tree::Print& stmt, Span) {
+Flow Interpreter::run(const tree::Print& stmt, Span) {
   print_(show(stmt.text));
   return Flow::next;
 }
 
-Flow Machine::run(const tree::Fail& stmt, Span span) { fail(span, show(stmt.text)); }
+Flow Interpreter::run(const tree::Fail& stmt, Span span) { fail(span, show(stmt.text)); }
 
-files::Location Machine::input_location(const tree::File& file) {
+files::Location Interpreter::input_location(const tree::File& file) {
   if (!file.name.empty())
     return files::find_input(file.name, settings_.input_directory, settings_.bindings);
   const files::Location own = files::locate(show(file.path), settings_.output_directory);
@@ -149,20 +150,20 @@ files::Location Machine::input_location(const tree::File& file) {
   return files::locate(show(file.path), settings_.input_directory);
 }
 
-files::Declared Machine::describe(tree::ArrayId id, files::Shape shape) const {
+files::Declared Interpreter::describe(tree::ArrayId id, files::Shape shape) const {
   const tree::Array& declared = program_.arrays[id];
   return {declared.name, declared.element, std::move(shape), declared.factors,
           declared.size_origins};
 }
 
-Flow Machine::run(const tree::Measure& stmt, Span) {
+Flow Interpreter::run(const tree::Measure& stmt, Span) {
   const auto declared = describe(stmt.array, files::Shape(program_.arrays[stmt.array].rank));
   declare(stmt.variable,
           to_bytes(files::measure(input_location(stmt.file), declared, stmt.dimension)));
   return Flow::next;
 }
 
-Flow Machine::run(const tree::Read& stmt, Span) {
+Flow Interpreter::run(const tree::Read& stmt, Span) {
   Array& target = *array(stmt.array);
   const files::Shape shape = shape_of(target.region);
   files::Reader(input_location(stmt.file), describe(stmt.array, shape))
@@ -174,7 +175,7 @@ Flow Machine::run(const tree::Read& stmt, Span) {
   return Flow::next;
 }
 
-Flow Machine::run(const tree::Write& stmt, Span) {
+Flow Interpreter::run(const tree::Write& stmt, Span) {
   const Array& source = *array(stmt.array);
   const files::Location location =
       stmt.file.name.empty()

@@ -28,7 +28,7 @@ void forget(Effects& effects, VariableId local) {
 }
 
 void forget_locals(Effects& effects, const tree::Stmt& code) {
-  walk(code, [&](const tree::Stmt& stmt) {
+  for_each_statement(code, [&](const tree::Stmt& stmt) {
     if (const auto* declare = std::get_if<tree::Declare>(&stmt.node))
       forget(effects, declare->variable);
     if (const auto* loop = std::get_if<tree::Loop>(&stmt.node); loop && loop->counter)
@@ -49,7 +49,7 @@ bool is_barrier(const Statement& statement, std::set<Label> inside = {}) {
 /// Adds the pure functions that `caller` calls, directly or not.
 void add_callees(const tree::Program& source, tree::FunctionId caller,
                  std::set<tree::FunctionId>& callees) {
-  walk(source.functions[caller].body, [&](const tree::Stmt& stmt) {
+  for_each_statement(source.functions[caller].body, [&](const tree::Stmt& stmt) {
     for_each_expression(stmt, [&](const Expr& expr) {
       walk(expr, [&](const Expr& part) {
         if (part.op == Op::call && callees.emplace(part.id).second)
@@ -134,7 +134,7 @@ void EffectAnalysis::add_product(Effects& effects, ProductId product) {
 }
 
 void EffectAnalysis::add_body(Effects& effects, const tree::Block& body) {
-  walk(body, [&](const tree::Stmt& stmt) {
+  for_each_statement(body, [&](const tree::Stmt& stmt) {
     for_each_expression(stmt, [&](const Expr& expr) { add(effects, expr); });
     if (std::holds_alternative<tree::Fail>(stmt.node)) effects.can_fail = true;
   });
@@ -150,8 +150,10 @@ void EffectAnalysis::add_use(Effects& effects, ReductionId reduction) {
 
 void EffectAnalysis::add_traversal(Effects& effects, const Traversal& traversal) {
   for (const Expr* value : values_of(traversal)) add(effects, *value);
-  for (const Traversal::Inner& inner : traversal.inners)
-    add_use(effects, inner.reduction), forget(effects, inner.result);
+  for (const Traversal::Inner& inner : traversal.inners) {
+    add_use(effects, inner.reduction);
+    forget(effects, inner.result);
+  }
   if (traversal.reduction) add_use(effects, *traversal.reduction);
   if (traversal.target)
     effects.arrays.written.insert(array_of(*traversal.target));
@@ -188,7 +190,7 @@ Effects EffectAnalysis::of(const Expr& expr) {
 
 Effects EffectAnalysis::of(const tree::Stmt& code) {
   Effects effects;
-  walk(code, [&](const tree::Stmt& stmt) {
+  for_each_statement(code, [&](const tree::Stmt& stmt) {
     for_each_expression(stmt, [&](const Expr& expr) { add(effects, expr); });
     if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
       effects.variables.written.insert(root_of(assign->target));
@@ -208,7 +210,7 @@ const Effects& EffectAnalysis::of(tree::FunctionId function) {
   for (tree::FunctionId id : reached) {
     const tree::Function& callee = program_.source.functions[id];
     effects.can_fail |= is_recursive(program_.source, id);
-    walk(callee.body, [&](const tree::Stmt& stmt) {
+    for_each_statement(callee.body, [&](const tree::Stmt& stmt) {
       if (std::holds_alternative<tree::Fail>(stmt.node)) effects.can_fail = true;
       for_each_expression(stmt, [&](const Expr& expr) {
         walk(expr, [&](const Expr& part) {
@@ -299,10 +301,22 @@ Effects EffectAnalysis::of(const Statement& statement) {
         writes(s.array);
       },
       [&](const Release& s) { writes(s.array); },
-      [&](const Alias& s) { reads(s.from), writes(s.to); },
-      [&](const Swap& s) { reads(s.first, s.second), writes(s.first, s.second); },
-      [&](const Settle& s) { effects.variables.read = {s.region.variable}, settles(s.region); },
-      [&](const Prepare& s) { reads(s.matrix), effects.settles = true; },
+      [&](const Alias& s) {
+        reads(s.from);
+        writes(s.to);
+      },
+      [&](const Swap& s) {
+        reads(s.first, s.second);
+        writes(s.first, s.second);
+      },
+      [&](const Settle& s) {
+        effects.variables.read = {s.region.variable};
+        settles(s.region);
+      },
+      [&](const Prepare& s) {
+        reads(s.matrix);
+        effects.settles = true;
+      },
       [&](const Sweep& s) {
         for (const Task* task : tasks_of(s)) effects.merge(of(*task, s.region));
         if (s.anchor) add(effects, *s.anchor);
@@ -318,29 +332,54 @@ Effects EffectAnalysis::of(const Statement& statement) {
         }
       },
       [&](const Deliver& s) {
-        for (ReductionId id : s.reductions)
-          add_use(effects, id), writes(program_.reductions[id].target);
+        for (ReductionId id : s.reductions) {
+          add_use(effects, id);
+          writes(program_.reductions[id].target);
+        }
       },
       [&](const Scan& s) {
-        add_use(effects, s.reduction), writes(s.target);
+        add_use(effects, s.reduction);
+        writes(s.target);
         for (ArrayId input : s.inputs) reads(input);
         if (s.mask) reads(*s.mask);
       },
-      [&](const Gather& s) { reads(s.source, s.positions), writes(s.target); },
-      [&](const Scatter& s) { reads(s.values, s.positions), writes(s.target); },
-      [&](const TestPattern& s) { pattern(s), effects.variables.written.insert(s.result); },
+      [&](const Gather& s) {
+        reads(s.source, s.positions);
+        writes(s.target);
+      },
+      [&](const Scatter& s) {
+        reads(s.values, s.positions);
+        writes(s.target);
+      },
+      [&](const TestPattern& s) {
+        pattern(s);
+        effects.variables.written.insert(s.result);
+      },
       [&](const ListPattern& s) {
-        pattern(s), effects.variables.written.insert(s.entries);
-        for (ArrayId array : s.indices) writes(array), settles(program_.arrays[array].region);
+        pattern(s);
+        effects.variables.written.insert(s.entries);
+        for (ArrayId array : s.indices) {
+          writes(array);
+          settles(program_.arrays[array].region);
+        }
         if (s.values) writes(*s.values);
       },
-      [&](const AskSparse& s) { reads(s.array), effects.variables.written.insert(s.result); },
-      [&](const MarkSparse& s) {
-        reads(s.array), writes(s.array), effects.variables.read.insert(s.condition);
+      [&](const AskSparse& s) {
+        reads(s.array);
+        effects.variables.written.insert(s.result);
       },
-      [&](const Traversal& s) { pattern(s), add_traversal(effects, s); },
+      [&](const MarkSparse& s) {
+        reads(s.array);
+        writes(s.array);
+        effects.variables.read.insert(s.condition);
+      },
+      [&](const Traversal& s) {
+        pattern(s);
+        add_traversal(effects, s);
+      },
       [&](const MultiplyMatrices& s) {
-        reads(s.left, s.right, s.wanted.value_or(s.left)), writes(s.result);
+        reads(s.left, s.right, s.wanted.value_or(s.left));
+        writes(s.result);
       },
       [&](const Clear& s) {
         if (s.only_if_unwritten) reads(s.array);
@@ -351,17 +390,30 @@ Effects EffectAnalysis::of(const Statement& statement) {
         effects.vectors.read.insert(s.product);
         writes(program_.products[s.product].result);
       },
-      [&](const Print& s) { text(s.text), effects.visible = true; },
-      [&](const Fail& s) { text(s.text), effects.visible = true; },
+      [&](const Print& s) {
+        text(s.text);
+        effects.visible = true;
+      },
+      [&](const Fail& s) {
+        text(s.text);
+        effects.visible = true;
+      },
       [&](const Measure& s) {
-        text(s.file.path), effects.reads_files = true;
+        text(s.file.path);
+        effects.reads_files = true;
         effects.variables.written.insert(s.result);
       },
       [&](const Read& s) {
-        text(s.file.path), writes(s.array), effects.reads_files = true;
+        text(s.file.path);
+        writes(s.array);
+        effects.reads_files = true;
         effects.settles = program_.arrays[s.array].info.is_operator;
       },
-      [&](const Write& s) { text(s.file.path), reads(s.array), effects.visible = true; });
+      [&](const Write& s) {
+        text(s.file.path);
+        reads(s.array);
+        effects.visible = true;
+      });
 
   for (const Region& region : regions_laid_out(program_, statement, effects.arrays))
     effects.layouts.read.insert(region.axes);

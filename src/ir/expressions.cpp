@@ -1,9 +1,8 @@
 #include "ir/expressions.h"
 
 #include <algorithm>
-#include <cstring>
 
-#include "base/overloaded.h"
+#include "types/values.h"
 
 namespace tessel::ir {
 
@@ -11,17 +10,9 @@ Expr zero(const Type& type) {
   return {.op = Op::literal, .type = type, .value = Bytes(size_of(type))};
 }
 
-Expr integer(std::int64_t value) {
-  Expr expr = zero(Type::integer());
-  std::memcpy(expr.value.data(), &value, sizeof value);
-  return expr;
-}
+Expr integer(std::int64_t value) { return {.type = Type::integer(), .value = to_bytes(value)}; }
 
-Expr boolean(bool value) {
-  Expr expr = zero(Type::boolean());
-  expr.value[0] = std::byte(value);
-  return expr;
-}
+Expr boolean(bool value) { return {.type = Type::boolean(), .value = to_bytes(value)}; }
 
 Expr variable(const Program& program, VariableId id) {
   const tree::Variable& declared = program.source.variables[id];
@@ -108,9 +99,7 @@ std::optional<std::int64_t> constant_of(const Expr& expr) {
   if (expr.op != Op::literal) return std::nullopt;
   if (expr.type.kind == Type::Kind::boolean) return std::int64_t(expr.value[0]);
   if (expr.type.kind != Type::Kind::i64) return std::nullopt;
-  std::int64_t value;
-  std::memcpy(&value, expr.value.data(), sizeof value);
-  return value;
+  return from_bytes<std::int64_t>(expr.value.data());
 }
 
 bool is_variable(const Expr& expr, VariableId id) {
@@ -127,19 +116,9 @@ bool same(const std::vector<Expr>& left, const std::vector<Expr>& right) {
   return std::ranges::equal(left, right, [](const Expr& a, const Expr& b) { return same(a, b); });
 }
 
-void for_each_child(Expr& expr, const std::function<void(Expr&)>& visit) {
-  std::ranges::for_each(expr.operands, visit);
-  for (tree::Reduce& reduce : expr.reduce) {
-    visit(reduce.domain.region);
-    for (auto* list : {&reduce.parameters, &reduce.domain.mask, &reduce.inputs, &reduce.keys,
-                       &reduce.key_region, &reduce.at})
-      std::ranges::for_each(*list, visit);
-  }
-}
-
 void walk(const Expr& expr, const std::function<void(const Expr&)>& visit) {
   visit(expr);
-  for_each_child(const_cast<Expr&>(expr), [&](const Expr& child) { walk(child, visit); });
+  for_each_child(expr, [&](const Expr& child) { walk(child, visit); });
 }
 
 void rewrite(Expr& expr, const std::function<void(Expr&)>& change) {
@@ -148,9 +127,7 @@ void rewrite(Expr& expr, const std::function<void(Expr&)>& change) {
 }
 
 bool contains(const Expr& expr, const std::function<bool(const Expr&)>& wanted) {
-  bool found = false;
-  walk(expr, [&](const Expr& part) { found = found || wanted(part); });
-  return found;
+  return find_expr(expr, wanted) != nullptr;
 }
 
 bool uses(const Expr& expr, std::span<const VariableId> variables) {
@@ -168,50 +145,6 @@ bool has_plain_subscripts(const Expr& expr) {
     return part.op == Op::element &&
            std::ranges::any_of(part.operands, [](const Expr& e) { return e.op != Op::variable; });
   });
-}
-
-std::size_t node_count(const Expr& expr) {
-  std::size_t count = 0;
-  walk(expr, [&](const Expr&) { ++count; });
-  return count;
-}
-
-void walk(const tree::Block& block, const std::function<void(const tree::Stmt&)>& visit) {
-  for (const tree::Stmt& stmt : block) walk(stmt, visit);
-}
-
-void walk(const tree::Stmt& stmt, const std::function<void(const tree::Stmt&)>& visit) {
-  visit(stmt);
-  if (const auto* branch = std::get_if<tree::If>(&stmt.node))
-    walk(branch->then, visit), walk(branch->otherwise, visit);
-  if (const auto* loop = std::get_if<tree::Loop>(&stmt.node))
-    walk(loop->prelude, visit), walk(loop->body, visit);
-}
-
-void for_each_expression(const tree::Stmt& stmt, const std::function<void(const Expr&)>& visit) {
-  auto maybe = [&](const std::optional<Expr>& expr) { expr ? visit(*expr) : void(); };
-  auto list = [&](const std::vector<Expr>& exprs) { std::ranges::for_each(exprs, visit); };
-  auto text = [&](const tree::Text& pieces) {
-    for (const tree::TextPiece& piece : pieces) maybe(piece.value);
-  };
-  match(
-      stmt.node, [&](const tree::Declare& s) { maybe(s.value); },
-      [&](const tree::Assign& s) { visit(s.target), visit(s.value); },
-      [&](const tree::DeclareArray& s) { visit(s.region), maybe(s.border_value); },
-      [&](const tree::Parallel& s) {
-        visit(s.domain.region), list(s.domain.mask), list(s.subscripts), visit(s.value);
-      },
-      [&](const tree::If& s) { visit(s.condition); },
-      [&](const tree::Loop& s) {
-        if (s.counter) visit(s.counter->range);
-        maybe(s.condition);
-      },
-      [&](const tree::Call& s) { list(s.values); }, [&](const tree::Return& s) { maybe(s.value); },
-      [&](const tree::Print& s) { text(s.text); }, [&](const tree::Fail& s) { text(s.text); },
-      [&](const tree::Measure& s) { text(s.file.path); },
-      [&](const tree::Read& s) { text(s.file.path); },
-      [&](const tree::Write& s) { text(s.file.path); }, [](const tree::Break&) {},
-      [](const tree::Continue&) {});
 }
 
 VariableId root_of(const Expr& target) {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "ir/program.h"
+#include "tree/walk.h"
 
 namespace tessel::ir {
 
@@ -47,9 +48,6 @@ inline ArrayId array_of(const Expr& element) { return ArrayId(element.id); }
 bool same(const Expr& left, const Expr& right);
 bool same(const std::vector<Expr>& left, const std::vector<Expr>& right);
 
-/// Calls `visit` on each expression directly inside `expr`, those of a reduction included.
-void for_each_child(Expr& expr, const std::function<void(Expr&)>& visit);
-
 /// Visits `expr` and all inside it, parents first.
 void walk(const Expr& expr, const std::function<void(const Expr&)>& visit);
 /// Changes `expr` and all inside it, children first.
@@ -57,15 +55,8 @@ void rewrite(Expr& expr, const std::function<void(Expr&)>& change);
 
 bool contains(const Expr& expr, const std::function<bool(const Expr&)>& wanted);
 bool uses(const Expr& expr, std::span<const VariableId> variables);
-bool names_array(const Expr& expr);  // Has an element or a reduction.
+bool names_array(const Expr& expr);           // Has an element or a reduction.
 bool has_plain_subscripts(const Expr& expr);  // Each of its elements' is just a variable.
-std::size_t node_count(const Expr& expr);
-
-/// Visits the statements of scalar code, parents first.
-void walk(const tree::Block& block, const std::function<void(const tree::Stmt&)>& visit);
-void walk(const tree::Stmt& stmt, const std::function<void(const tree::Stmt&)>& visit);
-/// The expressions of `stmt` itself, not of the statements inside it.
-void for_each_expression(const tree::Stmt& stmt, const std::function<void(const Expr&)>& visit);
 
 /// The variable that an assignment's target is part of.
 VariableId root_of(const Expr& target);

@@ -1,3 +1,4 @@
+// The backward analysis behind dead stores, swaps, releases and what a checkpoint holds.
 #pragma once
 
 #include <map>

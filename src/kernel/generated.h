@@ -1,4 +1,4 @@
-// All that generated code needs. It is the one header that a program's kernels include.
+// All that generated code needs. A program's kernels include only this and tables.h.
 #pragma once
 
 #include "kernel/builtins.h"

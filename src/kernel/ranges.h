@@ -76,7 +76,10 @@ inline Range range_meet(Range x, Range y) {
   while (rest != 0) {
     const int64_t quotient = divisor / rest, next_rest = divisor % rest;
     const int64_t later_factor = subtract(factor, multiply(quotient, next_factor));
-    divisor = rest, rest = next_rest, factor = next_factor, next_factor = later_factor;
+    divisor = rest;
+    rest = next_rest;
+    factor = next_factor;
+    next_factor = later_factor;
   }
   const int64_t low = max(x.first, y.first), high = min(range_end(x), range_end(y));
   const int64_t period = y.stride / divisor;

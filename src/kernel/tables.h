@@ -44,9 +44,14 @@ inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, con
     extents[longest] /= 2;
   }
   double tile = 1, held = 1, all = 1;
-  for (int d = 0; d < kRank; ++d) tile *= extents[d], held *= followed >> d & 1 ? extents[d] : 1;
-  for (int d = 0; d < int(sizeof array / sizeof(Range)); ++d)
-    all *= axis(array, d).count, held *= anywhere >> d & 1 ? axis(array, d).count : 1;
+  for (int d = 0; d < kRank; ++d) {
+    tile *= extents[d];
+    held *= followed >> d & 1 ? extents[d] : 1;
+  }
+  for (int d = 0; d < int(sizeof array / sizeof(Range)); ++d) {
+    all *= axis(array, d).count;
+    held *= anywhere >> d & 1 ? axis(array, d).count : 1;
+  }
   const double affordable = max(kAlwaysAffordable, kMostWaste * tile);
   // A sparse array becomes dense for this, so the whole of it must be affordable too.
   return all > 0 && held <= affordable && all <= affordable * tiles;

@@ -16,12 +16,12 @@ bool has_strides(const tree::Program& source) {
   auto search = [&](const tree::Stmt& stmt) {
     for_each_expression(stmt, [&](const Expr& expr) { found |= contains(expr, makes_stride); });
   };
-  walk(source.main, search);
-  for (const tree::Function& function : source.functions) walk(function.body, search);
+  for_each_statement(source.main, search);
+  for (const tree::Function& function : source.functions) for_each_statement(function.body, search);
   for (const tree::Reduction& reduction : source.reductions)
     for (const tree::Block* step :
          {&reduction.identity, &reduction.accumulate, &reduction.combine, &reduction.finalize})
-      walk(*step, search);
+      for_each_statement(*step, search);
   return found;
 }
 

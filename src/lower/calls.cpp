@@ -8,7 +8,7 @@ namespace {
 
 std::vector<const tree::Stmt*> returns_of(const tree::Function& function) {
   std::vector<const tree::Stmt*> returns;
-  walk(function.body, [&](const tree::Stmt& stmt) {
+  for_each_statement(function.body, [&](const tree::Stmt& stmt) {
     if (std::holds_alternative<tree::Return>(stmt.node)) returns.push_back(&stmt);
   });
   return returns;

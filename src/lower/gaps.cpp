@@ -100,8 +100,8 @@ class GapWriter {
                                const Type& result) {
     const Expr state = builder_.read(original_.state);
     if (result == inner_) body.push_back({tree::Return{}});
-    walk(body, [&](const Stmt& stmt) {
-      auto* leave = std::get_if<tree::Return>(&const_cast<Stmt&>(stmt).node);
+    for_each_statement(body, [&](Stmt& stmt) {
+      auto* leave = std::get_if<tree::Return>(&stmt.node);
       if (leave && !leave->value) leave->value = state;
     });
     parameters.insert(parameters.end(), original_.parameters.begin(), original_.parameters.end());

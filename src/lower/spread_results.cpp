@@ -14,7 +14,7 @@ using namespace ir;
 
 int count_names(const tree::Block& block, VariableId variable) {
   int count = 0;
-  walk(block, [&](const tree::Stmt& stmt) {
+  for_each_statement(block, [&](const tree::Stmt& stmt) {
     for_each_expression(stmt, [&](const Expr& expr) {
       walk(expr, [&](const Expr& part) { count += is_variable(part, variable); });
     });
@@ -46,9 +46,8 @@ class CheapReads {
       auto* loop = std::get_if<tree::Loop>(&stmt.node);
       const auto* assign = std::get_if<tree::Assign>(&stmt.node);
       const bool is_sweep = std::holds_alternative<tree::Parallel>(stmt.node);
-      for_each_expression(stmt, [&](const Expr& expr) {
-        if (!assign || &expr != &assign->target)
-          search(const_cast<Expr&>(expr), is_sweep || !(in_loop || loop));
+      for_each_expression(stmt, [&](Expr& expr) {
+        if (!assign || &expr != &assign->target) search(expr, is_sweep || !(in_loop || loop));
       });
       if (loop) search(loop->prelude, true), search(loop->body, true);
       if (auto* branch = std::get_if<tree::If>(&stmt.node))

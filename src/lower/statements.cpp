@@ -50,8 +50,8 @@ Expr StatementLowering::rename(Expr expr) {
 
 /// Variables declared inside scalar code are C++ locals, so copies of it can share their names.
 void StatementLowering::rename(tree::Stmt& scalar_code) {
-  walk(scalar_code, [&](const tree::Stmt& stmt) {
-    for_each_expression(stmt, [&](const Expr& expr) { const_cast<Expr&>(expr) = rename(expr); });
+  for_each_statement(scalar_code, [&](tree::Stmt& stmt) {
+    for_each_expression(stmt, [&](Expr& expr) { expr = rename(expr); });
   });
 }
 

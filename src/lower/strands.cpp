@@ -21,20 +21,20 @@ const Node* as(const tree::Stmt& stmt) {
 }
 
 void walk_expressions(const tree::Stmt& code, const std::function<void(const Expr&)>& visit) {
-  walk(code, [&](const tree::Stmt& stmt) {
+  for_each_statement(code, [&](const tree::Stmt& stmt) {
     for_each_expression(stmt, [&](const Expr& expr) { walk(expr, visit); });
   });
 }
 
 void rewrite_expressions(tree::Block& block, const std::function<void(Expr&)>& change) {
-  walk(block, [&](const tree::Stmt& stmt) {
-    for_each_expression(stmt, [&](const Expr& expr) { rewrite(const_cast<Expr&>(expr), change); });
+  for_each_statement(block, [&](tree::Stmt& stmt) {
+    for_each_expression(stmt, [&](Expr& expr) { rewrite(expr, change); });
   });
 }
 
 bool names_any(const tree::Block& block, std::span<const VariableId> variables) {
   bool found = false;
-  walk(block, [&](const tree::Stmt& stmt) {
+  for_each_statement(block, [&](const tree::Stmt& stmt) {
     for_each_expression(stmt, [&](const Expr& expr) { found |= uses(expr, variables); });
   });
   return found;
@@ -44,7 +44,7 @@ bool names_any(const tree::Block& block, std::span<const VariableId> variables) 
 bool leaks(const tree::Block& block, VariableId state) {
   std::set<VariableId> own{state};
   bool found = false;
-  walk(block, [&](const tree::Stmt& stmt) {
+  for_each_statement(block, [&](const tree::Stmt& stmt) {
     if (const auto* declare = as<tree::Declare>(stmt)) own.insert(declare->variable);
     if (const auto* assign = as<tree::Assign>(stmt))
       found |= !own.contains(root_of(assign->target));
@@ -55,7 +55,8 @@ bool leaks(const tree::Block& block, VariableId state) {
 
 bool has_continue(const tree::Block& block) {
   bool found = false;
-  walk(block, [&](const tree::Stmt& stmt) { found |= as<tree::Continue>(stmt) != nullptr; });
+  for_each_statement(block,
+                     [&](const tree::Stmt& stmt) { found |= as<tree::Continue>(stmt) != nullptr; });
   return found;
 }
 

@@ -11,7 +11,7 @@ namespace {
 
 bool reads_array(const tree::Stmt& stmt) {
   bool found = false;
-  ir::for_each_expression(stmt, [&](const tree::Expr& expr) { found |= ir::names_array(expr); });
+  tree::for_each_expression(stmt, [&](const tree::Expr& expr) { found |= ir::names_array(expr); });
   return found;
 }
 
@@ -39,14 +39,14 @@ Survey::Survey(const tree::Program& program) : program_(program) {
       assigned_.insert(ir::root_of(assign->target));
     if (const auto* read = std::get_if<tree::Read>(&stmt.node)) read_.insert(read->array);
     if (std::holds_alternative<tree::Loop>(stmt.node))
-      ir::walk(stmt, [&](const tree::Stmt& inner) {
+      for_each_statement(stmt, [&](const tree::Stmt& inner) {
         if (const auto* store = std::get_if<tree::Parallel>(&inner.node))
           changed_in_loop_.insert(store->array);
       });
   };
-  ir::walk(program.main, note);
+  for_each_statement(program.main, note);
   for (tree::FunctionId id : program.functions.ids()) {
-    ir::walk(program.functions[id].body, note);
+    for_each_statement(program.functions[id].body, note);
     if (reached_from(program.functions[id].body).contains(id)) recursive_.insert(id);
   }
 }
@@ -78,7 +78,7 @@ std::set<tree::FunctionId> Survey::reached_from(const tree::Block& block) const 
   while (!pending.empty()) {
     const tree::Block* next = pending.back();
     pending.pop_back();
-    ir::walk(*next, [&](const tree::Stmt& stmt) {
+    for_each_statement(*next, [&](const tree::Stmt& stmt) {
       const auto* call = std::get_if<tree::Call>(&stmt.node);
       if (call && reached.insert(call->function).second)
         pending.push_back(&program_.functions[call->function].body);
@@ -91,8 +91,9 @@ bool Survey::any_reached(const tree::Stmt& stmt,
                          const std::function<bool(const tree::Stmt&)>& wanted) const {
   bool found = false;
   auto test = [&](const tree::Stmt& inner) { found |= wanted(inner); };
-  ir::walk(stmt, test);
-  for (tree::FunctionId id : reached_from({stmt})) ir::walk(program_.functions[id].body, test);
+  for_each_statement(stmt, test);
+  for (tree::FunctionId id : reached_from({stmt}))
+    for_each_statement(program_.functions[id].body, test);
   return found;
 }
 

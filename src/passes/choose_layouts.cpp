@@ -1,3 +1,4 @@
+// Puts in the Settle and Prepare statements, whose order decides every layout.
 #include <algorithm>
 
 #include "ir/affine.h"

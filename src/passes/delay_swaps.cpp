@@ -1,3 +1,4 @@
+// Moves each Swap past the sweeps that can read the new values where they still lie.
 #include <algorithm>
 
 #include "ir/affine.h"
@@ -23,7 +24,7 @@ bool only_reads_in_place(const Program& program, const Statement& statement, con
 }
 
 void delay(const Program& program, EffectAnalysis& analysis, Block::iterator swap,
-                      Block::iterator end) {
+           Block::iterator end) {
   const auto [target, source] = *swap->as<Swap>();
   if (!program.arrays[target].is_swappable()) return;
   for (auto later = swap + 1; later != end; ++later) {

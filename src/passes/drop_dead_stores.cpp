@@ -1,3 +1,4 @@
+// Removes stores until none is dead, and then the arrays that nothing names.
 #include <algorithm>
 
 #include "ir/affine.h"

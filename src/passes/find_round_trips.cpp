@@ -1,3 +1,4 @@
+// Marks each product whose result is fed straight to its transpose.
 #include "ir/affine.h"
 #include "ir/effects.h"
 #include "ir/expressions.h"

@@ -1,3 +1,4 @@
+// Two passes: how wide ghosts are (`size_ghosts`), and when they are sent (`start_halos_early`).
 #include <algorithm>
 
 #include "ir/affine.h"
@@ -46,7 +47,10 @@ bool widen(plan::Array& array, const plan::Array& other) {
 /// Pairs of arrays of which the first needs at least the ghosts of the second.
 std::vector<std::pair<ArrayId, ArrayId>> ghost_constraints(const Program& program) {
   std::vector<std::pair<ArrayId, ArrayId>> pairs;
-  auto alike = [&](ArrayId a, ArrayId b) { pairs.emplace_back(a, b), pairs.emplace_back(b, a); };
+  auto alike = [&](ArrayId a, ArrayId b) {
+    pairs.emplace_back(a, b);
+    pairs.emplace_back(b, a);
+  };
   for_each_statement(program, [&](const Statement& statement) {
     if (const auto* swap = statement.as<Swap>()) alike(swap->first, swap->second);
     if (const auto* alias = statement.as<Alias>()) alike(alias->from, alias->to);
@@ -132,8 +136,10 @@ void size_ghosts(Program& program) {
     if (!sweep) return;
     for (const auto& [array, shift] : shifted_reads(program, *sweep)) {
       plan::Array needed{.corners = std::ssize(shift) - std::ranges::count(shift, 0) > 1};
-      for (std::int64_t distance : shift)
-        needed.below.push_back(-distance), needed.above.push_back(distance);
+      for (std::int64_t distance : shift) {
+        needed.below.push_back(-distance);
+        needed.above.push_back(distance);
+      }
       widen(program.arrays[array].info, needed);
     }
   });

@@ -1,3 +1,4 @@
+// Writes what liveness knows into Iteration, Declare and Release statements.
 #include "ir/liveness.h"
 #include "ir/traverse.h"
 #include "passes/passes.h"

@@ -32,8 +32,10 @@ class Rotation {
       for (Block* inner : blocks_of(*statement))
         if (rotate_one(*inner, liveness)) return true;
       auto* loop = statement->as<Repeat>();
-      if (const auto start = loop ? rotate(loop->body, liveness) : std::nullopt)
-        return block.insert(statement, *start), true;
+      if (const auto start = loop ? rotate(loop->body, liveness) : std::nullopt) {
+        block.insert(statement, *start);
+        return true;
+      }
     }
     return false;
   }

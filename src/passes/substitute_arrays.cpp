@@ -1,3 +1,4 @@
+// Replaces reads of an array by the expression that was stored in it.
 #include <algorithm>
 
 #include "ir/affine.h"
@@ -22,8 +23,10 @@ bool is_cheap(const Program& program, const Expr& value) {
   std::set<ArrayId> stored;
   int elements = 0;
   const bool slow = contains(value, [&](const Expr& part) {
-    if (part.op == Op::element && !program.arrays[array_of(part)].product)
-      stored.insert(array_of(part)), ++elements;
+    if (part.op == Op::element && !program.arrays[array_of(part)].product) {
+      stored.insert(array_of(part));
+      ++elements;
+    }
     return part.op == Op::call || part.op == Op::extern_call || part.op == Op::divide ||
            (part.op == Op::builtin && part.name != "abs");
   });

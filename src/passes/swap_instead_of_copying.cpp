@@ -1,3 +1,4 @@
+// Replaces a sweep that only copies a dying array by a Swap.
 #include "ir/affine.h"
 #include "ir/expressions.h"
 #include "ir/liveness.h"
@@ -19,8 +20,8 @@ void swap_instead_of_copying(Program& program) {
       const Expr& value = std::get<Store>(sweep->tasks[0].work).value;
       if (value.op != Op::element || !is_aligned(program, value, sweep->region)) continue;
       const ArrayId source = array_of(value);
-      if (source != *target && program.arrays[source].is_swappable() && program.arrays[*target].is_swappable() &&
-          !liveness.after(statement).contains(source))
+      if (source != *target && program.arrays[source].is_swappable() &&
+          program.arrays[*target].is_swappable() && !liveness.after(statement).contains(source))
         statement.node = Swap{*target, source};
     }
   });

@@ -1,3 +1,4 @@
+// A plan as bytes, for the cache and for sending to workers.
 #include "base/encoding.h"
 
 #include "base/errors.h"

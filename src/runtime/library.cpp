@@ -5,30 +5,13 @@
 #include <sys/mman.h>
 
 #include "base/errors.h"
+#include "base/processor.h"
 
 namespace tessel::runtime {
 namespace {
 
-/// Best first.
-std::vector<std::string> supported_levels() {
-  std::vector<std::string> levels;
-#ifdef __x86_64__
-  const bool v2 = __builtin_cpu_supports("sse4.2") && __builtin_cpu_supports("popcnt");
-  const bool v3 = v2 && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2") &&
-                  __builtin_cpu_supports("fma");
-  const bool v4 = v3 && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512cd") &&
-                  __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl");
-  if (v4) levels.push_back("x86-64-v4");
-  if (v3) levels.push_back("x86-64-v3");
-  if (v2) levels.push_back("x86-64-v2");
-  levels.push_back("x86-64");
-#endif
-  levels.push_back("generic");
-  return levels;
-}
-
 const std::string& best_object(const job::Executable& executable) {
-  const std::vector<std::string> levels = supported_levels();
+  const std::vector<std::string> levels = processor_levels();
   for (const std::string& level : levels)
     if (const auto found = executable.kernels.find(level); found != executable.kernels.end())
       return found->second;

@@ -1,3 +1,4 @@
+// Parses declarations: variables, functions, reductions, records and imports.
 #include <fmt/core.h>
 
 #include <utility>

@@ -1,3 +1,4 @@
+// Text to tokens.
 #pragma once
 
 #include <string_view>

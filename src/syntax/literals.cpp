@@ -1,3 +1,4 @@
+// Parses numbers, and strings with their escapes and `{holes}`.
 #include <fmt/core.h>
 
 #include <charconv>

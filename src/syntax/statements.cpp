@@ -1,3 +1,4 @@
+// Parses statements and whole files, and carries on after a mistake.
 #include <algorithm>
 
 #include "syntax/grammar.h"

@@ -1,3 +1,4 @@
+// Parses types.
 #include "syntax/grammar.h"
 
 namespace tessel::syntax {

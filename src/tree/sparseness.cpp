@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tree/walk.h"
+
 namespace tessel::tree {
 namespace {
 
@@ -34,18 +36,8 @@ struct Uses {
   std::vector<FunctionId> called_in_loops;
 
  private:
-  static void walk(const Block& block, auto&& visit) {
-    for (const Stmt& stmt : block) {
-      visit(stmt);
-      if (const auto* branch = std::get_if<If>(&stmt.node))
-        walk(branch->then, visit), walk(branch->otherwise, visit);
-      if (const auto* loop = std::get_if<Loop>(&stmt.node))
-        walk(loop->prelude, visit), walk(loop->body, visit);
-    }
-  }
-
   void note(const Block& body, const Function* function) {
-    walk(body, [&](const Stmt& stmt) {
+    for_each_statement(body, [&](const Stmt& stmt) {
       if (const auto* store = std::get_if<Parallel>(&stmt.node)) stores.push_back(store);
       if (const auto* call = std::get_if<Call>(&stmt.node)) calls.push_back(call);
       if (const auto* file = std::get_if<Read>(&stmt.node)) read.insert(file->array);
@@ -56,7 +48,7 @@ struct Uses {
   }
 
   void note_in_loop(const Block& body) {
-    walk(body, [&](const Stmt& stmt) {
+    for_each_statement(body, [&](const Stmt& stmt) {
       if (const auto* store = std::get_if<Parallel>(&stmt.node))
         stored_in_loops.insert(store->array);
       const auto* call = std::get_if<Call>(&stmt.node);
@@ -73,7 +65,9 @@ bool has(const Expr& expr, auto wanted) {
 
 bool has_an_index_twice(const Domain& domain, const std::vector<Expr>& subscripts) {
   return std::ranges::any_of(domain.indices, [&](VariableId index) {
-    const auto is_index = [&](const Expr& e) { return e.op == Op::variable && e.id == index.value; };
+    const auto is_index = [&](const Expr& e) {
+      return e.op == Op::variable && e.id == index.value;
+    };
     return std::ranges::count_if(subscripts, [&](const Expr& e) { return has(e, is_index); }) > 1;
   });
 }
@@ -141,11 +135,17 @@ std::set<ArrayId> descendants_of(const Program& program, std::set<ArrayId> found
     for (std::size_t i = 0; i < call.arrays.size(); ++i) {
       const ArrayId argument = call.arrays[i], parameter = function.array_parameters[i];
       inherit(argument, parameter);
-      if (changed.contains(parameter)) changed.insert(argument), inherit(parameter, argument);
+      if (changed.contains(parameter)) {
+        changed.insert(argument);
+        inherit(parameter, argument);
+      }
     }
-    for (const auto& [from, result] : uses.returned)
-      if (from == &function && call.result_array)
-        inherit(result, *call.result_array), inherit(*call.result_array, result);
+    for (const auto& [from, result] : uses.returned) {
+      if (from == &function && call.result_array) {
+        inherit(result, *call.result_array);
+        inherit(*call.result_array, result);
+      }
+    }
   };
   for (std::size_t known = 0; known < found.size() + changed.size();) {
     known = found.size() + changed.size();

@@ -1,3 +1,4 @@
+// Lays out the part of an array that `print` shows. See values.h.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -59,7 +60,10 @@ class Excerpt {
     }
     text_ += '[';
     for (std::int64_t i = 0; i < dimensions_[d].shown; ++i) {
-      if (dimensions_[d].is_cut && i == kExcerptEdge) separate(d), text_ += "...";
+      if (dimensions_[d].is_cut && i == kExcerptEdge) {
+        separate(d);
+        text_ += "...";
+      }
       if (i > 0) separate(d);
       write_dimension(d + 1);
     }

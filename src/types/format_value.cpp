@@ -1,3 +1,4 @@
+// Values to text, and which formats suit which types. See values.h.
 #include <fmt/format.h>
 
 #include <algorithm>

@@ -1,3 +1,4 @@
+// A launch parameter's text to its value. See values.h.
 #include <fmt/format.h>
 
 #include <cmath>

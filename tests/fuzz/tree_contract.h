@@ -7,8 +7,8 @@
 
 #include "base/errors.h"
 #include "base/overloaded.h"
-#include "check/walk.h"
 #include "tree/program.h"
+#include "tree/walk.h"
 
 namespace tessel::tree {
 
@@ -70,7 +70,7 @@ class Contract {
         statement.node, [&](const Parallel& store) { verify(store, visible); },
         [&](const Loop& loop) { verify(loop, visible); },
         [&](const auto& node) {
-          check::for_each_expr(statement, [&](const Expr& expr) { verify(expr, visible); });
+          tree::for_each_expression(statement, [&](const Expr& expr) { verify(expr, visible); });
           verify_node(node, visible);
         });
   }

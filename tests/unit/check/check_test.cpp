@@ -6,7 +6,7 @@
 
 #include "../../fuzz/tree_contract.h"
 #include "base/errors.h"
-#include "check/walk.h"
+#include "tree/walk.h"
 
 namespace tessel::check {
 namespace {
@@ -41,7 +41,7 @@ int count_statements(const tree::Block& block) {
 bool uses(const tree::Block& block, Op op) {
   bool found = false;
   for_each_statement(block, [&](const tree::Stmt& statement) {
-    for_each_expr(statement, [&](const tree::Expr& whole) {
+    for_each_expression(statement, [&](const tree::Expr& whole) {
       found |= !!find_expr(whole, [&](const tree::Expr& expr) { return expr.op == op; });
     });
   });

@@ -1,4 +1,4 @@
-#include "files/archive.h"
+#include "files/zip_archive.h"
 
 #include <fmt/core.h>
 #include <libdeflate.h>
@@ -97,7 +97,7 @@ bool add_member(zip* archive, const Member& member, const std::string& stretches
 
 }  // namespace
 
-Archive::Archive(FileDescriptor file) {
+ZipArchive::ZipArchive(FileDescriptor file) {
   int code = 0;
   zip* opened = zip_fdopen(file.get(), 0, &code);
   if (!opened)
@@ -109,14 +109,14 @@ Archive::Archive(FileDescriptor file) {
   zip_.reset(opened, zip_discard);
 }
 
-std::vector<std::string> Archive::members() const {
+std::vector<std::string> ZipArchive::members() const {
   std::vector<std::string> names;
   for (zip_int64_t i = 0; i < zip_get_num_entries(zip_.get(), 0); ++i)
     if (const char* name = zip_get_name(zip_.get(), i, 0)) names.push_back(name);
   return names;
 }
 
-std::unique_ptr<Contents> Archive::open(const std::string& member) const {
+std::unique_ptr<Contents> ZipArchive::open(const std::string& member) const {
   zip_stat_t status;
   if (zip_stat(zip_.get(), member.c_str(), 0, &status) != 0)
     throw Malformed(fmt::format("expected a member {}, but found none", member));
@@ -125,7 +125,7 @@ std::unique_ptr<Contents> Archive::open(const std::string& member) const {
 }
 
 /// A CRC is linear: that of a whole is the exclusive or of its parts', each followed by zeros.
-std::uint32_t Archive::checksum_share(Share share) const {
+std::uint32_t ZipArchive::checksum_share(Share share) const {
   std::uint32_t difference = 0;
   Bytes piece;
   for (const std::string& name : members()) {

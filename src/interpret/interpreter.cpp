@@ -1,4 +1,4 @@
-#include "interpret/machine.h"
+#include "interpret/interpreter.h"
 
 #include <fmt/format.h>
 
@@ -19,12 +19,12 @@ Outcome run(const tree::Program& program, const Settings& settings, const Printe
                   .labels = {{variable.span}},
                   .help = fmt::format("give it one with `--set {}=VALUE`", variable.name)}));
   }
-  Machine machine(program, settings, print);
-  on_large_stack([&] { machine.execute(program.main); });
-  return machine.outcome();
+  Interpreter interpreter(program, settings, print);
+  on_large_stack([&] { interpreter.execute(program.main); });
+  return interpreter.outcome();
 }
 
-Machine::Machine(const tree::Program& program, const Settings& settings, Printer print)
+Interpreter::Interpreter(const tree::Program& program, const Settings& settings, Printer print)
     : program_(program), settings_(settings), print_(std::move(print)), frames_(1) {
   for (const tree::Parameter& parameter : program.parameters) {
     const tree::Variable& variable = program.variables[parameter.variable];
@@ -35,33 +35,35 @@ Machine::Machine(const tree::Program& program, const Settings& settings, Printer
     externs_.push_back(find_extern(program.sources, function));
 }
 
-Machine::Activation::Activation(Machine& machine, Span caller) : machine_(machine) {
-  if (machine.frames_.size() > kernel::kDeepestCalls)
-    machine.fail(caller, fmt::format("calls are nested more than {} deep", kernel::kDeepestCalls),
-                 "make sure that the recursion ends, or write it as a loop");
-  machine.frames_.push_back({.caller = caller});
+Interpreter::Activation::Activation(Interpreter& interpreter, Span caller)
+    : interpreter_(interpreter) {
+  if (interpreter.frames_.size() > kernel::kDeepestCalls)
+    interpreter.fail(caller,
+                     fmt::format("calls are nested more than {} deep", kernel::kDeepestCalls),
+                     "make sure that the recursion ends, or write it as a loop");
+  interpreter.frames_.push_back({.caller = caller});
 }
 
-void Machine::declare(tree::VariableId variable, Bytes value) {
+void Interpreter::declare(tree::VariableId variable, Bytes value) {
   TESSEL_CHECK(value.size() == size_of(program_.variables[variable].type),
                "a value of the wrong type for " + program_.variables[variable].name);
   frame().variables[variable] = std::move(value);
 }
 
-Bytes& Machine::variable(tree::VariableId id) {
+Bytes& Interpreter::variable(tree::VariableId id) {
   for (Frame* owner : {&frames_.back(), &frames_.front()})
     if (auto found = owner->variables.find(id); found != owner->variables.end())
       return found->second;
   TESSEL_UNREACHABLE("the variable " + program_.variables[id].name + " is not yet declared");
 }
 
-const std::shared_ptr<Array>& Machine::array(tree::ArrayId id) {
+const std::shared_ptr<Array>& Interpreter::array(tree::ArrayId id) {
   for (Frame* owner : {&frames_.back(), &frames_.front()})
     if (auto found = owner->arrays.find(id); found != owner->arrays.end()) return found->second;
   TESSEL_UNREACHABLE("the array " + program_.arrays[id].name + " is not yet declared");
 }
 
-void Machine::fail(Span span, std::string message, std::string help) {
+void Interpreter::fail(Span span, std::string message, std::string help) {
   Diagnostic diagnostic{.code = "run", .message = std::move(message), .help = std::move(help)};
   const auto in_library = [&](Span place) { return program_.sources[place.file].library; };
   for (auto call = frames_.rbegin(); in_library(span) && call + 1 != frames_.rend(); ++call)
@@ -77,7 +79,7 @@ void Machine::fail(Span span, std::string message, std::string help) {
   throw UserError(render(program_.sources, diagnostic));
 }
 
-void Machine::fail_outside(Span span, tree::ArrayId id, const Index& index) {
+void Interpreter::fail_outside(Span span, tree::ArrayId id, const Index& index) {
   const std::string& name = program_.arrays[id].name;
   fail(span,
        fmt::format("the index {} is outside {}, whose region is {}", to_string(index),

@@ -10,10 +10,10 @@ struct zip;
 
 namespace tessel::files {
 
-class Archive {
+class ZipArchive {
  public:
   /// Throws Malformed if the file is not a whole archive.
-  explicit Archive(FileDescriptor file);
+  explicit ZipArchive(FileDescriptor file);
 
   std::vector<std::string> members() const;
 

@@ -22,9 +22,9 @@ struct Reducer {
   Span use;
 };
 
-class Machine {
+class Interpreter {
  public:
-  Machine(const tree::Program& program, const Settings& settings, Printer print);
+  Interpreter(const tree::Program& program, const Settings& settings, Printer print);
 
   enum class Flow { next, broke, continued, returned };
   Flow execute(const tree::Block& block);
@@ -64,11 +64,11 @@ class Machine {
   /// Keeps a frame on the stack for as long as it lives.
   class Activation {
    public:
-    Activation(Machine& machine, Span caller);
-    ~Activation() { machine_.frames_.pop_back(); }
+    Activation(Interpreter& interpreter, Span caller);
+    ~Activation() { interpreter_.frames_.pop_back(); }
 
    private:
-    Machine& machine_;
+    Interpreter& interpreter_;
   };
 
   // expressions.cpp
@@ -114,7 +114,7 @@ class Machine {
   files::Location input_location(const tree::File& file);
   files::Declared describe(tree::ArrayId id, files::Shape shape) const;
 
-  // machine.cpp
+  // interpreter.cpp
   Frame& frame() { return frames_.back(); }
   Bytes& variable(tree::VariableId id);
   const std::shared_ptr<Array>& array(tree::ArrayId id);
