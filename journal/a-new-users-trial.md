@@ -47,7 +47,7 @@ The first three gave a wrong answer in silence, which is why two of them became 
 | `explain` listed most arrays two or three times, and then the whole program again under a bare `else` | Fixed: the versions for dense data and the compiler's own arrays need `--all`. The sparse inversion's went from 221 lines to 101 |
 | `tessel solver.tsl` said only that the argument was not expected | Fixed |
 | In Python, `n=2` complained of `--n`, and a wrong output's name was a bare `KeyError` | Fixed |
-| A sum of products with a quotient in it lists nonzeros, and misses the fast product kernel | Not fixed; the manual says to multiply by a reciprocal there |
+| A sum of products with a quotient in it lists nonzeros, and misses the fast product kernel | Fixed later: see [sparse queries](sparse-queries.md) |
 | Under `ulimit -v`, running out of memory names no array or line. The check that does knew only the machine's and the control group's limits | Fixed: it knows `ulimit`'s too, and an allocation that fails all the same names its line and the largest arrays |
 | "expected the shape (20,), but found (50,)" blames `d`, when it was the matrix that gave the region its size that was transposed | Fixed: it goes on, "The size 20 is the number of rows of `G`; is `G` transposed?" |
 | A column of shape `(n, 1)` is refused as a vector, and station names must be turned into numbers | Fixed: one row or column is a vector. Names are still refused, but the message says how to number them |

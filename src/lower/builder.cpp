@@ -187,6 +187,13 @@ Expr Builder::at_index(ArrayId array, const Space& space) const {
   return element(program, array, std::move(subscripts), span);
 }
 
+bool Builder::runs_over_axis(const Space& space, const Expr& element, std::size_t d) const {
+  for (std::size_t k = 0; k < space.region.axes.size(); ++k)
+    if (is_variable(element.operands[d], space.indices[k]))
+      return space.region.axes[k] == program.arrays[array_of(element)].region.axes[d];
+  return false;
+}
+
 ArrayId Builder::materialise(std::string name, const Space& space, Expr value,
                              std::optional<Expr> mask) {
   const ArrayId array = temporary(std::move(name), value.type, space.region);

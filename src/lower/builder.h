@@ -63,6 +63,9 @@ class Builder {
   ArrayId temporary(std::string name, Type element, const Region& region);
   /// The element of an array over the space's region at the space's index.
   Expr at_index(ArrayId array, const Space& space) const;
+  /// Whether the element's d-th subscript is an index that runs over just that dimension of its
+  /// array.
+  bool runs_over_axis(const Space& space, const Expr& element, std::size_t d) const;
   /// Emits a new array over the space, and a sweep that stores `value` wherever `mask` holds.
   ArrayId materialise(std::string name, const Space& space, Expr value,
                       std::optional<Expr> mask = {});

@@ -6,25 +6,16 @@
 namespace tessel::lower {
 namespace {
 
-/// Whether each subscript is an index that runs over just that dimension of the array.
-bool stays_inside(const Builder& builder, const Expr& element, const Space& space) {
-  const Region& region = builder.program.arrays[array_of(element)].region;
-  for (std::size_t d = 0; d < element.operands.size(); ++d) {
-    bool inside = false;
-    for (std::size_t k = 0; k < space.indices.size(); ++k)
-      inside |= is_variable(element.operands[d], space.indices[k]) &&
-                space.region.axes[k] == region.axes[d];
-    if (!inside) return false;
-  }
-  return true;
-}
-
 /// Whether every element outside the reductions is inside its array, tested in a safe order.
 Expr is_readable(const Builder& builder, const Expr& expr, const Space& space) {
   Expr all = boolean(true);
   for (const Expr& operand : expr.operands) all = both(all, is_readable(builder, operand, space));
-  if (expr.op != Op::element || stays_inside(builder, expr, space)) return all;
-  return both(all, is_inside(builder, builder.program.arrays[array_of(expr)].region, expr.operands));
+  bool is_sure = true;
+  for (std::size_t d = 0; expr.op == Op::element && d < expr.operands.size(); ++d)
+    is_sure &= builder.runs_over_axis(space, expr, d);
+  if (is_sure) return all;
+  return both(all,
+              is_inside(builder, builder.program.arrays[array_of(expr)].region, expr.operands));
 }
 
 /// reduction divisors(flag) { state { all: bool }; ... }
@@ -69,7 +60,8 @@ bool can_test(const Builder& builder, const Expr& divisor, const Space& space) {
   // A whole reduction, as in `A / norm(A)`, is computed before the statement in any case.
   if (divisor.op == Op::reduce && !uses(divisor, space.indices)) return true;
   return !contains(divisor, [&](const Expr& part) {
-    return part.op == Op::reduce && (part.reduce[0].form != tree::Reduce::Form::fold || !has_plain_subscripts(part));
+    return part.op == Op::reduce &&
+           (part.reduce[0].form != tree::Reduce::Form::fold || !has_plain_subscripts(part));
   });
 }
 

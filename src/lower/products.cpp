@@ -16,6 +16,7 @@ struct Match {
   bool transposed = false;
   int result_begin = 0;  // The other side's first dimension.
   std::vector<Expr> result_subscripts;
+  Expr element;
 };
 
 std::optional<Match> match_operator(const Builder& builder, const Expr& factor,
@@ -31,7 +32,7 @@ std::optional<Match> match_operator(const Builder& builder, const Expr& factor,
     if (!std::ranges::equal(subscripts, summed.indices, is_variable) ||
         !std::ranges::equal(axes, summed.region.axes))
       continue;
-    Match found{array_of(factor), transposed, transposed ? split : 0, factor.operands};
+    Match found{array_of(factor), transposed, transposed ? split : 0, factor.operands, factor};
     auto& rest = found.result_subscripts;
     rest.erase(rest.begin() + begin, rest.begin() + end);
     if (std::ranges::none_of(rest, [&](const Expr& e) { return uses(e, summed.indices); }))
@@ -42,16 +43,9 @@ std::optional<Match> match_operator(const Builder& builder, const Expr& factor,
 
 /// The product's result has no rows for the matrix's border.
 bool may_read_border(const Builder& builder, const Match& match, const Space& space) {
-  const Array& matrix = builder.program.arrays[match.matrix];
-  if (constant_of(matrix.border) == int(Border::none)) return false;
-  for (int d = match.result_begin; const Expr& subscript : match.result_subscripts) {
-    bool inside = false;
-    for (std::size_t k = 0; k < space.indices.size(); ++k)
-      inside |=
-          is_variable(subscript, space.indices[k]) && space.region.axes[k] == matrix.region.axes[d];
-    if (!inside) return true;
-    ++d;
-  }
+  if (constant_of(builder.program.arrays[match.matrix].border) == int(Border::none)) return false;
+  for (std::size_t d = 0; d < match.result_subscripts.size(); ++d)
+    if (!builder.runs_over_axis(space, match.element, match.result_begin + d)) return true;
   return false;
 }
 

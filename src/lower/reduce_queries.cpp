@@ -28,6 +28,19 @@ std::optional<ArrayId> array_that_covers(const Builder& builder, const Pattern& 
   return covers ? std::optional(array) : std::nullopt;
 }
 
+/// Whether some index of the space might take an element outside an array that has no border.
+bool may_stray(const Builder& builder, const Expr& expr, const Space& space) {
+  return contains(expr, [&](const Expr& part) {
+    if (part.op != Op::element ||
+        constant_of(builder.program.arrays[array_of(part)].border).value_or(0) != int(Border::none))
+      return false;
+    for (std::size_t d = 0; d < part.operands.size(); ++d)
+      if (uses(part.operands[d], space.indices) && !builder.runs_over_axis(space, part, d))
+        return true;
+    return false;
+  });
+}
+
 /// A reduction over a pattern's entries.
 class ReduceQuery {
  public:
@@ -47,9 +60,15 @@ class ReduceQuery {
     indices_.insert(indices_.end(), reduce_.domain.indices.begin(), reduce_.domain.indices.end());
     // The results are computed whatever the enclosing condition, which must not be hiding a
     // failure.
-    const bool risky =
-        kept_ > 0 && outer.is_guarded() && EffectAnalysis(builder.program).of(expr).can_fail;
-    is_possible_ = reduce_.form <= Form::keyed && !risky && indices_.size() <= kernel::kMaxRank;
+    const bool is_guarded = kept_ > 0 && outer.is_guarded();
+    needs_guard_ = is_guarded && may_stray(builder, expr, outer.space);
+    const bool guard_suits = std::ranges::all_of(outer.space.indices, [&](const VariableId& index) {
+      return uses(expr, {&index, 1}) || !uses(outer.guard, {&index, 1});
+    });
+    is_possible_ = reduce_.form <= Form::keyed && indices_.size() <= kernel::kMaxRank &&
+                   (!needs_guard_ || guard_suits) &&
+                   !(is_guarded && EffectAnalysis(builder.program).of(expr).can_fail);
+    space_.indices = indices_;
     if (is_possible_) find_pattern();
   }
 
@@ -57,7 +76,7 @@ class ReduceQuery {
 
   bool has_sparse_sums() const {
     Expr copy = expr_;
-    return is_possible_ && reduce_.form == Form::fold && !sums_in(copy).empty();
+    return is_possible_ && !needs_guard_ && reduce_.form == Form::fold && !sums_in(copy).empty();
   }
 
   Expr operands_are_sparse() const {
@@ -70,7 +89,8 @@ class ReduceQuery {
   /// Whether it is a sum whose results are zero wherever no entry falls. `wanted` says that the
   /// statement's target is sparse; otherwise this must be a product of sparse matrices.
   bool suits_sparse_result(bool wanted) const {
-    if (!is_sum_ || reduce_.form > Form::keyed || !background_.empty()) return false;
+    if (!is_sum_ || needs_guard_ || reduce_.form > Form::keyed || !background_.empty())
+      return false;
     if (reduce_.form == Form::keyed)
       return (wanted || (has_pattern() && outer_.space.indices.size() > 1)) && !outer_.is_guarded();
     if (!has_pattern() || kept_ != outer_.space.indices.size()) return false;
@@ -112,6 +132,12 @@ class ReduceQuery {
       return EntryWork{reduce.inputs, reduce.domain.mask, reduce.reduction, reduce.parameters,
                        result_};
     };
+    if (needs_guard_) {
+      query.otherwise = [this] {
+        store_value(lower_dense_reduce(builder_, expr_, {results_, outer_.guard}));
+      };
+      return query;
+    }
     if (!sparse_result && has_sparse_sums()) {
       Expr copy = expr_;
       query.condition = negation(sums_in(copy).are_sparse());
@@ -127,7 +153,8 @@ class ReduceQuery {
     };
     query.over_list = [=, this](const Listing& listing) { store(over(listed, listing)); };
     query.otherwise = [=, this] {
-      reduce_.form == Form::keyed&& sparse_result ? add_up_unless_crowded() : store_dense(expr_);
+      if (sparse_result && reduce_.form == Form::keyed) return add_up_unless_crowded();
+      store_dense(expr_);
     };
     return query;
   }
@@ -146,10 +173,9 @@ class ReduceQuery {
 
   SparseSums sums_in(Expr& copy) const {
     SparseSums sums(builder_);
-    const Space space = space_.indices.empty() ? Space{indices_} : space_;
     tree::Reduce& reduce = copy.reduce[0];
     for (Expr& input : reduce.inputs)
-      sums.find(input, {space, reduce.domain.mask.empty() ? boolean(true) : reduce.domain.mask[0]},
+      sums.find(input, {space_, reduce.domain.mask.empty() ? boolean(true) : reduce.domain.mask[0]},
                 false);
     return sums;
   }
@@ -230,8 +256,7 @@ class ReduceQuery {
     builder_.emit_sweep(results_, {Store{result_, value}});
   }
 
-  /// A histogram, whose elements outnumber its keys, is far better served by a table than by
-  /// sorting.
+  /// A histogram, whose elements outnumber its keys, wants a table and no sorting.
   void add_up_unless_crowded() {
     auto size = [&](const Region& region) {
       Expr product = apply(Op::convert, Type::real(), {integer(1)});
@@ -264,11 +289,12 @@ class ReduceQuery {
   std::vector<VariableId> indices_;  // The enclosing ones that it uses, then its own.
   std::size_t kept_ = 0;
   bool is_possible_ = false;
+  bool needs_guard_ = false;  // Then only a traversal will do, since it tests its subscripts first.
   std::vector<std::pair<Region, int>> dimensions_;  // Of the enclosing ones.
   std::optional<Pattern> pattern_;
   std::vector<Expr> background_;  // The inputs outside the pattern, if they count.
   Region own_;
-  Space space_, results_;
+  Space space_, results_;  // Their regions are known only in `emit`.
   Expr result_;
   std::optional<ArrayId> wanted_;  // Only the results at its nonzeros matter.
 };

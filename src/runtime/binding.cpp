@@ -98,7 +98,8 @@ void Binding::refuse_strays(std::span<Instance* const> arrays) const {
   if (!first) return;
   const plan::Operand& operand = sweep_.operands[culprit];
   const arrays::Region& region = arrays[culprit]->region;
-  const std::vector<std::string> notes = index_note(region_, first->position);
+  const std::vector<std::string> notes =
+      sweep_.listed ? std::vector<std::string>() : index_note(region_, first->position);
   worker_.faults.raise(
       {.code = "run",
        .message = fmt::format("the index {} is outside `{}`, whose region is {}",
