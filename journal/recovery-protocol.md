@@ -26,7 +26,7 @@ That round also makes it safe to delete the files of abandoned epochs.
 announced and has rotted, and the job would have to choose between pausing for ever and going back unasked. See [checkpoint-speed.md](checkpoint-speed.md) for what the second sync costs.
 
 **A tree for saves, a star for heartbeats.** A save is two trips through a tree of fan-out 32, and its record has a constant size. With 2,000 simulated machines, no node sent more than 132 messages a save,
-and losing the coordinator left fewer than 30 links a machine (the unit test runs 500). Each machine still receives the list of all machines and workers once an epoch.
+and losing the coordinator left fewer than 30 links a machine (the unit test runs 500). [wire-up.md](wire-up.md) says how an epoch starts without lists of all machines.
 
 **Links are tested only when every worker waits.** Testing all pairs all the time is quadratic, and a watch on the iteration count alone takes a long kernel for a failure.
 

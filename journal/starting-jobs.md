@@ -69,5 +69,6 @@ delayed: the starter waits on a socket that closes with the keeper.
   Slurm kills it with "Job credential revoked". The test now lets Slurm wait.
 
 ## Fuzzing
-Ten minutes each under ASan and UBSan, with no finding: 9.2 million inputs for etcd's replies and
-0.2 million for the frame reader.
+Under ASan and UBSan, seven minutes each, with no finding: 4.1 million inputs for etcd's replies, 3.1 million for the protocol's
+messages and the streams of tiles, 4.5 million for jobs, summaries and streamed outputs' headings, and 73,000 for the frame
+reader. Workers' own messages are not fuzzed: UCX parses them, and only those with the epoch's secret get further.
