@@ -52,18 +52,30 @@ at most 16 distinct values. Two lossless codings are chosen by counts (`repeats.
 **This gain depends on the data.** The yardstick's generator samples rays in equal steps. A tracer that computes exact path lengths
 repeats nothing, and gets the first column. The switches for these comparisons are in `d1d8a8f`, and went in `05c0583`.
 
+Factors were first stored as panels of points. Loops of their own, which write in order and leave the zeros for next time, took 5 to 8% off `skew`'s
+products (Xeon, one process, samples of a profile).
+
+## Strips
+NAS CG B tied with PETSc: each tile touches all 75,000 columns, so its indices had 32 bits, and both sides read 12 bytes a nonzero at the memory's speed. Long lines are now cut
+into strips of at most 65,536 columns. We expected narrower strips, which fit the L2 cache, to be better still; they were no different.
+
+| EPYC, ms, two runs | Uncut | 2 strips | 3 strips |
+|---|---|---|---|
+| A x | 1.98, 2.00 | 1.65, 1.79 | 1.75, 1.74 |
+| A^T x | 2.11, 2.11 | 1.63, 1.77 | 1.71, 1.79 |
+
 ## Against PETSc
-`bench/sparse/versus_petsc.py`, EPYC, 32 processes, one alternating run each; Tessel's time over PETSc's:
+`bench/sparse/versus_petsc.py`, EPYC, 32 processes; Tessel's time over PETSc's, median (range) of three alternating pairs:
 
-| | Band of 11 | 7-point stencil | NAS CG B | Power-law graph | `skew` |
-|---|---|---|---|---|---|
-| A x | 0.72 | 0.68 | 0.97 | 0.76 | 0.15 |
-| A^T x | 0.46 | 0.74 | 0.91 | 0.83 | 0.14 |
+| | Band of 11 | NAS CG B | Power-law graph | `skew` |
+|---|---|---|---|---|
+| A x | 0.54 (0.44-0.67) | 0.81 (0.80-0.84) | 0.77 (0.75-0.86) | 0.21 (0.17-0.22) |
+| A^T x | 0.50 (0.48-0.61) | 0.79 (0.76-0.82) | 0.77 (0.72-0.84) | 0.13 (0.12-0.15) |
 
-NAS CG is a tie within the noise: every tile needs all of the vector, and nothing repeats. Two changes were made for bands. A tile's own
+Two changes were made for bands. A tile's own
 part of the vector is packed straight into its slots, and the transposed product takes one diagonal across 16 bands before the next, since a
 load that overlaps a recent store stalls.
 
 ## Past 32 bits
-`bench/sparse/past_32_bits.py` got exact answers for both products with 2.15 billion `f32` nonzeros (32 processes, 33 s, nearly
-all of it set-up, 2.0 GB a process) and with a stored vector of 4.4 billion cells (6 processes, 15 s on the busy Xeon).
+`bench/sparse/past_32_bits.py` got exact answers for both products with 2.15 billion `f32` nonzeros (8 processes, 100 s, nearly
+all of it set-up, 5.6 GB a process) and with a stored vector of 4.4 billion cells (6 processes, 10 s), both on the busy Xeon.

@@ -61,32 +61,19 @@ nonzeros from 1.58 to 1.20, and the iteration from 2.9 to 3.2 ms. So small imbal
 high wherever cells are the work (5.1 on `grid` at 1,000 tiles). At 1,000 tiles `skew` has 1.20, and the tests hold a
 half-heavy row or column to 1.25.
 
-## Relays
-Rays are owned in file order, which has nothing to do with where they run, so every tile has something for nearly every
-other. On two simulated machines that is 16 TCP messages a process a product, each value crossing several times. With 1,000 processes on one
-host it was 600,000 messages a product, and `skew` took 560 ms an iteration.
+## Balance, looked at again
+On `rays` and `skew` a process waits for a fifth to a third of its time, so we listed every process's counts beside its time in each step. On `skew` the tiles with many
+cells and those with many nonzeros take about the same, and tiles with nearly equal counts differ by 40% or more. So the waiting seems to be mostly the host's, and no static
+weight would remove it. On `rays` the time does follow the slots a little, and three more ideas were tried (`f79f568`, removed in `76e2eae`):
 
-Sums are therefore defined in two levels, by *squads* of 16 consecutive tiles. A squad can add up its part on one of its own
-tiles, the relay, and the bits are the same whether or not it does. So relays may follow the machines.
+| `rays`, ms an iteration, three runs | |
+|---|---|
+| Slots in the order of first use, as before | 4.5, 4.8, 4.9 |
+| In the order of travel, so that messages are copied whole | 5.1, 5.1, 5.0 |
+| In Morton order | 5.0, 5.0, 4.6 |
+| The grid cut by the slots that its owners serve | 4.8, 5.2, 4.8 |
 
-| ms an iteration | Direct | Relayed | One machine |
-|---|---|---|---|
-| `rays`, 2 simulated machines, checkpoints off | 6.9, 6.3 | 6.0, 5.1 | 5.0 |
-| `skew` | 4.0, 3.0 | 3.6, 2.6 | 2.8, 2.5 |
-| `grid` | 12.7 | 12.2 | 13.5 |
-| `skew`, 1,000 processes on one host | 560 | 54 | |
-| `skew`, 1,000 processes on 125 separate machines | 2,000 | 165 | |
+The time of the main job's iterations over MPI's is then 0.68 to 0.70 on `rays` and 0.67 to 0.73 on `skew` at 32 processes, 0.70 to 0.83 and 0.63 to 0.79 at 8,
+and 0.83 to 0.97 and 0.68 to 0.70 on one (three alternating runs of 200 and 100 iterations, and two of 20).
 
-A squad that straddles two machines sends directly, unless messages are that many, so "once per machine" is really once per squad.
-
-## Bytes and set-up
-`bench/sparse/bytes_sent.py` at 32 processes: a product sends 1.00 to 1.01 times the better of a balanced row split and column
-split on the band, the stencil, NAS CG B and the graph, and 0.46 times on `skew`. A unit test counts the needed values separately and finds them equal to what is sent.
-
-Entries are first put in one canonical order, so that the placement depends on the matrix and not on its file. They move in
-waves of 65,536 into places known beforehand. That took the worst process's peak on `rays` from 87 to 64 MB; the whole job peaks at 69 MB, and the rival at 72.
-
-**Missed: set-up in 50 products.** Reading and planning take 0.27 s for `rays` and 0.13 s for `skew` (the rival: 0.30 and 0.21), and 56 to 321
-products across the benchmarks. The profile is flat, about a dozen passes over the nonzeros plus page faults, and making products
-faster made the ratio worse. **Also missed:** a product's exchange overlaps the steps between `Multiply` and its first `Emit`, but
-not the product's own local part.
+`sparse-exchange.md` has the messages, and `sparse-planning.md` the cost of all this.

@@ -175,7 +175,7 @@ TEST(Product, GivesTheSameBitsThroughRelays) {
 TEST(Product, TakesMoreLegsRatherThanAMessageForEveryWorker) {
   const Matrix matrix = scattered("", {arrays::Region::of({20000, 20000})}, 100000);
   const std::uint64_t expected = hash_of_products<double>({.workers = 2, .tiles = 130}, matrix, {});
-  for (const int machines : {1, 65}) {
+  for (const int machines : {1, 2, 67}) {
     const Crew crew{.workers = 130, .machines = machines};
     EXPECT_EQ(hash_of_products<double>(crew, matrix, {}), expected);
     testing::run_workers(crew, [&](Team& team) {
@@ -215,7 +215,7 @@ TEST(Link, SendsAValueToEachOtherMachineOnceHoweverTilesArePlaced) {
   for (const Crew& crew : {Crew{.workers = 7, .machines = 3}, Crew{.workers = 40, .machines = 2},
                            Crew{.workers = 3, .tiles = 50, .machines = 3},
                            Crew{.workers = 9, .tiles = 20, .machines = 3, .shuffled = true},
-                           Crew{.workers = 130, .machines = 65}})
+                           Crew{.workers = 130, .machines = 67}})
     EXPECT_EQ(values_between_machines(crew)[0], 8000 * (crew.machines - 1));
 }
 
