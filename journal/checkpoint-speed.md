@@ -99,7 +99,7 @@ checkpoints was slowed about eightfold too. The likely cause was workers that fe
 In a milder one since, its worst run took 7.3 s for a usual 3.8, and ours, next in turn, 3.9 for 2.9. A slow disk was not compared; both write the same arrays, and we write 11% less.
 
 ## Where it stands
-`versus.py latency --checkpoints`, four pairs, answers checked: **0.73** (0.54-0.79) of the rival's time. On the quietest host, where the rival's saves were cheapest, shorter runs gave 0.85 to 0.95.
+`versus.py latency --checkpoints`, four pairs, answers checked: **0.73** (0.54-0.79) of the rival's time. On the quietest host, where the rival's saves were cheapest, shorter runs gave 0.85 to 0.95, and solving alone was level.
 `grid`, one pair of 800 iterations: 0.81. `--profile` and the job's `summary.json` now give the median iteration and the mean of the slowest 1%. One run each, on two simulated machines:
 
 | ms | `grid` | `rays` | `skew` | `latency` |

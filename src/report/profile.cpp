@@ -74,9 +74,8 @@ std::string balance(const std::vector<double>& busy_s) {
 
 std::string evenness(const job::Summary& summary) {
   if (summary.median_iteration_s == 0) return "";
-  return fmt::format(
-      "The median iteration took {:.3g} ms, and the slowest 1% took {:.3g} ms on average.\n",
-      1e3 * summary.median_iteration_s, 1e3 * summary.slowest_iterations_s);
+  return fmt::format("The median iteration took {:.3g} ms, and the slowest 1% {:.3g} ms.\n",
+                     1e3 * summary.median_iteration_s, 1e3 * summary.slowest_iterations_s);
 }
 
 }  // namespace
