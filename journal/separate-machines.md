@@ -39,3 +39,24 @@ checked each `resumed` event against the `saved` and `failed` before it.
 | 3d411f4 | 11 | All right |
 
 A round between the first two was void, because the script gave the nodes a wrong port.
+
+## Checking the rival too
+Without a shared file system the rival leaves each machine a part of each file, so at first its answers went unchecked.
+`bench/machines.py` now puts the parts together and checks both sides; all passed. Its first timings of reductions
+were multiples of 2.5 ms: printed lines arrive every 0.1 s, and a batch was 40 calls. They were made again with 300.
+
+On `rays`, where nearly every machine needs values from every other, Tessel leads up to 16 machines (0.74) and is behind at 32 and 64 (1.05 and 1.04). That was not looked into.
+
+## A check that failed
+The whole `skew` job with 64 tiles failed one of `check.py`'s tests against the rival on 6 processes: "convergence keeps pace" was 1.87, and its
+limit is 1.5. It was not the faults, for an undisturbed run had the same bytes. All of the excess is in outer iteration 23. The same measure between other correct runs, over the first 26:
+
+| | MPI, 1 process | MPI, 2 | MPI, 6 | Tessel, 8 tiles |
+|---|---|---|---|---|
+| MPI, 2 | 1.08 | | | |
+| MPI, 6 | 1.27 | 1.28 | | |
+| Tessel, 8 tiles | 1.28 | 1.27 | 1.08 | |
+| Tessel, 64 tiles | 1.31 | 1.47 | **1.87** | **1.89** |
+
+Most pairs differ most in that same iteration, and Tessel differs from itself as much as from the rival. So we take it for rounding, which 200 steps of
+CG do not settle on this shape. The checker was left as it is, and may fail a correct run of `skew` now and then.
