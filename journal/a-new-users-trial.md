@@ -34,13 +34,13 @@ quotients, with and without zeros and NaNs among the divisors and the word `spar
 
 ## The other stumbles
 
-The first three gave a wrong answer in silence, which is why two of them became errors.
+The first three gave a wrong answer in silence, which is why they became errors.
 
 | Stumble | Outcome |
 |---|---|
-| `n // 2` is `n` and a comment | Fixed: an error, if a name or `)` is followed closely by `//` and a bare whole number, outside a `print`. `n // k` still gets through, since it looks like any one-word comment |
+| `n // 2` is `n` and a comment | Fixed: an error, if a name or `)` is followed closely by `//` and a bare whole number, outside a `print`. So, now, is `n // k` |
 | `var z: [10] f64` is one element, at index 10 | Fixed: an error that suggests `[0..n]` |
-| `x = y` and `dot(x, y)` ignore the end of a longer `y` | Not changed, since reading part of a larger array is what regions are for. [Coming from NumPy](../docs/coming-from.md) now warns of it |
+| `x = y` and `dot(x, y)` ignore the end of a longer `y` | Fixed: an error, unless a region is written in brackets |
 | `A @ x`, `y[y < 0] = 0`, `y.sum()`, `axis = 0`, `A[1][2]` and an unnamed index `j` got advice about something else, such as "a product needs `*`" | Fixed: each shows the Tessel form |
 | `median` suggested `mean` | Fixed: there are now `median` and `quantile` (below) |
 | `where(...)`, `a if c else b`, `c ? a : b`, `elif`, `def`, `f"..."`, `zeros`, `range`, `maximum` and `std` got no advice | Fixed |
@@ -70,4 +70,35 @@ A sort would move the whole array, and a sketch would not be exact. `stdlib/quan
 the elements into 256 bins, each with its least and largest, and the next pass covers only the bin that holds the wanted rank. The bins
 are of equal width, so values spread evenly over all 600 decades of an `f64` need many more passes than real data, where each pass leaves
 a few thousandths. Reading 100 million values and taking their median took 0.83-0.92 s on 2 processes, of which reading was 0.2 s; NumPy's
-median alone took 3.3 s (one run; the machine was busy). It is a function and not a reduction, so there is no median `per` a key.
+median alone took 3.3 s (one run; the machine was busy). It is a function and not a reduction; the second trial added one for short runs.
+
+## A second trial
+
+Another newcomer started from the README and the tutorial, with a SEG-Y gather and an HDF5 model. A declared reduction (zero crossings of
+each trace) equalled NumPy's at the second try, well within ten minutes. Then came total-variation denoising with quality control, and
+[an elastic propagator with its adjoint gradient](../examples/elastic_gradient.tsl), which agreed with NumPy's finite differences to nine
+digits. Both gave the same bytes after a machine was killed. Of 54 deliberate mistakes, about a dozen got no advice, or the wrong advice.
+
+**The worst stumble** showed only in the profile. `[c in Grid] strains[t, c] = e` sent the whole wavefield every step, and the way back
+fetched it again: time was the longest dimension, so it was the one cut, and each step belonged to one process. Every adjoint method and
+every Krylov basis has this shape. Telling users to put time last would only make such a cut less likely, and would stride every access.
+So `choose_layouts` now finds the regions that a loop goes through a layer at a time, and the registry gives them the layer's own cuts,
+unless a stencil runs over them or a layer is too small to share. For 300 x 400 cells and 600 steps on 4 processes, in three alternating
+runs on a very busy machine:
+
+| | Sent | Solving |
+|---|---|---|
+| Cut in time | 2,657 MB | 5.8, 2.8, 3.4 s |
+| Cut as the grid is | 65 MB | 2.6, 1.4, 1.4 s |
+
+| Stumble | Outcome |
+|---|---|
+| `input vp, vs: ... from "model.h5"` did not choose datasets by name, though the manual said so | Fixed |
+| `explain` showed the dense propagator's version for sparse inputs, even with `--input` | Fixed: it goes by the files' formats, and took 122 lines for 481. Without the files it still assumes sparse ones |
+| No median along a dimension, so no median stack | Fixed: the reduction `quantile_of(most, q)`, whose state holds the elements |
+| `slope(mu * s)` read outside "`a temporary array`", although `s` has a border | Fixed: the message says to give the parameter one |
+| `--output clean.sgy` made a directory of that name, and `--input gather.sgy` looked inside one | Fixed: both point to `--bind` |
+| `x[-1]`, `a[:, 0]`, `mean(a[0, 0..6])`, `1j`, `"%f" % x`, `sum(x > 0)`, `output x to`, `fft`, `nanmean`, `x.shape` | Fixed: each says what to write |
+| `check --laws` reported on `in_order`, which the program never named | Fixed: it says that it is the library's |
+| In Python, an exception began with a note about checkpoints, and `gather=array` complained of `--gather` | Fixed |
+| There is no FFT, and a SEG-Y file's trace headers cannot be read | Not fixed. Both are documented; NumPy and segyio must do that part |

@@ -45,6 +45,8 @@ A registry that only grows must stop somewhere. It keeps how to make each layout
 regions of each rank. Those then decide the layouts of all others, which need no entry. The price is speed alone:
 after so many regions, a new grid is no model for its interior, and a new operator cannot choose its layouts.
 
+A region that a loop goes through a layer at a time takes its layer's cuts ([why](a-new-users-trial.md#a-second-trial)).
+
 ## Operands
 A sweep's tile uses its own storage, or that and its ghosts, or a copy of the bounding box that it
 needs. One mechanism (`arrays::Transfer`) serves halos, transposes, floods, strides and changes of

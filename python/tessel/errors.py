@@ -9,14 +9,15 @@ class Error(Exception):
     """
 
     def __init__(self, diagnostic, printed=""):
-        super().__init__(diagnostic)
+        first_error = re.search(r"^error\b", diagnostic, re.MULTILINE)  # Notes of progress may precede it.
+        super().__init__(diagnostic[first_error.start():] if first_error else diagnostic)
         self.diagnostic, self.printed = diagnostic, printed
         place = re.search(r"--> (.*):(\d+):(\d+)$", diagnostic, re.MULTILINE)
         self.file, self.line, self.column = (place[1], int(place[2]), int(place[3])) if place else (None,) * 3
 
     def _render_traceback_(self):
         """IPython shows this in place of a Python traceback, which would only hide the message."""
-        return self.diagnostic.splitlines()
+        return str(self).splitlines()
 
 
 class Mistake(Error):

@@ -56,6 +56,9 @@ def run(program, inputs=None, params=None, *, processes=None, sparse=(), echo=Fa
         raise TypeError("the command's -n is called `processes`")
     if "output" in options:
         raise TypeError("outputs are returned; to keep their files too, give job=DIRECTORY")
+    for name, value in options.items():
+        if getattr(value, "ndim", 0):
+            raise TypeError(f"an array is passed as inputs={{{name!r}: ...}}")
     with tempfile.TemporaryDirectory(prefix="tessel-", dir=workspace) as temporary:
         scratch = Path(temporary)
         folder = Path(options.get("job") or scratch).resolve()

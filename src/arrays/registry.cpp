@@ -56,6 +56,19 @@ void Registry::settle(const Region& region, bool prefer_order) {
   if (!is_settled(region) && checked_size(region)) entries_.push_back(decide(region, prefer_order));
 }
 
+void Registry::settle_in_layers(const Region& region, int layer_rank) {
+  constexpr double kMostImbalance = 2;
+  if (is_settled(region) || !checked_size(region)) return;
+  const int leading = region.rank - layer_rank;
+  const Region layer = region.factor(leading, layer_rank);
+  SharedLayout model = find(layer);
+  if (!model) model = make(decide(layer, false));  // Not settled, since an operator may yet choose.
+  if (double(fullest_tile(*model)) * tiles_ > kMostImbalance * layer.size()) return;
+  std::vector<Layout::Cut> cuts = model->cuts();
+  for (Layout::Cut& cut : cuts) cut.dimension += leading;
+  offer(Layout::from_cuts(region, cuts, false));
+}
+
 SharedLayout Registry::layout_of(const Region& region) {
   settle(region);
   return find(region);

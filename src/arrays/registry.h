@@ -33,6 +33,10 @@ class Registry {
   SharedLayout layout_of(const Region& region);
   SharedLayout offer(Layout layout);
 
+  /// Cuts every layer, the last `layer_rank` dimensions, as a region of that shape is cut, so that
+  /// all tiles share the work on one. Settles nothing if a layer is too small to share evenly.
+  void settle_in_layers(const Region& region, int layer_rank);
+
   /// Null if the region's layout is not settled.
   SharedLayout find(const Region& region);
 

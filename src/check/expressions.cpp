@@ -82,8 +82,10 @@ Expr check_field(Context& context, const Syntax& written) {
           ? fmt::format("write `{}(a)`", written.text)
       : written.text == "T" ? std::string(kHowToTranspose)
                             : "only tuples and records have fields";
-  throw Mistake("unknown-field", written.span, "{} has no field `{}`", a_value_of(tuple.type),
-                written.text)
+  const bool is_array =
+      tuple.op == Op::element && count == 0 && written.operands[0].kind == Syntax::Kind::name;
+  throw Mistake("unknown-field", written.span, "{} has no field `{}`",
+                is_array ? "an array" : a_value_of(tuple.type), written.text)
       .help(suggest(written.text, names, listing));
 }
 
@@ -242,9 +244,9 @@ Expr value_of(Context& context, Entity entity, Span span) {
   const bool is_region = std::holds_alternative<Region>(entity);
   throw Mistake("not-a-value", span, "{} is {}, but a value is needed here", quote(context, span),
                 describe(entity))
-      .help(is_region
-                ? "to work on part of an array, put the region before the statement: `[0..5] a = b`"
-                : "");
+      .help(is_region ? "part of an array is named in brackets before the statement or the "
+                        "reduction's input: `[0..5] a = b`, `mean[0..5](a)`"
+                      : "");
 }
 
 Expr check_value(Context& context, const Syntax& written) {

@@ -76,6 +76,11 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Wa
       {"percentile", "quantile(x, p / 100.0)"},
       {"diff", "x@1 - x"},
       {"std", "sqrt(variance(x))"},
+      {"rms", "sqrt(mean(x^2))"},
+      {"nanmean", "mean[Grid where not is_nan(x)](x)"},
+      {"nansum", "sum[Grid where not is_nan(x)](x)"},
+      {"nanmedian", "median"},
+      {"convolve", "sum[k in Taps](w[k] * x[i - k])"},
       {"bincount", "sum[R per key](x)"}};
   if (name == "zeros" || name == "ones" || name == "full" || name == "empty" ||
       name.ends_with("_like"))
@@ -85,6 +90,9 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Wa
   if (name == "transpose") return kHowToTranspose;
   if (name == "sort" || name == "argsort")
     return "the library does not sort; `median`, `quantile` and `top_k` tell about ranks";
+  if (name.ends_with("fft"))
+    return "the library has no FFT; a few frequencies are sums, as in `sum[t in Times](x[t] * "
+           "exp(-1i * omega * t))`";
   if (kHabits.contains(name)) return fmt::format("did you mean `{}`?", kHabits.at(name));
   if (name == "cg" || name == "lsqr" || name == "bicgstab") return "add `import solvers`";
   if (name == "index")

@@ -12,11 +12,13 @@ using Operation = std::string_view;
 
 [[noreturn]] void refuse(Operation operation, const Expr& left, const Expr& right, Span span) {
   const bool flags = left.type == Type::boolean() || right.type == Type::boolean();
-  const char* help = flags && (operation == "&" || operation == "|") ? "write `and` or `or`"
-                     : flags                                         ? "`int(flag)` is 1 or 0"
-                     : left.type.is_complex() || right.type.is_complex()
-                         ? "take `real(z)`, `imag(z)` or `abs(z)`"
-                         : "";
+  const char* help =
+      flags && (operation == "&" || operation == "|") ? "write `and` or `or`"
+      : flags ? "`int(flag)` is 1 or 0, and `count(flags)` counts those that are true"
+      : operation == "%" && left.type.kind == Type::Kind::string
+          ? "a value goes inside the text, as in `\"{x:5.2f}\"`"
+      : left.type.is_complex() || right.type.is_complex() ? "take `real(z)`, `imag(z)` or `abs(z)`"
+                                                          : "";
   throw Mistake("operand-types", span, "`{}` cannot take {} and {}", operation,
                 a_value_of(left.type), a_value_of(right.type))
       .help(help);

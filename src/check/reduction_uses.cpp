@@ -118,7 +118,9 @@ Checked check_use(Context& context, const Syntax& call, Form form) {
     throw Mistake("wrong-kind", use.name->span, "`{}` is {}, not a reduction", use.name->text,
                   describe(named))
         .help(use.name->text == "median" || use.name->text == "quantile"
-                  ? "it takes a whole array, and skips NaN: `median(if keep then x else nan)`"
+                  ? "for at most n elements, as along one dimension, write `quantile_of(n, "
+                    "0.5)[...](x)`; to leave some out of a whole array, `median(if keep then x "
+                    "else nan)`"
                   : "");
   const syntax::Reduction& written = *reduction->syntax;
   Arguments arguments = check_arguments(context, written.name, written.parameters, use.parameters,

@@ -58,4 +58,31 @@ void require_writable_outputs(const tree::Program& program, const std::string& d
   }
 }
 
+void require_directory(const std::string& option, const std::string& path) {
+  std::error_code ignored;
+  if (files::has_known_ending(path) && !std::filesystem::is_directory(path, ignored))
+    throw UserError(fmt::format(
+        "{0} takes a directory, but {1} is the name of a file. Write --bind NAME={1}, with the "
+        "name that the program gives it",
+        option, path));
+}
+
+bool inputs_look_dense(const tree::Program& program, const std::string& directory,
+                       const files::Bindings& bindings) {
+  bool dense = true;
+  tree::for_each_statement(program.main, [&](const tree::Stmt& statement) {
+    const auto* read = std::get_if<tree::Read>(&statement.node);
+    if (!read) return;
+    const tree::File& file = read->file;
+    try {
+      dense &= !files::lists_entries(
+          files::format_of(file.name.empty() ? files::locate(file.path.back().literal)
+                                             : files::find_input(file.name, directory, bindings)));
+    } catch (const UserError&) {
+      dense = false;  // A program can be explained without its inputs.
+    }
+  });
+  return dense;
+}
+
 }  // namespace tessel::cli

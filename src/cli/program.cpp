@@ -87,6 +87,7 @@ Assignments declared_values(const Assignments& given, const tree::Program& progr
 
 LoadedProgram load(const ProgramOptions& options, Purpose purpose) {
   const Assignments settings = split_assignments(options.settings, "--set NAME=VALUE");
+  require_directory("--input", options.input_directory);
   Assignments given = settings;
   given.merge(read_parameter_file(options.parameter_file));
 

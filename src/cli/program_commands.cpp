@@ -1,6 +1,7 @@
 // The commands that look at a program without running it.
 #include <fmt/format.h>
 
+#include "cli/file_checks.h"
 #include "cli/program.h"
 #include "compiler/compiler.h"
 #include "interpret/laws.h"
@@ -45,7 +46,11 @@ ExitStatus explain_program(const ExplainOptions& options) {
   if (options.kernels) show(compiler::dump_kernels(compiled));
   if (options.kernels) return ExitStatus::done;
   const auto detail = options.all ? compiler::Detail::all : compiler::Detail::brief;
-  show(options.json ? compiler::explain_json(compiled) : compiler::explain(compiled, detail));
+  const auto inputs = inputs_look_dense(program.tree, program.input_directory, program.bindings)
+                          ? compiler::Inputs::dense
+                          : compiler::Inputs::sparse;
+  show(options.json ? compiler::explain_json(compiled)
+                    : compiler::explain(compiled, detail, inputs));
   const bool has_inputs = !options.program.input_directory.empty() || !program.bindings.empty();
   if (has_inputs && !options.json) return survey(options, compiled);
   return ExitStatus::done;

@@ -121,6 +121,7 @@ launch::Ending compile_and_run(RunOptions& options, const tree::Program& program
 
 ExitStatus run_program(RunOptions options) {
   const LoadedProgram program = load(options.program, Purpose::run);
+  require_directory("--output", options.request.job.output_directory);
   complete_request(options, program);
   require_writable_outputs(program.tree, options.request.job.output_directory, program.bindings);
   const launch::Ending ending = options.interpret ? interpret_program(options.request, program.tree)

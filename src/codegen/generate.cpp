@@ -138,7 +138,7 @@ class PlanWriter {
 
   void write(const Settle& settle) {
     add(plan::Settle{writer_.slot(settle.region.variable), settle.region.rank(),
-                     settle.prefer_order});
+                     settle.prefer_order, settle.layer_rank});
   }
 
   void write(const Sweep& sweep) {

@@ -36,8 +36,11 @@ job::Executable compile_and_build(const tree::Program& program, Options options,
 /// of each query that visits the zeros too.
 enum class Detail { brief, all };
 
+/// A program whose matrices may turn out sparse has a version for each case. `brief` shows one.
+enum class Inputs { sparse, dense };
+
 /// What was fused, what is stored how, and what communicates, by source line.
-std::string explain(const Compiled& compiled, Detail detail);
+std::string explain(const Compiled& compiled, Detail detail, Inputs inputs);
 std::string explain_json(const Compiled& compiled);
 
 std::string dump_kernels(const Compiled& compiled);

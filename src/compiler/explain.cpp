@@ -62,22 +62,14 @@ std::string counted(std::size_t count, const char* one, const char* many) {
   return fmt::format("{} {}", count, count == 1 ? one : many);
 }
 
-/// The compiler's own arrays are named by a phrase.
-bool is_temporary(const Array& array) { return array.info.name.find(' ') != std::string::npos; }
-
 class Explainer {
  public:
-  Explainer(const Program& program, Detail detail)
-      : program_(program), is_brief_(detail == Detail::brief) {}
+  Explainer(const Program& program, Detail detail, Inputs inputs)
+      : program_(program), is_brief_(detail == Detail::brief), inputs_(inputs) {}
 
   std::string run() && {
     text_ += "Arrays\n";
-    std::set<std::string> seen;  // Each version of a statement declares its own arrays.
-    for_each_statement(program_, [&](const Statement& statement) {
-      const std::size_t before = text_.size();
-      if (const auto* declare = statement.as<Declare>()) describe(program_.arrays[declare->array]);
-      if (!seen.insert(text_.substr(before)).second) text_.resize(before);
-    });
+    for (const Procedure& procedure : program_.procedures) describe_arrays(procedure.body);
     for (ProcedureId id : program_.procedures.ids()) {
       text_ += id == kMain ? "\nSteps\n"
                            : fmt::format("\nSteps of `{}`\n", program_.procedures[id].name);
@@ -85,6 +77,10 @@ class Explainer {
     }
     if (hid_dense_versions_)
       text_ += "\nThis is for data that is mostly zeros. `--all` adds what runs if it is not.\n";
+    else if (hid_sparse_version_)
+      text_ +=
+          "\nThis is for dense inputs, as their formats suggest. `--all` adds what runs if "
+          "they are mostly zeros.\n";
     return std::move(text_);
   }
 
@@ -96,10 +92,7 @@ class Explainer {
                          2 * (depth_ + deeper), what);
   }
 
-  std::string name(ArrayId id) const {
-    const Array& array = program_.arrays[id];
-    return is_temporary(array) ? array.info.name : "`" + array.info.name + "`";
-  }
+  std::string name(ArrayId id) const { return quoted(program_.arrays[id].info); }
   /// Of the first array's region that has these axes and a name. Empty if there is none.
   std::string name_of_axes(const auto& axes) const {
     for (const Array& array : program_.arrays) {
@@ -133,8 +126,25 @@ class Explainer {
     return fmt::format("{}", fmt::join(all, ", "));
   }
 
+  /// The one branch to show, if it chooses between the versions of the whole program.
+  const Block* version_shown(const If* branch) const {
+    if (!is_brief_ || !branch || branch->asks != If::Asks::if_inputs_are_sparse) return nullptr;
+    return inputs_ == Inputs::dense ? &branch->otherwise : &branch->then;
+  }
+
+  void describe_arrays(const Block& block) {
+    for (const Statement& statement : block) {
+      const std::size_t before = text_.size();
+      if (const auto* declare = statement.as<Declare>()) describe(program_.arrays[declare->array]);
+      if (!arrays_seen_.insert(text_.substr(before)).second) text_.resize(before);
+      const Block* shown = version_shown(statement.as<If>());
+      for (const Block* inner : blocks_of(statement))
+        if (!shown || inner == shown) describe_arrays(*inner);
+    }
+  }
+
   void describe(const Array& array) {
-    if (is_brief_ && is_temporary(array)) return;
+    if (is_brief_ && is_temporary(array.info)) return;
     const plan::Array& info = array.info;
     std::string how = info.is_operator
                           ? "an operator: placed and stored by the counts of its nonzeros"
@@ -240,6 +250,10 @@ class Explainer {
 
   void describe(const If& branch, Span span) {
     if (branch.asks == If::Asks::if_inside) return;
+    if (version_shown(&branch) == &branch.otherwise) {
+      hid_sparse_version_ = true;
+      return describe(branch.otherwise);
+    }
     if (is_brief_ && branch.asks != If::Asks::the_program &&
         branch.asks != If::Asks::if_table_fits) {
       hid_dense_versions_ = true;
@@ -319,15 +333,17 @@ class Explainer {
 
   const Program& program_;
   const bool is_brief_;
-  bool hid_dense_versions_ = false;
+  const Inputs inputs_;
+  bool hid_dense_versions_ = false, hid_sparse_version_ = false;
+  std::set<std::string> arrays_seen_;  // Each version of a statement declares its own arrays.
   std::string text_;
   int depth_ = 0;
 };
 
 }  // namespace
 
-std::string explain(const Compiled& compiled, Detail detail) {
-  return Explainer(compiled.program, detail).run();
+std::string explain(const Compiled& compiled, Detail detail, Inputs inputs) {
+  return Explainer(compiled.program, detail, inputs).run();
 }
 
 std::string explain_json(const Compiled& compiled) {

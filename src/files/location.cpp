@@ -101,6 +101,8 @@ Format format_of(const Location& location) {
       known_endings(), is_text ? ". NumPy's `loadtxt` and `savetxt` convert tables of text" : ""));
 }
 
+bool has_known_ending(const std::string& path) { return format_by_ending(path).has_value(); }
+
 bool is_netcdf(const Location& location) {
   const std::string lower = with_case(location.path, std::tolower);
   return lower.ends_with(".nc") || lower.ends_with(".nc4");

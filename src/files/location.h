@@ -32,6 +32,8 @@ Location place_output(const std::string& name, const std::string& directory, con
 /// By the path's ending. Throws a UserError, listing the known endings, for any other.
 Format format_of(const Location& location);
 
+bool has_known_ending(const std::string& path);
+
 /// Whether the ending is NetCDF's, and not just HDF5's.
 bool is_netcdf(const Location& location);
 

@@ -161,7 +161,7 @@ Bytes Interpreter::element(const Expr& expr) {
   const tree::ArrayId id(expr.id);
   const Index index = integers(expr.operands);
   std::optional<Bytes> value = array(id)->read(index);
-  if (!value) fail_outside(expr.span, id, index);
+  if (!value) fail_outside(expr.span, id, index, /*reads=*/true);
   return std::move(*value);
 }
 

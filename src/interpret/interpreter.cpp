@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/large_stack.h"
+#include "tree/outside.h"
 #include "types/values.h"
 
 namespace tessel::interpret {
@@ -63,6 +64,15 @@ const std::shared_ptr<Array>& Interpreter::array(tree::ArrayId id) {
   TESSEL_UNREACHABLE("the array " + program_.arrays[id].name + " is not yet declared");
 }
 
+Index Interpreter::current_index() {
+  Index index;
+  for (Frame& owner : frames_)
+    for (tree::VariableId id : owner.indices)
+      if (!lone_indices_.contains(id))
+        index.push_back(from_bytes<std::int64_t>(owner.variables.at(id).data()));
+  return index;
+}
+
 void Interpreter::fail(Span span, std::string message, std::string help) {
   Diagnostic diagnostic{.code = "run", .message = std::move(message), .help = std::move(help)};
   const auto in_library = [&](Span place) { return program_.sources[place.file].library; };
@@ -70,20 +80,19 @@ void Interpreter::fail(Span span, std::string message, std::string help) {
     span = call->caller;
   diagnostic.labels.push_back({span});
 
-  Index index;
-  for (Frame& owner : frames_)
-    for (tree::VariableId id : owner.indices)
-      if (!lone_indices_.contains(id))
-        index.push_back(from_bytes<std::int64_t>(owner.variables.at(id).data()));
+  const Index index = current_index();
   if (!index.empty()) diagnostic.notes.push_back("at index " + to_string(index));
   throw UserError(render(program_.sources, diagnostic));
 }
 
-void Interpreter::fail_outside(Span span, tree::ArrayId id, const Index& index) {
+void Interpreter::fail_outside(Span span, tree::ArrayId id, const Index& index, bool reads) {
   const std::string& name = program_.arrays[id].name;
   fail(span,
        fmt::format("the index {} is outside {}, whose region is {}", to_string(index),
-                   name.empty() ? "the array" : "`" + name + "`", to_string(array(id)->region)));
+                   name.empty() ? "a temporary array" : "`" + name + "`",
+                   to_string(array(id)->region)),
+       reads ? tree::cure_for_reading_outside(!name.empty(), !current_index().empty(), index[0] < 0)
+             : "");
 }
 
 }  // namespace tessel::interpret

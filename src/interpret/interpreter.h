@@ -111,15 +111,16 @@ class Interpreter {
   Flow run(const tree::Read& stmt, Span span);
   Flow run(const tree::Write& stmt, Span span);
   std::string show(const tree::Text& text);
-  files::Location input_location(const tree::File& file);
+  files::Location input_location(const tree::File& file, tree::ArrayId array);
   files::Declared describe(tree::ArrayId id, files::Shape shape) const;
 
   // interpreter.cpp
   Frame& frame() { return frames_.back(); }
   Bytes& variable(tree::VariableId id);
   const std::shared_ptr<Array>& array(tree::ArrayId id);
+  Index current_index();  // Of the parallel statements and reductions that are under way.
   [[noreturn]] void fail(Span span, std::string message, std::string help = "");
-  [[noreturn]] void fail_outside(Span span, tree::ArrayId id, const Index& index);
+  [[noreturn]] void fail_outside(Span span, tree::ArrayId id, const Index& index, bool reads);
 
   const tree::Program& program_;
   const Settings& settings_;

@@ -214,10 +214,12 @@ std::string check_laws(const tree::Program& program, const Settings& settings) {
       if (verdict.passed == 0) refusal = verdict.refusal;
       passed += verdict.passed;
     }
-    report += refusal.empty()
-                  ? fmt::format("`{}` kept its laws in {} trials\n", reducer.steps.name, passed)
-                  : fmt::format("`{}` could not be tried: every made-up input failed, as in\n{}",
-                                reducer.steps.name, refusal);
+    const char* whose = program.sources[reducer.steps.span.file].library ? "the library's " : "";
+    report +=
+        refusal.empty()
+            ? fmt::format("{}`{}` kept its laws in {} trials\n", whose, reducer.steps.name, passed)
+            : fmt::format("`{}` could not be tried: every made-up input failed, as in\n{}",
+                          reducer.steps.name, refusal);
   }
   if (!mistakes.empty()) throw UserError(mistakes);
   return report.empty() ? "the program has no reductions\n" : report;

@@ -68,7 +68,7 @@ Flow Interpreter::run(const tree::Parallel& stmt, Span span) {
     const Bytes value = evaluate(stmt.value);
     const Index index = integers(stmt.subscripts);
     const auto position = position_in(target.region, index);
-    if (!position) fail_outside(span, stmt.array, index);
+    if (!position) fail_outside(span, stmt.array, index, /*reads=*/false);
     positions.push_back(*position);
     values.insert(values.end(), value.begin(), value.end());
   });
@@ -142,12 +142,14 @@ Flow Interpreter::run(const tree::Print& stmt, Span) {
 
 Flow Interpreter::run(const tree::Fail& stmt, Span span) { fail(span, show(stmt.text)); }
 
-files::Location Interpreter::input_location(const tree::File& file) {
+files::Location Interpreter::input_location(const tree::File& file, tree::ArrayId array) {
   if (!file.name.empty())
     return files::find_input(file.name, settings_.input_directory, settings_.bindings);
-  const files::Location own = files::locate(show(file.path), settings_.output_directory);
-  if (std::ranges::count(outcome_.outputs, own.path)) return own;
-  return files::locate(show(file.path), settings_.input_directory);
+  files::Location location = files::locate(show(file.path), settings_.output_directory);
+  if (!std::ranges::count(outcome_.outputs, location.path))
+    location = files::locate(show(file.path), settings_.input_directory);
+  location.name = program_.arrays[array].name;
+  return location;
 }
 
 files::Declared Interpreter::describe(tree::ArrayId id, files::Shape shape) const {
@@ -158,15 +160,15 @@ files::Declared Interpreter::describe(tree::ArrayId id, files::Shape shape) cons
 
 Flow Interpreter::run(const tree::Measure& stmt, Span) {
   const auto declared = describe(stmt.array, files::Shape(program_.arrays[stmt.array].rank));
-  declare(stmt.variable,
-          to_bytes(files::measure(input_location(stmt.file), declared, stmt.dimension)));
+  declare(stmt.variable, to_bytes(files::measure(input_location(stmt.file, stmt.array), declared,
+                                                 stmt.dimension)));
   return Flow::next;
 }
 
 Flow Interpreter::run(const tree::Read& stmt, Span) {
   Array& target = *array(stmt.array);
   const files::Shape shape = shape_of(target.region);
-  files::Reader(input_location(stmt.file), describe(stmt.array, shape))
+  files::Reader(input_location(stmt.file, stmt.array), describe(stmt.array, shape))
       .read_run(0, files::volume(shape), target.elements.data());
   const files::ZeroTest is_zero(program_.arrays[stmt.array].element);
   std::int64_t nonzeros = 0;

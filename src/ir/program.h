@@ -153,6 +153,7 @@ struct Declare {
 struct Settle {
   Region region;
   bool prefer_order = false;
+  int layer_rank = 0;
 };
 
 // The values in texts are variables.

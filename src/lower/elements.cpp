@@ -10,8 +10,6 @@
 namespace tessel::lower {
 namespace {
 
-std::string quoted(const Array& array) { return "`" + array.info.name + "`"; }
-
 Expr check(Op op, std::vector<Expr> operands, std::string message, Span span) {
   return {op, Type::integer(), span, std::move(operands), 0, std::move(message)};
 }
@@ -152,10 +150,10 @@ Expr lower_element(Builder& builder, Expr element, const Site& site) {
   // knows which indices are really read.
   if (!site.is_guarded() || at_own_index(builder, element, site.space)) return element;
   const Array& array = builder.program.arrays[array_of(element)];
-  const Expr checked =
-      select(has_border(array, Border::none),
-             checked_position(builder, array.region, element.operands, quoted(array), element.span),
-             integer(0));
+  const Expr checked = select(
+      has_border(array, Border::none),
+      checked_position(builder, array.region, element.operands, quoted(array.info), element.span),
+      integer(0));
   return after(checked, element);
 }
 

@@ -45,8 +45,7 @@ Expr looked_up(Builder& builder, const Expr& element, const Site& site,
     const bool is_inside =
         followed[d] >= 0 && site.space.region.axes[followed[d]] == source.region.axes[d];
     const Expr index =
-        is_inside ? integer(0)
-                  : checked_index(range, folded[d], "`" + source.info.name + "`", element.span);
+        is_inside ? integer(0) : checked_index(range, folded[d], quoted(source.info), element.span);
     table.name += followed[d] < 0 ? kAnywhere : '-';
     if (followed[d] < 0) table.operands[d] = of_range("range_first", range);
     operands.push_back(followed[d] < 0
@@ -64,7 +63,7 @@ void gather_into(Builder& builder, ArrayId values, const Expr& element, const Si
   const Array source = builder.program.arrays[array_of(element)];
   const Expr position =
       checked_position(builder, source.region, fold_into(builder, source, element.operands),
-                       "`" + source.info.name + "`", element.span);
+                       quoted(source.info), element.span);
   const ArrayId positions = builder.materialise(
       "the subscripts of " + source.info.name, site.space,
       select(site.guard, unless_on_border(builder, element, position, integer(-1)), integer(-1)));

@@ -30,8 +30,7 @@ bool is_one_to_one(const Builder& builder, const Expr& target, const tree::Domai
 
 Expr position_stored(const Builder& builder, const Expr& target) {
   const Array& array = builder.program.arrays[array_of(target)];
-  return checked_position(builder, array.region, target.operands, "`" + array.info.name + "`",
-                          target.span);
+  return checked_position(builder, array.region, target.operands, quoted(array.info), target.span);
 }
 
 void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& site,

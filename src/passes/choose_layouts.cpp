@@ -1,5 +1,7 @@
 // Puts in the Settle and Prepare statements, whose order decides every layout.
 #include <algorithm>
+#include <functional>
+#include <map>
 
 #include "ir/affine.h"
 #include "ir/effects.h"
@@ -31,27 +33,79 @@ void read_operators_first(const Program& program, Block& block) {
   block = std::move(sorted);
 }
 
-/// Regions of keys, unless a stencil runs over them. Cut in row-major order, a key finds its owner
-/// without being taken apart, and a histogram's busy middle is shared out.
-std::set<Axes> regions_best_in_order(const Program& program) {
-  std::set<Axes> keyed, shifted;
-  auto axes_of = [&](ArrayId array) { return program.arrays[array].region.axes; };
+void for_each_sweep(const Program& program, const std::function<void(const Sweep&)>& visit) {
   for_each_statement(program, [&](const Statement& statement) {
-    const auto* sweep = statement.as<Sweep>();
-    if (!sweep) return;
-    const int rank = sweep->region.rank();
-    for (const Task& task : sweep->tasks) {
-      const auto* group = std::get_if<Group>(&task.work);
-      if (group && std::holds_alternative<Expr>(group->key))
-        keyed.insert(axes_of(program.reductions[group->reduction].target));
+    if (const auto* sweep = statement.as<Sweep>()) visit(*sweep);
+  });
+}
+
+/// A stencil wants small surfaces, which outweighs the preferences below.
+std::set<Axes> regions_under_stencils(const Program& program) {
+  std::set<Axes> shifted;
+  for_each_sweep(program, [&](const Sweep& sweep) {
+    const int rank = sweep.region.rank();
+    for (const Task& task : sweep.tasks)
       for (const Expr* read : elements_read(task))
         if (const auto shift = shift_of(program, *read, rank);
             shift && std::ranges::count(*shift, 0) < rank)
-          shifted.insert(axes_of(array_of(*read)));
-    }
+          shifted.insert(program.arrays[array_of(*read)].region.axes);
   });
-  std::erase_if(keyed, [&](const Axes& axes) { return shifted.contains(axes); });
+  return shifted;
+}
+
+/// Cut in row-major order, a key finds its owner without being taken apart, and a histogram's busy
+/// middle is shared out.
+std::set<Axes> regions_of_keys(const Program& program) {
+  std::set<Axes> keyed;
+  for_each_sweep(program, [&](const Sweep& sweep) {
+    for (const Task& task : sweep.tasks)
+      if (const auto* group = std::get_if<Group>(&task.work);
+          group && std::holds_alternative<Expr>(group->key))
+        keyed.insert(program.arrays[program.reductions[group->reduction].target].region.axes);
+  });
   return keyed;
+}
+
+/// Whether the element is like `history[t, i, j]` in a sweep over (i, j), with a `t` that changes.
+bool is_in_moving_layer(const Program& program, const Expr& element, int rank,
+                        const std::set<VariableId>& changing) {
+  const int leading = std::ssize(element.operands) - rank;
+  if (leading <= 0 || program.arrays[array_of(element)].info.is_operator) return false;
+  const std::vector<Affine> subscripts = subscripts_of(program, element, rank);
+  bool moves = false;
+  for (int d = 0; d < leading + rank; ++d) {
+    const auto wanted = d < leading ? std::vector<int>() : std::vector{d - leading};
+    if (subscripts[d].dimensions() != wanted) return false;
+    const std::optional<Expr>& rest = subscripts[d].offset.rest;
+    moves |= d < leading && rest && changing.contains(VariableId(rest->id));
+  }
+  return moves;
+}
+
+/// The regions that a loop goes through a layer at a time, with the rank of a layer: a wavefield's
+/// history, say, or a Krylov basis. Cut between layers, they would leave each trip to one tile.
+std::map<Axes, int> regions_used_in_layers(const Program& program) {
+  std::map<Axes, int> layered;
+  EffectAnalysis effects(program);
+  const auto search = [&](const auto& self, const Block& block,
+                          const std::set<VariableId>& changing) -> void {
+    for (const Statement& statement : block) {
+      const bool is_outermost_loop = statement.as<Repeat>() && changing.empty();
+      for (const Block* inner : blocks_of(statement))
+        self(self, *inner, is_outermost_loop ? effects.of(statement).variables.written : changing);
+      const auto* sweep = statement.as<Sweep>();
+      if (!sweep) continue;
+      std::vector<const Expr*> elements;
+      if (sweep->anchor) elements.push_back(&*sweep->anchor);
+      for (const Task& task : sweep->tasks)
+        std::ranges::copy(elements_read(task), std::back_inserter(elements));
+      for (const Expr* element : elements)
+        if (is_in_moving_layer(program, *element, sweep->region.rank(), changing))
+          layered.emplace(program.arrays[array_of(*element)].region.axes, sweep->region.rank());
+    }
+  };
+  for (const Procedure& procedure : program.procedures) search(search, procedure.body, {});
+  return layered;
 }
 
 class Settler {
@@ -63,7 +117,13 @@ class Settler {
   };
 
   explicit Settler(const Program& program)
-      : program_(program), effects_(program), in_order_(regions_best_in_order(program)) {}
+      : program_(program),
+        effects_(program),
+        in_order_(regions_of_keys(program)),
+        layer_ranks_(regions_used_in_layers(program)) {
+    for (const Axes& axes : regions_under_stencils(program))
+      in_order_.erase(axes), layer_ranks_.erase(axes);
+  }
 
   void settle(Block& block, Done done) {
     Block settled;
@@ -85,7 +145,8 @@ class Settler {
     done.regions.insert(effects.layouts.written.begin(), effects.layouts.written.end());
     for (const Region& region : regions_laid_out(program_, statement, effects.arrays))
       if (done.regions.insert(region.axes).second)
-        block.push_back({Settle{region, in_order_.contains(region.axes)}, statement.span});
+        block.push_back({Settle{region, in_order_.contains(region.axes), layer_ranks_[region.axes]},
+                         statement.span});
   }
 
   /// Takes out of a loop the first of its Settles, as far as they are the same on every trip.
@@ -112,6 +173,7 @@ class Settler {
   const Program& program_;
   EffectAnalysis effects_;
   std::set<Axes> in_order_;
+  std::map<Axes, int> layer_ranks_;
 };
 
 }  // namespace

@@ -31,6 +31,13 @@ struct Array {
   std::vector<std::string> size_origins;  // As in files::Declared.
 };
 
+/// The compiler's own arrays are named by a phrase.
+inline bool is_temporary(const Array& array) { return array.name.find(' ') != std::string::npos; }
+/// For messages.
+inline std::string quoted(const Array& array) {
+  return is_temporary(array) ? array.name : "`" + array.name + "`";
+}
+
 /// A stretch of a large state: a row of parts, each of which combines by itself.
 struct Strand {
   std::uint64_t offset = 0;
@@ -162,6 +169,7 @@ struct Settle {
   Slot region;
   int rank = 0;
   bool prefer_order = false;  // Tiles that follow row-major order would serve best.
+  int layer_rank = 0;         // If not 0, it is used a layer at a time: so many last dimensions.
 };
 /// Makes the operator for products with an array, which chooses its sides' layouts if it still can.
 struct Prepare {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/errors.h"
+#include "tree/outside.h"
 
 namespace tessel::runtime {
 namespace {
@@ -98,18 +99,20 @@ void Binding::refuse_strays(std::span<Instance* const> arrays) const {
   if (!first) return;
   const plan::Operand& operand = sweep_.operands[culprit];
   const arrays::Region& region = arrays[culprit]->region;
+  const plan::Array& array = worker_.plan.arrays[operand.access.array];
   const std::vector<std::string> notes =
       sweep_.listed ? std::vector<std::string>() : index_note(region_, first->position);
   worker_.faults.raise(
       {.code = "run",
-       .message = fmt::format("the index {} is outside `{}`, whose region is {}",
-                              arrays::to_string(first->index, region.rank),
-                              worker_.plan.arrays[operand.access.array].name, to_string(region)),
+       .message = fmt::format("the index {} is outside {}, whose region is {}",
+                              arrays::to_string(first->index, region.rank), quoted(array),
+                              to_string(region)),
        .labels = {{operand.span, ""}},
        .notes = notes,
-       .help = operand.writes || notes.empty()
+       .help = operand.writes && !is_temporary(array)
                    ? ""
-                   : "shrink the statement's region, or give the array a border"});
+                   : tree::cure_for_reading_outside(!is_temporary(array), !notes.empty(),
+                                                    first->index[0] < 0)});
 }
 
 void Binding::share_out() {

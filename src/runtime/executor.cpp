@@ -132,8 +132,9 @@ void Executor::execute(const plan::Swap& swap) {
 }
 
 void Executor::execute(const plan::Settle& settle) {
-  instances_.registry().settle(worker_.frame.region(settle.region, settle.rank),
-                               settle.prefer_order);
+  const arrays::Region region = worker_.frame.region(settle.region, settle.rank);
+  if (settle.layer_rank > 0) instances_.registry().settle_in_layers(region, settle.layer_rank);
+  instances_.registry().settle(region, settle.prefer_order);
 }
 
 void Executor::execute(const plan::Prepare& prepare) {

@@ -17,12 +17,14 @@ files::Location output_location(const Worker& worker, const plan::File& file) {
 }
 
 /// A path means the file that the program wrote there, if it has, and otherwise an input.
-files::Location input_location(Worker& worker, const plan::File& file) {
+files::Location input_location(Worker& worker, const plan::File& file, plan::ArrayId array) {
   const job::Job& job = worker.job;
   files::Location location;
   if (file.name.empty()) {
-    if (const auto own = worker.written.find(output_location(worker, file))) return *own;
-    location = files::locate(worker.frame.format(file.path), job.input_directory);
+    location = output_location(worker, file);
+    if (!worker.written.find(location))
+      location = files::locate(worker.frame.format(file.path), job.input_directory);
+    location.name = worker.plan.arrays[array].name;
   } else {
     arrays::together(worker.team, [&] {
       location = files::find_input(file.name, job.input_directory, job.bindings);
@@ -85,9 +87,10 @@ bool may_be_sparse(const plan::Array& array, const files::Location& location) {
 void run_step(Worker& worker, const plan::Measure& measure) {
   worker.faults.settle();
   const plan::Array& array = worker.plan.arrays[measure.array];
-  worker.frame.set(measure.result, worker.files.measure(input_location(worker, measure.file),
-                                                        describe(array, files::Shape(array.rank)),
-                                                        measure.dimension));
+  worker.frame.set(
+      measure.result,
+      worker.files.measure(input_location(worker, measure.file, measure.array),
+                           describe(array, files::Shape(array.rank)), measure.dimension));
 }
 
 void read_into(Worker& worker, Instance& instance, const files::Location& location) {
@@ -118,7 +121,7 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
 
 void run_step(Worker& worker, const plan::Read& read) {
   worker.faults.settle();
-  read_into(worker, worker.instances[read.array], input_location(worker, read.file));
+  read_into(worker, worker.instances[read.array], input_location(worker, read.file, read.array));
 }
 
 void run_step(Worker& worker, const plan::Write& write) {

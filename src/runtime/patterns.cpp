@@ -96,7 +96,7 @@ std::string why_not_listed(Worker& worker, const plan::Pattern& pattern,
   std::string why = "its region is empty, or too vast to number";
   pattern.for_each_leaf([&](const plan::Access& leaf) {
     if (const char* reason = obstacle(worker, leaf, region))
-      why = "`" + worker.plan.arrays[leaf.array].name + "` " + reason;
+      why = quoted(worker.plan.arrays[leaf.array]) + " " + reason;
   });
   return why;
 }

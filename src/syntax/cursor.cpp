@@ -26,7 +26,8 @@ std::string cure_for(std::string_view token) {
       {"?", kChoice},
       {"if", kChoice},
       {"where", kChoice},
-      {":", "a range is written `low..high`"},
+      {":",
+       "a range is written `low..high`, and a slice goes before the statement: `[1..5, 0] a = b`"},
       {".", "a number starts with a digit, as in `0.5`"},
   };
   const auto found = kCures.find(token);

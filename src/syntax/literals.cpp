@@ -63,7 +63,9 @@ Expr parse_number(Cursor& in) {
          "an `int` is below 2^63, and an `f64` is between about 1e-323 and 1e308");
   if (parsed.ec != std::errc() || parsed.ptr != end)
     fail("bad-number", fmt::format("`{}` is not a number", token.text), token.span,
-         "a product needs `*`, as in `2 * x`");
+         token.text.ends_with('j')
+             ? "an imaginary number ends in `i`, as in `2i`; a product needs `*`"
+             : "a product needs `*`, as in `2 * x`");
   return number;
 }
 

@@ -76,6 +76,9 @@ void parse_outputs(Cursor& in, Block& block) {
   do {
     const Name name = in.expect_name("the output's name");
     Expr value = in.accept("=") ? parse_expr(in) : Expr{Expr::Kind::name, name.span, name.text};
+    if (in.at("to") && !in.peek().starts_line)
+      in.unexpected("the end of the statement",
+                    "to choose the file, use `write a to \"a.h5\"`, or run with `--bind a=a.h5`");
     block.push_back({Output{name, std::move(value)}, in.since(name.span)});
   } while (in.accept(","));
 }

@@ -165,3 +165,11 @@ def test_changing_a_parameter_needs_no_compiler(tessel):
     tessel("run", program)
     tessel.environment["TESSEL_CXX"] = "no-such-compiler"
     assert tessel("run", program, "--set", "n=5").stdout == "10\n"
+
+
+@pytest.mark.parametrize("ending, version", [("npy", "dense"), ("npz", "sparse")])
+def test_explain_shows_the_version_that_suits_the_inputs(tessel, ending, version):
+    (tessel.directory / f"A.{ending}").touch()
+    text = explained(tessel, OPERATOR + "print sum(A * A)")
+    assert ("visiting where" in text) == (version == "sparse")
+    assert ("This is for dense inputs" in text) == (version == "dense")

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 
+import h5py
 import numpy as np
 import pytest
 import scipy.fft
@@ -158,3 +159,48 @@ def test_sparse_inversion_and_its_residuals_by_station(tessel, way):
 @pytest.mark.parametrize("name", ["eikonal", "sparse_inversion"])
 def test_declared_reductions_keep_their_laws(tessel, name):
     tessel("check", EXAMPLES / f"{name}.tsl", "--laws")
+
+
+def elastic_shot(lame, mu, rho, receivers, steps):
+    def ahead(a, axis):
+        return np.diff(a, axis=axis, append=0)
+
+    def behind(a, axis):
+        return np.diff(a, axis=axis, prepend=0)
+
+    c = 0.001 / 10
+    vx, vz, sxx, szz, sxz = np.zeros((5, *rho.shape))
+    traces = []
+    for step in range(steps):
+        vx += c / rho * (ahead(sxx, 1) + behind(sxz, 0))
+        vz += c / rho * (behind(sxz, 1) + ahead(szz, 0))
+        phase = (np.pi * (15 * step * 0.001 - 1.2)) ** 2
+        vz[5, 12] += (1 - 2 * phase) * np.exp(-phase)
+        traces.append(vz[tuple(receivers.T)])
+        xx, zz = behind(vx, 1), behind(vz, 0)
+        sxx += c * ((lame + 2 * mu) * xx + lame * zz)
+        szz += c * (lame * xx + (lame + 2 * mu) * zz)
+        sxz += c * mu * (ahead(vx, 0) + ahead(vz, 1))
+    return np.array(traces)
+
+
+@WAYS
+def test_the_elastic_gradient_agrees_with_finite_differences(tessel, way):
+    random = np.random.default_rng(1)
+    vp, vs, rho = (mean * random.uniform(0.9, 1.1, (18, 24)) for mean in (3000, 1600, 2200))
+    receivers = np.array([(2, 3), (2, 20), (15, 9), (2, 3)])
+    lame, mu = rho * (vp**2 - 2 * vs**2), rho * vs**2
+    observed = elastic_shot(1.1 * lame, 0.9 * mu, rho, receivers, 150)
+    np.save(tessel.directory / "observed.npy", observed)
+    with h5py.File(tessel.directory / "model.h5", "w") as file:
+        file.update(vp=vp, vs=vs, rho=rho, receivers=receivers)
+    _, found = run(tessel, "elastic_gradient", way, source="(5,12)")
+
+    def misfit(lame, mu):
+        return 0.5 * ((elastic_shot(lame, mu, rho, receivers, 150) - observed) ** 2).sum()
+
+    np.testing.assert_allclose(found["synthetic"], elastic_shot(lame, mu, rho, receivers, 150), atol=1e-12)
+    nudge = 1e5 * random.normal(size=rho.shape)
+    for name, (a, b) in {"lambda_gradient": (nudge, 0), "mu_gradient": (0, nudge)}.items():
+        slope = (misfit(lame + a, mu + b) - misfit(lame - a, mu - b)) / 2
+        assert (found[name] * nudge).sum() == pytest.approx(slope, rel=1e-6)

@@ -26,6 +26,8 @@ def test_set_overrules_the_parameter_file_whose_other_keys_are_ignored(tessel):
         ("--set size=1 --spares 1", "--spares needs"),
         ("--set size=1 --simulate-machines 2 --interface nothing0", "no interface `nothing0`"),
         ("--set size=1 --checkpoint maybe", "--checkpoint"),
+        ("--set size=1 --input gather.sgy", "Write --bind NAME=gather.sgy"),
+        ("--set size=1 --output clean.h5", "--output takes a directory"),
         ("--frobnicate", "--frobnicate"),
     ],
 )

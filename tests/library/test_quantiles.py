@@ -44,3 +44,36 @@ def test_extremes(tessel, how):
     assert (found[0], found[1], middle, found[-1]) == (-np.inf, -np.inf, 1.55e308, np.inf)
     assert np.isnan(quantiles(tessel, np.array([np.nan]), how)[1])
     assert np.isnan(quantiles(tessel, np.zeros(0), how)[1])
+
+
+ALONG = """
+param most = 41, q = 0.5
+region Rows = [0..?]
+region Columns = [0..?]
+input x: [Rows, Columns] f64
+var stack: [Columns] f64
+var by_key: [0..20] f64
+[j in Columns] stack = quantile_of(most, q)[i in Rows](x[i, j])
+[0..20] by_key = quantile_of(most, q)[i in Rows per i % 20](x[i, 1])
+output stack, by_key
+"""
+
+
+@HOWS
+@pytest.mark.filterwarnings("ignore:All-NaN")
+@pytest.mark.parametrize("q", [0, 0.3, 0.5, 1])
+def test_along_a_dimension_and_by_key(tessel, q, how):
+    random = np.random.default_rng(2)
+    x = np.where(random.random((40, 300)) < 0.2, np.nan, random.normal(size=(40, 300)).round(1))
+    x[:, 7], x[:, 8] = np.nan, 1
+    np.save(tessel.directory / "x.npy", x)
+    tessel("run", tessel.write(ALONG), "--set", f"q={q}", *how)
+    np.testing.assert_array_equal(np.load(tessel.directory / "stack.npy"), np.nanquantile(x, q, axis=0))
+    by_key = np.nanquantile(x[:, 1].reshape(2, 20), q, axis=0)
+    np.testing.assert_array_equal(np.load(tessel.directory / "by_key.npy"), by_key)
+
+
+@HOWS
+def test_too_many_elements_are_an_error(tessel, how):
+    np.save(tessel.directory / "x.npy", np.ones((42, 3)))
+    assert "more elements than" in tessel("run", tessel.write(ALONG), *how, status=1).stderr

@@ -98,3 +98,13 @@ def test_masked_elements_become_nan():
     x = np.ma.masked_equal([1, 2, 3], 2)
     y = package.run("input x: [0..?] f64; output y = x", inputs={"x": x}, interpret=True)["y"]
     np.testing.assert_array_equal(y, [1, np.nan, 3])
+
+
+def test_an_array_given_as_an_option_is_sent_to_inputs():
+    with pytest.raises(TypeError, match="inputs="):
+        package.run("input x: [0..?] f64", x=np.ones(3))
+
+
+def test_an_exception_starts_with_the_error():
+    with pytest.raises(package.Mistake, match="^error"):
+        package.run("input x: [0..?] f64", inputs={"x": np.ones((3, 3))})

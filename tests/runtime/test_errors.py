@@ -99,3 +99,9 @@ def test_running_out_of_memory_under_ulimit_names_the_arrays(tessel, length, sta
 @pytest.mark.parametrize("statement", ["a[500, 20] = 0", "print a[500, 20]", "a[1, 1] = 1 / a[0, 0]; print sum(a)"])
 def test_a_statement_on_one_element_has_no_index_of_its_own(tessel, statement, how):
     assert "at index" not in fail(tessel, f"var a: [0..4, 0..4] int\n{statement}", *how).stderr
+
+
+def test_an_expression_that_is_read_outside_is_said_to_have_no_border(tessel):
+    program = tessel.write("var x: [0..5] f64 border 0\nfn slope<R>(a: [R] f64) = a@1 - a\nprint slope(2 * x)")
+    message = tessel("run", program, status=1).stderr
+    assert "outside a temporary array" in message and "an expression has no border" in message

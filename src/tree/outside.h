@@ -1,0 +1,13 @@
+#pragma once
+
+namespace tessel::tree {
+
+/// What the interpreter and the runtime both advise when a read falls outside an array.
+inline const char* cure_for_reading_outside(bool is_named, bool in_parallel, bool is_negative) {
+  if (!is_named)
+    return "an expression has no border, so give the parameter one: `fn f(a: [Grid] f64 border 0)`";
+  if (in_parallel) return "shrink the statement's region, or give the array a border";
+  return is_negative ? "a negative index does not count from the end: write `a[size(a) - 1]`" : "";
+}
+
+}  // namespace tessel::tree
