@@ -72,9 +72,12 @@ We tried 37 one-line statements on the same matrix, whose dense copy is 80 GB. T
 `A / sqrt(d[i] * d[j])` and `A + f64(i == j)`. Twelve now stay sparse: a function is tried on zeros, a divisor is tested one side at a time, and `i == j`
 becomes an array. A matrix built entry by entry needs no annotation either.
 
+A formula of the indices, such as a ball in a grid, has no pattern to follow, and was stored densely even when annotated. Now its sweep keeps only the
+nonzeros (`runtime/nonzeros.h`). Without an annotation it counts as it goes, gives up a list that grows too long, and if they are not few runs again, densely.
+
 ## What falls short
 - `A[p[i], j]` visits every index. The manual says to scatter the nonzeros instead.
-- An array that is computed from dense ones stays dense, however many zeros it has, unless it is annotated or built entry by entry outside loops.
+- An array that a loop computes from dense ones stays dense, however many zeros it has, unless it is annotated.
 - A traversal's exchange does not overlap its work, and goes tile to tile: the owner of a full column hears from every tile.
 - Each traversal is a pass and a round of its own. A transposed or shifted sparse operand is looked up by key whenever its values change.
 - Only sums have the product of matrices; min-plus lists every term.

@@ -52,6 +52,11 @@ class BodyWriter {
               [&](const std::vector<int>& dimensions) { stage.key = dimensions; });
           later_.push_back(std::move(stage));
         },
+        [&](const KeepNonzeros& keep) {
+          plan::KeepNonzeros stage{keep.array, column(keep.value)};
+          if (keep.if_few) stage.if_few = writer_.slot(*keep.if_few);
+          later_.push_back(stage);
+        },
         [&](const Feed& feed) {
           later_.push_back(plan::Feed{feed.product, column(feed.value)});
         });

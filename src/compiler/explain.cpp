@@ -189,6 +189,9 @@ class Explainer {
             return names({s.reduction}) + ", whose result stays spread over the tiles";
           return names({s.reduction}) + (s.key.index() == 0 ? " by key" : " along dimensions");
         },
+        [&](const KeepNonzeros& s) {
+          return "keep only the nonzeros of " + name(s.array) + (s.if_few ? ", if they are few" : "");
+        },
         [&](const Feed& s) {
           return "feed the product with " + name(s.product) +
                  (program_.products[s.product].info.round_trip

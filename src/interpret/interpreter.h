@@ -108,6 +108,7 @@ class Interpreter {
   Flow run(const tree::Print& stmt, Span span);
   Flow run(const tree::Fail& stmt, Span span);
   Flow run(const tree::Measure& stmt, Span span);
+  std::int64_t count_nonzeros(tree::ArrayId id);
   Flow run(const tree::Read& stmt, Span span);
   Flow run(const tree::Write& stmt, Span span);
   std::string show(const tree::Text& text);

@@ -76,6 +76,10 @@ Flow Interpreter::run(const tree::Parallel& stmt, Span span) {
     std::copy_n(&values[i * target.element_bytes], target.element_bytes, target.at(positions[i]));
   for (const auto& [one, other] : tree::parents_of(program_, stmt))
     target.became_sparse |= array(one)->is_sparse() && array(other)->is_sparse();
+  if (program_.arrays[stmt.array].made_by_formula &&
+      to_region(evaluate(stmt.domain.region)) == target.region)
+    target.became_sparse |=
+        tree::are_few_nonzeros(count_nonzeros(stmt.array), files::volume(shape_of(target.region)));
   return Flow::next;
 }
 
@@ -170,11 +174,17 @@ Flow Interpreter::run(const tree::Read& stmt, Span) {
   const files::Shape shape = shape_of(target.region);
   files::Reader(input_location(stmt.file, stmt.array), describe(stmt.array, shape))
       .read_run(0, files::volume(shape), target.elements.data());
-  const files::ZeroTest is_zero(program_.arrays[stmt.array].element);
-  std::int64_t nonzeros = 0;
-  for (std::int64_t i = 0; i < files::volume(shape); ++i) nonzeros += !is_zero(target.at(i));
-  target.became_sparse = target.is_matrix && 3 * nonzeros <= files::volume(shape);
+  target.became_sparse = target.is_matrix && 3 * count_nonzeros(stmt.array) <= files::volume(shape);
   return Flow::next;
+}
+
+std::int64_t Interpreter::count_nonzeros(tree::ArrayId id) {
+  Array& counted = *array(id);
+  const files::ZeroTest is_zero(program_.arrays[id].element);
+  const std::int64_t size = files::volume(shape_of(counted.region));
+  std::int64_t nonzeros = 0;
+  for (std::int64_t i = 0; i < size; ++i) nonzeros += !is_zero(counted.at(i));
+  return nonzeros;
 }
 
 Flow Interpreter::run(const tree::Write& stmt, Span) {

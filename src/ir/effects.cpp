@@ -260,6 +260,10 @@ Effects EffectAnalysis::of(const Task& task, const Region& region) {
         add_use(effects, group.reduction);
         effects.arrays.written.insert(program_.reductions[group.reduction].target);
       },
+      [&](const KeepNonzeros& keep) {
+        effects.arrays.written.insert(keep.array);
+        if (keep.if_few) effects.variables.written.insert(*keep.if_few);
+      },
       [&](const Feed& feed) {
         add_product(effects, feed.product);
         effects.vectors.written.insert(feed.product);

@@ -49,6 +49,7 @@ struct Array {
   /// The array is the result of this product. It is never stored: sweeps emit it as they go.
   std::optional<ProductId> product;
   bool starts_sparse = false;  // It is annotated so, or is built entry by entry.
+  bool made_by_formula = false;  // As in tree::Array.
   bool is_list = false;        // Of a ListPattern, which may keep it for the next time.
 
   bool is_swappable() const {
@@ -91,10 +92,16 @@ struct Feed {
   ProductId product;
   Expr value;
 };
+/// As plan::KeepNonzeros. It is its sweep's only task.
+struct KeepNonzeros {
+  ArrayId array;
+  Expr value;
+  std::optional<VariableId> if_few;
+};
 
 /// One thing that a sweep does at each of its indices.
 struct Task {
-  std::variant<Store, Fold, Group, Feed> work;
+  std::variant<Store, Fold, Group, Feed, KeepNonzeros> work;
   std::optional<Expr> mask;
   Span span;
 };

@@ -52,6 +52,7 @@ std::vector<Expr*> values_of(Task& task) {
   };
   match(
       task.work, [&](Store& store) { values.push_back(&store.value); },
+      [&](KeepNonzeros& keep) { values.push_back(&keep.value); },
       [&](Feed& feed) { values.push_back(&feed.value); }, [&](Fold& fold) { add_all(fold.inputs); },
       [&](Group& group) {
         add_all(group.inputs);

@@ -1,6 +1,6 @@
-// Whether an input without an annotation is sparse is known only once it has been read. A test in
-// every statement that reads it would keep those statements from fusing, so the rest of the program
-// is emitted twice: with queries, and for dense inputs, without.
+// Whether an input without an annotation is sparse is known only once it has been read, or made by
+// its formula. A test in every statement that reads it would keep those statements from fusing, so
+// the rest of the program is emitted twice: with queries, and for dense inputs, without.
 
 #include <algorithm>
 
@@ -18,10 +18,12 @@ void StatementLowering::lower_main() {
   const tree::Block& all = source_.main;
   std::set<tree::ArrayId> inputs;
   auto end_of_reads = all.begin();
-  for (auto stmt = all.begin(); stmt != all.end(); ++stmt)
-    if (const auto* read = std::get_if<tree::Read>(&stmt->node))
-      if (survey_.is_matrix_read_once(read->array))
-        inputs.insert(read->array), end_of_reads = stmt + 1;
+  for (auto stmt = all.begin(); stmt != all.end(); ++stmt) {
+    if (const auto array = survey_.array_decided_by(*stmt)) {
+      inputs.insert(*array);
+      end_of_reads = stmt + 1;
+    }
+  }
   const tree::Block rest(end_of_reads, all.end());
   assume_dense({});
   lower(tree::Block(all.begin(), end_of_reads));

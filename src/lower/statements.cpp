@@ -83,6 +83,7 @@ ArrayId StatementLowering::array(tree::ArrayId source) {
 }
 
 ArrayId StatementLowering::new_array(tree::ArrayId source, Array array) {
+  array.made_by_formula = source_.arrays[source].made_by_formula;
   array.starts_sparse =
       array.info.storage == Storage::sparse || source_.arrays[source].starts_sparse;
   const ArrayId id = builder_.new_array(std::move(array));

@@ -155,7 +155,35 @@ class StoreQuery {
     // A store to few of a sparse array's elements leaves it sparse.
     if (builder_.may_be_sparse.contains(array_) && space_.indices.size() < target_.operands.size())
       return lower_scatter(builder_, domain_, target_, value_, Scattering::store);
-    lower_dense_parallel(builder_, domain_, target_, value_);
+    const bool is_formula = builder_.program.arrays[array_].made_by_formula;
+    if (storage_ == Storage::sparse && covers_sparse_array_ && (replaces_all() || is_formula))
+      return keep_nonzeros(std::nullopt);
+    auto store_densely = [&] { lower_dense_parallel(builder_, domain_, target_, value_); };
+    if (!is_formula || storage_ != Storage::automatic) return store_densely();
+
+    const VariableId stored = builder_.new_variable("", Type::boolean());
+    builder_.assign(stored, boolean(false));
+    builder_.emit(If{builder_.hold(is_over_all_of_target()),
+                     builder_.collect([&] { keep_nonzeros(stored); })});
+    builder_.emit(If{stored, {}, builder_.collect(store_densely)});
+  }
+
+  Expr is_over_all_of_target() const {
+    const Region& whole = builder_.program.arrays[array_].region;
+    Expr is_all = boolean(true);
+    for (int d = 0; d < whole.rank(); ++d)
+      is_all = both(is_all, builtin("range_equal", Type::boolean(),
+                                    {axis(builder_.program, whole, d),
+                                     axis(builder_.program, space_.region, d)}));
+    return is_all;
+  }
+
+  /// Visits every index, but needs no memory for the zeros. A mask leaves zeros.
+  void keep_nonzeros(std::optional<VariableId> if_few) const {
+    const Site site = masked(builder_, {space_}, domain_);
+    const Expr value = lower_value(builder_, value_, site);
+    builder_.emit_sweep(space_,
+                        {KeepNonzeros{array_, select(site.guard, value, zero(value.type)), if_few}});
   }
 
   Builder& builder_;

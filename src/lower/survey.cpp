@@ -51,10 +51,15 @@ Survey::Survey(const tree::Program& program) : program_(program) {
   }
 }
 
-bool Survey::is_matrix_read_once(tree::ArrayId id) const {
+std::optional<tree::ArrayId> Survey::array_decided_by(const tree::Stmt& stmt) const {
+  const auto* read = std::get_if<tree::Read>(&stmt.node);
+  const auto* store = std::get_if<tree::Parallel>(&stmt.node);
+  if (!read && !store) return std::nullopt;
+  const tree::ArrayId id = read ? read->array : store->array;
   const tree::Array& array = program_.arrays[id];
-  return array.storage == Storage::automatic && tree::is_matrix(array.rank, array.factors) &&
-         read_.count(id) == 1;
+  const bool decides = read ? tree::is_matrix(array.rank, array.factors) && read_.count(id) == 1
+                            : array.made_by_formula;
+  return decides && array.storage == Storage::automatic ? std::optional(id) : std::nullopt;
 }
 
 std::set<tree::ArrayId> Survey::arrays_that_may_be_sparse(
@@ -65,7 +70,7 @@ std::set<tree::ArrayId> Survey::arrays_that_may_be_sparse(
     const bool is_matrix =
         tree::is_parameter(program_, id) ||
         (array.storage == Storage::automatic && tree::is_matrix(array.rank, array.factors));
-    if (array.storage == Storage::sparse || array.starts_sparse ||
+    if (array.storage == Storage::sparse || array.starts_sparse || (array.made_by_formula && !dense_inputs.contains(id)) ||
         (is_matrix && read_.contains(id) && !dense_inputs.contains(id)))
       sources.insert(id);
   }

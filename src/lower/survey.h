@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <set>
 
 #include "tree/program.h"
@@ -17,8 +18,8 @@ class Survey {
   bool changes_in_loop(tree::ArrayId array) const { return changed_in_loop_.contains(array); }
 
   bool is_read_from_file(tree::ArrayId array) const { return read_.contains(array); }
-  /// Whether it has no annotation, and one statement reads it and so decides whether it is sparse.
-  bool is_matrix_read_once(tree::ArrayId array) const;
+  /// The unannotated array, if any, that this statement alone makes sparse or dense by its values.
+  std::optional<tree::ArrayId> array_decided_by(const tree::Stmt& stmt) const;
 
   /// Those that may come to count as sparse, if the files of `dense_inputs` are not.
   std::set<tree::ArrayId> arrays_that_may_be_sparse(

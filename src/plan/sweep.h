@@ -108,7 +108,16 @@ struct Emit {
   ColumnId column;
 };
 
-using Stage = std::variant<Compute, Accumulate, Group, Feed, Emit>;
+/// Makes the column's nonzeros all of an array's values, and stores it sparsely. The sweep covers
+/// the array's region.
+struct KeepNonzeros {
+  ArrayId array;
+  ColumnId column;
+  /// If there is one, this is done only if they are few, and the bool here says whether it was.
+  std::optional<Slot> if_few;
+};
+
+using Stage = std::variant<Compute, Accumulate, Group, Feed, Emit, KeepNonzeros>;
 
 /// A kernel that runs ahead of the stages, so that they can read its results at shifted indices,
 /// and that also computes the tile's ghosts, so that those results need no exchange.

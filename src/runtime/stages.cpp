@@ -48,6 +48,8 @@ Stages::Stages(Worker& worker, const plan::Sweep& sweep) : worker_(worker), swee
       ready.whole = &worker.whole(accumulate->reduction);
     if (const auto* group = std::get_if<plan::Group>(&stage))
       ready.keyed = &worker.keyed(group->reduction);
+    if (const auto* keep = std::get_if<plan::KeepNonzeros>(&stage))
+      nonzeros_ = std::make_unique<Nonzeros>(worker, *keep);
     if (!ready.kernel && !std::holds_alternative<plan::Emit>(stage)) in_any_order_ = false;
   }
   for (plan::ReductionId id : sweep.in_lanes) {
@@ -86,6 +88,7 @@ void Stages::begin(const Binding& binding) {
           {binding.boxes(), replicated, dimensions ? *dimensions : std::vector<int>{}});
     }
   }
+  if (nonzeros_) nonzeros_->begin(binding);
   begin_products(binding);
   worker_.note_fault();
 }
@@ -215,6 +218,9 @@ void Stages::run_stage(Bench& bench, const Ready& ready, int tile, std::int64_t 
             bench.context, tile, box, elements_of(group.elements, bench, box),
             keys ? reinterpret_cast<const std::int64_t*>(bench.columns[keys->value]) : nullptr);
       },
+      [&](const plan::KeepNonzeros& keep) {
+        nonzeros_->add(own_tile, box_of(block, sweep_.rank), bench.columns[keep.column.value]);
+      },
       [&](const plan::Feed& feed) {
         ready.product->feed(own_tile, number, bench.columns[feed.column.value]);
       },
@@ -244,6 +250,7 @@ void Stages::end(const Binding& binding) {
   for (const InLanes& reduction : in_lanes_) reduction.whole->end();
   for (const Ready& ready : stages_)
     if (ready.whole) ready.whole->end();
+  if (nonzeros_) nonzeros_->end();
 
   for (std::size_t i = 0; i < benches_used_; ++i) {
     Bench& bench = worker_.benches[i];

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "runtime/binding.h"
+#include "runtime/nonzeros.h"
 
 namespace tessel::runtime {
 
@@ -52,6 +53,7 @@ class Stages {
   const plan::Sweep& sweep_;
   std::vector<Ready> stages_;
   std::vector<InLanes> in_lanes_;
+  std::unique_ptr<Nonzeros> nonzeros_;
   kernel::BlockKernel lead_ = nullptr;
   bool in_any_order_ = false;
   std::size_t slab_state_bytes_ = 0;

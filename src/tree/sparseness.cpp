@@ -20,10 +20,20 @@ std::vector<const Expr*> find(Op wanted, const Expr& value, const Domain& domain
   return found;
 }
 
+void note_named(const Expr& expr, std::set<ArrayId>& named) {
+  if (expr.op == Op::element) named.emplace(expr.id);
+  for (const Expr& operand : expr.operands) note_named(operand, named);
+  for (const Reduce& reduce : expr.reduce)
+    for (const auto* values : {&reduce.inputs, &reduce.keys, &reduce.domain.mask})
+      for (const Expr& value : *values) note_named(value, named);
+}
+
 /// What the program's statements do to arrays.
 struct Uses {
   explicit Uses(const Program& program) {
     note(program.main, nullptr);
+    for (const Stmt& stmt : program.main)
+      if (const auto* store = std::get_if<Parallel>(&stmt.node)) top_stores.insert(store);
     for (const Function& function : program.functions) note(function.body, &function);
     for (std::size_t i = 0; i < called_in_loops.size(); ++i)
       note_in_loop(program.functions[called_in_loops[i]].body);
@@ -32,7 +42,8 @@ struct Uses {
   std::vector<const Parallel*> stores;
   std::vector<const Call*> calls;
   std::vector<std::pair<const Function*, ArrayId>> returned;
-  std::set<ArrayId> read, stored_in_loops;
+  std::set<const Parallel*> top_stores;  // Outside all braces.
+  std::set<ArrayId> read, stored_in_loops, named_in_loops;
   std::vector<FunctionId> called_in_loops;
 
  private:
@@ -51,6 +62,7 @@ struct Uses {
     for_each_statement(body, [&](const Stmt& stmt) {
       if (const auto* store = std::get_if<Parallel>(&stmt.node))
         stored_in_loops.insert(store->array);
+      for_each_expression(stmt, [&](const Expr& expr) { note_named(expr, named_in_loops); });
       const auto* call = std::get_if<Call>(&stmt.node);
       if (call && !std::ranges::count(called_in_loops, call->function))
         called_in_loops.push_back(call->function);
@@ -94,6 +106,34 @@ bool is_built_sparse(const Uses& uses, ArrayId array) {
       return false;
   }
   return scattered;
+}
+
+bool may_give_zeros(const Expr& value) {
+  if (value.op == Op::literal) return value.value == Bytes(value.value.size());
+  if (value.op == Op::convert)
+    return value.operands[0].type.kind == Type::Kind::boolean || may_give_zeros(value.operands[0]);
+  if (value.op != Op::select && value.op != Op::multiply) return false;
+  return std::any_of(value.operands.end() - 2, value.operands.end(), may_give_zeros);
+}
+
+bool is_made_by_formula(const Uses& uses, ArrayId array) {
+  const auto stores_it = [&](const Parallel* store) { return store->array == array; };
+  const auto is_given_it = [&](const Call* call) { return std::ranges::count(call->arrays, array); };
+  if (std::ranges::count_if(uses.stores, stores_it) != 1) return false;
+  const Parallel& store = **std::ranges::find_if(uses.stores, stores_it);
+  const auto is_index = [](const Expr& subscript, VariableId index) {
+    return subscript.op == Op::variable && subscript.id == index.value;
+  };
+  const auto is_wider = [&](const Expr* element) {
+    return element->operands.size() > store.subscripts.size();
+  };
+  return uses.top_stores.contains(&store) &&
+         std::ranges::equal(store.subscripts, store.domain.indices, is_index) &&
+         find(Op::reduce, store.value, store.domain).empty() &&
+         std::ranges::none_of(find(Op::element, store.value, store.domain), is_wider) &&
+         // A function might have written to it, and a mask would keep that.
+         (store.domain.mask.empty() ? may_give_zeros(store.value)
+                                    : std::ranges::none_of(uses.calls, is_given_it));
 }
 
 }  // namespace
@@ -159,12 +199,24 @@ std::set<ArrayId> descendants_of(const Program& program, std::set<ArrayId> found
 
 void find_arrays_built_sparse(Program& program) {
   const Uses uses(program);
-  for (ArrayId id : program.arrays.ids())
-    program.arrays[id].starts_sparse =
-        program.arrays[id].storage == Storage::automatic && !uses.read.contains(id) &&
-        is_built_sparse(uses, id) && !is_parameter(program, id) &&
-        std::ranges::none_of(descendants_of(program, {id}),
-                             [&](ArrayId child) { return uses.stored_in_loops.contains(child); });
+  for (ArrayId id : program.arrays.ids()) {
+    Array& array = program.arrays[id];
+    const auto none_is_in = [&](const std::set<ArrayId>& arrays) {
+      return std::ranges::none_of(descendants_of(program, {id}),
+                                  [&](ArrayId child) { return arrays.contains(child); });
+    };
+    if (array.storage == Storage::dense || uses.read.contains(id) || is_parameter(program, id))
+      continue;
+    if (array.storage == Storage::sparse) {
+      array.made_by_formula = is_made_by_formula(uses, id);
+    } else if (is_built_sparse(uses, id)) {
+      array.starts_sparse = none_is_in(uses.stored_in_loops);
+    } else if (is_made_by_formula(uses, id)) {
+      // A field that a loop uses is a mask or a source term, and serves that loop best if dense.
+      array.made_by_formula = none_is_in(uses.stored_in_loops) &&
+                              (array.factors.size() > 1 || none_is_in(uses.named_in_loops));
+    }
+  }
 }
 
 bool is_parameter(const Program& program, ArrayId array) {
