@@ -176,7 +176,7 @@ std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
       return real_constant(expr.operands[1]).value_or(0) < 0.0 ? of(0) : std::nullopt;
     case Op::less:
       if (real_constant(expr.operands[0]) >= 0.0) return of(1);
-      if (real_constant(expr.operands[1]) <= 0.0) return of(0);
+      if (real_constant(expr.operands[1]).value_or(1) <= 0.0) return of(0);
       [[fallthrough]];
     case Op::add:
     case Op::subtract:

@@ -230,6 +230,19 @@ def test_twenty_billion_cells_take_the_memory_of_their_nonzeros(tessel, annotati
     assert SANITIZED or events_in(tessel.directory / "events")[-1]["peak_memory_bytes"] < 100e6
 
 
+@pytest.mark.parametrize("annotation", ["", "sparse"])
+def test_a_formula_of_nearly_all_zeros_takes_the_memory_of_its_nonzeros(tessel, annotation):
+    program = tessel.write("""
+        region Grid = [0..500, 0..500, 0..1000]
+        var wire: ANNOTATION [Grid] f64 border 0
+        [(i, j, k) in Grid] wire = if i == j and k < 2 then 1.0 + i else 0
+        print sum(wire), max(wire * wire@(0, 0, 1))
+    """.replace("ANNOTATION", annotation))
+    printed = tessel("run", program, "-n", 3, "--events", "events").stdout.split()
+    assert list(map(float, printed)) == [500 * 501, 500**2]
+    assert SANITIZED or events_in(tessel.directory / "events")[-1]["peak_memory_bytes"] < 100e6
+
+
 def test_a_vast_matrix_stays_sparse_when_it_is_divided(tessel):
     n = 1_000_000
     matrix = sparse.coo_matrix(([2.0, 6.0, 8.0], ([0, 5, n - 1], [7, 7, 3])), (n, n))
