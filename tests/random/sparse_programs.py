@@ -76,6 +76,11 @@ class Sparse:
 
     def test(self, indices):
         one = f"{self.element(indices)} {self.pick('!= 0', '!= 0', '> 0', '< -1', '== 0', '<= 1', '>= 2')}"
+        if self.chance(0.4):
+            other = self.pick(*3 * [self.value(indices, 0)], "s", "-s", "0", "1", "-1")
+            sides = self.random.sample([self.element(indices), other], 2)
+            one = f" {self.pick('<', '<=', '>', '>=', '==', '!=')} ".join(sides)
+            one = self.pick(one, one, one, f"(not ({one}))")
         place = f"flatten({indices[0][0]}, {indices[0][1]}) % 2 == 0"
         return self.pick(
             one, one, f"{one} and {place}", f"{one} or {self.element(indices)} > 0", place
