@@ -41,16 +41,9 @@ def run_twin(args, values):
     )
     command = ["mpirun.openmpi", "-n", args.n, *placement.split(), args.twin, values]
     command += ["--repeats", repeats_for(args, 3 * values, 100)]
-    measured = {}
-    with subprocess.Popen(list(map(str, command)), env=os.environ | OPEN_MPI, stdout=subprocess.PIPE) as twin:
-        for line in map(json.loads, twin.stdout):
-            measured[line["name"]] = (line["microseconds"], line["result"])
-            if args.no_histograms and line["name"] == "fused":
-                twin.terminate()
-                return measured
-    if twin.returncode:
-        sys.exit(f"the twin ended with status {twin.returncode}")
-    return measured
+    output = subprocess.check_output(list(map(str, command)), env=os.environ | OPEN_MPI, text=True)
+    lines = [json.loads(line) for line in output.splitlines()]
+    return {line["name"]: (line["microseconds"], line["result"]) for line in lines}
 
 
 def in_twins_order(name, numbers):
@@ -65,8 +58,6 @@ def in_twins_order(name, numbers):
 def run_tessel(args, values):
     """The same. The language has no clock, so this times the arrival of printed lines."""
     repeats, histograms = repeats_for(args, values, 5), repeats_for(args, 5 * values, 100)
-    if args.no_histograms:
-        histograms = 0
     settings = dict(n=values * args.n, repeats=repeats, histogram_repeats=histograms, batches=BATCHES)
     command = [args.tessel, "run", HERE / "reductions.tsl", "-n", args.n, "--checkpoint", "off"]
     for name, value in settings.items():
@@ -122,7 +113,6 @@ def main():
     parser.add_argument("-n", type=int, default=len(os.sched_getaffinity(0)), help="processes")
     parser.add_argument("--repeats", type=int, default=3, help="pairs of runs")
     parser.add_argument("--batch", type=float, default=0.1, help="seconds, roughly")
-    parser.add_argument("--no-histograms", action="store_true", help="the twin's take minutes at -n 1000")
     parser.add_argument("--tessel", default=HERE.parent / "build/bin/tessel")
     parser.add_argument("--twin", help="reductions_mpi, if it is built already")
     args = parser.parse_args()
