@@ -66,25 +66,12 @@ FileDescriptor try_lock(int thread) {
   return lock;
 }
 
-/// The kernel balances threads that keep yielding badly, and a round waits for the fullest core.
-/// But with only a few to a core, even shares would be too uneven.
-CoreClaim share_cores(const CoreRequest& request, int on_host) {
-  constexpr int kCrowd = 8;
-  const std::vector<int> order = candidates(on_host);
-  if (request.threads > 1 || order.empty() || on_host < kCrowd * std::ssize(order)) return {};
-  CoreClaim claim;
-  for (int worker = 0; worker < request.workers; ++worker)
-    claim.cores.push_back({order[(request.workers_before + worker) * order.size() / on_host]});
-  return claim;
-}
-
 }  // namespace
 
 CoreClaim claim_cores(const CoreRequest& request) {
   const char* setting = std::getenv("TESSEL_PIN");
   const int on_host = std::max(request.workers, request.workers_on_host) * request.threads;
-  if ((setting && *setting == '0') || on_host < 2) return {};
-  if (on_host > usable_cores()) return share_cores(request, on_host);
+  if ((setting && *setting == '0') || on_host < 2 || on_host > usable_cores()) return {};
 
   std::vector<int> order = candidates(on_host);
   if (order.empty()) return {};

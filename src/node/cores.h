@@ -21,7 +21,6 @@ struct CoreClaim {
 
 /// Claims a core for every thread, or nothing if there are too few free ones, or if the
 /// environment has TESSEL_PIN=0. Whole cores are used before their second hardware threads.
-/// Workers that far outnumber the cores are dealt out evenly among them, and claim none.
 /// Drop an earlier claim before asking again.
 CoreClaim claim_cores(const CoreRequest& request);
 

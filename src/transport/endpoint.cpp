@@ -44,7 +44,8 @@ long involuntary_switches() {
 /// A yield is also long when a hypervisor takes the processor away. Sleeping would make that worse,
 /// so only those count in which this kernel ran another thread.
 void yield(Patience& patience, Pin& pin) {
-  const long switches = patience.is_in_crowd() ? -1 : involuntary_switches();
+  if (!patience.minds_strangers()) return void(sched_yield());
+  const long switches = involuntary_switches();
   const Clock::time_point before = Clock::now();
   sched_yield();
   const Clock::time_point after = Clock::now();

@@ -30,12 +30,12 @@ class Patience {
     const bool has_core = threads_per_core_ <= 1;
     if (has_core && now - resumed < kSpin) return Way::spin;
     const bool is_early = now - start < (has_core ? kYieldAlone : kYieldInCrowd);
-    const bool must_sleep = is_wary(now) && !has_moved_ && !is_in_crowd();
+    const bool must_sleep = is_wary(now) && !has_moved_;
     return is_early && !must_sleep ? Way::yield : Way::sleep;
   }
 
-  /// With so many to a core, every yield runs some other worker, and waking them all is slow.
-  bool is_in_crowd() const { return threads_per_core_ > 4; }
+  /// With more to a core, our own workers make yields long, and waking them all is slow.
+  bool minds_strangers() const { return threads_per_core_ <= 4; }
   bool is_wary(Clock::time_point now) const { return now < wary_until_; }
   /// Says whether a wary worker has found another core.
   void note_move(bool has_moved) { has_moved_ = has_moved; }
