@@ -118,7 +118,7 @@ def two_copies(world):
 
 
 def _trace(world):
-    return [tuple(map(int, line.split())) for line in (world.directory / "trace").read_text().splitlines()]
+    return [tuple(map(int, line.split()[:2])) for line in (world.directory / "trace").read_text().splitlines()]
 
 
 def lost_iterations(world):

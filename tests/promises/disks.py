@@ -18,7 +18,7 @@ class History:
 
     def __init__(self, directory):
         self.directory, self._verified = directory, {}
-        directory.mkdir(parents=True)
+        directory.mkdir(parents=True, exist_ok=True)
 
     def add(self, name, content):
         """`content` is None for a file that is gone."""
@@ -56,8 +56,11 @@ class Disk:
     """Harm it only while its machine is down. Each loss of data begins a new history."""
 
     def __init__(self, directory, scratch):
-        self.directory, self.scratch, self.histories = directory, scratch, []
-        self._begin_history()
+        self.directory, self.scratch = directory, scratch
+        kept = len(list(directory.glob("history-*")))
+        self.histories = [History(directory / f"history-{number}") for number in range(kept)]
+        if not kept:
+            self._begin_history()
 
     def _files(self):
         """Those of Tessel itself. The probe cannot see into etcd."""

@@ -1,7 +1,7 @@
 // Watches one machine from outside Tessel, and makes its disk misbehave. It is preloaded into
 // nodes, and is the library of the programs' `extern fn trace`. The harness sets:
 //
-//   PROBE_TRACE    a file; each worker appends "PID ITERATION" when it has done an iteration
+//   PROBE_TRACE    a file; each worker appends "PID ITERATION TIME" when it has done an iteration
 //   PROBE_PACE     microseconds to sleep there
 //   PROBE_SCRATCH  the machine's scratch directory
 //   PROBE_HISTORY  a directory that gets a copy of each scratch file as it is synced, named
@@ -106,10 +106,11 @@ static int sync_and_record(int file, int (*sync)(int)) {
   close(from);
   close(to);
   usleep(dial("lag", version));
+  if (sync(file) != 0) return -1;
   name_version(version, began, name, "", "");
   if (from >= 0) REAL(rename)(copy, version);
   ambush("ambush-synced");
-  return sync(file);
+  return 0;
 }
 
 static void record_change(const char* path, const char* what, const char* other) {
@@ -153,7 +154,7 @@ ssize_t pwritev(int file, const struct iovec* vectors, int count, off_t offset) 
 int64_t trace(int64_t iteration) {
   int file = open(setting("PROBE_TRACE"), O_WRONLY | O_APPEND | O_CLOEXEC);
   if (file < 0) return 0;
-  dprintf(file, "%d %ld\n", getpid(), iteration);
+  dprintf(file, "%d %ld %ld\n", getpid(), iteration, now());
   close(file);
   usleep(atol(setting("PROBE_PACE")));
   return 0;

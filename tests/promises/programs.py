@@ -8,8 +8,9 @@ from pathlib import Path
 from support import Tessel, events_in, files_in, locked, yardstick
 
 HERE = Path(__file__).parent
-INTEGER_PROGRAMS = ["ordered", "scattered", "nested", "writing", "rereading", "stateful", "mistaken"]
-PROGRAMS = [*INTEGER_PROGRAMS, "main", "main-traced"]  # `main` is the main job, untouched.
+EXACT_PROGRAMS = ["ordered", "scattered", "querying", "nested", "writing", "rereading", "stateful", "bulky", "mistaken"]
+TOO_LARGE_TO_INTERPRET = ["scattered", "bulky"]
+PROGRAMS = [*EXACT_PROGRAMS, "main", "main-traced"]  # `main` is the main job, untouched.
 
 
 @dataclass
@@ -23,7 +24,7 @@ class Program:
 
 
 def _source(name):
-    if name in INTEGER_PROGRAMS:
+    if name in EXACT_PROGRAMS:
         return "".join((HERE / "programs" / f"{part}.tsl").read_text() for part in ("common", name))
     text, last_line = yardstick.PROGRAM.read_text(), "    gamma = rr\n"
     if name == "main":
@@ -34,12 +35,12 @@ def _source(name):
 
 
 def _run_in_peace(name, arguments, directory):
-    """One process, no checkpoints. Integer results are confirmed by the interpreter."""
+    """One process, no checkpoints. Exact results are confirmed by the interpreter."""
     status = int(name == "mistaken")
     with Tessel(directory) as tessel:
         printed = tessel("run", *arguments, "-n", 1, "--output", "out", "--events", "events", status=status).stdout
         files = files_in(directory / "out")
-        if name in INTEGER_PROGRAMS and name != "scattered":  # It would visit every zero.
+        if name in EXACT_PROGRAMS and name not in TOO_LARGE_TO_INTERPRET:
             interpreted = tessel("run", arguments[0], "--interpret", "--output", "interpreted", status=status)
             assert interpreted.stdout == printed
             assert files_in(directory / "interpreted") == files
@@ -54,13 +55,13 @@ def prepare(shelf, name, tiles):
     with locked(shelf / "lock"):
         if not probe.exists():
             subprocess.run(["cc", "-O1", "-shared", "-fPIC", HERE / "probe.c", "-o", probe], check=True)
-        if name not in INTEGER_PROGRAMS and not inputs.exists():
+        if name not in EXACT_PROGRAMS and not inputs.exists():
             yardstick.generate("tiny", inputs)
         if not source.exists():
             source.write_text(_source(name).replace("PROBE", str(probe)))
 
     arguments = [source, "--tiles", tiles]
-    if name not in INTEGER_PROGRAMS:
+    if name not in EXACT_PROGRAMS:
         lengths = ["--set", "outer=3", "--set", f"inner={210 if tiles < 1000 else 70}"]
         arguments += ["--input", inputs, "--params", inputs / "params.json", *lengths]
     directory = shelf / f"{name}-{tiles}"

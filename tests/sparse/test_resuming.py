@@ -25,7 +25,7 @@ var x: [Columns] f64 = 1
 var u: [Rows] f64
 var v: [0..3] f64
 var E: [Rows, Columns] f64
-iterate k in 0..2000 {
+iterate k in 0..4000 {
   [i in Rows] u = sum[j in Columns](A[i, j] * x[j]) + sum[j in Columns](C[i, j] * x[j])
   [j in 0..3] v = sum[i in Rows](D[i, j] * u[i])
   // Plans are kept for E while its pattern lasts, which is for 7 trips.

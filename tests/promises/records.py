@@ -1,0 +1,95 @@
+"""The record of jobs on separate machines: packed where it was made, and read back for `checks.py`.
+
+  SEED/submitter/   events, commands, stdout-*, stderr-*, statuses, files, and at last out/ and job/log
+  SEED/mN.BIRTH/    history-*/ as in disks.py, trace, nodes, stderr; a replacement has another BIRTH
+
+All times in it are by the submitter's clock.
+"""
+
+import io
+import tarfile
+from pathlib import Path
+from types import SimpleNamespace
+
+from promises.disks import Disk
+from promises.programs import Program
+from promises.weather import Setup
+from promises.witnesses import notes_in
+from promises.world import Command
+from support import events_in
+
+
+def pack_submitter(options, archive):
+    """The outputs and the log are taken only now, so they must have outlasted every power cut."""
+    for record in options.record.glob("[0-9]*"):
+        archive.add(record, f"{record.name}/submitter")
+        for name in "out", "job/log":
+            if (path := options.work / record.name / name).exists():
+                archive.add(path, f"{record.name}/submitter/{name}")
+
+
+def pack_machine(options, archive):
+    readings = notes_in(options.record / "clock")
+    for record in options.record.glob("[0-9]*"):
+        home = f"{record.name}/m{options.index}.{readings[0]['time']:.0f}"
+        last = (record / "trace").stat().st_mtime
+        nearby = sorted(readings, key=lambda one: abs(one["time"] - last))[:300]
+        ahead = int(1e9 * min(nearby, key=lambda one: one["took"])["ahead"])
+        for path in sorted(record.glob("history-*/[!.]*"), key=lambda path: path.name.split(" ")[2:]):
+            began, ended, rest = path.name.split(" ", 2)
+            archive.add(path, f"{home}/{path.parent.name}/{int(began) + ahead} {int(ended) + ahead} {rest}")
+        for path in [*record.glob("history-*"), *record.glob("nodes"), *record.glob("stderr")]:
+            archive.add(path, f"{home}/{path.name}", recursive=False)
+        trace = "".join(f"{pid} {done} {time + ahead}\n" for pid, done, time in _read_trace(record)).encode()
+        entry = tarfile.TarInfo(f"{home}/trace")
+        entry.size = len(trace)
+        archive.addfile(entry, io.BytesIO(trace))
+
+
+def _read_trace(directory):
+    return [tuple(map(int, line.split())) for line in (directory / "trace").read_text().split("\n")[:-1]]
+
+
+class Record:
+    """Answers the checks as a `World` does."""
+
+    went_back = None
+
+    def __init__(self, directory, job):
+        self.directory = directory / "submitter"
+        self.setup, self.program = Setup(**job["setup"]), Program(**job["program"])
+        self.verified, self.most_lost = 0, 0
+        self.homes = sorted(directory.glob("m*"))
+        self.machines = [SimpleNamespace(name=home.stem, disk=Disk(home, home / "none")) for home in self.homes]
+        self.statuses = notes_in(self.directory / "statuses")
+        self.seen_files = {(note["name"], note["digest"]) for note in notes_in(self.directory / "files")}
+        notes = notes_in(self.directory / "commands")
+        statuses = {note["name"]: note["status"] for note in notes if "status" in note}
+        self.commands = [self._command(note, statuses.get(note["name"])) for note in notes if "status" not in note]
+        steps = sorted((time, number << 32 | pid, done)
+                       for number, home in enumerate(self.homes) for pid, done, time in _read_trace(home))
+        (self.directory / "trace").write_text("".join(f"{pid} {done} {time}\n" for time, pid, done in steps))
+
+    def _command(self, note, status):
+        """It has no status if it died with its machine."""
+        texts = {name: Path(self.directory, f"{name}-{note['name']}").read_text() for name in ("stdout", "stderr")}
+        running = SimpleNamespace(process=SimpleNamespace(poll=lambda: status), **texts)
+        return Command(running, self.setup.processes, note["time"], {self.program.status, -9})
+
+    def events(self, name=None):
+        return events_in(self.directory / "events", name)
+
+    def finished(self):
+        return self.commands[-1].running.process.poll() == self.program.status
+
+
+def goes_on(record):
+    if not record.finished():
+        yield f"the job did not finish: {record.events()[-1:]}"
+
+
+def nodes_end_well(record):
+    for home in record.homes:
+        for note in notes_in(home / "nodes"):
+            if note["status"] not in (0, 75, -9, record.program.status):
+                yield f"the node {home.name} ended with {note['status']}: {(home / 'stderr').read_text()[-300:]}"
