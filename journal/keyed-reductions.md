@@ -20,15 +20,27 @@ The worst of 1,000 workers on 20 simulated machines (`TESSEL_FULL_SCALE=1`, `tes
 
 | A million 8-byte buckets | Received | Peak resident |
 |---|---|---|
-| By key, all touched everywhere | 9.2 MB | 41 MB |
-| As one array in the state of a whole reduction | 17.6 MB | 55 MB |
+| By key, all touched everywhere | 9.2 MB | 40 MB |
+| As an array in the state of a whole reduction, left distributed | 9.2 MB | 40 MB |
+| The same, when a later statement needs all of it everywhere | 17.6 MB | 55 MB |
+| As two arrays of `i32` and a number, likewise | 17.6 MB | 38 MB |
 | As an array in the state of each of 16 columns | 13.6 MB | 45 MB |
+| Two touched buckets of such a state | 5.6 kB | 19 MB |
 | One hot key | 3.3 kB | 8 MB |
 
-The third row failed twice. First it counted as "nearly local", since everyone served just 16 owners,
+The row of columns failed twice. First it counted as "nearly local", since everyone served just 16 owners,
 and each of those heard from everyone. Then, in groups of four cut evenly, it received 37.8 MB: a run
 of 13 tiles is up to five nodes of the tree, so little was combined. Heavy states now travel in groups
 that follow the tree instead of the machines (b5c5d81).
+
+## Arrays in a state
+A user's histogram is often a whole reduction with an array in its state. At first only a state of exactly one array and one loop was sliced,
+and everyone got the result; one counter beside the array made it a single lump of 8 MB. Now (4949c07) lowering derives, for each field that
+combines by itself, a reduction whose state is one element (`lower/strands.h`). Those are compiled like any other, so the kernels' interface lost
+a function. If the result is read only by elements, the same derived reduction sends it down the keyed path, which already skips untouched
+buckets and knows any layout. Stopping the all-reduce half way was the other design; it was not built, because its shares follow strips
+and ranks, and would have had to be moved again. A lookup by another array's values, or in a scalar loop, would be far slower on a distributed
+array, so those keep the whole result. So do a tuple of results and a `finalize` that computes.
 
 ## What the profile changed
 - **Finding a key's owner** cost 17 ns in the main job, more than hashing it. We had assumed that a
@@ -43,6 +55,11 @@ that follow the tree instead of the machines (b5c5d81).
 - **Cold memory** is what is left when a histogram is taken once in 50 iterations. Bins shrank from
   65,536 keys to 8,192, and reductions whose `combine` only adds, multiplies or takes extremes of
   integers skip the tree at the owner (a23f4f6).
+- **AVX2.** All of the above was tuned on AVX-512, and the machine that we time on lacks it. It cannot convert a vector to 64-bit integers, so
+  key kernels ran one element at a time. An exact conversion in two halves vectorised, but with saturation it was most of a loop of 45
+  instructions a vector. A loop that stores no array now takes a short way, good below 2^51, and runs the block again if it met anything else
+  (`Hasty`, 7cac7b5). With that and the test of the flags moved into the accumulating loop, few buckets went from 1.56 to 0.64 of the twin's time.
+- *Wrong:* that the hashed table was bound by the chain through its count of keys. A search without that chain took about half as long again.
 
 ## Scans
 A scan rearranges the dimensions so that its order is row-major; each tile is then some runs of that

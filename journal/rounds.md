@@ -58,20 +58,40 @@ at most 1.1 for each, and 0.9 for the geometric mean.
 
 | Values each | sum | minloc | two smallest | top 16 | moments | longest run | fused | histogram | few buckets | mean |
 |---|---|---|---|---|---|---|---|---|---|---|
-| 1,000 | 0.65 | 0.65 | 0.59 | 0.88 | 0.70 | 0.87 | 0.80 | **1.20** | **1.19** | 0.81 |
-| 1,000,000 | 0.93 | 1.05 | 1.05 | 0.99 | 0.91 | 1.07 | **1.22** | 0.77 | **1.82** | **1.06** |
+| 1,000; before, 3 pairs | 0.57 | 0.63 | 0.55 | 0.76 | 0.63 | 0.80 | 0.80 | **1.28** | 0.92 | 0.74 |
+| 1,000; now, 5 pairs | 0.57 | 0.60 | 0.55 | 0.81 | 0.64 | 0.75 | 0.76 | 1.05 | 0.92 | 0.72 |
+| 1,000,000; before, 3 pairs | **1.13** | 1.05 | **1.13** | 1.10 | 1.01 | **1.17** | **1.23** | 0.93 | **1.56** | **1.13** |
+| 1,000,000; now, 2 pairs | 1.06 | 1.03 | 1.07 | 0.96 | 0.98 | 1.03 | 0.95 | 0.78 | 0.64 | **0.93** |
+| The same on a busier host, 3 pairs | 0.96 | 1.00 | **1.12** | **1.11** | **1.11** | **1.40** | 0.89 | 0.82 | 0.87 | **1.02** |
 
-With a million values both sides run at the memory's speed, so 0.9 is out of reach. The misses there
-are reductions that take their inputs from columns: memory is not being read while they work.
+"Before" is 4949c07, and "now" has the work for AVX2 of 7cac7b5. In the last row single pairs ranged from 0.66 to 1.40. With a million values
+six of the nine run at the memory's speed on both sides, so **the mean of 0.9 is missed**; the limit of 1.1 held in one set and not in the other.
+The fused pass gained from testing a sifter's lanes with one instruction, and from transposing in registers. For the histograms see
+[keyed-reductions.md](keyed-reductions.md).
 
 Two changes to generated code were needed, measured on one busy core with a million values. A reduction
 that one test guards now makes the test inside the producing loop: minloc went from 1,253 to 293 us and
 top 16 from 677 to 318. Ordered lanes are filled by transposing, which gained less: longest run went
 from 784 to 669 us, where its twin packs 64 signs into a word and takes 300.
 
-## Open: a crowded host
-With 1,000 workers on 32 quiet cores an 8-byte round takes 1.6 to 1.9 ms, and a butterfly took 1.2 ms
-in one run. That is far more than it should be: 31 workers on one core need 80 us, with one yield each.
-On four busy cores 125 workers yielded 6 to 11 times a round, and 3 to 4 times with scheduler slices of
-100 us (`sched_setattr`), so try that on a quiet machine. The fused test has not been timed beside its
-twin at this size; one attempt at the pair ran out of time after 130 s.
+## The convergence test is one round, by the kernel's count
+`tests/reductions` runs the main job's seven reductions in a network namespace of their own, and reads how many TCP segments carried new data.
+At 1,000 processes on 20 simulated machines a trip sent 144.4, and one sum alone 144.2. The butterfly of 20 leaders has 140 messages.
+
+A reduction whose steps can fail used to follow a delivery or a scan with an uncounted collective, to ask whether one had. The flag now rides in the
+next round. Two such questions remain, and are counted: after a sliced state whose `combine` itself can fail, and before a large reduction
+along dimensions goes straight to its owners.
+
+## A crowded host
+With 1,000 workers on 32 cores and 1,000 values each, the fused test took 0.96 to 1.5 ms (ten batches of two runs, on a Xeon in a quiet minute).
+Its twin took 2.9 ms there a minute earlier, so the ratio is about 0.4, against an aim of 0.5. **That is not an alternating pair, and the
+answers were not compared**: `bench/reductions.py 1000 -n 1000` ran out of time thrice, at 130 to 150 s, twice on hosts that were busy.
+
+The kernel balances threads that keep yielding badly, and a round waits for the fullest core. Pinning the workers evenly (76b9fd6) gave
+0.65 to 0.85 ms once they had settled. But one busy loop in another session then made a round 25 ms, against about 2 unpinned, and letting
+workers move away did not rescue it. So it was removed (2318d87). Scheduler slices of 100 us gained nothing.
+
+## Not done
+On `latency` the second round is 12.5 us of a 95 us iteration, nearly all of it waiting. The whole fused test takes 10 us with its
+arithmetic, and a bare sum 3, so a better round could gain a few per cent at most. The histogram went from 4.8% of `grid` to 2.3%, and from 8.2% of
+`latency` to 6.7%, in single profiles. There nearly every key of a tile is distinct, so hashing them is wasted, but pieces would have to allow repeats.

@@ -30,6 +30,9 @@ after a keyed reduction over all of them, the largest had 8 MB resident and 19 c
 Freed buffers went to whichever reader came next, so each reader mapped ever more of the heap.
 Preferring a buffer that the reader had before (b5c5d81) made it 55 MB.
 
+*Another:* giving back the pages of buffers that had lain idle for 250 ms looked free. But `grid` takes a histogram every 700 ms, and
+paid for all its messages' pages each time. Sparing a size that was wanted again (00cc34e) cut that step from 33 to 16 ms.
+
 ## Waiting
 The probes said: yield, then sleep. Sleeping at once cost 758 us a round against 14; spinning without
 a core each cost 193 ms at 256 processes. That was the first version (1e6acdc).
@@ -43,6 +46,30 @@ old code did not finish a half-second benchmark in 4 s; the new took 6.5 us a ro
 overloaded, an iteration still takes milliseconds. Asking the scheduler for 200 us slices gave 2.9,
 5.1 and 4.0 ms against 3.5, 4.9 and 5.4 in alternating runs, and was left out.
 
+### Sleeping was the wrong cure, twice
+**A busy hypervisor.** In one spell of host contention `latency` ran twenty times slower than usual. A yield is also long when the host
+takes the processor away, so workers saw strangers that were not there, and slept; a halted virtual processor is slow to get back.
+We could not make a host busy on demand, so that account is inferred, not shown. Now (e6d5bbb) a yield counts only if this kernel ran
+another thread in it, a worker is wary only when such yields take most of its time, and with a core of its own it sleeps after 200 ms, not 20.
+On a quiet box nothing changed: 1.15-1.18 s against 1.11-1.22 s for 4,000 iterations with checkpoints.
+
+**One busy loop** reproduced as bad a collapse: 600 iterations with checkpoints took 3.0 s instead of 0.21, sleeping or not, and MPI's 0.24 s
+instead of 0.18. Linux schedules each session as a group, and a detached job has a session of its own. Its 32 threads then share one
+group's weight, so against a stranger a pinned worker gets a thirtieth of its core. MPI does as badly when the stranger is in another session.
+Seconds for 600 iterations of `latency` without checkpoints, about 0.06 when alone; 32 processes on a quiet EPYC, two runs each:
+
+| Busy loops | Sleep | Never yield | Sleep, with 100 us slices | **Move to another core** | MPI |
+|---|---|---|---|---|---|
+| 1, same session | 0.17, 0.20 | 0.16, 0.15 | 0.18, 0.16 | 0.17, 0.14 | 0.15, 0.16 |
+| 1, another session | over 2.5 | over 2.5 | over 2.5 | 0.13, 0.14 | over 2.5 |
+| 8, same session | 1.14, 1.28 | over 2.5 | 1.18, 1.20 | 0.24, 0.18 | over 2.5 |
+
+Two of our workers on one core yield to each other, and that costs only a factor of two. So a wary worker leaves its core
+(`transport/pin.h`, 76b9fd6), tries it again later, and sleeps only if it finds strangers everywhere. With checkpoints and one busy loop,
+`latency` then took 0.27 s (MPI 0.25), and 200 iterations of `grid` 3.5 s, where staying put took over 10. The losers were switches that never
+reached the main branch.
+
+### Waking
 A sleeper must be woken by a neighbour or by a socket. A futex cannot wait for both, and eventfds
 would put 1,000 descriptors in 1,000 processes, so it sits in `ppoll` and is sent SIGURG.
 
