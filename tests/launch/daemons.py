@@ -42,10 +42,12 @@ def start_sshd(tessel):
         subprocess.run([program("ssh-keygen"), "-q", "-t", "ed25519", "-N", "", "-f", home / key], check=True)
     if os.geteuid() == 0:
         os.makedirs("/run/sshd", exist_ok=True)
+    passed_on = " ".join(f"{name}={value}" for name, value in tessel.environment.items()
+                         if name.endswith("SAN_OPTIONS") or name in ("UCX_MEM_EVENTS", "TESSEL_TEST_MARK"))
     (home / "config").write_text(
         f"ListenAddress 127.0.0.1:{port}\nHostKey {home}/host\nAuthorizedKeysFile {home}/user.pub\n"
         "PidFile none\nStrictModes no\nPasswordAuthentication no\nKbdInteractiveAuthentication no\n"
-        f"SetEnv TESSEL_PIN=0 TESSEL_TEST_MARK={tessel.environment['TESSEL_TEST_MARK']}\n"
+        f"SetEnv TESSEL_PIN=0 {passed_on}\n"
     )
     daemon = tessel.start_other(program("sshd"), "-D", "-e", "-f", home / "config")
     wait_until(lambda: answers(port), "sshd")
