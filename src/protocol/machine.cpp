@@ -220,9 +220,7 @@ void Machine::coordinate(JobTerms job, std::uint32_t term) {
                   .succession = succession_,
                   .iteration = last_beat_.iteration,
                   .saved = std::max(last_beat_.saved, member_.saved())};
-  // After a power cut, only the disk may know how far the job had come.
-  const std::int64_t recorded = mandate.pledge.record.value_or(Record{}).checkpoint.iteration;
-  mandate.iteration = std::max({mandate.iteration, mandate.saved, recorded});
+  mandate.iteration = std::max(mandate.iteration, mandate.saved);
   mandate.job = std::move(job);
   for (const auto& [number, seat] : member_.roster().seats) mandate.contacts.insert(seat.peer);
   if (!mandate.contacts.empty()) mandate.expected = member_.roster().size() - 1;
