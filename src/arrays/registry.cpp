@@ -61,6 +61,9 @@ void Registry::settle_in_layers(const Region& region, int layer_rank) {
   if (is_settled(region) || !checked_size(region)) return;
   const int leading = region.rank - layer_rank;
   const Region layer = region.factor(leading, layer_rank);
+  // A log of short rows is better cut between them: a checkpoint then finds one tile changed.
+  constexpr std::int64_t kLeastLayer = 1024;
+  if (layer.size() < kLeastLayer) return;
   SharedLayout model = find(layer);
   if (!model) model = make(decide(layer, false));  // Not settled, since an operator may yet choose.
   if (double(fullest_tile(*model)) * tiles_ > kMostImbalance * layer.size()) return;

@@ -25,7 +25,14 @@ def test_keeping_a_history_sends_nothing(tessel, layout):
     assert finished["sent_bytes"] < 8 * 64 * 64
 
 
-@pytest.mark.parametrize("n", [0, 1, 2, 9])
+@pytest.mark.parametrize("n", [0, 1, 2, 9, 33])
 def test_layers_of_any_size_give_the_interpreters_answer(tessel, n):
     command = ["run", tessel.write(PROGRAM), "--set", f"n={n}"]
     assert tessel(*command, "-n", 3, "--tiles", 7).stdout == tessel(*command, "--interpret").stdout
+
+
+def test_a_log_of_short_rows_stays_cut_between_its_rows(tessel):
+    """So that a checkpoint finds only one of its tiles changed. Reading it back then takes messages."""
+    tessel("run", tessel.write(PROGRAM), "--set", "n=16", "-n", 3, "--events", "events.jsonl")
+    (finished,) = events_in(tessel.directory / "events.jsonl", "finished")
+    assert finished["sent_bytes"] > 300 * 16 * 16
