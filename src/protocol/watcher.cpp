@@ -102,6 +102,7 @@ void Watcher::pass_on(Event event) {
     pass_on(Event{Event::Kind::saved, event.saved.iteration});
   switch (event.kind) {
     case Event::Kind::started:
+      tell_failures();
       if (std::exchange(accept_older_, false)) {
         witnessed_.iteration = std::min(witnessed_.iteration, event.iteration);
       }
@@ -113,6 +114,7 @@ void Watcher::pass_on(Event event) {
       witnessed_.iteration = event.iteration;
       break;
     case Event::Kind::paused:
+      tell_failures();
       if (std::exchange(pause_reason_, event.text) == event.text) return;
       break;
     case Event::Kind::notice:
@@ -120,13 +122,22 @@ void Watcher::pass_on(Event event) {
       break;
     case Event::Kind::failed:
       if (std::exchange(last_failure_, event.text) == event.text) return;
-      event.iteration = std::max(event.iteration, witnessed_.iteration);
-      break;
+      failures_.push_back(std::move(event));
+      // After a power cut, neither side may know the last save until the job has started again.
+      if (!awaits_start_) tell_failures();
+      return;
     case Event::Kind::resumed:
       last_failure_.clear();
       break;
   }
   handlers_.on_event(event);
+}
+
+void Watcher::tell_failures() {
+  for (Event& failure : std::exchange(failures_, {})) {
+    failure.iteration = std::max(failure.iteration, witnessed_.iteration);
+    handlers_.on_event(failure);
+  }
 }
 
 void Watcher::pass_on(Lines lines) {
@@ -191,6 +202,7 @@ void Watcher::tick_alone() {
 
 void Watcher::end(const Outcome& outcome) {
   ended_ = true;
+  tell_failures();
   handlers_.on_end(outcome);
 }
 

@@ -38,6 +38,7 @@ class Watcher {
   void hear(Message message);
   void pass_on(Event event);
   void pass_on(Lines lines);
+  void tell_failures();
   void lose_coordinator();
   void tick_alone();
   void end(const Outcome& outcome);
@@ -57,6 +58,7 @@ class Watcher {
   std::set<Peer> hinted_;
   std::set<std::string> notices_;
   std::string pause_reason_, last_failure_;
+  std::vector<Event> failures_;  // Not yet passed on.
   bool has_followed_ = false, has_worked_ = false, awaits_start_ = false;
   std::optional<int> stopping_for_;
   bool ended_ = false;

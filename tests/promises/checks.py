@@ -158,7 +158,7 @@ def same_layout(world):
 
 
 def no_needless_pause(world):
-    if world.setup.weather in ("calm", "hail"):
+    if world.setup.weather in ("calm", "muted", "hail"):
         for event in world.events("paused"):
             yield f"one fault, with a spare at hand, gave {event}"
 

@@ -216,6 +216,14 @@ class Faults:
     def lose_packets(self):
         return self._cut("lose_packets", [(None, self._victim().name)], self.random.choice([2, 10, 30]))
 
+    def mute_workers(self):
+        """For good. Only the ports on which nodes listen stay open, and the submitter's."""
+        network, how = self.world.network, self.random.choice(["drop", "reject with tcp reset"])
+        name = self._victim().name
+        self._strike(f"mute_workers {name} {how}")
+        nodes = {machine.name: machine.node.pid for machine in self.world.machines}
+        network.mute_workers(name, nodes, f"ip saddr != {network.addresses[CLIENT]} {how}")
+
     # The submitter.
 
     def kill_command(self):

@@ -9,6 +9,7 @@ from support import Tessel, events_in, files_in, locked, yardstick
 
 HERE = Path(__file__).parent
 EXACT_PROGRAMS = ["ordered", "scattered", "querying", "nested", "writing", "rereading", "stateful", "bulky", "mistaken"]
+LATER_PROGRAMS = ["querying", "bulky"]
 TOO_LARGE_TO_INTERPRET = ["scattered", "bulky"]
 PROGRAMS = [*EXACT_PROGRAMS, "main", "main-traced"]  # `main` is the main job, untouched.
 

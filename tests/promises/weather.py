@@ -1,6 +1,7 @@
 """A seed chooses a job, its machines, and one kind of bad luck.
 
 calm   One fault at a time, left in place until the job has gone on unaided. It may not pause.
+muted  One machine's workers are cut off for good, but not its node. The job may not pause.
 storm  Faults overlap, and last a while. The job may pause, but must finish when they are cured.
 ruin   Several disks are spoiled at once. The job goes on, or pauses until told `--accept-older`.
 hail   A worker is killed soon after every save, so that the job resumes from each. It may not pause.
@@ -12,10 +13,11 @@ bare   Checkpoints are off. A failure must end the run cleanly, and the same com
 import signal
 import time
 from dataclasses import dataclass
+from random import Random
 
 from promises import stopping
 from promises.faults import Faults
-from promises.programs import PROGRAMS
+from promises.programs import LATER_PROGRAMS, PROGRAMS
 
 # The job must get past each of these while it lasts.
 SURVIVABLE = ["kill_worker", "freeze_worker", "harm_etcd", "kill_node_only", "kill_machine", "freeze_machine",
@@ -43,16 +45,23 @@ class Setup:
 
 
 def choose_setup(random, large=False):
+    """Later additions draw from a copy of `random`, so that old seeds keep their faults."""
+    later = Random(repr(random.getstate()))
     weather = random.choice(["calm"] * 4 + ["storm"] * 5 + ["dusk"] * 3 + ["ruin", "hail", "dawn", "bare"])
     if large:
         program = random.choice(["main", "main-traced"])
         return Setup("large", program, 20, 2, 1000, 1000, 1, False, [0] * 22, 0, slowness=4)
-    program, machines = random.choice(PROGRAMS), random.choice([2, 2, 3, 3, 4])
+    program = random.choice([name for name in PROGRAMS if name not in LATER_PROGRAMS])
+    machines = random.choice([2, 2, 3, 3, 4])
     spares = random.choice([1, 1, 2] if weather == "calm" else [0, 1, 1, 2])
     lags = [random.choice([0, 0, 5000, 20000]) for _ in range(machines + spares)]
     if program == "main":  # Nothing else holds it back.
         lags = [lag + 30000 for lag in lags]
     streamed = program != "rereading" and random.random() < 0.25
+    if later.random() < len(LATER_PROGRAMS) / len(PROGRAMS):
+        program = later.choice(LATER_PROGRAMS)
+    if weather == "calm" and later.random() < 0.2:
+        weather = "muted"
     processes, threads = random.randint(machines, machines + 2), random.choice([1, 1, 1, 2])
     return Setup(weather, program, machines, spares, processes, random.choice([6, 13]), threads, streamed, lags,
                  random.choice([2000, 4000]), again=random.random() < 0.25)
@@ -115,6 +124,10 @@ class Weather:
             if cure:
                 cure()
             going = going and self._await(self._all_present, "every machine to be back")
+
+    def muted(self):
+        if self._await_iteration(self.random.randint(1, 300)) and self._await(self._all_present, "every machine"):
+            self.faults.mute_workers()
 
     def _all_present(self):
         """A machine that returns must become a spare. Only then is one at hand for the next fault."""
