@@ -42,7 +42,7 @@ Both stay. A traversal takes what cannot fail and has plain subscripts; lists ta
   divisors are seen to be neither zero nor NaN, the vector is divided instead. Outside a loop that would not repay the operator's planning.
 - **A matrix that the loop changes must not be an operator**, which would be planned again on every trip.
 - **Jacobi's mask is cheaper as a branch** (3.8 ms) than as a factor (6.2). SciPy's twin removes the diagonal once, by hand; so can a Tessel program.
-- **Sparse times sparse got its own step** (`sparse/matrix_product.cpp`), since a list of every multiplication was 45 times slower than SciPy. It sorts
+- **Sparse times sparse got its own step** (`sparse/queries/matrix_product.cpp`), since a list of every multiplication was 45 times slower than SciPy. It sorts
   each row, which SciPy does not, and a quarter of its time is the kernel's clearing of new pages. Sums over three indices are nested first
   (`lower/joins.cpp`), so triangles never list the paths, and only the masked results are added up.
 

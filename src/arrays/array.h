@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "arrays/buffer.h"
 #include "arrays/layout.h"
-#include "arrays/memory.h"
 #include "arrays/patch.h"
 #include "types/type.h"
 

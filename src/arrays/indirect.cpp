@@ -106,8 +106,8 @@ std::map<int, Offer> make_offers(const collectives::Team& team, const Array& val
 
 }  // namespace
 
-bool Pattern::update(collectives::Team& team, const Array& positions, const Array& from,
-                     const Array& to) {
+bool KnownPositions::update(collectives::Team& team, const Array& positions, const Array& from,
+                            const Array& to) {
   bool reshaped = false;
   for (int i = 0; const Array* array : {&positions, &from, &to}) {
     Shape& shape = shapes_[i++];
@@ -159,9 +159,9 @@ void Gather::plan(collectives::Team& team, const Array& source) {
                source.owned().count + message,
                std::exchange(receives[message].bytes, receives[message].bytes + bytes)};
   };
-  wanted_.assign(pattern_.positions().size(), {});
+  wanted_.assign(known_.positions().size(), {});
   for (std::size_t i = 0; i < wanted_.size(); ++i) {
-    const std::int64_t position = pattern_.positions()[i];
+    const std::int64_t position = known_.positions()[i];
     if (position < 0 || position >= size) continue;
     const Point at = whole.position_at(position);
     const int home = home_of(at);
@@ -189,7 +189,7 @@ void Gather::run(collectives::Team& team, const Array& source, const Array& posi
                  Array& target) {
   TESSEL_CHECK(target.shared_layout() == positions.shared_layout() && &source != &target,
                "a gather's target must lie with its positions, and apart from its source");
-  if (pattern_.update(team, positions, source, target)) plan(team, source);
+  if (known_.update(team, positions, source, target)) plan(team, source);
   send_places(*exchange_, served_, source);
   const std::vector<char*> memories = memories_of(source);
   std::vector<const void*> homes(memories.begin(), memories.end());
@@ -219,7 +219,7 @@ void Scatter::plan(collectives::Team& team, const Array& values, const Array& ta
   sent_.clear();
   stored_.clear();
   written_tiles_.clear();
-  for (auto& [rank, offer] : make_offers(team, values, pattern_.positions(), target.layout())) {
+  for (auto& [rank, offer] : make_offers(team, values, known_.positions(), target.layout())) {
     sends.push_back({rank, offer.values.size() * bytes});
     sent_.push_back(std::move(offer.values));
     parcels.push_back(Parcel::of(rank, std::exchange(offer.claims, {})));
@@ -261,7 +261,7 @@ void Scatter::run(collectives::Team& team, const Array& values, const Array& pos
                   Array& target) {
   TESSEL_CHECK(values.shared_layout() == positions.shared_layout(),
                "a scatter's values must lie with its positions");
-  if (pattern_.update(team, positions, values, target)) plan(team, values, target);
+  if (known_.update(team, positions, values, target)) plan(team, values, target);
   send_places(*exchange_, sent_, values);
 
   const std::vector<char*> homes = memories_of(target);

@@ -15,7 +15,7 @@
 namespace tessel::arrays {
 
 /// What a plan was made for: the positions, and the shapes of the arrays read and written.
-class Pattern {
+class KnownPositions {
  public:
   /// Remembers these, and returns whether they differ on any worker from the last. Costs a short
   /// collective if the positions have been written since.
@@ -50,7 +50,7 @@ class Gather {
  private:
   void plan(collectives::Team& team, const Array& source);
 
-  Pattern pattern_;
+  KnownPositions known_;
   std::vector<Place> wanted_;  // For each position: in the source's tiles, then the messages.
   std::vector<std::vector<Place>> served_;  // For each message sent.
   std::optional<collectives::Exchange> exchange_;
@@ -65,7 +65,7 @@ class Scatter {
  private:
   void plan(collectives::Team& team, const Array& values, const Array& target);
 
-  Pattern pattern_;
+  KnownPositions known_;
   std::vector<std::vector<Place>> sent_, stored_;  // For each message. Losers are stored nowhere.
   std::vector<int> written_tiles_;
   std::optional<collectives::Exchange> exchange_;

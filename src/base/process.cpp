@@ -179,8 +179,8 @@ std::string own_program() { return std::filesystem::read_symlink("/proc/self/exe
 
 void exit_when_interrupted() {
   const auto leave = [](int) {
-    constexpr std::string_view words = "tessel: interrupted; a job that was running runs on\n";
-    [[maybe_unused]] const ssize_t written = ::write(STDERR_FILENO, words.data(), words.size());
+    constexpr std::string_view kWords = "tessel: interrupted; a job that was running runs on\n";
+    [[maybe_unused]] const ssize_t written = ::write(STDERR_FILENO, kWords.data(), kWords.size());
     ::_exit(static_cast<int>(ExitStatus::try_later));
   };
   for (const int number : {SIGINT, SIGUSR1}) std::signal(number, leave);

@@ -68,7 +68,7 @@ Arguments check_arguments(Context& context, const syntax::Name& callee, Paramete
                     : suggest(argument.text, names, listing));
     if (slot >= names.size())
       throw Mistake("argument-count", argument.span, "`{}` takes {}, but is given {}", callee.text,
-                    counted(names.size(), noun), written.size())
+                    counted(names.size(), std::string(noun)), written.size())
           .help(listing);
     if (arguments[slot])
       throw Mistake("argument-name", argument.span, "`{}` is given twice", names[slot]);

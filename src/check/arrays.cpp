@@ -5,8 +5,8 @@
 #include "check/conversions.h"
 #include "check/expressions.h"
 #include "check/facts.h"
-#include "check/frames.h"
 #include "check/names.h"
+#include "check/nests.h"
 #include "check/regions.h"
 #include "check/types.h"
 
@@ -110,7 +110,7 @@ BorderRule check_border(Context& context, const syntax::TypeExpr& array, const T
     throw Mistake("bad-border", written.span, "there is no border called `{}`", written.text)
         .help(suggest(written.text, {"clamp", "wrap", "reflect"},
                       "a border is a value, `clamp`, `wrap`, `reflect` or `like(array)`"));
-  Temporarily frames(context.frames, {});
+  Temporarily nests(context.nests, {});
   Expr value = coerce(context, check_value(context, written), element, "the border");
   require_uniform(context, value, "a border");
   return {Border::constant, std::move(value)};
@@ -195,16 +195,16 @@ ArrayView as_array(const Context& context, const Entity& entity, Span span) {
 }
 
 Whole check_whole(Context& context, const Syntax& written, const std::optional<Region>& over) {
-  Pushed frame(context.frames);
-  if (over) close_frame(context, *frame, *over, written.span);
+  Pushed nest(context.nests);
+  if (over) close_nest(context, *nest, *over, written.span);
   Entity entity = check_entity(context, written);
-  return {std::move(entity), *frame, written.span};
+  return {std::move(entity), *nest, written.span};
 }
 
 std::optional<Region> region_of(const Context& context, const Whole& whole) {
   if (const ArrayView* array = std::get_if<ArrayView>(&whole.entity))
     return region_of(context, *array);
-  return std::holds_alternative<Expr>(whole.entity) ? whole.frame.region : std::nullopt;
+  return std::holds_alternative<Expr>(whole.entity) ? whole.nest.region : std::nullopt;
 }
 
 Type element_type(const Context& context, const Whole& whole) {
@@ -217,15 +217,15 @@ void fill_array(Context& context, ArrayId array, Whole whole) {
   if (const auto own = region_of(context, whole); own && own->rank() != region.rank())
     throw Mistake("rank-mismatch", whole.span, "{} has {}, but must have {}",
                   quote(context, whole.span), counted(own->rank(), "dimension"), region.rank());
-  Pushed frame(context.frames);
-  close_frame(context, *frame, region, whole.span);
-  if (whole.frame.region && std::holds_alternative<Expr>(whole.entity))
-    frame->indices = whole.frame.indices;
+  Pushed nest(context.nests);
+  close_nest(context, *nest, region, whole.span);
+  if (whole.nest.region && std::holds_alternative<Expr>(whole.entity))
+    nest->indices = whole.nest.indices;
   const Type element = context.program.arrays[array].element;
   Expr value = coerce(context, value_of(context, std::move(whole.entity), whole.span), element,
                       "each element");
-  store(context, *frame,
-        element_at(context, array, read_variables(context, frame->indices), whole.span),
+  store(context, *nest,
+        element_at(context, array, read_variables(context, nest->indices), whole.span),
         std::move(value), whole.span);
 }
 

@@ -33,7 +33,7 @@ ArrayView as_array(const Context& context, const Entity& entity, Span span);
 /// An expression that may stand for a whole array, such as `a + b`, checked but not yet computed.
 struct Whole {
   Entity entity;
-  Frame frame;  // Has the region of the first array that a value read without subscripts, if any.
+  Nest nest;  // Has the region of the first array that a value read without subscripts, if any.
   Span span;
 };
 /// If the region that it must have is known, pass that as `over`.

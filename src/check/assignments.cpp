@@ -6,7 +6,7 @@
 #include "check/effects.h"
 #include "check/expressions.h"
 #include "check/facts.h"
-#include "check/frames.h"
+#include "check/nests.h"
 #include "check/operators.h"
 #include "check/reduction_uses.h"
 #include "check/statements.h"
@@ -65,7 +65,7 @@ Expr with_element(Context& context, Expr small, Expr subscript, Expr value) {
 }
 
 /// Arrays are stored a whole element at a time, so the rest of the element is stored again.
-void store_part(Context& context, const Frame& frame, Expr target, Expr value, Span span) {
+void store_part(Context& context, const Nest& nest, Expr target, Expr value, Span span) {
   while (target.op != Op::element) {
     Expr whole = std::move(target.operands[0]);
     if (target.op == Op::field) {
@@ -77,7 +77,7 @@ void store_part(Context& context, const Frame& frame, Expr target, Expr value, S
     }
     target = std::move(whole);
   }
-  store(context, frame, std::move(target), std::move(value), span);
+  store(context, nest, std::move(target), std::move(value), span);
 }
 
 /// Whether `subscript` differs for every two values of `index`, and uses no other index.
@@ -95,8 +95,8 @@ bool separates(const Context& context, const Expr& subscript, VariableId index) 
   return false;
 }
 
-bool may_collide(const Context& context, const Frame& frame, const Expr& element) {
-  return !std::ranges::all_of(frame.indices, [&](VariableId index) {
+bool may_collide(const Context& context, const Nest& nest, const Expr& element) {
+  return !std::ranges::all_of(nest.indices, [&](VariableId index) {
     return std::ranges::any_of(element.operands, [&](const Expr& subscript) {
       return separates(context, subscript, index);
     });
@@ -104,7 +104,7 @@ bool may_collide(const Context& context, const Frame& frame, const Expr& element
 }
 
 /// `h[key] += v` is `h += sum[... per key](v)`, so that colliding updates all count.
-void scatter(Context& context, const Frame& frame, Expr target, const std::string& operation,
+void scatter(Context& context, const Nest& nest, Expr target, const std::string& operation,
              Expr value, Span span) {
   const bool adds = operation == "+" || operation == "-";
   if (target.op != Op::element || operation == "%" ||
@@ -113,12 +113,12 @@ void scatter(Context& context, const Frame& frame, Expr target, const std::strin
                   "several indices may update one element, and these updates cannot be combined")
         .help("`+=`, `-=` and `*=` on whole elements can; for others, use a reduction with `per`");
   const ArrayId array(target.id);
-  Frame all;
-  close_frame(context, all, context.arrays[array].region, span);
+  Nest all;
+  close_nest(context, all, context.arrays[array].region, span);
   if (value.type.is_number() == target.type.is_number())
     value = coerce(context, std::move(value), target.type, "this");
   Expr total =
-      fold_with_library(context, adds ? "sum" : "product", frame, list(std::move(value)), span);
+      fold_with_library(context, adds ? "sum" : "product", nest, list(std::move(value)), span);
   make_keyed(context, total, std::move(target.operands), all);
   Expr element = element_at(context, array, read_variables(context, all.indices), span);
   Expr updated = coerce(context, apply_binary(context, operation, element, std::move(total), span),
@@ -128,15 +128,14 @@ void scatter(Context& context, const Frame& frame, Expr target, const std::strin
 
 void assign(Context& context, const Syntax& written, Expr target, const std::string& operation,
             Expr value, Span span) {
-  const bool to_array = root_of(target).op == Op::element, parallel = !context.frames.empty();
+  const bool to_array = root_of(target).op == Op::element, parallel = !context.nests.empty();
   if (parallel && !to_array)
     throw Mistake("scalar-in-parallel", written.span,
                   "{} is one value, but this statement runs for each element",
                   quote(context, written.span))
         .help("to gather elements into one value, use a reduction: `total = sum[Grid](a)`");
-  if (!operation.empty() && parallel &&
-      may_collide(context, context.frames.back(), root_of(target)))
-    return scatter(context, context.frames.back(), std::move(target), operation, std::move(value),
+  if (!operation.empty() && parallel && may_collide(context, context.nests.back(), root_of(target)))
+    return scatter(context, context.nests.back(), std::move(target), operation, std::move(value),
                    span);
   const Span source = value.span;
   if (!operation.empty())
@@ -144,10 +143,10 @@ void assign(Context& context, const Syntax& written, Expr target, const std::str
   value = coerce(context, std::move(value), target.type,
                  fmt::format("a value for {}", quote(context, written.span)));
   if (parallel)
-    return store_part(context, context.frames.back(), std::move(target), std::move(value), span);
+    return store_part(context, context.nests.back(), std::move(target), std::move(value), span);
   if (!to_array) return emit(context, tree::Assign{std::move(target), std::move(value)}, span);
-  Frame once;
-  close_frame(context, once, Region::whole(range(integer(0), integer(1))), span);
+  Nest once;
+  close_nest(context, once, Region::whole(range(integer(0), integer(1))), span);
   store_part(context, once, std::move(target), std::move(value), span);
 }
 
@@ -207,11 +206,11 @@ void require_writable(const Context& context, ArrayId array, Span span) {
 
 void check_assign(Context& context, const syntax::Assign& statement, Span span) {
   // Without a prefix, the statement runs over the target's region if the target is a whole array.
-  std::optional<Pushed<Frame>> frame;
-  if (context.frames.empty()) frame.emplace(context.frames);
+  std::optional<Pushed<Nest>> nest;
+  if (context.nests.empty()) nest.emplace(context.nests);
   std::vector<Expr> targets;
   collect_targets(context, statement.target, targets);
-  if (frame && !(*frame)->region) frame.reset();
+  if (nest && !(*nest)->region) nest.reset();
   Expr value = check_value(context, statement.value);
   if (statement.target.kind == Kind::tuple)
     value = hold_where_needed(context, statement.target, targets, std::move(value));

@@ -148,7 +148,7 @@ Binding bind_arguments(Context& context, const Signature& signature, Arguments a
   Binding binding{std::vector<Entity>(arguments.size())};
   deduce_generics(context, signature, arguments, binding, use, trial != 0);
   Temporarily names(context.names, {signature.module, {binding.generics}});
-  Temporarily frames(context.frames, {});
+  Temporarily nests(context.nests, {});
   // Arrays come last, since their regions may use any other parameter.
   for (const bool arrays : {false, true}) {
     for (std::size_t i = 0; i < arguments.size(); ++i) {

@@ -5,7 +5,7 @@
 #include "check/conversions.h"
 #include "check/expressions.h"
 #include "check/facts.h"
-#include "check/frames.h"
+#include "check/nests.h"
 #include "check/operators.h"
 #include "check/types.h"
 #include "tree/walk.h"
@@ -24,19 +24,19 @@ Branch check_branch(Context& context, const Syntax& written) {
   return branch;
 }
 
-/// Whether the innermost frame can hold the result of a choice between these.
-bool fits_frame(const Context& context, const Branch& first, const Branch& second,
-                const Mark& before) {
-  const Frame& frame = context.frames.back();
-  if (!frame.region) return false;
+/// Whether the innermost nest can hold the result of a choice between these.
+bool fits_nest(const Context& context, const Branch& first, const Branch& second,
+               const Mark& before) {
+  const Nest& nest = context.nests.back();
+  if (!nest.region) return false;
   auto made_in_branch = [&](const Expr& expr) {
     return (expr.op == Op::region_of && expr.id >= before.arrays) ||
            (expr.op == Op::variable && expr.id >= before.variables);
   };
-  return !find_free_index(context, first.value, frame.indices) &&
-         !find_free_index(context, second.value, frame.indices) &&
-         !find_expr(frame.region->box, made_in_branch) &&
-         (frame.mask.empty() || !find_free_index(context, frame.mask[0], frame.indices));
+  return !find_free_index(context, first.value, nest.indices) &&
+         !find_free_index(context, second.value, nest.indices) &&
+         !find_expr(nest.region->box, made_in_branch) &&
+         (nest.mask.empty() || !find_free_index(context, nest.mask[0], nest.indices));
 }
 
 /// Emits the choice as a statement, and returns a read of what it stored.
@@ -44,7 +44,7 @@ Expr choose_by_statement(Context& context, Expr condition, Branch first, Branch 
                          const Mark& before, Span span) {
   const bool uniform =
       !find_free_index(context, first.value) && !find_free_index(context, second.value);
-  if ((!uniform && !fits_frame(context, first, second, before)) ||
+  if ((!uniform && !fits_nest(context, first, second, before)) ||
       first.value.type.kind == Type::Kind::string)
     throw Mistake("conditional-call", span,
                   "a call on whole arrays cannot be made conditional here")
@@ -56,16 +56,16 @@ Expr choose_by_statement(Context& context, Expr condition, Branch first, Branch 
     emit(context, tree::Declare{variable}, span);
     result = read_variable(context, variable);
   } else {
-    const Frame& frame = context.frames.back();
-    const ArrayId array = declare_array(context, {"", span}, first.value.type, *frame.region);
-    result = element_at(context, array, read_variables(context, frame.indices), span);
+    const Nest& nest = context.nests.back();
+    const ArrayId array = declare_array(context, {"", span}, first.value.type, *nest.region);
+    result = element_at(context, array, read_variables(context, nest.indices), span);
   }
   for (Branch* branch : {&first, &second}) {
     Temporarily out(context.out, &branch->statements);
     if (uniform)
       emit(context, tree::Assign{result, std::move(branch->value)}, span);
     else
-      store(context, context.frames.back(), result, std::move(branch->value), span);
+      store(context, context.nests.back(), result, std::move(branch->value), span);
   }
   emit(context,
        tree::If{std::move(condition), std::move(first.statements), std::move(second.statements)},

@@ -81,7 +81,7 @@ ArrayId receive_result(Context& context, FunctionName function, const Binding& b
                        const Result& result, Span span) {
   if (function.syntax->result) {
     Temporarily names(context.names, binding.names);
-    Temporarily frames(context.frames, {});
+    Temporarily nests(context.nests, {});
     std::optional<Region> region;
     const tree::Block needed =
         collect(context, [&] { region = check_extent(context, *function.syntax->result->extent); });
@@ -198,7 +198,7 @@ Entity check_call(Context& context, const Syntax& call) {
 }
 
 void check_call_statement(Context& context, const Syntax& call) {
-  Temporarily frames(context.frames, {});
+  Temporarily nests(context.nests, {});
   const std::size_t before = context.out->size();
   call_anything(context, call);
   if (context.out->size() == before ||

@@ -76,8 +76,8 @@ struct ArrayFacts {
 };
 
 /// The indices of a parallel statement or a reduction that is being checked.
-struct Frame {
-  /// Until it has a region a frame is open: it adopts that of the first array read in it.
+struct Nest {
+  /// Until it has a region a nest is open: it adopts that of the first array read in it.
   std::optional<Region> region;
   std::vector<VariableId> indices;
   std::vector<Expr> mask;
@@ -148,7 +148,7 @@ struct Context {
 
   Names names;
   Routine routine;
-  std::deque<Frame> frames;
+  std::deque<Nest> nests;
   tree::Block* out = nullptr;
   bool sizes_may_be_unknown = false;
   struct Use {

@@ -5,8 +5,8 @@
 #include "check/conversions.h"
 #include "check/expressions.h"
 #include "check/facts.h"
-#include "check/frames.h"
 #include "check/names.h"
+#include "check/nests.h"
 #include "check/regions.h"
 #include "check/statements.h"
 #include "check/types.h"
@@ -46,10 +46,10 @@ void name_value(Context& context, const syntax::Name& name, Expr value, Kind kin
     return declare(context, name,
                    define(context, name, std::move(value),
                           kind == Kind::var ? Origin::variable : Origin::constant));
-  if (context.frames.empty()) require_uniform(context, value, "this");
+  if (context.nests.empty()) require_uniform(context, value, "this");
   if (place == Place::under_prefix && kind == Kind::let && is_formula(context, value))
     return declare(context, name, std::move(value), Role::per_element);
-  Expr element = store_hidden(context, context.frames.back(), name, std::move(value));
+  Expr element = store_hidden(context, context.nests.back(), name, std::move(value));
   const ArrayId array(element.id);
   if (place == Place::whole_array) return name_array(context, name, array, kind);
   if (kind == Kind::let) context.arrays[array].access = ArrayFacts::Access::constant;
@@ -81,10 +81,10 @@ void declare_region(Context& context, const syntax::Name& name, Region region) {
       continue;
     Region source = context.arrays[mask.array].region;
     source.masks = {{mask.array}};
-    Frame frame;
-    close_frame(context, frame, std::move(source), name.span);
-    Expr kept = std::exchange(frame.mask, {})[0];
-    mask.array = ArrayId(store_hidden(context, frame, {"", name.span}, std::move(kept)).id);
+    Nest nest;
+    close_nest(context, nest, std::move(source), name.span);
+    Expr kept = std::exchange(nest.mask, {})[0];
+    mask.array = ArrayId(store_hidden(context, nest, {"", name.span}, std::move(kept)).id);
   }
   declare(context, name, name_region(context, name, std::move(region)));
 }
@@ -92,7 +92,7 @@ void declare_region(Context& context, const syntax::Name& name, Region region) {
 void declare_typed_array(Context& context, const syntax::Declare& written) {
   const syntax::TypeExpr& type = *written.type;
   const syntax::Name name = only_name(written.pattern);
-  Temporarily frames(context.frames, {});
+  Temporarily nests(context.nests, {});
   const Region region = check_extent(context, *type.extent);
   box_of(region, type.extent->span);
   const Type element = check_type(context, type.parts[0]);
@@ -114,10 +114,10 @@ void declare_typed_value(Context& context, const syntax::Declare& written, Place
   if (type.kind == Type::Kind::string)
     return name_value(context, name, zero_of(type), written.kind, place);
   if (place == Place::under_prefix) {
-    const Frame& frame = context.frames.back();
-    const ArrayId array = declare_array(context, name, type, *frame.region);
+    const Nest& nest = context.nests.back();
+    const ArrayId array = declare_array(context, name, type, *nest.region);
     return declare(context, name,
-                   element_at(context, array, read_variables(context, frame.indices), name.span),
+                   element_at(context, array, read_variables(context, nest.indices), name.span),
                    Role::per_element);
   }
   const VariableId variable = new_variable(context, name, type, Origin::variable);
@@ -126,8 +126,8 @@ void declare_typed_value(Context& context, const syntax::Declare& written, Place
 }
 
 void declare_inferred(Context& context, const syntax::Declare& written, Place place) {
-  std::optional<Pushed<Frame>> frame;
-  if (place == Place::anywhere) frame.emplace(context.frames);
+  std::optional<Pushed<Nest>> nest;
+  if (place == Place::anywhere) nest.emplace(context.nests);
   const Syntax& source = *written.value;
   Entity entity = check_entity(context, source);
   if (Region* region = std::get_if<Region>(&entity)) {
@@ -145,8 +145,8 @@ void declare_inferred(Context& context, const syntax::Declare& written, Place pl
   // Whatever `let h = 1 / n` is for, it is not meant to be 0.
   if (value.op == Op::divide && integer_literal(value.operands[0]) == 1)
     require_unrounded(value, Type::real());
-  if (frame && (*frame)->region) place = Place::whole_array;
-  if (place == Place::anywhere) frame.reset();
+  if (nest && (*nest)->region) place = Place::whole_array;
+  if (place == Place::anywhere) nest.reset();
   bind_pattern(context, written.pattern, std::move(value), written.kind, place);
 }
 
@@ -190,9 +190,9 @@ Expr hold(Context& context, Expr value) {
   }
   const syntax::Name name{"", value.span};
   if (!find_free_index(context, value)) return define(context, name, std::move(value));
-  if (context.frames.empty() || !context.frames.back().region)
+  if (context.nests.empty() || !context.nests.back().region)
     require_uniform(context, value, "this");
-  return store_hidden(context, context.frames.back(), name, std::move(value));
+  return store_hidden(context, context.nests.back(), name, std::move(value));
 }
 
 std::vector<Expr> take_apart(Context& context, const Syntax& pattern, Expr value) {
@@ -216,7 +216,7 @@ void check_declare(Context& context, const syntax::Declare& declare, Span span) 
     throw Mistake("misplaced", declare.type->span, "this declaration takes no type");
   Temporarily sizes(context.sizes_may_be_unknown,
                     at_top_level(context) && (kind == Kind::region || kind == Kind::input));
-  const Place place = context.frames.empty() ? Place::anywhere : Place::under_prefix;
+  const Place place = context.nests.empty() ? Place::anywhere : Place::under_prefix;
   if (kind == Kind::param) return declare_parameter(context, declare);
   if (kind == Kind::input) return check_input(context, declare, span);
   if (kind == Kind::direction) return declare_direction(context, declare);

@@ -2,7 +2,7 @@
 
 #include "check/arrays.h"
 #include "check/facts.h"
-#include "check/frames.h"
+#include "check/nests.h"
 #include "check/reduction_uses.h"
 #include "check/regions.h"
 #include "types/values.h"
@@ -39,16 +39,16 @@ Expr excerpt_of(Context& context, ArrayId array, Span span) {
     most_by_edges *= 2 * kExcerptEdge;
   }
 
-  Frame frame;
-  close_frame(context, frame, multiply_regions(std::move(ranges), span), span);
-  std::vector<Expr> subscripts = read_variables(context, frame.indices);
+  Nest nest;
+  close_nest(context, nest, multiply_regions(std::move(ranges), span), span);
+  std::vector<Expr> subscripts = read_variables(context, nest.indices);
   for (int d = 0; d < rank_of(box); ++d) {
     const Expr skipped = select(compare(Op::less, subscripts[d], integer(kExcerptEdge)), integer(0),
                                 on_integers(Op::subtract, extents[d], shown[d]));
     subscripts[d] = builtin("range_index", Type::integer(),
                             list(axis(box, d), on_integers(Op::add, subscripts[d], skipped)));
   }
-  Expr elements = fold_with_library(context, "in_order", frame,
+  Expr elements = fold_with_library(context, "in_order", nest,
                                     list(integer(std::max(most_whole, most_by_edges)),
                                          element_at(context, array, std::move(subscripts), span)),
                                     span);

@@ -8,8 +8,8 @@
 #include "check/conversions.h"
 #include "check/excerpts.h"
 #include "check/facts.h"
-#include "check/frames.h"
 #include "check/names.h"
+#include "check/nests.h"
 #include "check/operators.h"
 #include "check/reduction_uses.h"
 #include "check/regions.h"
@@ -40,8 +40,8 @@ Expr check_string(const Syntax& string) {
 
 Entity check_name(Context& context, const Syntax& name) {
   const Symbol& symbol = look_up(context, name_of(name), Wanted::anything);
-  if (symbol.role == Symbol::Role::per_element && !context.frames.empty())
-    context.frames.back().element_read = {name.span, symbol.span};
+  if (symbol.role == Symbol::Role::per_element && !context.nests.empty())
+    context.nests.back().element_read = {name.span, symbol.span};
   if (const Expr* value = std::get_if<Expr>(&symbol.entity))
     spend(context, node_count(*value), name.span);
   if (const Region* region = std::get_if<Region>(&symbol.entity))
@@ -294,16 +294,16 @@ namespace {
 
 Expr value_to_show(Context& context, const Syntax& written, ArraysInText arrays) {
   const Span span = written.span;
-  const bool shows_wholes = arrays == ArraysInText::shown && context.frames.empty();
+  const bool shows_wholes = arrays == ArraysInText::shown && context.nests.empty();
   Whole whole =
       shows_wholes ? check_whole(context, written) : Whole{check_entity(context, written)};
   if (shows_wholes && region_of(context, whole))
     return excerpt_of(context, to_array(context, std::move(whole)), span);
   if (const Region* region = std::get_if<Region>(&whole.entity)) return box_of(*region, span);
   Expr value = value_of(context, std::move(whole.entity), span);
-  if (arrays == ArraysInText::refused || context.frames.empty()) return value;
+  if (arrays == ArraysInText::refused || context.nests.empty()) return value;
   // Under a prefix, what differs from index to index is shown for the prefix's region.
-  const Frame& prefix = context.frames.back();
+  const Nest& prefix = context.nests.back();
   if (!find_free_index(context, value) || find_free_index(context, value, prefix.indices))
     return value;
   return excerpt_of(context,

@@ -2,8 +2,8 @@
 #include "check/arrays.h"
 #include "check/expressions.h"
 #include "check/facts.h"
-#include "check/frames.h"
 #include "check/names.h"
+#include "check/nests.h"
 #include "check/regions.h"
 #include "check/statements.h"
 #include "check/types.h"
@@ -24,15 +24,15 @@ tree::Text check_path(Context& context, const Syntax& written) {
 /// A small array is written as an array of its shape, and a scalar as an array of one element.
 ArrayId array_to_write(Context& context, const Syntax& written) {
   Whole whole = check_whole(context, written);
-  if (const Expr* scalar = std::get_if<Expr>(&whole.entity); scalar && !whole.frame.region) {
+  if (const Expr* scalar = std::get_if<Expr>(&whole.entity); scalar && !whole.nest.region) {
     std::vector<Region> ranges;
     for (const Type* type = &scalar->type; type->kind == Type::Kind::small; type = &type->fields[0])
       ranges.push_back(Region::whole(range(integer(0), integer(type->length))));
     if (ranges.empty()) ranges.push_back(Region::whole(range(integer(0), integer(1))));
-    close_frame(context, whole.frame, multiply_regions(std::move(ranges), written.span),
-                written.span);
+    close_nest(context, whole.nest, multiply_regions(std::move(ranges), written.span),
+               written.span);
     Expr element = hold(context, *scalar);
-    for (VariableId index : whole.frame.indices)
+    for (VariableId index : whole.nest.indices)
       if (element.type.kind == Type::Kind::small)
         element = element_of(std::move(element), read_variable(context, index));
     whole.entity = std::move(element);
@@ -114,12 +114,12 @@ void check_input(Context& context, const syntax::Declare& input, Span span) {
 }
 
 void check_output(Context& context, const syntax::Output& output, Span span) {
-  Temporarily frames(context.frames, {});
+  Temporarily nests(context.nests, {});
   emit(context, tree::Write{array_to_write(context, output.value), {output.name.text}}, span);
 }
 
 void check_transfer(Context& context, const syntax::Transfer& transfer, Span span) {
-  Temporarily frames(context.frames, {});
+  Temporarily nests(context.nests, {});
   if (transfer.write)
     return emit(context,
                 tree::Write{array_to_write(context, transfer.array),

@@ -51,7 +51,7 @@ std::optional<Expr> write_out(Context& context, const syntax::Function& function
   if (!last || !last->value || !std::ranges::all_of(lets, is_plain_let)) return std::nullopt;
 
   Temporarily names(context.names, binding.names);
-  Temporarily frames(context.frames, {});
+  Temporarily nests(context.nests, {});
   for (const syntax::Parameter& parameter : function.parameters)
     if (const auto symbol = context.names.scopes.back().find(parameter.name.text);
         symbol != context.names.scopes.back().end())

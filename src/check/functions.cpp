@@ -91,8 +91,8 @@ void declare_parameters(Context& context, tree::Function& function, const syntax
   for (ArrayId array : function.array_parameters) {
     const auto first = std::ranges::find(function.array_parameters, context.arrays[array].numbers,
                                          [&](ArrayId id) { return context.arrays[id].numbers; });
-    function.known.push_back(
-        {context.arrays[array].border.kind, std::size_t(first - function.array_parameters.begin())});
+    function.known.push_back({context.arrays[array].border.kind,
+                              std::size_t(first - function.array_parameters.begin())});
   }
   context.routine.first_array = ArrayId(context.arrays.size());
 }
@@ -117,7 +117,7 @@ void check_instance(Context& context, FunctionName function, const Binding& bind
   const VariableId first_own(context.variables.size());
   Temporarily names(context.names, {function.module});
   Temporarily routine(context.routine, {written.name.text});
-  Temporarily frames(context.frames, {});
+  Temporarily nests(context.nests, {});
   Temporarily sizes(context.sizes_may_be_unknown, false);
   tree::Function checked{written.name.text, written.name.span};
   checked.body = collect(context, [&] {
@@ -225,7 +225,7 @@ void check_return(Context& context, const syntax::Return& statement, Span span) 
                   statement.value ? "has no result" : "must return a result");
   if (!statement.value) return emit(context, tree::Return{}, span);
 
-  Temporarily frames(context.frames, {});
+  Temporarily nests(context.nests, {});
   if (routine.result && routine.result->rank == 0)
     return return_value(context, check_entity(context, *statement.value), statement.value->span);
   Whole whole = check_whole(context, *statement.value, routine.result_region);

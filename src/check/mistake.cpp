@@ -33,10 +33,6 @@ std::string a_value_of(const Type& type) {
   return fmt::format("{} `{}`", vowel ? "an" : "a", name);
 }
 
-std::string counted(std::size_t count, std::string_view noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
-
 std::string suggest(std::string_view name, const std::vector<std::string>& names,
                     std::string otherwise) {
   constexpr std::size_t kLongestName = 64;

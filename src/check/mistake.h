@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/source.h"
+#include "base/wording.h"
 #include "types/type.h"
 
 namespace tessel::check {
@@ -45,9 +46,6 @@ struct Mistake {
 
 /// "an `f64`", "a region", ...
 std::string a_value_of(const Type& type);
-
-/// "1 argument", "2 arguments".
-std::string counted(std::size_t count, std::string_view noun);
 
 /// "did you mean `x`?" if one of `names` is spelt much like `name`, and else `otherwise`.
 std::string suggest(std::string_view name, const std::vector<std::string>& names,

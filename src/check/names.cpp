@@ -97,7 +97,7 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Wa
   if (name == "cg" || name == "lsqr" || name == "bicgstab") return "add `import solvers`";
   if (name == "index")
     return "only `accumulate` sees `index`; elsewhere name one, as in `[i in Rays]`";
-  if (wanted == Wanted::anything && !context.frames.empty() && (name == "i" || name == "j"))
+  if (wanted == Wanted::anything && !context.nests.empty() && (name == "i" || name == "j"))
     return "an index is named in brackets, as in `[i in Rows] y = sum[j in Columns](A[i, j])`";
   std::vector<std::string> candidates;
   for (const Scope* scope : visible_scopes(context))

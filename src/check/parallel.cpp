@@ -4,7 +4,7 @@
 
 #include "check/effects.h"
 #include "check/facts.h"
-#include "check/frames.h"
+#include "check/nests.h"
 #include "check/regions.h"
 #include "check/statements.h"
 #include "tree/walk.h"
@@ -37,11 +37,11 @@ void append(Context& context, tree::Block block) {
 }
 
 void check_under(Context& context, const Expr& condition, const syntax::Block& block) {
-  Frame& frame = context.frames.back();
-  Temporarily mask(frame.mask, frame.mask);
+  Nest& nest = context.nests.back();
+  Temporarily mask(nest.mask, nest.mask);
   Temporarily under_mask(context.routine.under_mask, true);
   spend(context, node_count(condition), condition.span);
-  add_mask(frame, condition);
+  add_mask(nest, condition);
   append(context, check_block(context, block));
 }
 
@@ -50,20 +50,20 @@ void check_under(Context& context, const Expr& condition, const syntax::Block& b
 void check_prefixed(Context& context, const syntax::Prefixed& prefixed) {
   const Span span = prefixed.domain.span;
   Pushed scope(context.names.scopes);
-  Pushed frame(context.frames);
+  Pushed nest(context.nests);
   check_domain(context, prefixed.domain);
   if (is_one_store(prefixed.body)) return append(context, check_block(context, prefixed.body));
 
-  frame->region = settle(context, *frame->region, span);
+  nest->region = settle(context, *nest->region, span);
   const Mark before(context);
   const std::size_t failures = context.failures;
   tree::Block block = check_block(context, prefixed.body);
-  if (context.failures == failures && !frame->mask.empty() &&
-      may_change(context, frame->mask[0], block)) {
+  if (context.failures == failures && !nest->mask.empty() &&
+      may_change(context, nest->mask[0], block)) {
     before.roll_back(context);
-    Expr mask = std::move(frame->mask[0]);
-    frame->mask.clear();
-    frame->mask = {store_hidden(context, *frame, {"", span}, std::move(mask))};
+    Expr mask = std::move(nest->mask[0]);
+    nest->mask.clear();
+    nest->mask = {store_hidden(context, *nest, {"", span}, std::move(mask))};
     block = check_block(context, prefixed.body);
   }
   append(context, std::move(block));

@@ -6,8 +6,8 @@
 
 #include "check/expressions.h"
 #include "check/facts.h"
-#include "check/frames.h"
 #include "check/names.h"
+#include "check/nests.h"
 #include "check/reductions.h"
 #include "check/regions.h"
 #include "check/serial.h"
@@ -37,22 +37,22 @@ Use take_apart(const Syntax& call) {
   return use;
 }
 
-Expr fold(Context& context, ReductionName reduction, const Frame& frame, const Binding& binding,
+Expr fold(Context& context, ReductionName reduction, const Nest& nest, const Binding& binding,
           Span span) {
   tree::Reduce use{.reduction = instantiate(context, reduction, binding, span),
-                   .domain = domain_of(frame)};
+                   .domain = domain_of(nest)};
   const tree::Reduction& checked = context.program.reductions[use.reduction];
   for (Expr& value : values_of(binding))
     (use.parameters.size() < checked.parameters.size() ? use.parameters : use.inputs)
         .push_back(std::move(value));
   for (const Expr& parameter : use.parameters)
     require_uniform(context, parameter, "a reduction's parameter");
-  if (checked.sees_index) use.inputs.push_back(index_seen(context, frame));
+  if (checked.sees_index) use.inputs.push_back(index_seen(context, nest));
   return {.op = Op::reduce, .type = checked.result, .span = span, .reduce = {std::move(use)}};
 }
 
 /// Without brackets or a distributed array, a reduction runs over the elements of small arrays.
-Expr fold_small(Context& context, ReductionName reduction, Frame& frame, Arguments arguments,
+Expr fold_small(Context& context, ReductionName reduction, Nest& nest, Arguments arguments,
                 Span span) {
   const std::string& name = reduction.syntax->name.text;
   auto refuse = [&] {
@@ -66,18 +66,18 @@ Expr fold_small(Context& context, ReductionName reduction, Frame& frame, Argumen
     Expr* small = input ? std::get_if<Expr>(&input->entity) : nullptr;
     if (!small || small->type.kind != Type::Kind::small) refuse();
     const Expr length = integer(small->type.length);
-    if (!frame.region) close_frame(context, frame, Region::whole(range(integer(0), length)), span);
-    if (frame.region->box.operands[1].value != length.value)
+    if (!nest.region) close_nest(context, nest, Region::whole(range(integer(0), length)), span);
+    if (nest.region->box.operands[1].value != length.value)
       throw Mistake("operand-types", span, "these small arrays have different lengths");
     const VariableId stand_in =
         new_variable(context, {"", small->span}, small->type, Origin::variable);
     smalls[stand_in] = std::exchange(*small, element_of(read_variable(context, stand_in),
-                                                        read_variable(context, frame.indices[0])));
+                                                        read_variable(context, nest.indices[0])));
   }
-  if (!frame.region) refuse();
+  if (!nest.region) refuse();
   const Binding binding =
       bind_arguments(context, signature_of(reduction), std::move(arguments), span);
-  std::optional<Expr> call = fold_serially(context, reduction, frame, binding, span);
+  std::optional<Expr> call = fold_serially(context, reduction, nest, binding, span);
   if (!call) refuse();
   for (Expr& argument : call->operands)
     if (auto small = smalls.find(VariableId(argument.id));
@@ -87,26 +87,26 @@ Expr fold_small(Context& context, ReductionName reduction, Frame& frame, Argumen
 }
 
 /// Both of these would mean something, but hardly ever what was meant.
-void refuse_likely_slips(const Context& context, const Frame& frame, const Expr& fold) {
-  if (frame.element_read && !frame.names_indices)
-    throw Mistake("element-in-reduction", frame.element_read->first,
+void refuse_likely_slips(const Context& context, const Nest& nest, const Expr& fold) {
+  if (nest.element_read && !nest.names_indices)
+    throw Mistake("element-in-reduction", nest.element_read->first,
                   "{} is one element's value, so there is nothing to reduce",
-                  quote(context, frame.element_read->first))
-        .see(frame.element_read->second, "declared for each index of the block")
+                  quote(context, nest.element_read->first))
+        .see(nest.element_read->second, "declared for each index of the block")
         .help(
             "declare it as an array before the block; or if it should stay fixed, name the "
             "reduction's indices");
-  if (frame.doubtful_read && find_free_index(context, fold))
-    throw Mistake("ambiguous-index", *frame.doubtful_read,
+  if (nest.doubtful_read && find_free_index(context, fold))
+    throw Mistake("ambiguous-index", *nest.doubtful_read,
                   "{} could be read at the reduction's index or at the statement's",
-                  quote(context, *frame.doubtful_read))
+                  quote(context, *nest.doubtful_read))
         .help("name the indices, and give it a subscript");
 }
 
 /// A use, checked as if it were a fold.
 struct Checked {
   Expr fold;
-  Frame frame;
+  Nest nest;
   std::optional<std::vector<Expr>> keys;
 };
 
@@ -127,27 +127,27 @@ Checked check_use(Context& context, const Syntax& call, Form form) {
                                         call.operands[0].span, "parameter");
 
   Pushed scope(context.names.scopes);
-  Pushed frame(context.frames, {.is_reduction = true});
+  Pushed nest(context.nests, {.is_reduction = true});
   const Syntax* key = use.bracket ? check_domain(context, *use.bracket) : nullptr;
   for (auto& input :
        check_arguments(context, written.name, written.inputs, use.inputs, call.span, "input"))
     arguments.push_back(std::move(input));
-  if (!frame->region)
-    return {fold_small(context, *reduction, *frame, std::move(arguments), call.span)};
+  if (!nest->region)
+    return {fold_small(context, *reduction, *nest, std::move(arguments), call.span)};
   const Binding binding =
       bind_arguments(context, signature_of(*reduction), std::move(arguments), call.span);
-  if (form == Form::fold && !key && is_serial(context, *frame, binding))
-    if (auto loop = fold_serially(context, *reduction, *frame, binding, call.span))
+  if (form == Form::fold && !key && is_serial(context, *nest, binding))
+    if (auto loop = fold_serially(context, *reduction, *nest, binding, call.span))
       return {std::move(*loop)};
-  Checked checked{fold(context, *reduction, *frame, binding, call.span)};
+  Checked checked{fold(context, *reduction, *nest, binding, call.span)};
   if (key) checked.keys = to_integers(context, check_value(context, *key), "a key");
-  refuse_likely_slips(context, *frame, checked.fold);
-  checked.frame = *frame;
+  refuse_likely_slips(context, *nest, checked.fold);
+  checked.nest = *nest;
   return checked;
 }
 
 /// A keyed reduction or a scan fills a statement's region. Anywhere else it is computed first.
-Expr place(Context& context, const Frame& outer, Expr result, bool in_place) {
+Expr place(Context& context, const Nest& outer, Expr result, bool in_place) {
   const Span span = result.span;
   return in_place && !outer.is_reduction
              ? result
@@ -155,17 +155,17 @@ Expr place(Context& context, const Frame& outer, Expr result, bool in_place) {
 }
 
 Expr check_keyed(Context& context, Checked checked, Span span) {
-  if (context.frames.empty() || !context.frames.back().region)
+  if (context.nests.empty() || !context.nests.back().region)
     throw Mistake("no-region", span, "a reduction by key needs the region of its keys")
         .help("put it before the statement, as in `[Stations] bias = mean[Rays per station](e)`");
-  const Frame& outer = context.frames.back();
+  const Nest& outer = context.nests.back();
   if (checked.keys->size() != outer.indices.size())
     throw Mistake("rank-mismatch", span, "the key has {}, but the statement's region has {}",
                   counted(checked.keys->size(), "number"),
                   counted(outer.indices.size(), "dimension"));
   const Expr* index = find_free_index(context, checked.fold);
   for (const Expr& key : *checked.keys)
-    index = index ? index : find_free_index(context, key, checked.frame.indices);
+    index = index ? index : find_free_index(context, key, checked.nest.indices);
   if (index)
     throw Mistake("outer-index", index->span, "a reduction by key cannot use the statement's index")
         .help("the key plays that part: `mean[Rays per station](e - offset[station])`");
@@ -174,7 +174,7 @@ Expr check_keyed(Context& context, Checked checked, Span span) {
 }
 
 /// The indices of `outer` that the scan over `inner` runs along.
-std::vector<VariableId> scanned_indices(const Frame& outer, const Frame& inner, Span span) {
+std::vector<VariableId> scanned_indices(const Nest& outer, const Nest& inner, Span span) {
   auto is_outer = [&](VariableId index) { return std::ranges::count(outer.indices, index) > 0; };
   std::vector<VariableId> along = inner.replaced;
   if (along.empty() || !std::ranges::all_of(along, is_outer)) {
@@ -215,16 +215,16 @@ Expr check_scan(Context& context, const Syntax& scan) {
     throw Mistake("wrong-kind", call.span, "`scan` must be followed by a reduction")
         .help("as in `scan sum[Rays](e)`");
   Checked checked = check_use(context, call, Form::scan);
-  if (checked.keys || !checked.frame.region)
+  if (checked.keys || !checked.nest.region)
     throw Mistake("misplaced", scan.span, "a scan runs over a region, without a key");
-  if (context.frames.empty())
+  if (context.nests.empty())
     throw Mistake("array-as-value", scan.span,
                   "a scan gives a whole array, but one value is needed here")
         .help("assign it to an array");
-  if (!context.frames.back().region)
-    close_frame(context, context.frames.back(), *checked.frame.region, scan.span);
-  Frame outer = context.frames.back();
-  const std::vector<VariableId> along = scanned_indices(outer, checked.frame, scan.span);
+  if (!context.nests.back().region)
+    close_nest(context, context.nests.back(), *checked.nest.region, scan.span);
+  Nest outer = context.nests.back();
+  const std::vector<VariableId> along = scanned_indices(outer, checked.nest, scan.span);
   checked.fold.reduce[0].form = scan.text.empty() ? Form::scan : Form::exclusive_scan;
   checked.fold.reduce[0].at = read_variables(context, along);
 
@@ -232,7 +232,7 @@ Expr check_scan(Context& context, const Syntax& scan) {
   std::vector<Expr> ranges;
   for (std::size_t d = 0; d < outer.indices.size(); ++d) {
     const std::size_t inner = std::ranges::find(along, outer.indices[d]) - along.begin();
-    ranges.push_back(inner < along.size() ? axis(checked.frame.region->box, inner)
+    ranges.push_back(inner < along.size() ? axis(checked.nest.region->box, inner)
                                           : axis(outer.region->box, d));
   }
   const Expr box = product(std::move(ranges));
@@ -241,16 +241,16 @@ Expr check_scan(Context& context, const Syntax& scan) {
   return place(context, outer, std::move(checked.fold), in_place);
 }
 
-Expr fold_with_library(Context& context, std::string_view name, const Frame& frame,
+Expr fold_with_library(Context& context, std::string_view name, const Nest& nest,
                        std::vector<Expr> values, Span span) {
   Arguments arguments;
   for (Expr& value : values) arguments.push_back(Whole{std::move(value), {}, span});
   const auto reduction = std::get<ReductionName>(context.prelude->scope.find(name)->second.entity);
-  return fold(context, reduction, frame,
+  return fold(context, reduction, nest,
               bind_arguments(context, signature_of(reduction), std::move(arguments), span), span);
 }
 
-void make_keyed(const Context& context, Expr& fold, std::vector<Expr> keys, const Frame& outer) {
+void make_keyed(const Context& context, Expr& fold, std::vector<Expr> keys, const Nest& outer) {
   tree::Reduce& use = fold.reduce[0];
   use.form = Form::keyed;
   use.keys = std::move(keys);

@@ -180,7 +180,7 @@ tree::Reduction check_steps(Context& context, ReductionName reduction, const Bin
   const auto depth = deeper(context, use, kLevelsPerCall);
   Pushed in_use(context.uses, {use, !written.generics.empty()});
   Temporarily names(context.names, {reduction.module, {binding.generics}});
-  Temporarily frames(context.frames, {});
+  Temporarily nests(context.nests, {});
   Temporarily sizes(context.sizes_may_be_unknown, false);
   try {
     require_complete(written);

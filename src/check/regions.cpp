@@ -5,8 +5,8 @@
 #include "check/conversions.h"
 #include "check/expressions.h"
 #include "check/facts.h"
-#include "check/frames.h"
 #include "check/names.h"
+#include "check/nests.h"
 #include "kernel/abi.h"
 
 namespace tessel::check {

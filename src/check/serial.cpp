@@ -4,7 +4,7 @@
 
 #include "check/effects.h"
 #include "check/facts.h"
-#include "check/frames.h"
+#include "check/nests.h"
 #include "check/reductions.h"
 #include "tree/walk.h"
 
@@ -13,9 +13,9 @@ namespace {
 
 constexpr std::int64_t kMostIndices = 1024;
 
-bool has_few_indices(const Context& context, const Frame& frame) {
+bool has_few_indices(const Context& context, const Nest& nest) {
   std::int64_t count = 1;
-  for (VariableId index : frame.indices) {
+  for (VariableId index : nest.indices) {
     const auto bounds = context.variables[index].bounds;
     if (!bounds || (count *= bounds->most - bounds->least + 1) > kMostIndices) return false;
   }
@@ -69,26 +69,26 @@ void append(tree::Block& block, tree::Block more) {
 
 }  // namespace
 
-bool is_serial(const Context& context, const Frame& frame, const Binding& binding) {
-  if (context.routine.name.empty() || !(context.routine.is_step || has_few_indices(context, frame)))
+bool is_serial(const Context& context, const Nest& nest, const Binding& binding) {
+  if (context.routine.name.empty() || !(context.routine.is_step || has_few_indices(context, nest)))
     return false;
   std::vector<Expr> all = values_of(binding);
-  all.push_back(frame.region->box);
-  all.insert(all.end(), frame.mask.begin(), frame.mask.end());
+  all.push_back(nest.region->box);
+  all.insert(all.end(), nest.mask.begin(), nest.mask.end());
   return std::ranges::none_of(all,
                               [](const Expr& expr) { return find_expr(expr, is_distributed); });
 }
 
-std::optional<Expr> fold_serially(Context& context, ReductionName reduction, const Frame& frame,
+std::optional<Expr> fold_serially(Context& context, ReductionName reduction, const Nest& nest,
                                   const Binding& binding, Span span) {
   tree::Reduction steps = check_steps(context, reduction, binding, span);
   continue_instead_of_return(steps.accumulate);
   if (returns(steps.identity) || returns(steps.accumulate)) return std::nullopt;
   Closure closure{context};
-  for (VariableId index : frame.indices)
+  for (VariableId index : nest.indices)
     closure.renamed[index] = new_variable(context, {"", span}, Type::integer(), Origin::counter);
   std::vector<Expr> values = values_of(binding);
-  if (steps.sees_index) values.push_back(index_seen(context, frame));
+  if (steps.sees_index) values.push_back(index_seen(context, nest));
 
   tree::Block trip;
   auto value = values.begin();
@@ -99,11 +99,11 @@ std::optional<Expr> fold_serially(Context& context, ReductionName reduction, con
   for (VariableId input : steps.inputs)
     trip.push_back({tree::Declare{input, closure.adopt(*value++)}, span});
   append(trip, std::move(steps.accumulate));
-  for (const Expr& mask : frame.mask)
+  for (const Expr& mask : nest.mask)
     trip = {{tree::If{closure.adopt(mask), std::move(trip)}, span}};
-  for (int d = frame.region->rank(); d-- > 0;) {
-    tree::Loop::Counter counter{closure.renamed[frame.indices[d]],
-                                closure.adopt(axis(frame.region->box, d))};
+  for (int d = nest.region->rank(); d-- > 0;) {
+    tree::Loop::Counter counter{closure.renamed[nest.indices[d]],
+                                closure.adopt(axis(nest.region->box, d))};
     trip = {{tree::Loop{.counter = std::move(counter), .body = std::move(trip)}, span}};
   }
   tree::Block body = {{tree::Declare{steps.state}, span}};

@@ -7,10 +7,10 @@ namespace tessel::check {
 
 /// Whether a fold should be such a loop. It must read no distributed array, and be either in a
 /// reduction's step, or in a function and over few indices. The function then stays pure.
-bool is_serial(const Context& context, const Frame& frame, const Binding& binding);
+bool is_serial(const Context& context, const Nest& nest, const Binding& binding);
 
-/// A call that folds over `frame`. Nothing if a step returns from where a loop cannot.
-std::optional<Expr> fold_serially(Context& context, ReductionName reduction, const Frame& frame,
+/// A call that folds over `nest`. Nothing if a step returns from where a loop cannot.
+std::optional<Expr> fold_serially(Context& context, ReductionName reduction, const Nest& nest,
                                   const Binding& binding, Span span);
 
 }  // namespace tessel::check

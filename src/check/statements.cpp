@@ -33,7 +33,7 @@ void attempt(Context& context, Span span, Check check) {
 void check_if(Context& context, const syntax::If& branch, Span span) {
   Expr condition = boolean(true);
   attempt(context, span, [&] { condition = check_condition(context, branch.condition); });
-  if (find_free_index(context, condition) && !context.frames.empty())
+  if (find_free_index(context, condition) && !context.nests.empty())
     return check_masked_if(context, branch, std::move(condition));
   require_uniform(context, condition, "a condition");
   emit(context,
@@ -88,9 +88,9 @@ void check_jump(Context& context, Span span) {
 void check_print(Context& context, const syntax::Print& print, Span span) {
   // What a mask leaves of an array has no shape to be shown in.
   const bool is_masked =
-      std::ranges::any_of(context.frames, [](const Frame& frame) { return !frame.mask.empty(); });
+      std::ranges::any_of(context.nests, [](const Nest& nest) { return !nest.mask.empty(); });
   const auto arrays = is_masked ? ArraysInText::refused : ArraysInText::shown;
-  Temporarily frames(context.frames, is_masked ? std::deque<Frame>() : context.frames);
+  Temporarily nests(context.nests, is_masked ? std::deque<Nest>() : context.nests);
   tree::Text text;
   for (const Syntax& value : print.values) {
     if (&value != &print.values[0]) text.push_back({" "});
@@ -104,12 +104,11 @@ void check_print(Context& context, const syntax::Print& print, Span span) {
 void check_assert(Context& context, const syntax::Assert& assertion, Span span) {
   const Syntax& written = assertion.condition;
   Expr failed = negation(check_condition(context, written));
-  if (!context.frames.empty())
-    failed =
-        fold_with_library(context, "any", context.frames.back(), list(std::move(failed)), span);
+  if (!context.nests.empty())
+    failed = fold_with_library(context, "any", context.nests.back(), list(std::move(failed)), span);
   require_uniform(context, with_span(failed, written.span), "this condition");
   tree::Block failure = collect(context, [&] {
-    Temporarily frames(context.frames, {});
+    Temporarily nests(context.nests, {});
     const std::string source = context.program.sources[span.file].text.substr(
         written.span.begin, written.span.end - written.span.begin);
     emit(context,
@@ -118,7 +117,7 @@ void check_assert(Context& context, const syntax::Assert& assertion, Span span) 
          span);
   });
   const bool always =
-      written.kind == Syntax::Kind::boolean && !written.integer && context.frames.empty();
+      written.kind == Syntax::Kind::boolean && !written.integer && context.nests.empty();
   if (!always) return emit(context, tree::If{std::move(failed), std::move(failure)}, span);
   for (tree::Stmt& statement : failure) context.out->push_back(std::move(statement));
 }

@@ -1,4 +1,4 @@
-// Checking statements. Under a prefix `[R]` the innermost frame is that prefix's; elsewhere there
+// Checking statements. Under a prefix `[R]` the innermost nest is that prefix's; elsewhere there
 // is none.
 #pragma once
 

@@ -14,8 +14,8 @@ namespace {
 
 void write_compactly(CopyReader& from, Manifest manifest, const FileDescriptor& to,
                      const std::function<void()>& after_each_part) {
-  std::vector<std::byte> buffer(max_part_bytes);
-  std::uint64_t end = Root::end;
+  std::vector<std::byte> buffer(kMaxPartBytes);
+  std::uint64_t end = Root::kEnd;
   for (Part& part : manifest.parts) {
     if (!from.read_part(part, buffer)) {
       throw WorldError(fmt::format("this machine's copy of tile {} is damaged", part.tile));

@@ -64,8 +64,8 @@ class RemoteReader final : public CopyReader {
   explicit RemoteReader(FileDescriptor socket) : socket_(std::move(socket)) {}
 
   bool read(std::uint64_t offset, std::span<std::byte> into) override {
-    for (std::uint64_t done = 0; done < into.size(); done += Write::max_bytes) {
-      auto stretch = into.subspan(done, std::min(Write::max_bytes, into.size() - done));
+    for (std::uint64_t done = 0; done < into.size(); done += Write::kMaxBytes) {
+      auto stretch = into.subspan(done, std::min(Write::kMaxBytes, into.size() - done));
       send_value(socket_, FetchRequest{offset + done, stretch.size()});
       if (!receive_value<char>(socket_)) return false;
       receive_all(socket_, stretch);
@@ -112,7 +112,11 @@ void Sender::send(const Write& write) {
                      write.checks.size()};
   send_value(socket_, header, MSG_MORE);
   send_all(socket_, std::as_bytes(std::span(write.checks)), MSG_MORE);
-  write.staged ? lend(write.bytes) : send_all(socket_, write.bytes);
+  if (write.staged) {
+    lend(write.bytes);
+  } else {
+    send_all(socket_, write.bytes);
+  }
 }
 
 void Sender::lend(std::span<const std::byte> bytes) {
@@ -132,10 +136,10 @@ void Sender::lend(std::span<const std::byte> bytes) {
 }
 
 Write receive_write(const FileDescriptor& socket, Landing& landing) {
-  constexpr std::uint64_t most_checks = 1 << 20, longest_file = std::uint64_t{1} << 46;
+  constexpr std::uint64_t kMostChecks = 1 << 20, kLongestFile = std::uint64_t{1} << 46;
   auto header = receive_value<WriteHeader>(socket);
-  expect(header.bytes > 0 && header.bytes <= Write::max_bytes && header.checks <= most_checks &&
-         header.offset < longest_file && (header.offset | header.bytes) % page_bytes == 0);
+  expect(header.bytes > 0 && header.bytes <= Write::kMaxBytes && header.checks <= kMostChecks &&
+         header.offset < kLongestFile && (header.offset | header.bytes) % kPageBytes == 0);
   Write write{header.iteration, header.offset, header.count};
   write.checks.resize(header.checks);
   receive_all(socket, std::as_writable_bytes(std::span(write.checks)));
@@ -161,7 +165,7 @@ void serve(const FileDescriptor& socket, CopyReader& copy) {
   std::vector<std::byte> answer;
   while (true) {
     auto request = receive_value<FetchRequest>(socket);
-    expect(request.bytes <= Write::max_bytes);
+    expect(request.bytes <= Write::kMaxBytes);
     answer.resize(1 + request.bytes);
     bool found = copy.read(request.offset, std::span(answer).subspan(1));
     answer[0] = std::byte{found};

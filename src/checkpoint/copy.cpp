@@ -73,10 +73,10 @@ std::vector<CopyName> copies_in(const std::filesystem::path& directory) {
 }
 
 std::vector<Root> CopyReader::roots() {
-  std::array<std::byte, Root::end> pages;
+  std::array<std::byte, Root::kEnd> pages;
   std::vector<Root> roots;
   if (!read(0, pages)) return roots;
-  for (std::uint64_t at : {std::uint64_t{0}, page_bytes}) {
+  for (std::uint64_t at : {std::uint64_t{0}, kPageBytes}) {
     if (auto root = Root::parse(std::span(pages).subspan(at))) roots.push_back(*root);
   }
   return roots;

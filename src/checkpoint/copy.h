@@ -52,7 +52,7 @@ struct Write {
   struct Check {
     std::uint64_t offset = 0, bytes = 0, hash = 0;
   };
-  static constexpr std::uint64_t max_bytes = 4 << 20;
+  static constexpr std::uint64_t kMaxBytes = 4 << 20;
 
   std::int64_t iteration = 0;
   std::uint64_t offset = 0;

@@ -16,10 +16,10 @@ Landing::Room Landing::take(std::size_t bytes) {
 }
 
 std::shared_ptr<Pages> Landing::next_slab() {
-  constexpr int most_slabs = 8;
+  constexpr int kMostSlabs = 8;
   std::unique_lock lock(pool_->mutex);
-  if (pool_->free.empty() && pool_->made < most_slabs) {
-    pool_->free.push_back(std::make_unique<Pages>(Write::max_bytes));
+  if (pool_->free.empty() && pool_->made < kMostSlabs) {
+    pool_->free.push_back(std::make_unique<Pages>(Write::kMaxBytes));
     ++pool_->made;
   }
   pool_->returned.wait(lock, [this] { return !pool_->free.empty(); });

@@ -18,7 +18,7 @@ class Landing {
     std::shared_ptr<const void> owner;  // The room is given back when this is dropped.
   };
 
-  /// Up to `Write::max_bytes`, in whole pages. Waits while all is in use.
+  /// Up to `Write::kMaxBytes`, in whole pages. Waits while all is in use.
   Room take(std::size_t bytes);
 
  private:

@@ -16,10 +16,10 @@ std::uint64_t hash_of(const Root& root) {
 
 /// Whether `part` may follow `before`, if there is one, in a manifest.
 bool follows(const Part* before, const Part& part) {
-  if (part.bytes > max_part_bytes || part.offset >= std::uint64_t{1} << 60) return false;
+  if (part.bytes > kMaxPartBytes || part.offset >= std::uint64_t{1} << 60) return false;
   if (before && part.tile < before->tile) return false;
   return part.index == 0 || (before && before->tile == part.tile && before->key == part.key &&
-                             before->index + 1 == part.index && before->bytes == max_part_bytes);
+                             before->index + 1 == part.index && before->bytes == kMaxPartBytes);
 }
 
 }  // namespace
@@ -30,13 +30,13 @@ std::span<const Part> Manifest::parts_of(int tile) const {
 }
 
 std::uint64_t Shelf::next(std::uint64_t bytes) const {
-  constexpr std::uint64_t cache_line = 64;
-  const bool cut = bytes >= max_part_bytes || end_ - last_cut_ >= max_part_bytes;
-  return round_up(end_, cut ? page_bytes : cache_line);
+  constexpr std::uint64_t kCacheLine = 64;
+  const bool cut = bytes >= kMaxPartBytes || end_ - last_cut_ >= kMaxPartBytes;
+  return round_up(end_, cut ? kPageBytes : kCacheLine);
 }
 
 void Shelf::add(const Part& part) {
-  if (part.offset % page_bytes == 0) last_cut_ = part.offset;
+  if (part.offset % kPageBytes == 0) last_cut_ = part.offset;
   end_ = part.offset + part.bytes;
 }
 
@@ -47,11 +47,11 @@ Root Root::of(const Manifest& manifest, std::string_view encoded, std::uint64_t 
 }
 
 std::optional<Root> Root::parse(std::span<const std::byte> page) {
-  constexpr std::uint64_t longest_manifest = 1 << 30;
+  constexpr std::uint64_t kLongestManifest = 1 << 30;
   Root root;
   if (page.size() < sizeof root) return std::nullopt;
   std::memcpy(&root, page.data(), sizeof root);
-  if (root.own_hash != hash_of(root) || root.bytes > longest_manifest) return std::nullopt;
+  if (root.own_hash != hash_of(root) || root.bytes > kLongestManifest) return std::nullopt;
   return root;
 }
 

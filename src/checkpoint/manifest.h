@@ -5,22 +5,21 @@
 #include <span>
 #include <string_view>
 
+#include "base/huge_pages.h"
+#include "base/rounding.h"
 #include "checkpoint/record.h"
 
 namespace tessel::checkpoint {
 
-/// Writes bypass the page cache, so they are whole pages.
-inline constexpr std::uint64_t page_bytes = 4096;
-inline constexpr std::uint64_t max_part_bytes = 1 << 20;
+inline constexpr std::uint64_t kMaxPartBytes = 1 << 20;
 
-constexpr std::uint64_t round_up(std::uint64_t bytes, std::uint64_t unit = page_bytes) {
-  return (bytes + unit - 1) / unit * unit;
-}
+/// Writes bypass the page cache, so they are whole pages.
+constexpr std::uint64_t whole_pages(std::uint64_t bytes) { return round_up(bytes, kPageBytes); }
 
 /// A piece of a tile's image, or a stretch of a long one, with its own checksum.
 struct Part {
   /// In a parcel: it has not changed since the last checkpoint, and stays where it is.
-  static constexpr std::uint64_t kept = ~std::uint64_t{0};
+  static constexpr std::uint64_t kKept = ~std::uint64_t{0};
 
   int tile = 0;
   std::uint32_t index = 0;  // Within its piece.
@@ -60,7 +59,7 @@ class Shelf {
   /// Says that a part has been put there, or after the one before in its piece.
   void add(const Part& part);
   /// Whole pages.
-  std::uint64_t bytes() const { return round_up(end_); }
+  std::uint64_t bytes() const { return whole_pages(end_); }
 
  private:
   std::uint64_t end_ = 0, last_cut_ = 0;
@@ -72,7 +71,7 @@ struct Root {
   CheckpointId checkpoint;
   std::uint64_t offset = 0, bytes = 0, hash = 0;  // Of the manifest.
 
-  static constexpr std::uint64_t end = 2 * page_bytes;
+  static constexpr std::uint64_t kEnd = 2 * kPageBytes;
   static Root of(const Manifest& manifest, std::string_view encoded, std::uint64_t offset);
   /// Nothing unless `page` starts with an intact root.
   static std::optional<Root> parse(std::span<const std::byte> page);

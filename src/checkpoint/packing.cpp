@@ -12,11 +12,11 @@ static_assert(std::endian::native == std::endian::little);
 
 using Word = std::uint64_t;
 using Exponent = std::uint16_t;  // Or one of these two, at the head of a block:
-constexpr Exponent zeros = 0xfffe, plain = 0xffff;
+constexpr Exponent kZeros = 0xfffe, kPlain = 0xffff;
 
-constexpr int words = block_bytes / sizeof(Word), mantissa_bits = 52, code_bytes = 7;
-constexpr Word mantissa_mask = (Word{1} << mantissa_bits) - 1, exponent_mask = 0x7ff, too_far = 15;
-constexpr std::size_t doubles_bytes = sizeof(Word) + words * code_bytes;
+constexpr int kWords = kBlockBytes / sizeof(Word), kMantissaBits = 52, kCodeBytes = 7;
+constexpr Word kMantissaMask = (Word{1} << kMantissaBits) - 1, kExponentMask = 0x7ff, kTooFar = 15;
+constexpr std::size_t kDoublesBytes = sizeof(Word) + kWords * kCodeBytes;
 
 template <class Value>
 Value load(const std::byte* from, int index = 0) {
@@ -31,7 +31,7 @@ std::byte* store(std::byte* to, Value value) {
   return to + sizeof value;
 }
 
-Word exponent_of(Word word) { return word >> mantissa_bits & exponent_mask; }
+Word exponent_of(Word word) { return word >> kMantissaBits & kExponentMask; }
 
 /// The first two loops are vectorised. TSan cannot start a program that chooses among versions.
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
@@ -41,29 +41,29 @@ std::byte*
 pack_block(const std::byte* __restrict block, std::byte* __restrict into) {
   std::int64_t highest = 0;
   Word any = 0, signs = 0;
-  for (Word i = 0; i < words; ++i) {
+  for (Word i = 0; i < kWords; ++i) {
     const Word word = load<Word>(block, i);
     highest = std::max<std::int64_t>(highest, exponent_of(word));
     signs |= word >> 63 << i;
     any |= word;
   }
-  if (any == 0) return store(into, zeros);
+  if (any == 0) return store(into, kZeros);
 
-  Word codes[words], far = 0;
-  for (Word i = 0; i < words; ++i) {
+  Word codes[kWords], far = 0;
+  for (Word i = 0; i < kWords; ++i) {
     const Word word = load<Word>(block, i);
-    const Word below = std::min<std::int64_t>(highest - exponent_of(word), too_far);
-    codes[i] = below << mantissa_bits | (word & mantissa_mask);
-    far |= (below + 1) / (too_far + 1) << i;
+    const Word below = std::min<std::int64_t>(highest - exponent_of(word), kTooFar);
+    codes[i] = below << kMantissaBits | (word & kMantissaMask);
+    far |= (below + 1) / (kTooFar + 1) << i;
   }
-  if (far != 0 && doubles_bytes + std::popcount(far) * sizeof(Exponent) > block_bytes) {
-    return std::copy_n(block, block_bytes, store(into, plain));
+  if (far != 0 && kDoublesBytes + std::popcount(far) * sizeof(Exponent) > kBlockBytes) {
+    return std::copy_n(block, kBlockBytes, store(into, kPlain));
   }
 
   into = store(store(into, Exponent(highest)), signs);
 #pragma GCC unroll 16
-  for (int i = 0; i < words; ++i) store(into + i * code_bytes, codes[i]);
-  into += words * code_bytes;
+  for (int i = 0; i < kWords; ++i) store(into + i * kCodeBytes, codes[i]);
+  into += kWords * kCodeBytes;
   for (; far != 0; far &= far - 1) {
     into = store(into, Exponent(exponent_of(load<Word>(block, std::countr_zero(far)))));
   }
@@ -82,21 +82,21 @@ bool unpack_block(std::span<const std::byte>& packed, std::byte* into) {
   const std::byte* head = take(packed, sizeof(Exponent));
   if (!head) return false;
   const Exponent highest = load<Exponent>(head);
-  if (highest == zeros) return std::fill_n(into, block_bytes, std::byte{});
-  const std::byte* body = take(packed, highest == plain ? block_bytes : doubles_bytes);
+  if (highest == kZeros) return std::fill_n(into, kBlockBytes, std::byte{});
+  const std::byte* body = take(packed, highest == kPlain ? kBlockBytes : kDoublesBytes);
   if (!body) return false;
-  if (highest == plain) return std::copy_n(body, block_bytes, into);
+  if (highest == kPlain) return std::copy_n(body, kBlockBytes, into);
 
   const Word signs = load<Word>(body);
-  for (int i = 0; i < words; ++i) {
-    const Word code = load<Word>(body + sizeof signs + i * code_bytes - 1) >> 8;
-    Word exponent = highest - (code >> mantissa_bits);
-    if (code >> mantissa_bits == too_far) {
+  for (int i = 0; i < kWords; ++i) {
+    const Word code = load<Word>(body + sizeof signs + i * kCodeBytes - 1) >> 8;
+    Word exponent = highest - (code >> kMantissaBits);
+    if (code >> kMantissaBits == kTooFar) {
       const std::byte* stored = take(packed, sizeof(Exponent));
       if (!stored) return false;
       exponent = load<Exponent>(stored);
     }
-    into = store(into, signs >> i << 63 | exponent << mantissa_bits | (code & mantissa_mask));
+    into = store(into, signs >> i << 63 | exponent << kMantissaBits | (code & kMantissaMask));
   }
   return true;
 }
@@ -104,10 +104,10 @@ bool unpack_block(std::span<const std::byte>& packed, std::byte* into) {
 }  // namespace
 
 std::byte* pack(std::span<const std::byte> blocks, std::byte* into) {
-  constexpr std::size_t ahead = 4 * block_bytes, cache_line = 64;
-  for (std::size_t at = 0; at < blocks.size(); at += block_bytes) {
-    const auto next = reinterpret_cast<std::uintptr_t>(&blocks[at]) + ahead;
-    for (std::size_t line = 0; line < block_bytes; line += cache_line) {
+  constexpr std::size_t kAhead = 4 * kBlockBytes, kCacheLine = 64;
+  for (std::size_t at = 0; at < blocks.size(); at += kBlockBytes) {
+    const auto next = reinterpret_cast<std::uintptr_t>(&blocks[at]) + kAhead;
+    for (std::size_t line = 0; line < kBlockBytes; line += kCacheLine) {
       __builtin_prefetch(reinterpret_cast<const void*>(next + line));
     }
     into = pack_block(&blocks[at], into);
@@ -116,7 +116,7 @@ std::byte* pack(std::span<const std::byte> blocks, std::byte* into) {
 }
 
 bool unpack(std::span<const std::byte> packed, std::span<std::byte> into) {
-  for (; into.size() >= block_bytes; into = into.subspan(block_bytes)) {
+  for (; into.size() >= kBlockBytes; into = into.subspan(kBlockBytes)) {
     if (!unpack_block(packed, into.data())) return false;
   }
   if (packed.size() != into.size()) return false;

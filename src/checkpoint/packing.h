@@ -17,10 +17,10 @@
 
 namespace tessel::checkpoint::packing {
 
-inline constexpr std::size_t block_bytes = 512;
+inline constexpr std::size_t kBlockBytes = 512;
 
 /// The room that `bytes` may need, with a little slack that packing may scribble on.
-constexpr std::size_t bound(std::size_t bytes) { return bytes + bytes / block_bytes * 2 + 256; }
+constexpr std::size_t bound(std::size_t bytes) { return bytes + bytes / kBlockBytes * 2 + 256; }
 
 /// Packs whole blocks, and returns the end of what it has stored.
 std::byte* pack(std::span<const std::byte> blocks, std::byte* into);

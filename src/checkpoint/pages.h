@@ -10,12 +10,12 @@ namespace tessel::checkpoint {
 /// pages need one request a megabyte: see journal/checkpoint-speed.md.
 class Pages {
  public:
-  static constexpr std::size_t huge_bytes = 2 << 20;
+  static constexpr std::size_t kHugeBytes = 2 << 20;
 
   Pages() = default;
   /// Private zeros.
   explicit Pages(std::size_t bytes);
-  /// A stretch of a memory file, from a multiple of `huge_bytes`.
+  /// A stretch of a memory file, from a multiple of `kHugeBytes`.
   Pages(int file, std::uint64_t offset, std::size_t bytes);
   Pages(Pages&& other) noexcept { *this = std::move(other); }
   Pages& operator=(Pages&& other) noexcept;

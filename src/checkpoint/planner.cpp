@@ -9,17 +9,17 @@
 namespace tessel::checkpoint {
 namespace {
 
-constexpr std::uint64_t stretch_bytes = 2 << 20;
-constexpr std::uint64_t no_end = ~std::uint64_t{0};
+constexpr std::uint64_t kStretchBytes = 2 << 20;
+constexpr std::uint64_t kNoEnd = ~std::uint64_t{0};
 
-struct alignas(page_bytes) Page {
-  std::byte bytes[page_bytes];
+struct alignas(kPageBytes) Page {
+  std::byte bytes[kPageBytes];
 };
 
 }  // namespace
 
 Planner::Planner(CopyName name, int parcels)
-    : parcels_(parcels), manifest_{{name.epoch}, name.tiles}, gaps_{{Root::end, no_end}} {}
+    : parcels_(parcels), manifest_{{name.epoch}, name.tiles}, gaps_{{Root::kEnd, kNoEnd}} {}
 
 std::vector<Write> Planner::add(const Parcel& parcel, std::span<const std::byte> memory,
                                 const std::shared_ptr<const void>& owner) {
@@ -28,7 +28,7 @@ std::vector<Write> Planner::add(const Parcel& parcel, std::span<const std::byte>
 
   // Room for the parcels to come as well, if they are like this one.
   const std::uint64_t ahead = parcel.bytes * (parcels_ - arrived_);
-  wanted_ = std::min(Write::max_bytes, round_up(ahead + ahead / 8));
+  wanted_ = std::min(Write::kMaxBytes, whole_pages(ahead + ahead / 8));
   std::uint64_t start = 0;
   std::size_t first = 0;
   auto cut = [&](std::size_t part, std::uint64_t offset) {
@@ -39,9 +39,9 @@ std::vector<Write> Planner::add(const Parcel& parcel, std::span<const std::byte>
   };
   for (std::size_t i = 0; i < parcel.parts.size(); ++i) {
     const Part& part = parcel.parts[i];
-    if (part.offset == Part::kept || part.offset % page_bytes != 0 || part.offset == start)
+    if (part.offset == Part::kKept || part.offset % kPageBytes != 0 || part.offset == start)
       continue;
-    if (part.offset + max_part_bytes - start > stretch_bytes) cut(i, part.offset);
+    if (part.offset + kMaxPartBytes - start > kStretchBytes) cut(i, part.offset);
   }
   cut(parcel.parts.size(), parcel.bytes);
   if (++arrived_ == parcels_) finish();
@@ -65,7 +65,7 @@ void Planner::append(std::span<const Part> parts, std::uint64_t start,
               .owner = owner,
               .staged = true};
   for (Part part : parts) {
-    if (part.offset == Part::kept) {
+    if (part.offset == Part::kKept) {
       keep(part);
       continue;
     }
@@ -82,12 +82,12 @@ void Planner::finish() {
   std::ranges::sort(manifest_.parts, {},
                     [](const Part& part) { return std::tuple(part.tile, part.key, part.index); });
   std::string encoded = encode(manifest_);
-  Root root = Root::of(manifest_, encoded, allocate(round_up(encoded.size())));
+  Root root = Root::of(manifest_, encoded, allocate(whole_pages(encoded.size())));
   auto bytes = std::as_bytes(std::span(encoded));
-  for (std::uint64_t at = 0; at < bytes.size(); at += stretch_bytes) {
-    add_write(root.offset + at, bytes.subspan(at, std::min(stretch_bytes, bytes.size() - at)), 0);
+  for (std::uint64_t at = 0; at < bytes.size(); at += kStretchBytes) {
+    add_write(root.offset + at, bytes.subspan(at, std::min(kStretchBytes, bytes.size() - at)), 0);
   }
-  add_write(checkpoints_++ % 2 * page_bytes, std::as_bytes(std::span(&root, 1)), writes_ + 1);
+  add_write(checkpoints_++ % 2 * kPageBytes, std::as_bytes(std::span(&root, 1)), writes_ + 1);
 
   previous_ = manifest_;
   find_gaps(root);
@@ -98,7 +98,7 @@ void Planner::finish() {
 
 void Planner::add_write(std::uint64_t offset, std::span<const std::byte> bytes,
                         std::uint64_t count) {
-  auto pages = std::make_shared<std::vector<Page>>(round_up(bytes.size()) / page_bytes);
+  auto pages = std::make_shared<std::vector<Page>>(whole_pages(bytes.size()) / kPageBytes);
   std::memcpy(pages->data(), bytes.data(), bytes.size());
   ready_.push_back({.iteration = manifest_.checkpoint.iteration,
                     .offset = offset,
@@ -130,13 +130,13 @@ void Planner::find_gaps(const Root& root) {
   }
   std::ranges::sort(used);
   gaps_.clear();
-  std::uint64_t free_from = Root::end;
+  std::uint64_t free_from = Root::kEnd;
   for (auto [offset, bytes] : used) {
-    std::uint64_t page = offset / page_bytes * page_bytes;
+    std::uint64_t page = offset / kPageBytes * kPageBytes;
     if (page > free_from) gaps_[free_from] = page;
-    free_from = std::max(free_from, round_up(offset + bytes));
+    free_from = std::max(free_from, whole_pages(offset + bytes));
   }
-  gaps_[free_from] = no_end;
+  gaps_[free_from] = kNoEnd;
 }
 
 }  // namespace tessel::checkpoint

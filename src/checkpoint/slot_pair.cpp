@@ -48,7 +48,7 @@ void SlotPair::write(std::string value) {
   Header header{hash_text(value, serial), serial, value.size()};
   std::string contents(reinterpret_cast<const char*>(&header), sizeof header);
   contents += value;
-  contents.resize(round_up(contents.size()));
+  contents.resize(whole_pages(contents.size()));
 
   FileDescriptor file = FileDescriptor::open(path(serial), O_WRONLY | O_CREAT, 0600);
   bool& name_is_synced = name_is_synced_[serial % 2];

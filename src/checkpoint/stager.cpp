@@ -55,7 +55,7 @@ class Origins {
 /// Returns the piece's parts. `memory` has room for `packing::bound` of it, from `offset` on.
 std::vector<Part> copy_piece(int tile, const job::Snapshot::Piece& piece,
                              std::span<std::byte> memory, std::uint64_t offset) {
-  const bool packs = piece.for_each_run && piece.bytes >= page_bytes;
+  const bool packs = piece.for_each_run && piece.bytes >= kPageBytes;
   Streamer::Result stored{piece.bytes};
   if (packs) {
     Streamer streamer(&memory[offset]);
@@ -66,9 +66,9 @@ std::vector<Part> copy_piece(int tile, const job::Snapshot::Piece& piece,
   }
 
   std::vector<Part> parts;
-  for (std::uint64_t at = 0; at == 0 || at < stored.bytes; at += max_part_bytes) {
+  for (std::uint64_t at = 0; at == 0 || at < stored.bytes; at += kMaxPartBytes) {
     Part& part = parts.emplace_back(Part{tile, std::uint32_t(parts.size()), piece.key, offset + at,
-                                         std::min(max_part_bytes, stored.bytes - at)});
+                                         std::min(kMaxPartBytes, stored.bytes - at)});
     part.hash =
         packs ? stored.hashes[part.index] : hash_bytes(memory.subspan(part.offset, part.bytes));
     part.unpacked_bytes = packs ? piece.bytes : 0;
@@ -79,17 +79,17 @@ std::vector<Part> copy_piece(int tile, const job::Snapshot::Piece& piece,
 }  // namespace
 
 void Stager::reserve(std::uint64_t bytes) {
-  constexpr std::uint64_t worth_a_huge_page = 128 << 10;
+  constexpr std::uint64_t kWorthAHugePage = 128 << 10;
   if (bytes <= memory_.bytes().size()) return;
   memory_ = Pages(file_, offset_, bytes);
-  if (bytes >= worth_a_huge_page) memory_.make_huge();
+  if (bytes >= kWorthAHugePage) memory_.make_huge();
 }
 
 const Stager::Known* Stager::unchanged(int tile, const job::Snapshot::Piece& piece) const {
   // A copy that rots on its disk is replaced in the end, even if it never changes.
-  constexpr std::uint64_t renewal_period = 32;
+  constexpr std::uint64_t kRenewalPeriod = 32;
   // A small piece would pin a page that it hardly uses.
-  if (piece.bytes < page_bytes || parcels_ % renewal_period == 0) return nullptr;
+  if (piece.bytes < kPageBytes || parcels_ % kRenewalPeriod == 0) return nullptr;
   const auto found = known_.find({tile, piece.key});
   if (found == known_.end()) return nullptr;
   const Known& known = found->second;
@@ -105,7 +105,7 @@ Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
       if (!unchanged(image.tile, piece)) most_bytes += Shelf::room_for(packing::bound(piece.bytes));
     }
   }
-  reserve(round_up(most_bytes));
+  reserve(whole_pages(most_bytes));
 
   Parcel parcel{iteration};
   Shelf shelf;
@@ -119,7 +119,7 @@ Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
       for (Part& part : parts) {
         if (!same) shelf.add(part);
         parcel.parts.push_back(part);
-        part.offset = Part::kept;
+        part.offset = Part::kKept;
       }
       const bool is_new =
           now_known

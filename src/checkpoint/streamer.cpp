@@ -27,7 +27,7 @@ void copy_past_caches(std::byte* to, const std::byte* from, std::size_t bytes) {
 
 void Streamer::add(std::span<const std::byte> bytes) {
   while (!bytes.empty()) {
-    std::size_t taken = std::min(bytes.size() / block_.size() * block_.size(), step_bytes);
+    std::size_t taken = std::min(bytes.size() / block_.size() * block_.size(), kStepBytes);
     if (in_block_ == 0 && taken > 0) {
       pack(bytes.first(taken));
     } else {
@@ -42,15 +42,15 @@ void Streamer::add(std::span<const std::byte> bytes) {
 
 void Streamer::pack(std::span<const std::byte> blocks) {
   in_packed_ = packing::pack(blocks, packed_.data() + in_packed_) - packed_.data();
-  if (in_packed_ >= drain_bytes) drain(drain_bytes);
+  if (in_packed_ >= kDrainBytes) drain(kDrainBytes);
 }
 
 void Streamer::drain(std::size_t bytes) {
-  static_assert(max_part_bytes % drain_bytes == 0);
+  static_assert(kMaxPartBytes % kDrainBytes == 0);
   copy_past_caches(into_ + result_.bytes, packed_.data(), bytes);
   hasher_.add(std::span(packed_).first(bytes));
   std::memmove(packed_.data(), packed_.data() + bytes, in_packed_ -= bytes);
-  if ((result_.bytes += bytes) % max_part_bytes == 0) {
+  if ((result_.bytes += bytes) % kMaxPartBytes == 0) {
     result_.hashes.push_back(std::exchange(hasher_, Hasher()).value());
   }
 }
@@ -58,8 +58,8 @@ void Streamer::drain(std::size_t bytes) {
 Streamer::Result Streamer::finish() {
   std::memcpy(packed_.data() + in_packed_, block_.data(), in_block_);
   in_packed_ += in_block_;
-  while (in_packed_ > 0) drain(std::min(in_packed_, drain_bytes));
-  if (result_.bytes % max_part_bytes != 0) result_.hashes.push_back(hasher_.value());
+  while (in_packed_ > 0) drain(std::min(in_packed_, kDrainBytes));
+  if (result_.bytes % kMaxPartBytes != 0) result_.hashes.push_back(hasher_.value());
   std::atomic_thread_fence(std::memory_order_seq_cst);  // Such stores are not ordered otherwise.
   return std::move(result_);
 }

@@ -27,13 +27,13 @@ class Streamer {
   Result finish();
 
  private:
-  static constexpr std::size_t drain_bytes = 8 << 10, step_bytes = 4 * packing::block_bytes;
+  static constexpr std::size_t kDrainBytes = 8 << 10, kStepBytes = 4 * packing::kBlockBytes;
 
   void pack(std::span<const std::byte> blocks);
   void drain(std::size_t bytes);
 
-  alignas(64) std::array<std::byte, drain_bytes + packing::bound(step_bytes)> packed_{};
-  std::array<std::byte, packing::block_bytes> block_{};  // Begun by the end of one `add`.
+  alignas(64) std::array<std::byte, kDrainBytes + packing::bound(kStepBytes)> packed_{};
+  std::array<std::byte, packing::kBlockBytes> block_{};  // Begun by the end of one `add`.
   std::size_t in_packed_ = 0, in_block_ = 0;
   std::byte* into_;
   Hasher hasher_;

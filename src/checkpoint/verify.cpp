@@ -15,16 +15,16 @@ namespace {
 struct Findings {
   std::set<int> intact, damaged;
 };
-using Survey = std::map<CheckpointId, Findings>;
+using AllFindings = std::map<CheckpointId, Findings>;
 
-void check_copy(CopyReader& reader, const CopyName& name, Survey& survey) {
-  std::vector<std::byte> buffer(max_part_bytes);
+void check_copy(CopyReader& reader, const CopyName& name, AllFindings& found) {
+  std::vector<std::byte> buffer(kMaxPartBytes);
   std::vector<Root> roots = reader.roots();
   // The later one first, because a running job overwrites it last.
   std::ranges::sort(roots, std::greater{}, &Root::checkpoint);
   for (const Root& root : roots) {
     std::optional<Manifest> manifest = reader.manifest(root);
-    Findings& findings = survey[root.checkpoint];
+    Findings& findings = found[root.checkpoint];
     for (int tile = name.tiles.begin; tile < name.tiles.end; ++tile) {
       auto is_intact = [&](const Part& part) { return reader.read_part(part, buffer); };
       bool intact = manifest && std::ranges::all_of(manifest->parts_of(tile), is_intact);
@@ -41,14 +41,14 @@ nlohmann::json describe(const std::string& job, const Record& record) {
 }
 
 void verify_store(const std::filesystem::path& directory, nlohmann::json& result) {
-  constexpr int attempts = 20;
+  constexpr int kAttempts = 20;
   std::optional<Record> record;
-  Survey survey;
-  for (int attempt = 0; attempt < attempts; ++attempt) {
+  AllFindings found;
+  for (int attempt = 0; attempt < kAttempts; ++attempt) {
     record = Store(directory).pledge().record;
-    survey.clear();
+    found.clear();
     for (const CopyName& name : copies_in(directory)) {
-      check_copy(*read_copy(directory / name.file_name()), name, survey);
+      check_copy(*read_copy(directory / name.file_name()), name, found);
     }
     // If the record has moved on, what seems damaged may just have been overwritten.
     std::optional<Record> later = Store(directory).pledge().record;
@@ -57,7 +57,7 @@ void verify_store(const std::filesystem::path& directory, nlohmann::json& result
 
   std::string job = directory.filename().string().substr(std::size("job-") - 1);
   if (record) result["records"].push_back(describe(job, *record));
-  for (const auto& [checkpoint, findings] : survey) {
+  for (const auto& [checkpoint, findings] : found) {
     result["checkpoints"].push_back({{"job", job},
                                      {"epoch", checkpoint.epoch.number},
                                      {"iteration", checkpoint.iteration},

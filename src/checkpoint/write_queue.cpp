@@ -3,12 +3,12 @@
 namespace tessel::checkpoint {
 
 void WriteQueue::push(Write write) {
-  constexpr std::uint64_t worthwhile_bytes = 3 << 20;
+  constexpr std::uint64_t kWorthwhileBytes = 3 << 20;
   std::unique_lock lock(mutex_);
   if (closed_) return;
   bytes_ += write.bytes.size();
   draining_ |= count_.add(write);
-  draining_ |= bytes_ >= worthwhile_bytes;
+  draining_ |= bytes_ >= kWorthwhileBytes;
   writes_.emplace(write.offset, std::move(write));
   if (!draining_) return;
   lock.unlock();
@@ -23,7 +23,7 @@ std::vector<Write> WriteQueue::pop() {
   const std::uint64_t start = writes_.begin()->first;
   std::uint64_t end = start;
   for (auto next = writes_.begin(); next != writes_.end() && next->first == end;) {
-    if (end - start + next->second.bytes.size() > Write::max_bytes) break;
+    if (end - start + next->second.bytes.size() > Write::kMaxBytes) break;
     end += next->second.bytes.size();
     run.push_back(std::move(writes_.extract(next++).mapped()));
   }

@@ -14,7 +14,7 @@
 namespace tessel::cli {
 namespace {
 
-constexpr char examples[] = R"(Examples:
+constexpr char kExamples[] = R"(Examples:
   tessel run solver.tsl -n 8 --input data --output results --set steps=100
   tessel run solver.tsl -n 8 --simulate-machines 2 --spares 1 --job job1
   tessel explain solver.tsl
@@ -22,7 +22,7 @@ constexpr char examples[] = R"(Examples:
 `tessel COMMAND --help` tells more. Exit status: 0 done; 1 a mistake in the program, its inputs or
 the options; 75 stopped, refused or paused for too long; 70 a bug in Tessel.)";
 
-constexpr char run_examples[] = R"(Examples:
+constexpr char kRunExamples[] = R"(Examples:
   tessel run solver.tsl -n 8 --input data --params data/params.json --output results
   tessel run solver.tsl -n 64 --hosts a,b,c --spares 1 --job job1     over ssh
   tessel run solver.tsl --spares 1 --job job1                         in a Slurm allocation
@@ -31,7 +31,7 @@ constexpr char run_examples[] = R"(Examples:
 The same command with the same --job attaches to the job if it is running, and otherwise resumes it.
 Results depend on the program, its inputs and the number of tiles, and on nothing else.)";
 
-constexpr char explain_examples[] = R"(Examples:
+constexpr char kExplainExamples[] = R"(Examples:
   tessel explain solver.tsl                       passes, exchanges and rounds
   tessel explain solver.tsl -n 8 --input data     also how the inputs are stored)";
 
@@ -122,7 +122,7 @@ void add_options(CLI::App& command, RunOptions& run) {
   command.add_flag("--interpret", run.interpret, "Use the slow reference interpreter");
   add_machines(command, run);
   add_checkpoints(command, run);
-  command.footer(run_examples);
+  command.footer(kRunExamples);
 }
 
 void add_options(CLI::App& command, CheckOptions& check) {
@@ -139,7 +139,7 @@ void add_options(CLI::App& command, ExplainOptions& explain) {
   command.add_flag("--all", explain.all, "Also temporaries, and the versions for dense data");
   command.add_flag("--json", explain.json, "For programs to read");
   command.add_flag("--kernels", explain.kernels, "Show the generated C++");
-  command.footer(explain_examples);
+  command.footer(kExplainExamples);
 }
 
 void add_options(CLI::App& command, NodeOptions& node) {
@@ -214,7 +214,7 @@ std::vector<const char*> usual_spelling(int count, char** words) {
 ExitStatus parse_and_run(int count, char** words) {
   CLI::App app("Tessel runs array programs on many processes and machines.", "tessel");
   app.set_version_flag("--version", "tessel " + version());
-  app.require_subcommand(0, 1)->footer(examples);
+  app.require_subcommand(0, 1)->footer(kExamples);
   app.get_formatter()->column_width(32);
   ExitStatus status = ExitStatus::mistake;
   add_command(app, status, "run", "Run a program, or attach to or resume its job", run_program);

@@ -64,7 +64,7 @@ void choose_machines(RunOptions& options) {
     machines.launcher = Launcher::none;
   }
   if (machines.launcher == Launcher::simulated && machines.interface.empty()) {
-    machines.interface = net::loopback;
+    machines.interface = net::kLoopback;
   }
   net::PortRange::parse(machines.ports);
 }

@@ -9,7 +9,7 @@
 #include "codegen/sweeps.h"
 #include "codegen/traversals.h"
 #include "ir/expressions.h"
-#include "ir/traverse.h"
+#include "ir/walk.h"
 
 namespace tessel::codegen {
 namespace {

@@ -223,7 +223,7 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
   if (!repeatable)
     return writer.add_kernel(parameters, guard + "tk::Careful k{context};\n" + loops);
 
-  const std::string again = fmt::format("find_fault{}", writer.next_kernel().value);
+  const std::string again = fmt::format("find_trap{}", writer.next_kernel().value);
   return writer.add_kernel(
       parameters,
       // The second run must find the lanes as the first did.

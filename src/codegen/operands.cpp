@@ -5,7 +5,7 @@
 #include "base/errors.h"
 #include "ir/affine.h"
 #include "ir/expressions.h"
-#include "ir/traverse.h"
+#include "ir/walk.h"
 
 namespace tessel::codegen {
 

@@ -11,7 +11,7 @@
 #include <fmt/format.h>
 
 #include "ir/columns.h"
-#include "ir/steps.h"
+#include "ir/reduction_traits.h"
 
 namespace tessel::codegen {
 namespace {

@@ -147,7 +147,7 @@ std::string Writer::loop(const tree::Loop& loop) {
         "const int64_t {0} = tk::range_index({0}_range, {2});\n",
         v, expression(counter->range), position);
   }
-  // The harmless values that follow a fault might never end the loop.
+  // The harmless values that follow a trap might never end the loop.
   if (!loop.counter && effects.of(tree::Stmt{loop}).can_fail)
     body = "if (k.failed()) " + give_up_ + "\n";
   for (const tree::Stmt& stmt : loop.prelude) body += statement(stmt);
@@ -156,7 +156,7 @@ std::string Writer::loop(const tree::Loop& loop) {
   return "{\n" + head + body + "}\n}\n";
 }
 
-/// A fault has room for three values. The runtime puts them in the message.
+/// A trap has room for three values. The runtime puts them in the message.
 std::string Writer::failure(const tree::Fail& fail, Span span) {
   plan::Check check{.span = span};
   std::vector<std::string> values;

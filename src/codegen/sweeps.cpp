@@ -9,7 +9,7 @@
 #include "codegen/reducers.h"
 #include "ir/affine.h"
 #include "ir/columns.h"
-#include "ir/traverse.h"
+#include "ir/walk.h"
 
 namespace tessel::codegen {
 namespace {

@@ -11,8 +11,8 @@
 #include "codegen/operands.h"
 #include "codegen/reducers.h"
 #include "ir/expressions.h"
-#include "ir/steps.h"
-#include "ir/traverse.h"
+#include "ir/reduction_traits.h"
+#include "ir/walk.h"
 
 namespace tessel::codegen {
 namespace {

@@ -1,3 +1,4 @@
+// An exchange in which nobody knows beforehand who will send to it.
 #pragma once
 
 #include <cstddef>

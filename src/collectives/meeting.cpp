@@ -8,19 +8,19 @@ namespace {
 
 using transport::prefetch;
 
-constexpr int kGuests = 4;
+constexpr int kParties = 4;
 constexpr std::size_t kShareFromBytes = 4096, kSliceBytes = 256;
 
 /// Cuts seats where their ranks are multiples of a power of 4. With the usual numbers of tiles each
-/// guest then brings just one node of the fixed tree.
-std::vector<Run> guests_for(Run seats, int first_rank) {
+/// party then brings just one node of the fixed tree.
+std::vector<Run> parties_for(Run seats, int first_rank) {
   const int first = first_rank + seats.begin, last = first_rank + seats.end - 1;
   int block = 1;
-  while (last / block - first / block >= kGuests) block *= kGuests;
-  std::vector<Run> guests;
-  for (int begin = seats.begin; begin < seats.end; begin = guests.back().end)
-    guests.push_back({begin, std::min(seats.end, begin + block - (first_rank + begin) % block)});
-  return guests;
+  while (last / block - first / block >= kParties) block *= kParties;
+  std::vector<Run> parties;
+  for (int begin = seats.begin; begin < seats.end; begin = parties.back().end)
+    parties.push_back({begin, std::min(seats.end, begin + block - (first_rank + begin) % block)});
+  return parties;
 }
 
 }  // namespace
@@ -33,7 +33,7 @@ struct alignas(128) Meeting::Notice {
 
 struct alignas(128) Meeting::Table {
   std::atomic<std::uint64_t> arrivals;
-  std::uint64_t forests[kGuests];
+  std::uint64_t forests[kParties];
 };
 
 /// Followed by a table and two notices for each seat. Those are used only when work is shared.
@@ -135,18 +135,18 @@ Forest Meeting::forest_of(Run seats) const {
 
 void Meeting::plan_visits() {
   for (Run group{0, static_cast<int>(ranks_.size())}; group.size() > 1;) {
-    const std::vector<Run> guests = guests_for(group, ranks_.front());
+    const std::vector<Run> parties = parties_for(group, ranks_.front());
     Visit visit;
-    visit.table = board_->tables() + guests[1].begin;  // No other table divides the seats there.
-    visit.guests = static_cast<int>(guests.size());
+    visit.table = board_->tables() + parties[1].begin;  // No other table divides the seats there.
+    visit.parties = static_cast<int>(parties.size());
     std::vector<Forest> forests;
-    for (const Run guest : guests) {
-      if (guest.contains(seat_)) visit.place = static_cast<int>(forests.size());
-      forests.push_back(forest_of(guest));
+    for (const Run party : parties) {
+      if (party.contains(seat_)) visit.place = static_cast<int>(forests.size());
+      forests.push_back(forest_of(party));
       visit.nodes.push_back(forests.back().size());
     }
     visit.merge = Merge(forests, ownership_.tiles());
-    group = guests[visit.place];
+    group = parties[visit.place];
     visits_.insert(visits_.begin(), std::move(visit));
   }
 }
@@ -210,12 +210,12 @@ const std::byte* Meeting::collect_slices(const Packing& packing) {
 const std::byte* Meeting::climb(const Packing& packing, const std::byte* forest) {
   for (Visit& visit : visits_) {
     visit.table->forests[visit.place] = endpoint_.offset_of(forest);
-    if (++visit.table->arrivals % visit.guests != 0) return nullptr;
-    const std::byte* forests[kGuests];
-    for (int guest = 0; guest < visit.guests; ++guest) {
-      forests[guest] = endpoint_.at(visit.table->forests[guest]);
-      prefetch({forests[guest], visit.nodes[guest] * packing.bytes()});
-      if (guest != visit.place) count_read(visit.nodes[guest] * packing.bytes());
+    if (++visit.table->arrivals % visit.parties != 0) return nullptr;
+    const std::byte* forests[kParties];
+    for (int party = 0; party < visit.parties; ++party) {
+      forests[party] = endpoint_.at(visit.table->forests[party]);
+      prefetch({forests[party], visit.nodes[party] * packing.bytes()});
+      if (party != visit.place) count_read(visit.nodes[party] * packing.bytes());
     }
     std::byte* registers = reserve(visit.registers, visit.merge.fold.registers() * packing.bytes());
     packing.merge(visit.merge, forests, registers);

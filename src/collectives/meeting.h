@@ -48,9 +48,9 @@ class Meeting {
   /// A table on this worker's way up.
   struct Visit {
     Table* table = nullptr;
-    int guests = 0, place = 0;
+    int parties = 0, place = 0;
     Merge merge;
-    std::vector<std::size_t> nodes;  // In each guest's forest.
+    std::vector<std::size_t> nodes;  // In each party's forest.
     transport::Buffer registers;
   };
 

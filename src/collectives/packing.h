@@ -28,7 +28,11 @@ void fold_parts(const Fold& fold, const Field& field, std::size_t parts, auto in
 /// How a round's fields lie side by side for one node of the tree. A forest is packed node by node.
 class Packing {
  public:
-  void clear() { fields_.clear(), offsets_.clear(), bytes_ = 0; }
+  void clear() {
+    fields_.clear();
+    offsets_.clear();
+    bytes_ = 0;
+  }
   void add(const Field& field) {
     fields_.push_back(&field);
     offsets_.push_back(bytes_);

@@ -1,3 +1,4 @@
+// Rounds: the reductions that all workers do together.
 #pragma once
 
 #include <cstdint>

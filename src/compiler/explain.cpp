@@ -4,12 +4,13 @@
 #include <nlohmann/json.hpp>
 
 #include "base/overloaded.h"
+#include "base/wording.h"
 #include "codegen/reducers.h"
 #include "compiler/compiler.h"
 #include "ir/affine.h"
 #include "ir/expressions.h"
-#include "ir/steps.h"
-#include "ir/traverse.h"
+#include "ir/reduction_traits.h"
+#include "ir/walk.h"
 
 namespace tessel::compiler {
 namespace {
@@ -56,10 +57,6 @@ void list_loops(const Program& program, const Block& block, nlohmann::json& loop
     }
     for (const Block* inner : distinct_blocks(statement)) list_loops(program, *inner, loops);
   }
-}
-
-std::string counted(std::size_t count, const char* one, const char* many) {
-  return fmt::format("{} {}", count, count == 1 ? one : many);
 }
 
 class Explainer {

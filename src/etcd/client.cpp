@@ -10,7 +10,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr long ok = 200, not_found = 404, precondition_failed = 412;
+constexpr long kOk = 200, kNotFound = 404, kPreconditionFailed = 412;
 
 json id_request(MemberId id) { return {{"ID", std::to_string(id)}}; }
 
@@ -22,11 +22,11 @@ class Client::Gateway {
       : urls(endpoints.urls), http(endpoints.credentials, patience) {}
 
   /// The reply, or a refusal with the status `tolerated`, which then has the field "error".
-  json call(const char* path, const json& request, long tolerated = ok) {
+  json call(const char* path, const json& request, long tolerated = kOk) {
     std::string why = "it has no members";
     for (std::size_t tried = 0; tried < urls.size(); ++tried) {
       const Http::Response response = http.post(urls[0] + "/v3/" + path, request.dump());
-      if (response.status == ok || response.status == tolerated) return parse_reply(response.body);
+      if (response.status == kOk || response.status == tolerated) return parse_reply(response.body);
       why = fmt::format("{}: {:.200}", urls[0], response.body);
       std::rotate(urls.begin(), urls.begin() + 1, urls.end());
     }
@@ -63,7 +63,7 @@ std::vector<MemberInfo> Client::members() {
 std::vector<MemberInfo> Client::add_learner(const std::string& peer_url) {
   // An earlier try may have worked although its answer was lost.
   const json request = {{"peerURLs", json::array({peer_url})}, {"isLearner", true}};
-  const json reply = gateway_->call("cluster/member/add", request, precondition_failed);
+  const json reply = gateway_->call("cluster/member/add", request, kPreconditionFailed);
   std::vector<MemberInfo> all = reply.contains("error") ? members() : members_in(reply);
   const auto added = std::ranges::find(all, peer_url, &MemberInfo::peer_url);
   if (added == all.end() || !added->name.empty()) {
@@ -74,14 +74,14 @@ std::vector<MemberInfo> Client::add_learner(const std::string& peer_url) {
 
 bool Client::promote(MemberId member) {
   const json reply =
-      gateway_->call("cluster/member/promote", id_request(member), precondition_failed);
+      gateway_->call("cluster/member/promote", id_request(member), kPreconditionFailed);
   if (!reply.contains("error")) return true;
   return std::ranges::any_of(
       members(), [&](const MemberInfo& each) { return each.id == member && !each.learner; });
 }
 
 void Client::remove(MemberId member) {
-  gateway_->call("cluster/member/remove", id_request(member), not_found);
+  gateway_->call("cluster/member/remove", id_request(member), kNotFound);
 }
 
 }  // namespace tessel::etcd

@@ -8,7 +8,7 @@
 namespace tessel::etcd {
 namespace {
 
-constexpr std::size_t max_response_bytes = 32 << 20;
+constexpr std::size_t kMaxResponseBytes = 32 << 20;
 
 /// libcurl brings three dozen libraries with it. Linked in, they would slow the start of every
 /// command and the fork of every worker, though only a node ever needs them.
@@ -41,7 +41,7 @@ const Curl& curl() {
 
 std::size_t receive(char* bytes, std::size_t, std::size_t count, void* into) {
   auto& received = *static_cast<std::string*>(into);
-  if (received.size() + count > max_response_bytes) return 0;
+  if (received.size() + count > kMaxResponseBytes) return 0;
   received.append(bytes, count);
   return count;
 }

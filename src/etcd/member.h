@@ -15,7 +15,7 @@ struct MemberOptions {
   std::string name;                 // Never used for another member of the same cluster.
   std::filesystem::path directory;  // Emptied first. Holds its data, certificate and etcd.log.
   std::filesystem::path keys;       // From net::make_keys.
-  std::string host = net::loopback;
+  std::string host = net::kLoopback;
   net::PortRange ports;
   std::chrono::milliseconds election_timeout{500};
 };

@@ -5,7 +5,7 @@
 #include "base/overloaded.h"
 #include "ir/affine.h"
 #include "ir/expressions.h"
-#include "ir/traverse.h"
+#include "ir/walk.h"
 
 namespace tessel::ir {
 namespace {

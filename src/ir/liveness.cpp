@@ -4,7 +4,7 @@
 
 #include "ir/affine.h"
 #include "ir/expressions.h"
-#include "ir/traverse.h"
+#include "ir/walk.h"
 
 namespace tessel::ir {
 

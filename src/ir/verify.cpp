@@ -8,7 +8,7 @@
 #include "ir/affine.h"
 #include "ir/effects.h"
 #include "ir/expressions.h"
-#include "ir/traverse.h"
+#include "ir/walk.h"
 
 namespace tessel::ir {
 namespace {

@@ -25,7 +25,7 @@ struct Range {
 };
 
 /// The first check that failed in some kernel calls. The kernel carries on with a harmless value.
-struct Fault {
+struct Trap {
   int64_t check;  // 1 + an index into the plan's checks, or 0 if all is well.
   int64_t value, low, high;
   int64_t position[kMaxRank];  // In the sweep's region, if the kernel is part of one.
@@ -33,7 +33,7 @@ struct Fault {
 
 struct Context {
   char* frame;
-  Fault* fault;
+  Trap* trap;
   void* const* externs;  // The addresses of the plan's extern functions.
   int64_t tiles;
 };

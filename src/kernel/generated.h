@@ -164,11 +164,11 @@ struct Careful {
   int depth = 0;
 
   void move_to(int dimension, int64_t to) { position[dimension] = to; }
-  bool failed() const { return context->fault->check != 0; }
+  bool failed() const { return context->trap->check != 0; }
   void require(bool holds, int64_t check, int64_t value, int64_t low, int64_t high) {
     if (__builtin_expect(holds, true) || failed()) return;
-    Fault& fault = *context->fault = {check, value, low, high, {}};
-    for (int d = 0; d < kMaxRank; ++d) fault.position[d] = position[d];
+    Trap& trap = *context->trap = {check, value, low, high, {}};
+    for (int d = 0; d < kMaxRank; ++d) trap.position[d] = position[d];
   }
 };
 

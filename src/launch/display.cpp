@@ -7,21 +7,19 @@
 #include <cstdio>
 #include <limits>
 
+#include "base/wording.h"
+
 namespace tessel::launch {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto redraw_period = 200ms;
-constexpr auto log_period = 10s;
+constexpr auto kRedrawPeriod = 200ms;
+constexpr auto kLogPeriod = 10s;
 
 void write_to(std::FILE* stream, std::string_view text) {
   std::fwrite(text.data(), 1, text.size(), stream);
   std::fflush(stream);
-}
-
-std::string counted(std::int64_t count, const char* one, const char* many) {
-  return fmt::format("{} {}", count, count == 1 ? one : many);
 }
 
 std::string duration_text(double seconds) {
@@ -63,7 +61,7 @@ int terminal_width() {
 Display::Display(const Request& request)
     : request_(request),
       terminal_(::isatty(STDERR_FILENO)),
-      next_progress_(Clock::now() + (terminal_ ? redraw_period : log_period)) {}
+      next_progress_(Clock::now() + (terminal_ ? kRedrawPeriod : kLogPeriod)) {}
 
 void Display::print(std::string_view text) {
   if (text.empty()) return;
@@ -121,7 +119,7 @@ void Display::progress(std::int64_t iteration, std::int64_t saved) {
     measured_at_ = now;
   }
   if (now < next_progress_) return;
-  next_progress_ = now + (terminal_ ? redraw_period : log_period);
+  next_progress_ = now + (terminal_ ? kRedrawPeriod : kLogPeriod);
   if (!terminal_) return say(progress_line(iteration, saved));
   draw_progress(progress_line(iteration, saved));
 }

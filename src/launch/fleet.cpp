@@ -7,10 +7,10 @@ namespace tessel::launch {
 namespace {
 
 std::string last_words(const std::string& log) {
-  constexpr std::size_t most_bytes = 1500;
+  constexpr std::size_t kMostBytes = 1500;
   std::error_code ignored;
   std::string text = std::filesystem::exists(log, ignored) ? read_file(log) : "";
-  if (text.size() > most_bytes) text.erase(0, text.find('\n', text.size() - most_bytes) + 1);
+  if (text.size() > kMostBytes) text.erase(0, text.find('\n', text.size() - kMostBytes) + 1);
   return text;
 }
 

@@ -38,10 +38,10 @@ class Keeper {
  public:
   Keeper(const Request& request, Scribe& scribe)
       : request_(request),
-        record_(request.job_directory),
+        ledger_(request.job_directory),
         scribe_(scribe),
         synced_lines_(scribe.log_length().lines),
-        fleet_(loop_, record_.node_logs(), std::bind_front(&Keeper::on_exit, this)) {}
+        fleet_(loop_, ledger_.node_logs(), std::bind_front(&Keeper::on_exit, this)) {}
 
   void run() {
     try {
@@ -57,7 +57,7 @@ class Keeper {
  private:
   void start() {
     const Machines& machines = request_.machines;
-    const auto live = live_status(record_);
+    const auto live = live_status(ledger_);
     attached_ = live.has_value();
     reception_.emplace(request_);
     client_.emplace(loop_, client_options(), submission_of(request_, reception_->submitter()),
@@ -71,14 +71,14 @@ class Keeper {
     } else {
       fleet_.start(node_commands(request_));
     }
-    if (request_.saves()) record_.sync();  // While the nodes start. They get no job before it ends.
+    if (request_.saves()) ledger_.sync();  // While the nodes start. They get no job before it ends.
     timers_ = {loop_.every(100ms, [this] { obey(); }), loop_.every(1s, [this] { sync_log(); }),
                loop_.every(500ms, [this] { leave_if_useless(); })};
   }
 
   node::ClientOptions client_options() const {
     const Machines& machines = request_.machines;
-    node::ClientOptions options{record_.directory(), machines.interface,
+    node::ClientOptions options{ledger_.directory(), machines.interface,
                                 net::PortRange::parse(machines.ports), synced_lines_};
     if (machines.launcher != Launcher::simulated) {
       options.lasting_ports = lasting_ports(request_, "client");
@@ -96,7 +96,7 @@ class Keeper {
   void revive() {
     if (request_.machines.launcher == Launcher::slurm || !wants_revival_) return;
     background_.run([this]() -> net::Callback {
-      return [this, status = node::ask_status(record_.directory())] {
+      return [this, status = node::ask_status(ledger_.directory())] {
         if (status && status->state == "running") wants_revival_ = false;
         if (ended_ || !wants_revival_ || !status || status->state != "paused") return;
         std::vector<NodeCommand> commands = node_commands(request_);
@@ -134,7 +134,7 @@ class Keeper {
   void notice(const std::string& text) { scribe_.event(notice_event(text)); }
 
   void obey() {
-    const auto order = record_.take_order();
+    const auto order = ledger_.take_order();
     if (order == Order::revive) {
       ask_revival();
     } else if (order == Order::leave) {
@@ -162,11 +162,11 @@ class Keeper {
   /// With no node left and nobody watching, there is nothing to keep.
   void leave_if_useless() {
     if (!last_heard_ || net::Clock::now() - *last_heard_ < 1s || !fleet_.empty() ||
-        record_.has_followers() || std::exchange(asking_, true)) {
+        ledger_.has_viewers() || std::exchange(asking_, true)) {
       return;
     }
     background_.run([this]() -> net::Callback {
-      return [this, alive = node::ask_status(record_.directory()).has_value()] {
+      return [this, alive = node::ask_status(ledger_.directory()).has_value()] {
         asking_ = false;
         if (!alive)
           end({ExitStatus::try_later, "every machine was lost; the same command resumes"});
@@ -208,7 +208,7 @@ class Keeper {
   }
 
   const Request& request_;
-  Record record_;
+  Ledger ledger_;
   Scribe& scribe_;
   std::int64_t synced_lines_;
   std::optional<net::Clock::time_point> last_heard_;
@@ -224,13 +224,13 @@ class Keeper {
 };
 
 /// Whoever reads the command's output waits for every copy of it to be closed.
-void leave_terminal(const Record& record, std::initializer_list<int> kept) {
+void leave_terminal(const Ledger& ledger, std::initializer_list<int> kept) {
   ::setsid();
   ::prctl(PR_SET_NAME, "tessel-keeper");
   for (const int number : {SIGINT, SIGHUP, SIGPIPE, SIGUSR1}) std::signal(number, SIG_IGN);
-  std::filesystem::create_directories(record.node_logs());
+  std::filesystem::create_directories(ledger.node_logs());
   const int log =
-      ::open((record.node_logs() / "keeper.log").c_str(), O_RDWR | O_CREAT | O_APPEND, 0600);
+      ::open((ledger.node_logs() / "keeper.log").c_str(), O_RDWR | O_CREAT | O_APPEND, 0600);
   for (int fd = 0; fd <= STDERR_FILENO; ++fd) ::dup2(log, fd);
   for (int fd = STDERR_FILENO + 1; fd < std::max(kept); ++fd) {
     if (std::ranges::count(kept, fd) == 0) ::close(fd);
@@ -240,7 +240,7 @@ void leave_terminal(const Record& record, std::initializer_list<int> kept) {
 
 [[noreturn]] void keep(const Request& request, int lock, int starter) {
   try {
-    leave_terminal(Record(request.job_directory), {lock, starter});
+    leave_terminal(Ledger(request.job_directory), {lock, starter});
     allow_many_descriptors();
     Scribe scribe(request);
     net::write_frame(starter, "");

@@ -14,9 +14,9 @@ namespace fs = std::filesystem;
 using Words = std::vector<std::string>;
 
 std::string for_shell(const std::string& word) {
-  constexpr char plain[] =
+  constexpr char kPlain[] =
       "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789%+,-./:=_";
-  if (!word.empty() && word.find_first_not_of(plain) == std::string::npos) return word;
+  if (!word.empty() && word.find_first_not_of(kPlain) == std::string::npos) return word;
   std::string text = "'";
   for (const char letter : word) text += letter == '\'' ? "'\\''" : std::string(1, letter);
   return text + "'";

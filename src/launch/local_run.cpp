@@ -11,8 +11,8 @@
 #include "launch/local_worker.h"
 #include "launch/scribe.h"
 #include "net/connection.h"
-#include "node/cores.h"
-#include "node/zygote.h"
+#include "node/spawning/cores.h"
+#include "node/spawning/zygote.h"
 #include "protocol/timing.h"
 
 namespace tessel::launch {
@@ -42,8 +42,8 @@ class LocalRun {
     }
     if (!is_ignored(SIGHUP)) waits_.push_back(loop_.on_signal(SIGHUP, [this] { stop(); }));
     if (request.job_directory.empty()) return;
-    waits_.push_back(loop_.every(200ms, [this, record = Record(request.job_directory)] {
-      if (record.take_order() == Order::stop) stop();
+    waits_.push_back(loop_.every(200ms, [this, ledger = Ledger(request.job_directory)] {
+      if (ledger.take_order() == Order::stop) stop();
     }));
   }
 
@@ -70,7 +70,11 @@ class LocalRun {
     waits_.push_back(loop_.every(1s, [this] { watch_for_frozen(); }));
     first_ = net::adopt(loop_, std::move(workers[0].channel));
     first_->handle({.on_frame = [this](const std::string& frame) { on_report(frame); },
-                    .on_close = [this](const std::string&) { first_.reset(), end_if_over(); }});
+                    .on_close =
+                        [this](const std::string&) {
+                          first_.reset();
+                          end_if_over();
+                        }});
   }
 
   /// Ctrl-Z and a scheduler stop this process too, so that time is not counted.

@@ -21,8 +21,8 @@ std::uint16_t new_port(const std::string& host, net::PortRange allowed) {
 
 /// Every other port from `first`, since the next may be for another purpose. Free ones come first.
 std::vector<std::uint16_t> ports_from(int first, const std::string& host, net::PortRange allowed) {
-  constexpr int count = 4;
-  const int last = std::min<int>(first + 2 * (count - 1), allowed.first ? allowed.last : 65535);
+  constexpr int kCount = 4;
+  const int last = std::min<int>(first + 2 * (kCount - 1), allowed.first ? allowed.last : 65535);
   std::vector<std::uint16_t> ports;
   for (int port = first; port <= last; port += 2) ports.push_back(port);
   std::ranges::stable_partition(ports, [&](auto port) { return net::is_free({host, port}); });
@@ -32,8 +32,8 @@ std::vector<std::uint16_t> ports_from(int first, const std::string& host, net::P
 }  // namespace
 
 net::PortRange ports_for_nodes(net::PortRange allowed) {
-  constexpr int kept = 2, too_few = 8;
-  if (allowed.last - allowed.first >= too_few) allowed.first += kept;
+  constexpr int kKept = 2, kTooFew = 8;
+  if (allowed.last - allowed.first >= kTooFew) allowed.first += kKept;
   return allowed;
 }
 

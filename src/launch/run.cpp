@@ -7,11 +7,11 @@
 
 #include "base/version.h"
 #include "files/location.h"
-#include "launch/follower.h"
 #include "launch/identity.h"
 #include "launch/keeper.h"
 #include "launch/local_run.h"
 #include "launch/status.h"
+#include "launch/viewer.h"
 #include "node/job_directory.h"
 
 namespace tessel::launch {
@@ -37,10 +37,10 @@ void check_attachment(Request& request, const Json& running) {
 }
 
 /// New keys make a new job, which takes nothing on any machine's disk for its own.
-void forget(const Record& record) {
-  record.clear();
+void forget(const Ledger& ledger) {
+  ledger.clear();
   for (const char* name : {"keys", "addresses", "witness", "ended"}) {
-    fs::remove_all(record.directory() / name);
+    fs::remove_all(ledger.directory() / name);
   }
 }
 
@@ -60,9 +60,9 @@ void make_keys(const Request& request) {
 
 /// Whether the job has finished and left no checkpoint to repeat its end from. The default scratch
 /// is cleared, and so are the versions of its own files that a checkpoint would read.
-bool is_spent(const Request& request, const Record& record) {
-  const auto state = record.state();
-  const auto summary = record.summary();
+bool is_spent(const Request& request, const Ledger& ledger) {
+  const auto state = ledger.state();
+  const auto summary = ledger.summary();
   if (!request.saves() || !state || state->state != "finished" || !summary) return false;
   const Machines& machines = request.machines;
   const bool cleared = machines.scratch.empty() && !machines.simulated;
@@ -71,16 +71,17 @@ bool is_spent(const Request& request, const Record& record) {
 
 bool names_an_array(const fs::path& path) {
   try {
-    return files::format_of({path}), true;
+    files::format_of({path});
+    return true;
   } catch (const UserError&) {
     return false;
   }
 }
 
 /// Whether a finished job's outputs are where they are wanted, and no input is newer.
-bool outputs_stand(const Request& request, const Record& record, const Json& earlier) {
+bool outputs_stand(const Request& request, const Ledger& ledger, const Json& earlier) {
   const job::Job& job = request.job;
-  const job::Summary summary = record.summary().value();
+  const job::Summary summary = ledger.summary().value();
   std::error_code ignored;
   std::vector<fs::path> inputs;
   for (const auto& [name, path] : job.bindings) inputs.push_back(path);
@@ -88,7 +89,7 @@ bool outputs_stand(const Request& request, const Record& record, const Json& ear
     if (entry.is_regular_file(ignored) && names_an_array(entry.path()))
       inputs.push_back(entry.path());
   }
-  const auto finished = fs::last_write_time(record.directory() / "summary.json");
+  const auto finished = fs::last_write_time(ledger.directory() / "summary.json");
   return earlier.value("output", "") == job.output_directory &&
          std::ranges::all_of(summary.outputs, [](auto& path) { return fs::exists(path); }) &&
          std::ranges::none_of(
@@ -97,25 +98,25 @@ bool outputs_stand(const Request& request, const Record& record, const Json& ear
 
 /// Shows a spent job's log if its results stand, for a user who was detached when it finished.
 /// Otherwise the job runs again, and finds that it must do so from the start.
-std::optional<Ending> recall(Request& request, const Record& record) {
-  const std::optional<Json> earlier = record.description();
-  if (!earlier || !is_spent(request, record)) return std::nullopt;
+std::optional<Ending> recall(Request& request, const Ledger& ledger) {
+  const std::optional<Json> earlier = ledger.description();
+  if (!earlier || !is_spent(request, ledger)) return std::nullopt;
   settle(request, earlier);
   Display display(request);
-  if (!outputs_stand(request, record, *earlier)) {
+  if (!outputs_stand(request, ledger, *earlier)) {
     display.say("the job finished earlier, but its files have changed, so it runs from the start");
     return std::nullopt;
   }
-  display.print(read_file(record.log()));
+  display.print(read_file(ledger.log()));
   display.say(fmt::format("the job finished earlier; remove {} to run it afresh",
-                          record.directory().string()));
-  return Ending{.summary = record.summary().value()};
+                          ledger.directory().string()));
+  return Ending{.summary = ledger.summary().value()};
 }
 
 /// A job without checkpoints has nothing to resume, so its directory may be used for any other.
-void prepare(Request& request, const Record& record) {
-  std::optional<Json> earlier = record.description();
-  const auto live = earlier ? live_status(record) : std::nullopt;
+void prepare(Request& request, const Ledger& ledger) {
+  std::optional<Json> earlier = ledger.description();
+  const auto live = earlier ? live_status(ledger) : std::nullopt;
   if (live && live->state != "waiting") {
     check_attachment(request, *earlier);
   } else {
@@ -123,50 +124,60 @@ void prepare(Request& request, const Record& record) {
     settle(request, earlier);
   }
   // Nodes that are already waiting must keep their keys. Without checkpoints they have no records.
-  if (!earlier && record.description()) live ? record.clear() : forget(record);
+  if (!earlier && ledger.description()) {
+    if (live) {
+      ledger.clear();
+    } else {
+      forget(ledger);
+    }
+  }
   // Whatever is left of a finished job will do, since running it again cannot lose anything.
-  if (const auto state = record.state()) request.accept_older |= state->state == "finished";
-  record.take_order();
+  if (const auto state = ledger.state()) request.accept_older |= state->state == "finished";
+  ledger.take_order();
   if (request.machines.launcher != Launcher::none) make_keys(request);
-  record.describe(describe(request));
-  write_file_atomically(record.directory() / "program.tsl", request.program_text,
+  ledger.describe(describe(request));
+  write_file_atomically(ledger.directory() / "program.tsl", request.program_text,
                         Durability::cached);
 }
 
 /// Returns the keeper's lock, or nothing if there is a keeper at work.
-FileDescriptor lock_unless_running(const Record& record) {
+FileDescriptor lock_unless_running(const Ledger& ledger) {
   for (bool asked_to_leave = false;; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
-    if (FileDescriptor lock = record.lock_as_keeper()) return lock;
-    const auto state = record.state();
+    if (FileDescriptor lock = ledger.lock_as_keeper()) return lock;
+    const auto state = ledger.state();
     if (!state || state->ended || asked_to_leave) continue;
-    if (state->state == "starting" || !state->workers.empty() || live_status(record)) return {};
-    record.give(Order::leave);
+    if (state->state == "starting" || !state->workers.empty() || live_status(ledger)) return {};
+    ledger.give(Order::leave);
     asked_to_leave = true;
   }
 }
 
 Ending run_in_directory(Request& request) {
-  constexpr int most_keepers = 10;
+  constexpr int kMostKeepers = 10;
   make_directory(request.job_directory);
-  const Record record(request.job_directory);
-  std::optional<Follower> follower;
-  for (int keepers = 0; keepers < most_keepers; ++keepers) {
-    FileDescriptor lock = lock_unless_running(record), keeper;
-    if (lock && follower && request.machines.launcher == Launcher::none) {
+  const Ledger ledger(request.job_directory);
+  std::optional<Viewer> viewer;
+  for (int keepers = 0; keepers < kMostKeepers; ++keepers) {
+    FileDescriptor lock = lock_unless_running(ledger), keeper;
+    if (lock && viewer && request.machines.launcher == Launcher::none) {
       return {ExitStatus::try_later,
               "the command that ran the job was killed, and the job with it"};
     }
-    if (const auto ending = lock && !follower ? recall(request, record) : std::nullopt)
+    if (const auto ending = lock && !viewer ? recall(request, ledger) : std::nullopt)
       return *ending;
-    lock ? prepare(request, record) : check_attachment(request, record.description().value());
+    if (lock) {
+      prepare(request, ledger);
+    } else {
+      check_attachment(request, ledger.description().value());
+    }
     if (lock && request.machines.launcher == Launcher::none) return run_locally(request);
-    if (!lock) record.give(Order::revive);
-    if (!follower) follower.emplace(request);
+    if (!lock) ledger.give(Order::revive);
+    if (!viewer) viewer.emplace(request);
     if (lock) keeper = start_keeper(request, std::move(lock));
-    if (const auto ending = follower->follow(keeper.get())) return *ending;
+    if (const auto ending = viewer->follow(keeper.get())) return *ending;
   }
   throw WorldError(fmt::format("the process that keeps the job's records keeps dying; see {}",
-                               (record.node_logs() / "keeper.log").string()));
+                               (ledger.node_logs() / "keeper.log").string()));
 }
 
 /// The directory is where other machines are likely to see it, and is kept only if it is of use.

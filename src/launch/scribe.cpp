@@ -10,7 +10,7 @@
 namespace tessel::launch {
 namespace {
 
-constexpr std::chrono::milliseconds state_period{200};
+constexpr std::chrono::milliseconds kStatePeriod{200};
 
 const char* last_state(const Ending& ending, bool saves) {
   if (ending.status == ExitStatus::done) return "finished";
@@ -21,29 +21,29 @@ const char* last_state(const Ending& ending, bool saves) {
 }  // namespace
 
 Scribe::Scribe(const Request& request) : request_(request), public_events_(request.events) {
-  if (!request.job_directory.empty()) open_record();
+  if (!request.job_directory.empty()) open_ledger();
 }
 
-void Scribe::open_record() {
-  record_.emplace(request_.job_directory);
-  all_events_ = Appender(record_->events());
+void Scribe::open_ledger() {
+  ledger_.emplace(request_.job_directory);
+  all_events_ = Appender(ledger_->events());
   if (all_events_.file().size() > 0) all_events_.append("\n");  // Ends any line that was torn.
 
   // Lines past the synced length may be torn, and the job still has them.
-  log_ = Appender(record_->log());
-  std::ifstream(record_->log_length()) >> written_.lines >> written_.bytes;
+  log_ = Appender(ledger_->log());
+  std::ifstream(ledger_->log_length()) >> written_.lines >> written_.bytes;
   if (log_.file().size() > written_.bytes) log_.file().resize(written_.bytes);
   written_.bytes = log_.file().size();
   received_ = written_;
 
-  const RunState earlier = record_->state().value_or(RunState{});
+  const RunState earlier = ledger_->state().value_or(RunState{});
   state_ = {.iteration = earlier.saved,
             .saved = earlier.saved,
             .first_event = all_events_.file().size(),
             .events = request_.events,
             .host = net::host_name(),
             .pid = ::getpid()};
-  record_->set_state(state_);
+  ledger_->set_state(state_);
 }
 
 void Scribe::event(const Json& event) {
@@ -65,7 +65,7 @@ void Scribe::progress(std::int64_t iteration, std::int64_t saved) {
   const bool was_starting = std::exchange(state_.state, "running") == "starting";
   state_.saved = std::max(state_.saved, saved);
   state_.iteration = std::max(iteration, state_.saved);
-  if (was_starting || std::chrono::steady_clock::now() - state_written_ >= state_period) {
+  if (was_starting || std::chrono::steady_clock::now() - state_written_ >= kStatePeriod) {
     write_state();
   }
 }
@@ -88,7 +88,7 @@ std::vector<Json> Scribe::end(const Ending& ending) {
                 "directory and run the same command again"});
   }
   if (ending.status == ExitStatus::done) {
-    if (record_) record_->set_summary(ending.summary);
+    if (ledger_) ledger_->set_summary(ending.summary);
     state_.iteration = ending.summary.iterations;
     events.push_back(
         finished_event(ending.summary, std::chrono::steady_clock::now() - request_.start));
@@ -109,7 +109,7 @@ bool Scribe::sync_log(Length length) {
   if (length.lines <= synced_lines_) return true;
   try {
     log_.file().sync();
-    write_file_atomically(record_->log_length(),
+    write_file_atomically(ledger_->log_length(),
                           fmt::format("{} {}\n", length.lines, length.bytes));
     synced_lines_ = length.lines;
     return true;
@@ -124,7 +124,7 @@ void Scribe::write_state() {
   all_events_.append();
   lines({});
   try {
-    if (record_) record_->set_state(state_);
+    if (ledger_) ledger_->set_state(state_);
   } catch (const WorldError&) {
     // A full disk is no reason to end a job. This is written again soon.
   }

@@ -3,7 +3,7 @@
 #include <mutex>
 
 #include "launch/appender.h"
-#include "launch/record.h"
+#include "launch/ledger.h"
 
 namespace tessel::launch {
 
@@ -31,11 +31,11 @@ class Scribe {
   const RunState& state() const { return state_; }
 
  private:
-  void open_record();
+  void open_ledger();
   void write_state();
 
   const Request& request_;
-  std::optional<Record> record_;
+  std::optional<Ledger> ledger_;
   Appender public_events_, all_events_{""}, log_{""};
   Length received_, written_;
   std::mutex syncing_;

@@ -13,18 +13,18 @@ namespace fs = std::filesystem;
 
 bool has_had_nodes(const fs::path& directory) { return fs::exists(directory / "addresses"); }
 
-Record open_record(const fs::path& directory) {
-  Record record(directory);
-  if (record.description() || has_had_nodes(directory)) return record;
+Ledger open_ledger(const fs::path& directory) {
+  Ledger ledger(directory);
+  if (ledger.description() || has_had_nodes(directory)) return ledger;
   throw UserError(fmt::format("there is no job in {}; give the directory that was named by --job",
                               directory.string()));
 }
 
-protocol::Status recorded_status(const Record& record) {
-  const RunState run = record.state().value_or(RunState{});
+protocol::Status recorded_status(const Ledger& ledger) {
+  const RunState run = ledger.state().value_or(RunState{});
   protocol::Status status{run.state, run.reason, run.iteration, run.saved};
   if (run.ended) return status;
-  if (!record.has_keeper()) {
+  if (!ledger.has_keeper()) {
     status.state = "stopped";
   } else if (!run.workers.empty()) {
     auto& machine = status.machines.emplace_back(
@@ -48,20 +48,20 @@ Json machine_json(const protocol::Status::Machine& machine) {
 
 }  // namespace
 
-std::optional<protocol::Status> live_status(const Record& record) {
-  if (!has_had_nodes(record.directory())) return std::nullopt;
-  auto status = node::ask_status(record.directory());
+std::optional<protocol::Status> live_status(const Ledger& ledger) {
+  if (!has_had_nodes(ledger.directory())) return std::nullopt;
+  auto status = node::ask_status(ledger.directory());
   for (int tries = 0; status && status->state == "ending" && tries < 300; ++tries) {
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
-    status = node::ask_status(record.directory());
+    status = node::ask_status(ledger.directory());
   }
   return status;
 }
 
 Json status_of(const fs::path& job_directory) {
-  const Record record = open_record(job_directory);
+  const Ledger ledger = open_ledger(job_directory);
   const auto live = has_had_nodes(job_directory) ? node::ask_status(job_directory) : std::nullopt;
-  const protocol::Status status = live ? *live : recorded_status(record);
+  const protocol::Status status = live ? *live : recorded_status(ledger);
   Json machines = Json::array();
   for (const auto& machine : status.machines) machines.push_back(machine_json(machine));
   return {{"state", status.state},
@@ -88,15 +88,15 @@ std::string status_text(const Json& status) {
 }
 
 std::string stop(const fs::path& job_directory) {
-  const Record record = open_record(job_directory);
+  const Ledger ledger = open_ledger(job_directory);
   const bool stopped = has_had_nodes(job_directory) && node::stop_job(job_directory);
-  if (!stopped && !record.has_keeper()) return "the job is not running";
-  if (!stopped) record.give(Order::stop);
-  for (int tries = 0; record.has_keeper(); ++tries) {
+  if (!stopped && !ledger.has_keeper()) return "the job is not running";
+  if (!stopped) ledger.give(Order::stop);
+  for (int tries = 0; ledger.has_keeper(); ++tries) {
     if (tries == 3000) throw WorldError("the job has not stopped yet; see `tessel status`");
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
-  const RunState run = record.state().value_or(RunState{});
+  const RunState run = ledger.state().value_or(RunState{});
   if (run.state == "finished") return "the job has finished";
   return run.ended ? run.reason : "stopped; the same `tessel run` resumes the job";
 }

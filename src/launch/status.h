@@ -1,12 +1,12 @@
 // `tessel status` and `tessel stop`. A directory that is not a job's is a UserError.
 #pragma once
 
-#include "launch/record.h"
+#include "launch/ledger.h"
 
 namespace tessel::launch {
 
 /// Nothing if no node is alive. Those of a job that is just ending are waited for.
-std::optional<protocol::Status> live_status(const Record& record);
+std::optional<protocol::Status> live_status(const Ledger& ledger);
 
 /// What the job's coordinator says, or if nothing is running, how the last run ended.
 Json status_of(const std::filesystem::path& job_directory);

@@ -4,7 +4,7 @@
 
 #include "base/errors.h"
 #include "ir/affine.h"
-#include "ir/traverse.h"
+#include "ir/walk.h"
 
 namespace tessel::lower {
 namespace {
@@ -40,7 +40,8 @@ Block Builder::collect(const std::function<void()>& build) {
   Block* outer = std::exchange(block_, &block);
   const Span outer_span = span;
   build();
-  block_ = outer, span = outer_span;
+  block_ = outer;
+  span = outer_span;
   return block;
 }
 

@@ -1,3 +1,4 @@
+// What every part of lowering emits IR with.
 #pragma once
 
 #include <algorithm>

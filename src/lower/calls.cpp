@@ -47,7 +47,7 @@ std::vector<VariableId> StatementLowering::description_variables(ArrayId id) con
 
 void StatementLowering::lower(const tree::Call& call) {
   Activation callee;
-  if (survey_.is_recursive(call.function))
+  if (facts_.is_recursive(call.function))
     call_procedure(call, callee);
   else
     inline_call(call, callee);
@@ -122,7 +122,9 @@ const StatementLowering::Linkage& StatementLowering::linkage_for(tree::FunctionI
     builder_.emit(Return{});
   });
   builder_.program.procedures[linkage.procedure].body = std::move(body);
-  --builder_.loop_depth, current_ = caller, builder_.procedure = outer;
+  --builder_.loop_depth;
+  current_ = caller;
+  builder_.procedure = outer;
   return linkage;
 }
 

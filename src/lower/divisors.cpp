@@ -41,8 +41,10 @@ Expr lower_test(Builder& builder, const Expr& divisor, const Space& space) {
   tree::Domain domain;
   std::vector<std::pair<Region, int>> dimensions;
   for (int d = 0; const VariableId& index : space.indices) {
-    if (uses(divisor, {&index, 1}))
-      domain.indices.push_back(index), dimensions.emplace_back(space.region, d);
+    if (uses(divisor, {&index, 1})) {
+      domain.indices.push_back(index);
+      dimensions.emplace_back(space.region, d);
+    }
     ++d;
   }
   if (dimensions.empty()) return lower_value(builder, std::move(usable));

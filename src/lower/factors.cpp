@@ -2,18 +2,22 @@
 
 #include <algorithm>
 
-#include "ir/steps.h"
+#include "ir/reduction_traits.h"
 #include "lower/sparse_zeros.h"
 
 namespace tessel::lower {
 
 Factors::Factors(const Builder& builder, const Expr& product, Quotients quotients) {
   const std::function<void(const Expr&)> collect = [&](const Expr& expr) {
-    if (is_product(expr)) return collect(expr.operands[0]), collect(expr.operands[1]);
+    if (is_product(expr)) {
+      collect(expr.operands[0]);
+      return collect(expr.operands[1]);
+    }
     if (expr.op != Op::divide || quotients == Quotients::whole || !expr.type.is_float() ||
         constant_of(is_sparse_factor(builder, expr.operands[0])) == 0)
       return factors.push_back(expr);
-    collect(expr.operands[0]), divisors.push_back(expr.operands[1]);
+    collect(expr.operands[0]);
+    divisors.push_back(expr.operands[1]);
   };
   collect(product);
 }

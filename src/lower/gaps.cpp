@@ -55,8 +55,8 @@ class GapWriter {
     std::vector<Expr> inputs;
     for (std::size_t i = 0; i < original_.inputs.size() - original_.sees_index; ++i) {
       const Type type = builder_.read(original_.inputs[i]).type;
-      background_.push_back(declare(out.parameters, type)),
-          inputs.push_back(declare(out.inputs, type));
+      background_.push_back(declare(out.parameters, type));
+      inputs.push_back(declare(out.inputs, type));
     }
     const Expr size = declare(out.parameters, Type::integer());
     first_index_ = declare(out.parameters, Type::integer());

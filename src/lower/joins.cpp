@@ -38,7 +38,8 @@ ArrayId emit_matrix(Builder& builder, const Space& space, int row_rank, const Ex
   const ArrayId matrix =
       builder.temporary("a factor of a product of matrices", value.type, space.region);
   plan::Array& info = builder.program.arrays[matrix].info;
-  info.storage = Storage::sparse, info.factors = {row_rank, info.rank - row_rank};
+  info.storage = Storage::sparse;
+  info.factors = {row_rank, info.rank - row_rank};
   builder.may_be_sparse.insert(matrix);
   builder.emit(Clear{matrix});
   lower_parallel(builder, {space.indices, builder.read(space.region.variable)},

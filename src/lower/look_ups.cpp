@@ -87,8 +87,10 @@ Expr lower_gather(Builder& builder, const Expr& element, const Site& site) {
   const auto gather = [&] { gather_into(builder, values, element, site); };
   const std::vector<int> followed = dimensions_followed(element, site.space);
   if (!std::ranges::all_of(source.region.axes, &Axis::unit_stride) ||
-      !std::ranges::all_of(site.space.region.axes, &Axis::unit_stride))
-    return gather(), result;
+      !std::ranges::all_of(site.space.region.axes, &Axis::unit_stride)) {
+    gather();
+    return result;
+  }
 
   const Expr fits = builtin(
       "can_look_up", Type::boolean(),

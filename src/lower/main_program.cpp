@@ -10,7 +10,7 @@
 namespace tessel::lower {
 
 void StatementLowering::assume_dense(const std::set<tree::ArrayId>& inputs) {
-  may_be_sparse_ = survey_.arrays_that_may_be_sparse(inputs);
+  may_be_sparse_ = facts_.arrays_that_may_be_sparse(inputs);
   builder_.may_be_sparse = arrays_from(may_be_sparse_);
 }
 
@@ -19,7 +19,7 @@ void StatementLowering::lower_main() {
   std::set<tree::ArrayId> inputs;
   auto end_of_reads = all.begin();
   for (auto stmt = all.begin(); stmt != all.end(); ++stmt) {
-    if (const auto array = survey_.array_decided_by(*stmt)) {
+    if (const auto array = facts_.array_decided_by(*stmt)) {
       inputs.insert(*array);
       end_of_reads = stmt + 1;
     }
@@ -36,7 +36,8 @@ void StatementLowering::lower_main() {
     if (builder_.program.arrays[array(input)].info.is_queried) queried.push_back(array(input));
   if (queried.empty()) return builder_.append(std::move(with_queries));
 
-  main_ = before, linkages_ = linkages;
+  main_ = before;
+  linkages_ = linkages;
   const VariableId any = builder_.hold(lower_value(builder_, any_is_sparse(builder_, queried)));
   std::erase_if(inputs, [&](tree::ArrayId id) { return !std::ranges::count(queried, array(id)); });
   assume_dense(inputs);

@@ -224,7 +224,10 @@ std::optional<Pattern> pattern_by_trial(const Builder& builder, const Expr& expr
                                         std::span<const VariableId> indices) {
   Pattern pattern;
   const std::function<void(Expr&)> put_zeros = [&](Expr& part) {
-    if (part.op != Op::element) return void(std::ranges::for_each(part.operands, put_zeros));
+    if (part.op != Op::element) {
+      std::ranges::for_each(part.operands, put_zeros);
+      return;
+    }
     if (!is_leaf(builder, part, indices) || follows_fewer(part, indices)) return;
     pattern = *in_either(pattern, Pattern{Kind::nonzero, part});
     part = zero(part.type);

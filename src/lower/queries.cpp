@@ -57,7 +57,11 @@ void emit_choices(Builder& builder, const Query& query, std::span<const Pattern>
       emit_test(builder, query.space, pattern,
                 traversal ? both(query.condition, traversal->condition()) : query.condition);
   auto sparse = [&] {
-    traversal ? traversal->emit(query.remark) : emit_list(builder, query, pattern);
+    if (traversal) {
+      traversal->emit(query.remark);
+    } else {
+      emit_list(builder, query, pattern);
+    }
   };
   builder.emit(If{serves, builder.collect(sparse), builder.collect(others), If::Asks::if_listable});
 }
@@ -67,8 +71,12 @@ void emit_choices(Builder& builder, const Query& query, std::span<const Pattern>
 Expr Listing::translate(Expr expr) const {
   for (const auto* pairs : {&values, &indices})
     rewrite(expr, [&](Expr& part) {
-      for (const auto& [from, to] : *pairs)
-        if (same(part, from)) return void(part = to);
+      for (const auto& [from, to] : *pairs) {
+        if (same(part, from)) {
+          part = to;
+          return;
+        }
+      }
     });
   return expr;
 }

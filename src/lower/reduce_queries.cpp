@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "ir/effects.h"
-#include "ir/steps.h"
+#include "ir/reduction_traits.h"
 #include "lower/gaps.h"
 #include "lower/joins.h"
 #include "lower/patterns.h"
@@ -52,8 +52,10 @@ class ReduceQuery {
         is_sum_(is_sum(builder.program.source.reductions[reduce_.reduction])),
         sees_index_(builder.program.source.reductions[reduce_.reduction].sees_index) {
     for (int d = 0; const VariableId& index : outer.space.indices) {
-      if (reduce_.form == Form::fold && uses(expr, {&index, 1}))
-        indices_.push_back(index), dimensions_.emplace_back(outer.space.region, d);
+      if (reduce_.form == Form::fold && uses(expr, {&index, 1})) {
+        indices_.push_back(index);
+        dimensions_.emplace_back(outer.space.region, d);
+      }
       ++d;
     }
     kept_ = indices_.size();
@@ -149,7 +151,11 @@ class ReduceQuery {
                            ? match_matrix_product(builder_, expr_, space_, result_, wanted_)
                            : as_product();
     auto store = [=, this](const Expr& reduce) {
-      sparse_result ? add_up(reduce.reduce[0]) : store_dense(reduce);
+      if (sparse_result) {
+        add_up(reduce.reduce[0]);
+      } else {
+        store_dense(reduce);
+      }
     };
     query.over_list = [=, this](const Listing& listing) { store(over(listed, listing)); };
     query.otherwise = [=, this] {

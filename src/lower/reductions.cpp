@@ -126,13 +126,17 @@ class ReduceLowering {
     };
     const bool guarded = reduce_.form == Form::fold && any_uses(outer_.space.indices);
     for (int d = 0; const VariableId& index : outer_.space.indices) {
-      if (any_uses({&index, 1}) || (guarded && uses(outer_.guard, {&index, 1})))
-        indices.push_back(index), dimensions.emplace_back(outer_.space.region, d);
+      if (any_uses({&index, 1}) || (guarded && uses(outer_.guard, {&index, 1}))) {
+        indices.push_back(index);
+        dimensions.emplace_back(outer_.space.region, d);
+      }
       ++d;
     }
     const int outer_count = indices.size();
-    for (int d = 0; VariableId index : own.indices)
-      indices.push_back(index), dimensions.emplace_back(own.region, d++);
+    for (int d = 0; VariableId index : own.indices) {
+      indices.push_back(index);
+      dimensions.emplace_back(own.region, d++);
+    }
 
     std::vector<int> order(indices.size());
     std::iota(order.begin(), order.end(), 0);
@@ -145,7 +149,10 @@ class ReduceLowering {
     }
 
     std::vector<std::pair<Region, int>> ordered;
-    for (int d : order) site_.space.indices.push_back(indices[d]), ordered.push_back(dimensions[d]);
+    for (int d : order) {
+      site_.space.indices.push_back(indices[d]);
+      ordered.push_back(dimensions[d]);
+    }
     site_.space.region = builder_.product(ordered);
     for (int d = 0; d < std::ssize(order); ++d)
       (d < outer_count ? kept_ : reduced_).push_back(std::ranges::find(order, d) - order.begin());
@@ -157,7 +164,10 @@ class ReduceLowering {
       return builder_.emit_sweep(site_.space, std::move(task), std::nullopt, true);
     values.push_back(site_.guard);
     const Expr* anchor = find_anchor(values, site_.space.indices);
-    if (anchor && is_shift_within_region(*anchor)) anchor = nullptr, fallback.reset();
+    if (anchor && is_shift_within_region(*anchor)) {
+      anchor = nullptr;
+      fallback.reset();
+    }
     builder_.emit_sweep(site_.space, std::move(task), anchor ? *anchor : fallback);
   }
 
@@ -183,9 +193,10 @@ class ReduceLowering {
   Expr along_dimensions() {
     std::vector<std::pair<Region, int>> dimensions;
     Space kept;
-    for (int d : kept_)
-      dimensions.emplace_back(site_.space.region, d),
-          kept.indices.push_back(site_.space.indices[d]);
+    for (int d : kept_) {
+      dimensions.emplace_back(site_.space.region, d);
+      kept.indices.push_back(site_.space.indices[d]);
+    }
     kept.region = builder_.product(dimensions);
     const Expr result = builder_.at_index(declare_target(kept.region), kept);
     emit_sweep({Group{id_, inputs_, kept_}, site_.guard}, inputs_, result);

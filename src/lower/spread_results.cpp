@@ -49,9 +49,14 @@ class CheapReads {
       for_each_expression(stmt, [&](Expr& expr) {
         if (!assign || &expr != &assign->target) search(expr, is_sweep || !(in_loop || loop));
       });
-      if (loop) search(loop->prelude, true), search(loop->body, true);
-      if (auto* branch = std::get_if<tree::If>(&stmt.node))
-        search(branch->then, in_loop), search(branch->otherwise, in_loop);
+      if (loop) {
+        search(loop->prelude, true);
+        search(loop->body, true);
+      }
+      if (auto* branch = std::get_if<tree::If>(&stmt.node)) {
+        search(branch->then, in_loop);
+        search(branch->otherwise, in_loop);
+      }
     }
   }
 
@@ -99,8 +104,10 @@ void declare_as_array(tree::Program& program, tree::Block& block, std::size_t pl
 void spread_in(tree::Program& program, tree::Block& block) {
   for (std::size_t place = 0; place < block.size(); ++place) {
     if (auto* loop = std::get_if<tree::Loop>(&block[place].node)) spread_in(program, loop->body);
-    if (auto* branch = std::get_if<tree::If>(&block[place].node))
-      spread_in(program, branch->then), spread_in(program, branch->otherwise);
+    if (auto* branch = std::get_if<tree::If>(&block[place].node)) {
+      spread_in(program, branch->then);
+      spread_in(program, branch->otherwise);
+    }
     const auto* declare = std::get_if<tree::Declare>(&block[place].node);
     if (!declare || !declare->value || declare->value->op != Op::reduce ||
         std::ranges::count(program.parameters, declare->variable, &tree::Parameter::variable))

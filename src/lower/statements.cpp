@@ -16,7 +16,7 @@ ir::Program lower(tree::Program program) {
 }
 
 StatementLowering::StatementLowering(const tree::Program& source)
-    : source_(source), survey_(source), builder_(source) {}
+    : source_(source), facts_(source), builder_(source) {}
 
 Program StatementLowering::run() && {
   Block body = builder_.collect([&] {
@@ -42,7 +42,10 @@ Expr StatementLowering::rename(Expr expr) {
     } else if (part.op == Op::variable) {
       const auto found = current_->variables.find(VariableId(part.id));
       const Span span = part.span;
-      if (found != current_->variables.end()) part = found->second, part.span = span;
+      if (found != current_->variables.end()) {
+        part = found->second;
+        part.span = span;
+      }
     }
   });
   return expr;
@@ -73,10 +76,10 @@ ArrayId StatementLowering::array(tree::ArrayId source) {
   info.size_origins = declared.size_origins;
   // [0..rows, 0..columns] is as good a way to declare a matrix as [Rows, Columns].
   if (declared.rank == 2 && (declared.storage == Storage::sparse || declared.starts_sparse ||
-                             survey_.is_read_from_file(source)))
+                             facts_.is_read_from_file(source)))
     info.factors = {1, 1};
   // Preparing an operator costs tens of products, which one that keeps changing would not repay.
-  const bool lasts = builder_.loop_depth == 0 && !survey_.changes_in_loop(source);
+  const bool lasts = builder_.loop_depth == 0 && !facts_.changes_in_loop(source);
   info.is_operator = info.factors.size() > 1 && declared.element.is_float() &&
                      (lasts || declared.storage == Storage::sparse);
   return current_->arrays[source] = new_array(source, {std::move(info)});
@@ -101,7 +104,7 @@ std::set<ArrayId> StatementLowering::arrays_from(const std::set<tree::ArrayId>& 
 }
 
 void StatementLowering::bind(VariableId source, std::optional<Expr> value) {
-  const bool constant = !survey_.is_assigned(source);
+  const bool constant = !facts_.is_assigned(source);
   // Pure functions and reductions name main's variables directly, so those must exist.
   VariableId variable = source;
   if (current_ != &main_)
@@ -240,8 +243,8 @@ void StatementLowering::scope(Label label, const std::function<void()>& build) {
 void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loop) {
   const bool is_users = !source_.sources[stmt.span.file].library;
   const bool counted =
-      loop.iterate || (is_users && !in_counted_loop_ && !survey_.holds_iterate(stmt) &&
-                       survey_.has_parallel_work(stmt));
+      loop.iterate || (is_users && !in_counted_loop_ && !facts_.holds_iterate(stmt) &&
+                       facts_.has_parallel_work(stmt));
   const LoopLabels labels{Label(label_count_++), Label(label_count_++), counted};
   Expr range, trips;
   if (loop.counter) {
@@ -267,11 +270,13 @@ void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loo
   };
 
   const bool was_counted = std::exchange(in_counted_loop_, in_counted_loop_ || counted);
-  const auto outer_changing = std::exchange(changing_, survey_.arrays_stored_by(stmt));
+  const auto outer_changing = std::exchange(changing_, facts_.arrays_stored_by(stmt));
   builder_.changing = arrays_from(changing_);
-  current_->loops.push_back(labels), ++builder_.loop_depth;
+  current_->loops.push_back(labels);
+  ++builder_.loop_depth;
   scope(labels.after, [&] { builder_.emit(Repeat{builder_.collect(trip), counted}); });
-  current_->loops.pop_back(), --builder_.loop_depth;
+  current_->loops.pop_back();
+  --builder_.loop_depth;
   in_counted_loop_ = was_counted;
   builder_.changing = arrays_from(changing_ = outer_changing);
 }

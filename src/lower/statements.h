@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "lower/survey.h"
+#include "lower/program_facts.h"
 #include "lower/values.h"
 
 namespace tessel::lower {
@@ -72,7 +72,7 @@ class StatementLowering {
   std::vector<VariableId> description_variables(ArrayId array) const;
 
   const tree::Program& source_;
-  Survey survey_;
+  ProgramFacts facts_;
   Builder builder_;
   Activation main_, *current_ = &main_;
   std::map<std::pair<tree::FunctionId, bool>, Linkage> linkages_;

@@ -91,7 +91,8 @@ class Narrowing {
   }
 
   tree::Reduction with(tree::Block identity, tree::Block combine) {
-    narrow_.identity = std::move(identity), narrow_.combine = std::move(combine);
+    narrow_.identity = std::move(identity);
+    narrow_.combine = std::move(combine);
     return narrow_;
   }
 
@@ -210,10 +211,14 @@ class Narrowing {
       const Expr* array = subscripted_by(expr, counter);
       for (std::size_t i = 0; i < call.operands.size(); ++i) {
         const Expr& argument = call.operands[i];
-        if (array && is_variable(*array, function.parameters[i]))
-          return void(expr = element_of(argument).value_or(expr));
-        if (argument.type.kind != Type::Kind::small && is_variable(expr, function.parameters[i]))
-          return void(expr = argument);
+        if (array && is_variable(*array, function.parameters[i])) {
+          expr = element_of(argument).value_or(expr);
+          return;
+        }
+        if (argument.type.kind != Type::Kind::small && is_variable(expr, function.parameters[i])) {
+          expr = argument;
+          return;
+        }
       }
     });
     std::vector<VariableId> own = function.parameters;

@@ -4,8 +4,8 @@
 
 #include "ir/affine.h"
 #include "ir/effects.h"
-#include "ir/steps.h"
-#include "ir/traverse.h"
+#include "ir/reduction_traits.h"
+#include "ir/walk.h"
 #include "lower/patterns.h"
 #include "lower/sparse_zeros.h"
 #include "lower/values.h"
@@ -131,8 +131,10 @@ bool TraversalLowering::accept_inner(const tree::Reduce& reduce, bool guarded) {
       EffectAnalysis(builder_.program).of(reduce.reduction).can_fail)
     return false;
   const Region region = lower_space(builder_, domain).region;
-  for (int d = 0; VariableId index : domain.indices)
-    indices_.push_back(index), dimensions_[index] = {region, d++};
+  for (int d = 0; VariableId index : domain.indices) {
+    indices_.push_back(index);
+    dimensions_[index] = {region, d++};
+  }
   auto accepted = [&](const Expr& e) { return accept(e, guarded || !domain.mask.empty(), true); };
   return std::ranges::all_of(domain.mask, accepted) && std::ranges::all_of(reduce.inputs, accepted);
 }
@@ -162,7 +164,10 @@ Expr TraversalLowering::lower(Expr expr) {
     const Expr value = lower_value(builder_, std::move(expr), {space});
     expr = builder_.at_index(builder_.materialise("an inner reduction", space, value), space);
   }
-  if (expr.op == Op::element) return normalise_subscripts(builder_, expr, {space_}), expr;
+  if (expr.op == Op::element) {
+    normalise_subscripts(builder_, expr, {space_});
+    return expr;
+  }
   for (Expr& operand : expr.operands) operand = lower(std::move(operand));
   return expr;
 }
@@ -191,7 +196,8 @@ void TraversalLowering::emit(const std::string& remark) {
     builder_.use_sweep_indices(space_, step_.target.emplace(work_.target));
   } else {
     Reduction& whole = builder_.program.reductions[*step_.reduction];
-    whole.form = Reduction::Form::whole, whole.result = VariableId(work_.target.id);
+    whole.form = Reduction::Form::whole;
+    whole.result = VariableId(work_.target.id);
   }
   for (const Expr* value : values_of(step_))
     builder_.use_sweep_indices(space_, const_cast<Expr&>(*value));

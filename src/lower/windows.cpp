@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "ir/affine.h"
-#include "ir/steps.h"
+#include "ir/reduction_traits.h"
 #include "lower/values.h"
 
 namespace tessel::lower {

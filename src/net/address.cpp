@@ -80,7 +80,7 @@ bool in_subnet(const std::string& host, const std::string& subnet) {
 std::string default_host(const std::vector<Interface>& all) {
   auto found = std::ranges::find(all, default_route(), &Interface::name);
   if (found == all.end()) found = std::ranges::find(all, false, &Interface::is_loopback);
-  return found == all.end() ? loopback : found->host;
+  return found == all.end() ? kLoopback : found->host;
 }
 
 // Between our finding a port free and the program's opening it, another Tessel process could find
@@ -160,9 +160,9 @@ bool is_free(const Address& address) try {
 }
 
 std::uint16_t free_port(const std::string& host, PortRange ports) {
-  constexpr PortRange below_ephemeral{10000, 32000};
+  constexpr PortRange kBelowEphemeral{10000, 32000};
   for (int attempt = 0; attempt < 200; ++attempt) {
-    const std::uint16_t port = port_of(listen_on(host, ports.first ? ports : below_ephemeral));
+    const std::uint16_t port = port_of(listen_on(host, ports.first ? ports : kBelowEphemeral));
     if (reserve(port)) return port;
   }
   throw WorldError(fmt::format("other jobs have taken the free ports on {}; widen --ports", host));

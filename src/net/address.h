@@ -1,3 +1,4 @@
+// Addresses, ports, and the choice of a network interface.
 #pragma once
 
 #include <cstdint>
@@ -27,7 +28,7 @@ struct PortRange {
   static PortRange parse(const std::string& text);
 };
 
-inline constexpr char loopback[] = "127.0.0.1";
+inline constexpr char kLoopback[] = "127.0.0.1";
 
 /// The address that other machines reach this one by. `interface` is a name ("ib0"), an address,
 /// or a subnet ("10.1.0.0/16"); if it is empty, the interface of the default route is taken, then

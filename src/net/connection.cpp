@@ -11,8 +11,8 @@ namespace tessel::net {
 namespace {
 
 // One turn moves at most this much each way, so an output file never holds up a heartbeat for long.
-constexpr std::size_t turn_bytes = 1 << 20, turn_reads = 512;
-constexpr std::size_t write_bytes = 256 << 10;  // Encrypted at a time; it stays in the cache.
+constexpr std::size_t kTurnBytes = 1 << 20, kTurnReads = 512;
+constexpr std::size_t kWriteBytes = 256 << 10;  // Encrypted at a time; it stays in the cache.
 
 /// The state of a connection. It is shared so that it survives a callback that drops its owner.
 class Link : public std::enable_shared_from_this<Link> {
@@ -106,7 +106,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
   void read() {
     for (std::size_t reads = 0, bytes = 0; readable_; ++reads) {
-      if (reads >= turn_reads || bytes >= turn_bytes) return come_back();
+      if (reads >= kTurnReads || bytes >= kTurnBytes) return come_back();
       const std::size_t count = stream_->read(reader_.space());
       if (count == 0) return;
       bytes += count;
@@ -119,7 +119,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void write() {
     if (unwritable_) return;
     try {
-      for (std::size_t bytes = 0; stream_->flush() && open_ && queued_ > 0 && bytes < turn_bytes;) {
+      for (std::size_t bytes = 0; stream_->flush() && open_ && queued_ > 0 && bytes < kTurnBytes;) {
         bytes += pass_to_stream();
       }
       if ((open_ ? queued_bytes() : stream_->unsent_bytes()) == 0) {
@@ -138,9 +138,9 @@ class Link : public std::enable_shared_from_this<Link> {
 
   std::size_t pass_to_stream() {
     std::size_t passed = 0;
-    while (!parts_.empty() && passed < write_bytes) {
+    while (!parts_.empty() && passed < kWriteBytes) {
       Part& part = parts_.front();
-      const auto bytes = std::string_view(part.bytes).substr(part.passed, write_bytes);
+      const auto bytes = std::string_view(part.bytes).substr(part.passed, kWriteBytes);
       stream_->write(bytes);
       passed += bytes.size();
       if ((part.passed += bytes.size()) == part.bytes.size()) parts_.pop_front();

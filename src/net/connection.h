@@ -15,7 +15,7 @@ struct ssl_ctx_st;
 namespace tessel::net {
 
 /// A longer frame ends the connection, so send bulk data in parts.
-inline constexpr std::size_t max_frame_bytes = 64 << 20;
+inline constexpr std::size_t kMaxFrameBytes = 64 << 20;
 
 /// TLS 1.3 in which each end must show a certificate from the job's authority. Copies are cheap,
 /// and loops on different threads may share one.

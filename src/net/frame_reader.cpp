@@ -8,7 +8,7 @@
 namespace tessel::net {
 
 std::string frame_header(std::size_t bytes) {
-  TESSEL_CHECK(bytes <= max_frame_bytes, "a frame is too long to send");
+  TESSEL_CHECK(bytes <= kMaxFrameBytes, "a frame is too long to send");
   return {char(bytes), char(bytes >> 8), char(bytes >> 16), char(bytes >> 24)};
 }
 
@@ -24,7 +24,7 @@ std::optional<std::string> FrameReader::filled(std::size_t count) {
 
   std::size_t length = 0;
   for (int i = 3; i >= 0; --i) length = length << 8 | static_cast<unsigned char>(header_[i]);
-  if (length > max_frame_bytes) throw WorldError("the other end sent a frame that is too long");
+  if (length > kMaxFrameBytes) throw WorldError("the other end sent a frame that is too long");
   if (length == 0) return std::string();
   frame_.resize(length);
   return std::nullopt;

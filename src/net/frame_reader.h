@@ -17,7 +17,7 @@ class FrameReader {
   /// Where the next bytes belong. It is never empty.
   std::span<char> space();
   /// `count` bytes were put at the start of `space`. Returns the frame if it is now whole.
-  /// Throws a WorldError if its length is over `max_frame_bytes`.
+  /// Throws a WorldError if its length is over `kMaxFrameBytes`.
   std::optional<std::string> filled(std::size_t count);
 
  private:

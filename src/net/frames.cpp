@@ -12,14 +12,14 @@
 namespace tessel::net {
 namespace {
 
-constexpr std::size_t most_descriptors = 250;  // The kernel passes no more at once.
+constexpr std::size_t kMostDescriptors = 250;  // The kernel passes no more at once.
 
 struct Message {
   explicit Message(std::span<char> bytes) : part{bytes.data(), bytes.size()} {}
 
   iovec part;
   msghdr header{.msg_iov = &part, .msg_iovlen = 1};
-  alignas(cmsghdr) char control[CMSG_SPACE(most_descriptors * sizeof(int))] = {};
+  alignas(cmsghdr) char control[CMSG_SPACE(kMostDescriptors * sizeof(int))] = {};
 };
 
 bool wait_for(int socket, short event, int milliseconds) {
@@ -37,7 +37,7 @@ ssize_t blocking(int socket, short event, auto call) {
 }
 
 void attach(Message& message, std::span<const int> descriptors) {
-  TESSEL_CHECK(descriptors.size() <= most_descriptors, "too many descriptors for one frame");
+  TESSEL_CHECK(descriptors.size() <= kMostDescriptors, "too many descriptors for one frame");
   message.header.msg_control = message.control;
   message.header.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
   cmsghdr* rights = CMSG_FIRSTHDR(&message.header);

@@ -18,7 +18,7 @@ using Certificate = Owned<X509, X509_free>;
 using Bio = Owned<BIO, BIO_free>;
 using Extensions = std::vector<std::pair<int, std::string>>;
 
-constexpr const char* key_files[] = {"authority.pem", "authority.key", "job.pem", "job.key"};
+constexpr const char* kKeyFiles[] = {"authority.pem", "authority.key", "job.pem", "job.key"};
 
 struct Identity {
   Key key;
@@ -107,7 +107,7 @@ void make_keys(const fs::path& directory) {
   const auto is_there = [&](const char* name) {  // A power cut may have left it empty.
     return fs::exists(directory / name) && !fs::is_empty(directory / name);
   };
-  if (std::ranges::all_of(key_files, is_there)) return;
+  if (std::ranges::all_of(kKeyFiles, is_there)) return;
   make_private_directory(directory);
   const Identity authority = make_identity(
       "Tessel job " + unique_suffix(),
@@ -119,10 +119,10 @@ void make_keys(const fs::path& directory) {
 
 Credentials credentials_in(const fs::path& directory) {
   const auto open_to_others = [](const fs::path& path) {
-    constexpr auto others = fs::perms::group_all | fs::perms::others_all;
-    return (fs::status(path).permissions() & others) != fs::perms::none;
+    constexpr auto kOthers = fs::perms::group_all | fs::perms::others_all;
+    return (fs::status(path).permissions() & kOthers) != fs::perms::none;
   };
-  for (const char* name : key_files) {
+  for (const char* name : kKeyFiles) {
     const fs::path file = directory / name;
     std::error_code error;
     if (!fs::exists(file, error)) {

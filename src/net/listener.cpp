@@ -7,8 +7,8 @@
 namespace tessel::net {
 namespace {
 
-constexpr std::size_t most_unproved = 400;
-constexpr std::chrono::seconds time_to_prove{20};
+constexpr std::size_t kMostUnproved = 400;
+constexpr std::chrono::seconds kTimeToProve{20};
 
 }  // namespace
 
@@ -24,13 +24,13 @@ Listener::Listener(Loop& loop, Security security, const std::string& host, PortR
 
 void Listener::accept() {
   FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  const bool crowded = socket ? unproved_.size() >= most_unproved : errno == EMFILE;
+  const bool crowded = socket ? unproved_.size() >= kMostUnproved : errno == EMFILE;
   if (crowded && !unproved_.empty()) unproved_.pop_front();
   if (!socket) return;
   tune_for_control(socket);
   try {
     unproved_.push_back(make_connection(
-        loop_, secure_stream(std::move(socket), security_, Role::server), time_to_prove));
+        loop_, secure_stream(std::move(socket), security_, Role::server), kTimeToProve));
   } catch (const WorldError&) {
     return;  // Out of descriptors. A peer that matters tries again.
   }

@@ -11,7 +11,7 @@
 namespace tessel::net {
 namespace {
 
-constexpr char closed_by_peer[] = "the other end closed the connection";
+constexpr char kClosedByPeer[] = "the other end closed the connection";
 
 /// OpenSSL reads the socket itself, but writes to the base class's buffer, so that many records
 /// go in one system call and a dead peer raises no SIGPIPE.
@@ -24,7 +24,11 @@ class SecureStream final : public Stream {
     BIO_set_data(out, this);
     BIO_set_init(out, 1);
     SSL_set_bio(ssl_.get(), BIO_new_socket(socket(), BIO_NOCLOSE), out);
-    role == Role::client ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+    if (role == Role::client) {
+      SSL_set_connect_state(ssl_.get());
+    } else {
+      SSL_set_accept_state(ssl_.get());
+    }
   }
 
   bool shake_hands() override {
@@ -62,7 +66,7 @@ class SecureStream final : public Stream {
     if (result > 0) return result;
     const int cause = errno;
     if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return 0;
-    throw WorldError(openssl_reason(cause ? std::strerror(cause) : closed_by_peer));
+    throw WorldError(openssl_reason(cause ? std::strerror(cause) : kClosedByPeer));
   }
 
   Owned<SSL, SSL_free> ssl_;
@@ -74,7 +78,7 @@ std::size_t Stream::read(std::span<char> into) {
   const auto count = TEMP_FAILURE_RETRY(::recv(socket(), into.data(), into.size(), MSG_DONTWAIT));
   if (count > 0) return count;
   if (count < 0 && errno == EAGAIN) return 0;
-  throw WorldError(count == 0 ? closed_by_peer : std::strerror(errno));
+  throw WorldError(count == 0 ? kClosedByPeer : std::strerror(errno));
 }
 
 bool Stream::flush() {

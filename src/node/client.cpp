@@ -46,7 +46,7 @@ class Client::Implementation {
               {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
                .on_lost = [this](auto& peer) { watcher.lost(peer); }},
               options.lasting_ports.empty() ? unique_suffix() : directory_.job_name()),
-        ticks_(loop.every(protocol::tick_length, [this] { tick(); })),
+        ticks_(loop.every(protocol::kTickLength, [this] { tick(); })),
         watcher(mesh_, terms_of(submission, directory_),
                 {submission.checkpoints ? directory_.witnessed() : protocol::Witness{},
                  options.logged_lines, submission.accept_older},
@@ -61,20 +61,20 @@ class Client::Implementation {
       const net::Address later{net::own_host(options.interface), options.lasting_ports[i]};
       directory_.publish("later." + std::to_string(i), Mesh::peer(later, directory_.job_name()));
     }
-    directory_.publish(JobDirectory::client_name, mesh_.self());
+    directory_.publish(JobDirectory::kClientName, mesh_.self());
     watcher.tick();
   }
 
-  ~Implementation() { directory_.withdraw(JobDirectory::client_name, mesh_.self()); }
+  ~Implementation() { directory_.withdraw(JobDirectory::kClientName, mesh_.self()); }
 
  private:
   /// Nodes that have only a copy of the directory cannot leave their addresses in it, so some are
   /// left for them. The next client finds the job by those.
   void hear(const protocol::Peer& from, protocol::Message message) {
-    constexpr std::size_t most_noted = 8;
+    constexpr std::size_t kMostNoted = 8;
     const bool wanted =
         std::holds_alternative<protocol::Call>(message) ||
-        (std::holds_alternative<protocol::Seek>(message) && noted_.size() < most_noted);
+        (std::holds_alternative<protocol::Seek>(message) && noted_.size() < kMostNoted);
     if (wanted && noted_.insert(from).second) {
       directory_.publish("heard." + std::to_string(noted_.size()), from);
     }

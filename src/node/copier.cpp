@@ -104,8 +104,8 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   }
 
   void start_writers(Copy& copy) {
-    constexpr int writers = 3;  // So that the disk has its next request at hand.
-    for (int i = 0; i < writers; ++i) start_thread([this, &copy] { store(copy); }, Kind::disk);
+    constexpr int kWriters = 3;  // So that the disk has its next request at hand.
+    for (int i = 0; i < kWriters; ++i) start_thread([this, &copy] { store(copy); }, Kind::disk);
   }
 
   void store(Copy& copy) {

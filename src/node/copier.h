@@ -5,7 +5,7 @@
 #include "checkpoint/bulk.h"
 #include "net/loop.h"
 #include "node/activity.h"
-#include "node/board.h"
+#include "node/workers/board.h"
 #include "protocol/messages.h"
 
 namespace tessel::node {

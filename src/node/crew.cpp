@@ -99,7 +99,7 @@ void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::B
         {.on_frame = [this,
                       index](std::string frame) { hear(index, decode_worker_message(frame)); },
          .on_close = [](const std::string&) {}});
-    shift_->hands.push_back({workers[index].pid, std::move(channel)});
+    shift_->children.push_back({workers[index].pid, std::move(channel)});
   }
 }
 
@@ -108,12 +108,12 @@ void Crew::hear(int index, WorkerMessage message) {
       message,
       [&](says::Listening& listening) {
         auto& all = shift_->listening;
-        all.push_back({rank_of(index), shift_->hands[index].pid, std::move(listening.address)});
-        if (all.size() == shift_->hands.size()) member_->workers_listening(std::move(all));
+        all.push_back({rank_of(index), shift_->children[index].pid, std::move(listening.address)});
+        if (all.size() == shift_->children.size()) member_->workers_listening(std::move(all));
       },
       [&](says::Seeking& seeking) { member_->locate(seeking.rank); },
       [&](says::Running&) {
-        if (++shift_->running == shift_->hands.size()) member_->workers_running();
+        if (++shift_->running == shift_->children.size()) member_->workers_running();
       },
       [&](says::Line& line) { take_line(std::move(line)); },
       [&](says::Finished& finished) {
@@ -129,12 +129,12 @@ void Crew::release(const protocol::Gate& gate) {
 
 /// Lines go on in batches, at the latest with the next tick.
 void Crew::take_line(says::Line line) {
-  constexpr std::size_t batch_lines = 256, long_line = 4096;
+  constexpr std::size_t kBatchLines = 256, kLongLine = 4096;
   protocol::Lines& batch = shift_->lines;
   if (line.number != batch.first + std::ssize(batch.lines)) flush_lines();
   if (batch.lines.empty()) batch.first = line.number;
   batch.lines.push_back(std::move(line.text));
-  if (batch.lines.size() == batch_lines || batch.lines.back().size() > long_line) flush_lines();
+  if (batch.lines.size() == kBatchLines || batch.lines.back().size() > kLongLine) flush_lines();
 }
 
 void Crew::flush_lines() {
@@ -184,32 +184,33 @@ void Crew::fail(Kind kind, std::string text) {
 void Crew::tick() {
   if (!shift_) return;
   flush_lines();
-  for (int index = 0; index < std::ssize(shift_->hands); ++index) {
-    Hand& hand = shift_->hands[index];
+  for (int index = 0; index < std::ssize(shift_->children); ++index) {
+    Child& child = shift_->children[index];
     std::int64_t heartbeats = shift_->board->vitals(index).heartbeats;
-    hand.silence = std::exchange(hand.heartbeats, heartbeats) == heartbeats ? hand.silence + 1 : 0;
-    if (hand.silence < protocol::ticks::silence) continue;
+    child.silence =
+        std::exchange(child.heartbeats, heartbeats) == heartbeats ? child.silence + 1 : 0;
+    if (child.silence < protocol::ticks::silence) continue;
     return fail(Kind::killed,
-                fmt::format("worker {} (process {}) is frozen", rank_of(index), hand.pid));
+                fmt::format("worker {} (process {}) is frozen", rank_of(index), child.pid));
   }
   watch_disk();
 }
 
 void Crew::watch_disk() {
-  constexpr int patience_s = 120;
+  constexpr int kPatienceSeconds = 120;
   const Activity& activity = *setting_.activity;
   std::uint64_t ended = activity.ended;
   bool stuck = std::exchange(operations_at_tick_, ended) == ended && activity.begun > ended;
   disk_silence_ = stuck ? disk_silence_ + 1 : 0;
-  if (disk_silence_ < patience_s * protocol::ticks::second) return;
+  if (disk_silence_ < kPatienceSeconds * protocol::ticks::second) return;
   disk_silence_ = 0;
   fail(Kind::disk, fmt::format("the disk of {} has not answered for {} s", setting_.store.string(),
-                               patience_s));
+                               kPatienceSeconds));
 }
 
 std::int64_t Crew::iteration() {
   std::optional<std::int64_t> least;
-  for (int index = 0; index < std::ssize(shift_->hands); ++index) {
+  for (int index = 0; index < std::ssize(shift_->children); ++index) {
     std::int64_t reached = shift_->board->vitals(index).iteration;
     least = std::min(least.value_or(reached), reached);
   }
@@ -219,7 +220,7 @@ std::int64_t Crew::iteration() {
 bool Crew::was_idle() {
   const Activity& activity = *setting_.activity;
   bool idle = std::exchange(operations_at_pulse_, activity.ended) == activity.begun;
-  for (int index = 0; index < std::ssize(shift_->hands); ++index) {
+  for (int index = 0; index < std::ssize(shift_->children); ++index) {
     idle = idle && shift_->board->vitals(index).is_waiting();
   }
   return idle;
@@ -227,7 +228,7 @@ bool Crew::was_idle() {
 
 std::vector<int> Crew::awaited_ranks() {
   std::vector<int> ranks;
-  for (int index = 0; index < std::ssize(shift_->hands); ++index) {
+  for (int index = 0; index < std::ssize(shift_->children); ++index) {
     const Board::Vitals& vitals = shift_->board->vitals(index);
     if (int rank = vitals.awaited_rank; rank >= 0 && vitals.is_waiting()) ranks.push_back(rank);
   }

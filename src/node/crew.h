@@ -3,12 +3,12 @@
 #include <optional>
 
 #include "net/connection.h"
-#include "node/board.h"
 #include "node/copier.h"
-#include "node/cores.h"
 #include "node/node.h"
-#include "node/worker_messages.h"
-#include "node/zygote.h"
+#include "node/spawning/cores.h"
+#include "node/spawning/zygote.h"
+#include "node/workers/board.h"
+#include "node/workers/worker_messages.h"
 #include "protocol/member.h"
 
 namespace tessel::node {
@@ -28,7 +28,7 @@ class Crew final : public protocol::Crew {
   ~Crew() override { close(); }
 
   void report_to(protocol::Member& member) { member_ = &member; }
-  /// To be called every `protocol::tick_length`.
+  /// To be called every `protocol::kTickLength`.
   void tick();
   void take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket);
   /// For when the job is over. Workers that were frozen may have woken and begun an output since
@@ -46,7 +46,7 @@ class Crew final : public protocol::Crew {
   std::vector<int> awaited_ranks() override;
 
  private:
-  struct Hand {
+  struct Child {
     pid_t pid = 0;
     std::unique_ptr<net::Connection> channel;
     std::int64_t heartbeats = 0;
@@ -60,7 +60,7 @@ class Crew final : public protocol::Crew {
     CoreClaim cores;
     std::unique_ptr<Copier> copier;
     std::shared_ptr<Board> board;
-    std::vector<Hand> hands;
+    std::vector<Child> children;
     std::vector<protocol::WorkerContact> listening;
     std::size_t running = 0;
     protocol::Lines lines;

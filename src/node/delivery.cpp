@@ -13,8 +13,8 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-constexpr std::int64_t part_bytes = 4 << 20;
-constexpr auto patience = 30s;
+constexpr std::int64_t kPartBytes = 4 << 20;
+constexpr auto kPatience = 30s;
 
 struct Attempt {
   bool reached = false;  // The submitter was at that address.
@@ -25,23 +25,30 @@ Attempt send_file(const net::Security& security, const net::Address& address,
                   const FileDescriptor& file, const Heading& heading) {
   net::Loop loop;
   std::string trouble;
-  const auto end = [&](const std::string& why) { trouble = why, loop.stop(); };
+  const auto end = [&](const std::string& why) {
+    trouble = why;
+    loop.stop();
+  };
   net::Wait deadline;
   std::int64_t sent = 0;
   const auto connection = net::connect(loop, security, address);
   const auto send_more = [&] {
     // The last wait is for the submitter's disk, which may have all of the file to sync.
     const bool last = sent == heading.bytes;
-    deadline = loop.after(patience + last * heading.bytes / (10 << 20) * 1s,
+    deadline = loop.after(kPatience + last * heading.bytes / (10 << 20) * 1s,
                           [&] { end("it stopped answering"); });
     if (last) return;
-    std::string part(std::min(part_bytes, heading.bytes - sent), '\0');
+    std::string part(std::min(kPartBytes, heading.bytes - sent), '\0');
     file.read_at(sent, std::as_writable_bytes(std::span(part)));
     sent += part.size();
     connection->send(std::move(part));
   };
   bool reached = false, answered = false;
-  connection->handle({.on_frame = [&](const std::string& answer) { answered = true, end(answer); },
+  connection->handle({.on_frame =
+                          [&](const std::string& answer) {
+                            answered = true;
+                            end(answer);
+                          },
                       .on_close = [&](const std::string& why) { end(answered ? trouble : why); },
                       .on_open = [&] { reached = true; },
                       .on_drained = send_more});
@@ -58,7 +65,7 @@ void deliver(const job::Submitter& submitter, const std::function<net::Security(
   if (submitter.addresses.empty() || fs::exists(submitter.sign, ignored)) return;
   const net::Security security = keys();
   const FileDescriptor file = FileDescriptor::open(path, O_RDONLY);
-  const auto give_up = net::Clock::now() + patience;
+  const auto give_up = net::Clock::now() + kPatience;
   for (;; std::this_thread::sleep_for(500ms)) {
     std::string trouble;
     for (const std::string& address : submitter.addresses) {

@@ -21,10 +21,10 @@ Dock::Dock(net::Loop& loop, const std::string& host, net::PortRange ports,
       wait_(loop.while_readable(socket_.get(), [this] { accept(); })) {}
 
 void Dock::accept() {
-  constexpr std::size_t most_unproved = 512;
+  constexpr std::size_t kMostUnproved = 512;
   FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
   if (!socket) return;
-  if (callers_.size() == most_unproved) callers_.pop_front();
+  if (callers_.size() == kMostUnproved) callers_.pop_front();
   auto caller = callers_.insert(callers_.end(), {std::move(socket)});
   caller->wait = loop_.while_readable(caller->socket.get(), [this, caller] { hear(caller); });
 }

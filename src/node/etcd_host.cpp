@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 using State = protocol::EtcdSeat::State;
 
-constexpr auto call_patience = 500ms;
+constexpr auto kCallPatience = 500ms;
 
 }  // namespace
 
@@ -24,11 +24,11 @@ EtcdHost::EtcdHost(net::Loop& loop, const JobDirectory& job, std::filesystem::pa
                .ports = ports},
       checks_(loop.every(1s, [this] { check_health(); })),
       voter_(loop),
-      keeper_(std::in_place, loop) {}
+      member_thread_(std::in_place, loop) {}
 
 EtcdHost::~EtcdHost() {
   ++tenure_;
-  keeper_.reset();
+  member_thread_.reset();
   own_client_.reset();
   member_.reset();
   std::error_code ignored;
@@ -43,7 +43,7 @@ void EtcdHost::vote(const std::vector<std::string>& urls, const std::string& key
                     const protocol::Peer& candidate, std::function<void(protocol::Peer)> then) {
   voter_.run([=, this]() -> net::Callback {
     protocol::Peer winner;
-    etcd::Client client(endpoints(urls), call_patience);
+    etcd::Client client(endpoints(urls), kCallPatience);
     // etcd may be electing a leader of its own.
     for (auto end = net::Clock::now() + 1s; winner.empty() && net::Clock::now() < end;) {
       try {
@@ -57,7 +57,7 @@ void EtcdHost::vote(const std::vector<std::string>& urls, const std::string& key
 }
 
 void EtcdHost::for_member(std::function<void(std::uint64_t)> task, std::function<void(bool)> then) {
-  keeper_->run([=, this, tenure = tenure_.load()]() -> net::Callback {
+  member_thread_->run([=, this, tenure = tenure_.load()]() -> net::Callback {
     bool succeeded = false;
     try {
       if (tenure == tenure_) task(tenure);
@@ -100,14 +100,17 @@ void EtcdHost::start_member(const protocol::EtcdCluster& cluster, std::uint64_t 
   options.name = unique_suffix();
   member_.reset();
   member_.emplace(std::move(options));
-  own_client_.emplace(endpoints({member_->client_url()}), call_patience);
+  own_client_.emplace(endpoints({member_->client_url()}), kCallPatience);
   if (cluster.urls.empty()) {
     member_->found(fmt::format("{}-{}", cluster.generation.number, cluster.generation.tag));
   } else {
-    etcd::Client client(endpoints(cluster.urls), call_patience);
+    etcd::Client client(endpoints(cluster.urls), kCallPatience);
     join(client, cluster.urls, tenure);
   }
-  keep_trying(tenure, [&] { return own_client_->get("health"), true; });
+  keep_trying(tenure, [&] {
+    own_client_->get("health");
+    return true;
+  });
 }
 
 void EtcdHost::join(etcd::Client& client, const std::vector<std::string>& kept,
@@ -140,7 +143,7 @@ void EtcdHost::keep_trying(std::uint64_t tenure, const std::function<bool()>& at
 
 /// A read needs a quorum, so this also notices that the cluster has lost its own.
 void EtcdHost::check_health() {
-  constexpr int most_failed_checks = 4;
+  constexpr int kMostFailedChecks = 4;
   if (seat_.state != State::voting || std::exchange(checking_, true)) return;
   auto died = std::make_shared<bool>();
   for_member(
@@ -151,7 +154,7 @@ void EtcdHost::check_health() {
       [this, died](bool succeeded) {
         checking_ = false;
         failed_checks_ = succeeded ? 0 : failed_checks_ + 1;
-        if (*died || failed_checks_ == most_failed_checks) drop();
+        if (*died || failed_checks_ == kMostFailedChecks) drop();
       });
 }
 

@@ -43,12 +43,12 @@ class EtcdHost final : public protocol::Etcd {
   int failed_checks_ = 0;
   net::Wait checks_;
 
-  // Only for the thread of `keeper_`.
+  // Only for `member_thread_`.
   std::optional<etcd::Member> member_;
   std::optional<etcd::Client> own_client_;
 
   net::Background voter_;
-  std::optional<net::Background> keeper_;
+  std::optional<net::Background> member_thread_;
 };
 
 }  // namespace tessel::node

@@ -26,8 +26,8 @@ class Inquiry {
     unasked_ = directory_.addresses(std::numeric_limits<std::size_t>::max());
     if (unasked_.empty()) return std::nullopt;
     deadline_ = loop_.after(patience, [this] { loop_.stop(); });
-    net::Wait more = loop_.every(200ms, [this] { ask_more(awaited_.size() + batch); });
-    ask_more(batch);
+    net::Wait more = loop_.every(200ms, [this] { ask_more(awaited_.size() + kBatch); });
+    ask_more(kBatch);
     loop_.run();
     if (!status_ && node_answered_)
       return protocol::Status{.state = has_job_ ? "recovering" : "waiting"};
@@ -49,7 +49,7 @@ class Inquiry {
   }
 
  private:
-  static constexpr std::size_t batch = 8;
+  static constexpr std::size_t kBatch = 8;
 
   void ask_more(std::size_t at_once) {
     while (awaited_.size() < at_once && !unasked_.empty()) {
@@ -91,7 +91,7 @@ class Inquiry {
       return loop_.stop();
     }
     awaited_.erase(peer);
-    ask_more(batch);
+    ask_more(kBatch);
     if (awaited_.empty()) loop_.stop();
   }
 

@@ -83,17 +83,17 @@ void JobDirectory::withdraw(const std::string& name, const std::string& address)
 
 std::vector<std::string> JobDirectory::addresses(std::size_t limit) const {
   // Every node looks, so none may read the whole of a large directory.
-  constexpr std::size_t seen_for_each_chosen = 32;
+  constexpr std::size_t kSeenForEachChosen = 32;
   std::vector<std::filesystem::path> files;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path_ / "addresses", error), end;
-       !error && entry != end && files.size() / seen_for_each_chosen <= limit;
+       !error && entry != end && files.size() / kSeenForEachChosen <= limit;
        entry.increment(error)) {
-    if (entry->path().filename() != client_name) files.push_back(entry->path());
+    if (entry->path().filename() != kClientName) files.push_back(entry->path());
   }
   std::ranges::shuffle(files, std::mt19937(std::random_device()()));
   files.resize(std::min(files.size(), limit));
-  files.insert(files.begin(), path_ / "addresses" / client_name);
+  files.insert(files.begin(), path_ / "addresses" / kClientName);
 
   std::vector<std::string> addresses;
   for (const auto& file : files) addresses.push_back(read_or_nothing(file));

@@ -32,7 +32,7 @@ net::Security security_of(const std::filesystem::path& keys, const std::string& 
 
 class JobDirectory {
  public:
-  static constexpr char client_name[] = "client";
+  static constexpr char kClientName[] = "client";
 
   /// Throws a UserError if it has no usable keys.
   explicit JobDirectory(std::filesystem::path path);

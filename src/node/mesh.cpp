@@ -5,7 +5,7 @@
 namespace tessel::node {
 namespace {
 
-constexpr std::size_t addresses_per_look = 8;
+constexpr std::size_t kAddressesPerLook = 8;
 
 }  // namespace
 
@@ -15,7 +15,7 @@ Mesh::Mesh(net::Loop& loop, const JobDirectory& directory, const std::string& ho
       directory_(directory),
       handlers_(std::move(handlers)),
       security_(directory.security()),
-      addresses_(directory.addresses(addresses_per_look)),
+      addresses_(directory.addresses(kAddressesPerLook)),
       looker_(loop) {
   if (!host.empty()) {
     listener_.emplace(loop, security_, host, ports, [this](auto made) { accept(std::move(made)); });
@@ -38,7 +38,7 @@ void Mesh::send(const protocol::Peer& to, protocol::Message message) {
 std::vector<protocol::Peer> Mesh::look_up() {
   if (!std::exchange(looking_, true)) {
     looker_.run([this]() -> net::Callback {
-      return [this, found = directory_.addresses(addresses_per_look)] {
+      return [this, found = directory_.addresses(kAddressesPerLook)] {
         addresses_ = found;
         looking_ = false;
       };

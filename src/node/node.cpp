@@ -14,7 +14,7 @@
 #include "node/dock.h"
 #include "node/etcd_host.h"
 #include "node/mesh.h"
-#include "node/worker.h"
+#include "node/workers/worker.h"
 #include "protocol/machine.h"
 #include "protocol/timing.h"
 
@@ -48,7 +48,11 @@ class Node {
         host_(net::own_host(options.interface)),
         mesh_(loop_, directory_, host_, options.ports,
               {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
-               .on_lost = [this](auto& peer) { machine_.lost(peer), leave_if_ended(); }}),
+               .on_lost =
+                   [this](auto& peer) {
+                     machine_.lost(peer);
+                     leave_if_ended();
+                   }}),
         disk_(loop_, store_, activity_),
         crew_(loop_, zygote,
               {options, directory_.job_name(), net::interface_of(host_), store_.directory(),
@@ -66,7 +70,7 @@ class Node {
     waits_.push_back(loop_.on_signal(SIGTERM, [this] { leave(ExitStatus::try_later); }));
     waits_.push_back(loop_.on_signal(SIGINT, [this] { leave(ExitStatus::try_later); }));
     waits_.push_back(loop_.on_signal(SIGUSR1, [this] { machine_.stop_job(); }));
-    waits_.push_back(loop_.every(protocol::tick_length, [this] { tick(); }));
+    waits_.push_back(loop_.every(protocol::kTickLength, [this] { tick(); }));
     directory_.publish(address_name(), mesh_.self());
     tick();
     loop_.run();
@@ -186,7 +190,7 @@ ExitStatus run(const NodeOptions& given) {
   allow_many_descriptors();
   for (int ignored : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(ignored, SIG_IGN);
   Zygote zygote(run_worker);
-  const std::jthread survey(survey_cores);
+  const std::jthread preloader(preload_cores);
   while (true) {
     try {
       return Node(options, zygote).run();

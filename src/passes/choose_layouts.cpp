@@ -6,7 +6,7 @@
 #include "ir/affine.h"
 #include "ir/effects.h"
 #include "ir/expressions.h"
-#include "ir/traverse.h"
+#include "ir/walk.h"
 #include "passes/passes.h"
 
 namespace tessel::passes {
@@ -121,8 +121,10 @@ class Settler {
         effects_(program),
         in_order_(regions_of_keys(program)),
         layer_ranks_(regions_used_in_layers(program)) {
-    for (const Axes& axes : regions_under_stencils(program))
-      in_order_.erase(axes), layer_ranks_.erase(axes);
+    for (const Axes& axes : regions_under_stencils(program)) {
+      in_order_.erase(axes);
+      layer_ranks_.erase(axes);
+    }
   }
 
   void settle(Block& block, Done done) {

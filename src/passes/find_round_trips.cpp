@@ -2,7 +2,7 @@
 #include "ir/affine.h"
 #include "ir/effects.h"
 #include "ir/expressions.h"
-#include "ir/traverse.h"
+#include "ir/walk.h"
 #include "passes/passes.h"
 
 namespace tessel::passes {

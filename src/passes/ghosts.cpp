@@ -3,7 +3,7 @@
 
 #include "ir/affine.h"
 #include "ir/expressions.h"
-#include "ir/traverse.h"
+#include "ir/walk.h"
 #include "passes/join_sweeps.h"
 #include "passes/passes.h"
 

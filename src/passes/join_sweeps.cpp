@@ -5,7 +5,7 @@
 #include "ir/affine.h"
 #include "ir/expressions.h"
 #include "ir/liveness.h"
-#include "ir/traverse.h"
+#include "ir/walk.h"
 
 namespace tessel::passes {
 namespace {

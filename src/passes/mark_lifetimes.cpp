@@ -1,6 +1,6 @@
 // Writes what liveness knows into Iteration, Declare and Release statements.
 #include "ir/liveness.h"
-#include "ir/traverse.h"
+#include "ir/walk.h"
 #include "passes/passes.h"
 
 namespace tessel::passes {

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "ir/traverse.h"
+#include "ir/walk.h"
 #include "passes/join_sweeps.h"
 #include "passes/passes.h"
 

@@ -3,7 +3,7 @@
 #include <span>
 
 #include "ir/expressions.h"
-#include "ir/traverse.h"
+#include "ir/walk.h"
 
 namespace tessel::passes {
 

@@ -4,7 +4,7 @@
 #include "ir/affine.h"
 #include "ir/expressions.h"
 #include "ir/liveness.h"
-#include "ir/traverse.h"
+#include "ir/walk.h"
 #include "passes/passes.h"
 #include "passes/stray_reads.h"
 

@@ -60,7 +60,7 @@ struct Reduction {
   std::vector<Strand> strands;
   bool exact = false;  // Whether states combine to the same bits in any order and grouping.
   bool result_is_state = false;  // Whether `finalize` only copies.
-  bool can_fail = false;         // Whether a step may record a fault.
+  bool can_fail = false;         // Whether a step may record a trap.
   Slot result;                   // Of a whole reduction.
   Span span;
 };
@@ -80,10 +80,10 @@ struct Product {
   Span span;
 };
 
-/// Something that a kernel tests. It is a kernel::Fault if the test fails.
+/// Something that a kernel tests. It is a kernel::Trap if the test fails.
 struct Check {
   std::string message;
-  bool has_bounds = false;  // Whether the fault's value, low and high mean anything.
+  bool has_bounds = false;  // Whether the trap's value, low and high mean anything.
   Span span;
   /// Otherwise they hold the bytes of these values, each to be shown at a place in the message.
   struct Value {

@@ -156,7 +156,7 @@ struct Sweep {
   std::vector<ReductionId> in_lanes;          // Whole reductions that Compute stages accumulate.
   std::optional<Lead> lead;
   std::vector<Stage> stages;
-  bool can_fail = false;  // Whether a kernel may record a fault.
+  bool can_fail = false;  // Whether a kernel may record a trap.
   std::optional<Listed> listed;
 };
 

@@ -33,13 +33,13 @@ void Audience::tick() {
 }
 
 void Audience::tell(Event event) {
-  constexpr std::size_t most_untold = 200;
+  constexpr std::size_t kMostUntold = 200;
   event.saved = saved_;
   if (!empty()) return broadcast(event);
   if (event.kind == Event::Kind::saved || event.kind == Event::Kind::paused)
     return;  // The state at attaching says these.
   untold_.push_back(std::move(event));
-  if (untold_.size() > most_untold) untold_.pop_front();
+  if (untold_.size() > kMostUntold) untold_.pop_front();
 }
 
 void Audience::tell_saved(const Witness& saved) {
@@ -70,10 +70,10 @@ void Audience::forget_lines(std::int64_t logged) {
 }
 
 void Audience::send_lines(const Peer& client, std::size_t from) {
-  constexpr std::size_t batch_bytes = 1 << 20;
+  constexpr std::size_t kBatchBytes = 1 << 20;
   while (from < lines_.size()) {
     Lines batch{first_line_ + static_cast<std::int64_t>(from)};
-    for (std::size_t bytes = 0; from < lines_.size() && bytes < batch_bytes; ++from) {
+    for (std::size_t bytes = 0; from < lines_.size() && bytes < kBatchBytes; ++from) {
       batch.lines.push_back(lines_[from]);
       bytes += sizeof(std::string) + lines_[from].size();
     }

@@ -8,12 +8,12 @@ namespace tessel::protocol {
 Conductor::Conductor(Post& post, Audience& audience, const JobTerms& job, Choice choice)
     : post_(post), audience_(audience), job_(job), choice_(std::move(choice)) {
   for (const auto& [number, seat] : roster().seats) seat_of_[seat.peer] = number;
-  tally_ = Tally(roster().children_of(root_seat).size());
+  tally_ = Tally(roster().children_of(kRootSeat).size());
   order(Adopt{roster(), choice_.record, job_});
 }
 
 void Conductor::order(decltype(Order::what) what) {
-  pass_down(post_, roster(), root_seat, {roster().epoch, std::move(what)});
+  pass_down(post_, roster(), kRootSeat, {roster().epoch, std::move(what)});
 }
 
 void Conductor::hear(const Peer& child, Report report) {
@@ -41,7 +41,7 @@ void Conductor::hear(const Peer& child, Report report) {
 void Conductor::begin() {
   // A resumed epoch first saves what it has loaded, which puts every tile on two machines again.
   std::int64_t from = origin().iteration;
-  order(Begin{{from, from > 0 ? from : shortest_interval},
+  order(Begin{{from, from > 0 ? from : kShortestInterval},
               std::move(choice_.sources),
               choice_.accept_older});
 }

@@ -41,7 +41,11 @@ void Coordinator::receive(const Peer& from, Message message) {
       [&](Ask&) { post_.send(from, status()); }, [&](Join& join) { enrol(from, std::move(join)); },
       [&](Attach& what) { attach(from, what); },
       [&](Logged& logged) {
-        audience_.has(from) ? audience_.hear(from, logged) : post_.send(from, Call{claim()});
+        if (audience_.has(from)) {
+          audience_.hear(from, logged);
+        } else {
+          post_.send(from, Call{claim()});
+        }
       },
       [&](Farewell&) {
         if (!ending_) return;
@@ -74,7 +78,11 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   highest_promised_ = std::max(highest_promised_, join.promised.number);
   if (conductor_ || ending_) return;
   if (!accept_older_) damaged_.clear();
-  join.promised < epoch_ ? invite(peer) : gather();
+  if (join.promised < epoch_) {
+    invite(peer);
+  } else {
+    gather();
+  }
 }
 
 void Coordinator::attach(const Peer& client, const Attach& attach) {
@@ -86,7 +94,11 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
   if (conductor_) return;
   accept_older_ = attach.accept_older;
   highest_promised_ = std::max(highest_promised_, attach.witnessed.epoch);
-  attach.witnessed.epoch < epoch_.number ? try_to_begin() : gather();
+  if (attach.witnessed.epoch < epoch_.number) {
+    try_to_begin();
+  } else {
+    gather();
+  }
 }
 
 void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
@@ -151,7 +163,11 @@ void Coordinator::tick() {
   } else if (conductor_) {
     tend_etcd();
     conductor_->tick();
-    conductor_->stopped() ? stop() : watch_for_stall();
+    if (conductor_->stopped()) {
+      stop();
+    } else {
+      watch_for_stall();
+    }
   } else {
     tick_gathering();
   }

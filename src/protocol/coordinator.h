@@ -6,7 +6,7 @@
 
 #include "protocol/audience.h"
 #include "protocol/conductor.h"
-#include "protocol/etcd_keeper.h"
+#include "protocol/etcd_tender.h"
 #include "protocol/setbacks.h"
 #include "protocol/suspects.h"
 
@@ -101,7 +101,7 @@ class Coordinator {
   std::map<Peer, Follower> followers_;
   std::set<Peer> contacts_, stoppers_;
   Audience audience_;
-  EtcdKeeper etcd_;
+  EtcdTender etcd_;
   std::optional<Conductor> conductor_;
   std::int64_t now_ = 0;
 

@@ -37,7 +37,8 @@ void Machine::receive(const Peer& from, Message message) {
   if (auto* locate = std::get_if<Locate>(&message)) return member_.hear(from, *locate);
   if (auto* call = std::get_if<Call>(&message)) return answer(from, *call);
   if (auto* ping = std::get_if<Ping>(&message)) {
-    return ping->answer ? member_.answered_ping(from) : world_.post.send(from, Ping{true});
+    if (ping->answer) return member_.answered_ping(from);
+    return world_.post.send(from, Ping{true});
   }
   if (auto* appoint = std::get_if<Appoint>(&message)) {
     if (!followed_.coordinator.empty()) return point_elsewhere(from);
@@ -82,7 +83,11 @@ void Machine::answer(const Peer& from, const Call& call) {
   if (from == followed_.coordinator || followed_.coordinator.empty() || call.claim > followed_) {
     return follow(call.claim);
   }
-  coordinator_ ? world_.post.send(from, Call{followed_}) : point_elsewhere(from);
+  if (coordinator_) {
+    world_.post.send(from, Call{followed_});
+  } else {
+    point_elsewhere(from);
+  }
 }
 
 void Machine::follow(const Claim& claim) {
@@ -191,11 +196,11 @@ void Machine::seek() {
 }
 
 void Machine::stand() {
-  constexpr int most_ballots = 2;
+  constexpr int kMostBallots = 2;
   const Epoch& last = member_.roster().epoch;
   const auto& urls = job()->etcd_urls.empty() ? last_beat_.etcd.urls : job()->etcd_urls;
   // Not if etcd is silent, nor if those who win never call: they may be out of this node's reach.
-  if (urls.empty() || voting_ || ballots_ == most_ballots) return coordinate(*job(), last.number);
+  if (urls.empty() || voting_ || ballots_ == kMostBallots) return coordinate(*job(), last.number);
 
   voting_ = true;
   stand_in_ = ticks::ballot;

@@ -22,7 +22,7 @@ class Machine {
 
   void receive(const Peer& from, Message message);
   void lost(const Peer& peer);
-  /// To be called every `tick_length`, and once at the start.
+  /// To be called every `kTickLength`, and once at the start.
   void tick();
   /// Asks for the job to be saved and stopped.
   void stop_job();

@@ -106,7 +106,7 @@ void Member::hear(const Peer& child, const Locate& locate) {
 void Member::look_up(int seat, int asker) {
   if (const Listing* listing = addresses_.find(seat)) {
     if (asker != seat_) introduce(*listing, asker);
-  } else if (addresses_.await(seat, asker) && roster_.parent_of(seat_) != root_seat) {
+  } else if (addresses_.await(seat, asker) && roster_.parent_of(seat_) != kRootSeat) {
     world_.post.send(roster_.seats.at(roster_.parent_of(seat_)).peer, Locate{roster_.epoch, seat});
   }
 }
@@ -196,7 +196,7 @@ void Member::pass_up(int seat, Report report) {
   std::optional<Report> merged = tally_.add(seat, std::move(report));
   if (!merged) return;
   int parent = roster_.parent_of(seat_);
-  merged->to_root = parent == root_seat;
+  merged->to_root = parent == kRootSeat;
   world_.post.send(merged->to_root ? coordinator_ : roster_.seats.at(parent).peer,
                    std::move(*merged));
 }
@@ -252,13 +252,13 @@ void Member::tick() {
 /// Tests the links that are likeliest to matter, and in turn a few of the others that it knows of,
 /// which include all that its workers use. To test all at once would take too many connections.
 void Member::probe() {
-  constexpr int others = 4;
+  constexpr int kOthers = 4;
   for (int seat : neighbours()) ping(seat);
   if (seat_ >= roster_.holders) return;
   for (int rank : world_.crew.awaited_ranks()) {
     if (int seat = roster_.seat_with(rank); roster_.seats.contains(seat)) ping(seat);
   }
-  for (int i = 0; i < others; ++i) {
+  for (int i = 0; i < kOthers; ++i) {
     auto next = roster_.seats.upper_bound(last_probed_);
     bool wraps = next == roster_.seats.end() || next->first >= roster_.holders;
     ping(last_probed_ = wraps ? 0 : next->first);
@@ -274,7 +274,7 @@ void Member::ping(int seat) {
 
 std::vector<int> Member::neighbours() const {
   std::vector<int> seats;
-  if (int parent = roster_.parent_of(seat_); parent != root_seat) seats.push_back(parent);
+  if (int parent = roster_.parent_of(seat_); parent != kRootSeat) seats.push_back(parent);
   collectives::Run children = roster_.children_of(seat_);
   for (int child = children.begin; child < children.end; ++child) seats.push_back(child);
   if (seat_ < roster_.holders) seats.push_back(roster_.partner_of(seat_));

@@ -9,14 +9,14 @@
 namespace tessel::protocol {
 
 bool Gate::holds(std::int64_t iteration) const {
-  return iteration >= saved + max_unsaved_iterations;
+  return iteration >= saved + kMaxUnsavedIterations;
 }
 
 void Pacer::Recent::add(double value) {
-  constexpr std::size_t most = 7;
+  constexpr std::size_t kMost = 7;
   if (!(value > 0 && std::isfinite(value))) return;
   values.push_back(value);
-  if (values.size() > most) values.pop_front();
+  if (values.size() > kMost) values.pop_front();
 }
 
 double Pacer::Recent::typical() const {
@@ -34,31 +34,31 @@ std::int64_t Pacer::next_interval(const Pace& pace) {
 
   // If a save lasts longer than the limit, most of it would show anyway. If it is over in a few
   // iterations, hiding it hardly adds to the number of saves.
-  constexpr double negligible = 5, margin = 1.15;
+  constexpr double kNegligible = 5, kMargin = 1.15;
   const double length = lengths_[way_before_].typical();
-  const Way way = length > max_unsaved_iterations ? stopped
-                  : length < negligible           ? hidden
-                                                  : next_way();
+  const Way way = length > kMaxUnsavedIterations ? stopped
+                  : length < kNegligible         ? hidden
+                                                 : next_way();
   way_before_ = std::exchange(last_way_, way);
-  if (way == stopped) return last_interval_ = max_unsaved_iterations;
-  const double overlap = length > 0 ? margin * std::max(length, lengths_[hidden].typical()) : 1e9;
-  return last_interval_ = std::max<double>(shortest_interval, max_unsaved_iterations - overlap);
+  if (way == stopped) return last_interval_ = kMaxUnsavedIterations;
+  const double overlap = length > 0 ? kMargin * std::max(length, lengths_[hidden].typical()) : 1e9;
+  return last_interval_ = std::max<double>(kShortestInterval, kMaxUnsavedIterations - overlap);
 }
 
 /// Takes the faster way, but gives the other a short trial: soon after a change of mind, which some
 /// passing disturbance may have caused, and then ever more seldom.
 Pacer::Way Pacer::next_way() {
-  constexpr std::int64_t trial_saves = 3, second_thoughts = 8, first_gap = 32;
+  constexpr std::int64_t kTrialSaves = 3, kSecondThoughts = 8, kFirstGap = 32;
   const Way other = best_ == hidden ? stopped : hidden;
   if (trial_left_ > 0 && --trial_left_ > 0) return other;
   if (const double cost = costs_[other].typical(); cost > 0 && cost < costs_[best_].typical()) {
     trial_gap_ = 0;
-    until_trial_ = second_thoughts;
+    until_trial_ = kSecondThoughts;
     return best_ = other;
   }
   if (--until_trial_ > 0) return best_;
-  until_trial_ = trial_gap_ = std::max(first_gap, 4 * trial_gap_);
-  trial_left_ = trial_saves;
+  until_trial_ = trial_gap_ = std::max(kFirstGap, 4 * trial_gap_);
+  trial_left_ = kTrialSaves;
   costs_[other] = {};
   return other;
 }

@@ -12,8 +12,8 @@
 
 namespace tessel::protocol {
 
-inline constexpr std::int64_t max_unsaved_iterations = 50;
-inline constexpr std::int64_t shortest_interval = (max_unsaved_iterations + 1) / 2;
+inline constexpr std::int64_t kMaxUnsavedIterations = 50;
+inline constexpr std::int64_t kShortestInterval = (kMaxUnsavedIterations + 1) / 2;
 
 /// What a machine's workers know of the saves.
 struct Gate {

@@ -195,8 +195,8 @@ void Coordinator::handle(Follower& follower, const Fault& fault) {
   }
   if (fault.kind == Fault::Kind::trouble) {
     // Perhaps it is the machine that is broken, or one that it needed, and a spare would do better.
-    constexpr int most_troubles = 3;
-    if (++follower.troubles == most_troubles) follower.unfit = what;
+    constexpr int kMostTroubles = 3;
+    if (++follower.troubles == kMostTroubles) follower.unfit = what;
     Waits waits;
     note_wait(waits, follower.profile.peer, fault.awaited);
     suspect(waits);

@@ -8,21 +8,21 @@ namespace {
 using collectives::Run;
 
 /// The first seats are the first to stand when the coordinator is lost, so all know them.
-constexpr int seats_known_to_all = 3;
+constexpr int kSeatsKnownToAll = 3;
 
 /// Whom a seat must know: those that it exchanges orders or tiles with, and one more round the
 /// ring, so that the survivors of any loss that leaves every tile can still find one another.
 std::vector<int> acquaintances(const Roster& roster, int seat) {
   std::vector<int> seats{seat, (seat + 1) % roster.size(), (seat + 2) % roster.size()};
   if (seat < roster.holders) seats.push_back(roster.partner_of(seat));
-  if (roster.parent_of(seat) != root_seat) seats.push_back(roster.parent_of(seat));
+  if (roster.parent_of(seat) != kRootSeat) seats.push_back(roster.parent_of(seat));
   return seats;
 }
 
 /// The seats of an excerpt for `top`, some of them more than once.
 std::vector<int> seats_needed(const Roster& roster, int top) {
   std::vector<int> seats;
-  for (int seat = 0; seat < std::min(seats_known_to_all, roster.size()); ++seat)
+  for (int seat = 0; seat < std::min(kSeatsKnownToAll, roster.size()); ++seat)
     seats.push_back(seat);
   for (Run level : roster.subtree_of(top)) {
     for (int seat = level.begin; seat < level.end; ++seat)
@@ -40,7 +40,7 @@ void Roster::add(Seat seat, int workers) {
 }
 
 Roster Roster::excerpt_for(int seat) const {
-  if (parent_of(seat) == root_seat) return *this;
+  if (parent_of(seat) == kRootSeat) return *this;
   Roster excerpt{epoch, rows, {}, holders, processes, tiles, fan_out};
   for (int needed : seats_needed(*this, seat)) excerpt.seats.emplace(needed, seats.at(needed));
   return excerpt;
@@ -53,19 +53,19 @@ std::optional<int> Roster::seat_of(const Peer& peer) const {
 }
 
 bool Roster::serves(int seat) const {
-  constexpr std::int64_t most_seats = 1 << 20;
+  constexpr std::int64_t kMostSeats = 1 << 20;
   if (processes < 1 || tiles < processes || fan_out < 1 || holders < 1) return false;
   std::int64_t all_seats = 0, all_workers = 0;
   for (const Row& row : rows) {
     all_seats += row.seats;
     all_workers += std::int64_t{row.seats} * row.workers;
-    if (row.seats < 1 || all_seats > most_seats || row.workers < 0 || all_workers > processes)
+    if (row.seats < 1 || all_seats > kMostSeats || row.workers < 0 || all_workers > processes)
       return false;
     if (row.workers > 0 && all_seats > holders) return false;
   }
   if (all_workers != processes || holders > all_seats || !has(seat)) return false;
   if (seats.empty() || !has(seats.begin()->first) || !has(seats.rbegin()->first)) return false;
-  if (parent_of(seat) == root_seat) return std::ssize(seats) == size();
+  if (parent_of(seat) == kRootSeat) return std::ssize(seats) == size();
   return std::ranges::all_of(seats_needed(*this, seat),
                              [this](int needed) { return seats.contains(needed); });
 }

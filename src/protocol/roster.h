@@ -58,7 +58,7 @@ struct Seat {
 };
 
 /// A place in the tree above all seats: the coordinator's.
-inline constexpr int root_seat = -1;
+inline constexpr int kRootSeat = -1;
 
 /// The first `holders` seats form a ring, in which each keeps its own workers' tiles and those of
 /// the seat before. The other seats are spares, which keep only the record.

@@ -5,11 +5,11 @@
 namespace tessel::protocol {
 
 Setbacks::Verdict Setbacks::add(Fault::Kind kind) {
-  constexpr int most_crashes = 3, most_kills = 10, most_troubles = 5;
+  constexpr int kMostCrashes = 3, kMostKills = 10, kMostTroubles = 5;
   int count = ++counts_[kind];
-  if (kind == Fault::Kind::bug && count >= most_crashes) return Verdict::give_up;
-  if (kind == Fault::Kind::killed && count >= most_kills) return Verdict::give_up;
-  if (kind == Fault::Kind::trouble && count >= most_troubles) return Verdict::pause;
+  if (kind == Fault::Kind::bug && count >= kMostCrashes) return Verdict::give_up;
+  if (kind == Fault::Kind::killed && count >= kMostKills) return Verdict::give_up;
+  if (kind == Fault::Kind::trouble && count >= kMostTroubles) return Verdict::pause;
   return Verdict::retry;
 }
 
@@ -24,7 +24,7 @@ Outcome Setbacks::diagnose(Fault::Kind kind, const std::string& what, std::int64
           .message = fmt::format(
               "the job failed {} times in a row in the {} iterations after iteration {}, so it was "
               "given up. The last time, {}. {}",
-              count(kind), max_unsaved_iterations, saved, what,
+              count(kind), kMaxUnsavedIterations, saved, what,
               crashed ? "A crash that keeps recurring is a bug in Tessel or in an `extern fn`"
                       : "Workers that keep being killed have usually run out of memory; run on "
                         "more machines, with --allow-resize")};

@@ -8,7 +8,7 @@
 
 namespace tessel::protocol {
 
-inline constexpr std::chrono::milliseconds tick_length{100};
+inline constexpr std::chrono::milliseconds kTickLength{100};
 
 namespace ticks {
 

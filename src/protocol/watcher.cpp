@@ -10,7 +10,7 @@
 namespace tessel::protocol {
 namespace {
 
-constexpr char nobody_answers[] =
+constexpr char kNobodyAnswers[] =
     "none of the job's machines answers; start them with `tessel node --join`";
 
 }  // namespace
@@ -79,7 +79,7 @@ void Watcher::hear(Message message) {
       [&](const Beat& beat) {
         followed_ = beat.claim;
         has_worked_ |= beat.claim.working;
-        if (pause_reason_ == nobody_answers && beat.claim.working) {
+        if (pause_reason_ == kNobodyAnswers && beat.claim.working) {
           pause_reason_.clear();
           handlers_.on_event({Event::Kind::notice, 0, "the job's machines answer again"});
         }
@@ -192,11 +192,11 @@ void Watcher::tick_alone() {
   std::int64_t paused_for =
       alone_for_ -
       (has_followed_ ? ticks::before_unsure_pause : ticks::before_first_pause(job_.pause_limit_s));
-  if (paused_for == 0) pass_on(Event{Event::Kind::paused, 0, nobody_answers});
+  if (paused_for == 0) pass_on(Event{Event::Kind::paused, 0, kNobodyAnswers});
   if (paused_for > job_.pause_limit_s * ticks::second) {
     end({ExitStatus::try_later, false,
          fmt::format("the job was paused for more than {} s: {}", job_.pause_limit_s,
-                     nobody_answers)});
+                     kNobodyAnswers)});
   }
 }
 

@@ -23,7 +23,7 @@ class Watcher {
 
   void receive(const Peer& from, Message message);
   void lost(const Peer& peer);
-  /// To be called every `tick_length`, and once at the start.
+  /// To be called every `kTickLength`, and once at the start.
   void tick();
   void logged(std::int64_t lines) { logged_lines_ = lines; }
   void stop();

@@ -45,7 +45,10 @@ void Bins::index_segments() {
     }
     const arrays::Box box = layout_->box(tile);
     const std::int64_t length = box.extent(box.rank - 1);
-    if ((rows += box.size() / length) > kMostRows) return void(segments_ = std::vector<Segment>());
+    if ((rows += box.size() / length) > kMostRows) {
+      segments_ = std::vector<Segment>();
+      return;
+    }
     arrays::for_each_row(box, [&](const arrays::Point& start) {
       segments_.push_back({all.offset_of(start) + length, located - all.offset_of(start)});
       located += length;

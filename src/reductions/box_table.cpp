@@ -1,3 +1,4 @@
+// The table of a reduction along dimensions.
 #include <algorithm>
 
 #include "arrays/patch.h"
@@ -30,7 +31,8 @@ class BoxTable : public Table {
     std::int64_t step = 1;
     for (int k = keys_.rank - 1; k >= 0; --k) {
       const int d = (*shape.dimensions)[k];
-      keys_.low[k] = shape.elements.low[d], keys_.high[k] = shape.elements.high[d];
+      keys_.low[k] = shape.elements.low[d];
+      keys_.high[k] = shape.elements.high[d];
       steps_[d] += std::exchange(step, step * keys_.extent(k));
     }
     TESSEL_CHECK(bins_->layout().region().box().contains(keys_),
@@ -120,7 +122,8 @@ class BoxTable : public Table {
         pieces.back().label.count += count;
         if (!dense)
           for (std::int64_t i = 0; i < count; ++i) *offsets++ = first + i;
-        states += count * bytes, begin += count;
+        states += count * bytes;
+        begin += count;
       }
     };
     if (dense) return add_stretch(box.offset_of(shared.low), shared.size());

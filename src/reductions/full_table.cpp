@@ -1,3 +1,4 @@
+// The table of a keyed reduction whose keys are few enough to have a place each.
 #include <algorithm>
 #include <cstring>
 

@@ -1,3 +1,4 @@
+// The table of a keyed reduction that meets only a few of its possible keys.
 #include <algorithm>
 #include <bit>
 #include <numeric>
@@ -81,7 +82,8 @@ class HashedTable : public Table {
     scatter(states, states_.data(), places, count_, bytes);
     for (const Piece::Label& label : labels) {
       pieces.push_back({label, offsets, states});
-      offsets += label.count, states += label.count * bytes;
+      offsets += label.count;
+      states += label.count * bytes;
     }
   }
 

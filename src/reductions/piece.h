@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "arrays/memory.h"
+#include "arrays/buffer.h"
 
 namespace tessel::reductions {
 

@@ -133,7 +133,10 @@ class TileScan {
     Box starts = box_, run = box_;
     for (int d = first_in_run_; d <= last_; ++d) starts.high[d] = starts.low[d] + 1;
     arrays::for_each_row(starts, [&](const Point& start) {
-      for (int d = 0; d < first_in_run_; ++d) run.low[d] = start[d], run.high[d] = start[d] + 1;
+      for (int d = 0; d < first_in_run_; ++d) {
+        run.low[d] = start[d];
+        run.high[d] = start[d] + 1;
+      }
       visit(run);
     });
   }

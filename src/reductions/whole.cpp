@@ -10,14 +10,14 @@ constexpr std::size_t kCacheLine = 64;
 char* as_chars(std::byte* bytes) { return reinterpret_cast<char*>(bytes); }
 const char* as_chars(const std::byte* bytes) { return reinterpret_cast<const char*>(bytes); }
 
-/// Whether `step` fails, whatever fault the context already holds. It keeps the first.
+/// Whether `step` fails, whatever trap the context already holds. It keeps the first.
 bool fails(const kernel::Context& context, auto step) {
-  kernel::Fault fault{};
+  kernel::Trap trap{};
   kernel::Context own = context;
-  own.fault = &fault;
+  own.trap = &trap;
   step(&own);
-  if (fault.check != 0 && context.fault->check == 0) *context.fault = fault;
-  return fault.check != 0;
+  if (trap.check != 0 && context.trap->check == 0) *context.trap = trap;
+  return trap.check != 0;
 }
 
 }  // namespace

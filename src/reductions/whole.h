@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "arrays/memory.h"
+#include "arrays/buffer.h"
 #include "collectives/team.h"
 #include "reductions/operation.h"
 
@@ -34,7 +34,7 @@ class Whole {
   /// into the frame. So of several reductions that have all ended, only the first costs a round.
   ///
   /// Returns whether a step may have failed since `end`, which is the same on every worker. The
-  /// fault itself is in the context of whoever ran that step.
+  /// trap itself is in the context of whoever ran that step.
   bool finish();
 
  private:

@@ -7,7 +7,7 @@
 
 #include "base/embedded.h"
 #include "base/errors.h"
-#include "launch/record.h"
+#include "launch/ledger.h"
 #include "report/printed_series.h"
 #include "report/profile.h"
 #include "report/samples.h"
@@ -22,11 +22,11 @@ namespace {
 using nlohmann::json;
 
 /// A long job saves millions of times, so of a run of saves only every so many is kept.
-json events_of(const launch::Record& record) {
+json events_of(const launch::Ledger& ledger) {
   constexpr std::uintmax_t kBytesKept = 200'000;
   std::error_code missing;
-  const std::uintmax_t step = 1 + std::filesystem::file_size(record.events(), missing) / kBytesKept;
-  std::ifstream file(record.events());
+  const std::uintmax_t step = 1 + std::filesystem::file_size(ledger.events(), missing) / kBytesKept;
+  std::ifstream file(ledger.events());
   json events = json::array();
   std::uintmax_t saves = 0;
   for (std::string line; std::getline(file, line);) {
@@ -84,21 +84,21 @@ json outputs_of(const job::Summary& summary, const files::Bindings& bindings) {
   return samples;
 }
 
-json facts_of(const launch::Record& record) {
-  const auto description = record.description();
+json facts_of(const launch::Ledger& ledger) {
+  const auto description = ledger.description();
   if (!description)
     throw UserError(fmt::format("{} holds no job; give the directory of `tessel run --job DIR`",
-                                record.directory().string()));
-  const job::Summary summary = record.summary().value_or(job::Summary{});
-  const launch::RunState state = record.state().value_or(launch::RunState{});
-  std::ifstream log(record.log());
+                                ledger.directory().string()));
+  const job::Summary summary = ledger.summary().value_or(job::Summary{});
+  const launch::RunState state = ledger.state().value_or(launch::RunState{});
+  std::ifstream log(ledger.log());
   return {{"job", *description},
-          {"state", state.ended || record.has_keeper() ? state.state : "interrupted"},
+          {"state", state.ended || ledger.has_keeper() ? state.state : "interrupted"},
           {"reason", state.reason},
           {"iteration", std::max(state.iteration, summary.iterations)},
-          {"events", events_of(record)},
+          {"events", events_of(ledger)},
           {"series", printed_series(log)},
-          {"printed", last_lines(record.log())},
+          {"printed", last_lines(ledger.log())},
           {"outputs", outputs_of(summary, description->value("bindings", files::Bindings{}))},
           {"output_count", summary.outputs.size()},
           {"profile", profile_of(summary)},
@@ -125,7 +125,7 @@ std::string page_of(const std::filesystem::path& job_directory) {
   const auto parts = report_page_files();
   std::string page(std::ranges::find(parts, "page.html", &EmbeddedFile::name)->text);
   for (const EmbeddedFile& part : parts) fill_in(page, part.name, part.text);
-  fill_in(page, "facts", for_a_script(facts_of(launch::Record(job_directory))));
+  fill_in(page, "facts", for_a_script(facts_of(launch::Ledger(job_directory))));
   return page;
 }
 

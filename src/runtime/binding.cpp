@@ -27,7 +27,7 @@ Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* c
       has_moved_(sweep.operands.size()),
       operands_(sweep.operands.size()) {
   if (!arrays::checked_size(region_))
-    worker.faults.raise(
+    worker.traps.raise(
         {.code = "run",
          .message = fmt::format("the region {} has more than 2^63 indices", to_string(region_))});
   for (const Instance* array : arrays)
@@ -94,7 +94,10 @@ void Binding::refuse_strays(std::span<Instance* const> arrays) const {
   for (std::uint32_t i : moved_) {
     if (sweep_.operands[i].guarded) continue;
     const auto stray = find_stray(sweep_.operands[i], indices_[i], region_, *arrays[i]);
-    if (stray && (!first || stray->position < first->position)) first = stray, culprit = i;
+    if (stray && (!first || stray->position < first->position)) {
+      first = stray;
+      culprit = i;
+    }
   }
   if (!first) return;
   const plan::Operand& operand = sweep_.operands[culprit];
@@ -102,7 +105,7 @@ void Binding::refuse_strays(std::span<Instance* const> arrays) const {
   const plan::Array& array = worker_.plan.arrays[operand.access.array];
   const std::vector<std::string> notes =
       sweep_.listed ? std::vector<std::string>() : index_note(region_, first->position);
-  worker_.faults.raise(
+  worker_.traps.raise(
       {.code = "run",
        .message = fmt::format("the index {} is outside {}, whose region is {}",
                               arrays::to_string(first->index, region.rank), quoted(array),
@@ -117,7 +120,8 @@ void Binding::refuse_strays(std::span<Instance* const> arrays) const {
 
 void Binding::share_out() {
   const arrays::TileRun owned = arrays::own_tiles(worker_.team);
-  boxes_.clear(), shares_.clear();
+  boxes_.clear();
+  shares_.clear();
   slabs_ = elements_ = largest_block_ = 0;
   for (int i = 0; i < owned.count; ++i) {
     const int tile = owned.first + i;
@@ -164,7 +168,8 @@ void Binding::bind_operands(std::span<Instance* const> arrays) {
       operands_[i].set_steps(share.tile - first_tile, share.views[i]);
   }
 
-  with_ghosts_.clear(), fetched_.clear();
+  with_ghosts_.clear();
+  fetched_.clear();
   for (std::uint32_t i = 0; i < operands_.size(); ++i) {
     if (sweep_.operands[i].reads && (operands_[i].needs_ghosts() || leads(sweep_, i)))
       with_ghosts_.push_back(i);

@@ -6,8 +6,8 @@
 namespace tessel::runtime {
 
 void Durations::add(double seconds) {
-  constexpr int unused_bits = 47;  // The exponent and five bits more are left.
-  Bucket& bucket = buckets_[std::bit_cast<std::int64_t>(seconds) >> unused_bits];
+  constexpr int kUnusedBits = 47;  // The exponent and five bits more are left.
+  Bucket& bucket = buckets_[std::bit_cast<std::int64_t>(seconds) >> kUnusedBits];
   ++bucket.count;
   bucket.total += seconds;
   ++count_;

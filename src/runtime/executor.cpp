@@ -23,7 +23,8 @@ void Executor::run(Meter& meter) try {
   while (progress.next.value < worker_.plan.steps.size() &&
          !(worker_.job.survey && progress.iterations > 0)) {
     current_ = progress.next;
-    ++progress.next.value, ++progress.moment;
+    ++progress.next.value;
+    ++progress.moment;
     if (worker_.job.survey && is_left_out_of_survey(worker_.plan.steps[current_])) continue;
     const bool timed = meter.times(current_);
     if (timed) meter.start_step();
@@ -33,7 +34,7 @@ void Executor::run(Meter& meter) try {
     if (std::holds_alternative<plan::Iteration>(worker_.plan.steps[current_].action))
       meter.end_iteration();
   }
-  worker_.faults.check_now();
+  worker_.traps.check_now();
 } catch (const std::bad_alloc&) {
   Diagnostic diagnostic = instances_.out_of_memory();
   if (const std::vector<Span>& spans = worker_.plan.steps[current_].spans; !spans.empty())
@@ -45,14 +46,14 @@ void Executor::run(Meter& meter) try {
 void Executor::fail_here(Diagnostic diagnostic) {
   if (const std::vector<Span>& spans = worker_.plan.steps[current_].spans; !spans.empty())
     diagnostic.labels = {{spans.front(), ""}};
-  worker_.faults.raise(diagnostic);
+  worker_.traps.raise(diagnostic);
 }
 
 void Executor::execute(const plan::Scalars& scalars) {
   kernel::ScalarKernel& kernel = kept_[current_].scalars;
-  if (!kernel) kernel = worker_.library.scalar_kernel(scalars.kernel);
+  if (!kernel) kernel = worker_.kernels.scalar_kernel(scalars.kernel);
   kernel(&worker_.context());
-  if (worker_.note_fault()) worker_.faults.report();
+  if (worker_.note_trap()) worker_.traps.report();
 }
 
 void Executor::execute(const plan::Jump& jump) { worker_.progress.next = jump.target; }
@@ -169,10 +170,10 @@ void Executor::execute(const plan::StartHalo& start) {
 
 /// A reduction's steps run on whichever worker holds the states, so only that one sees them fail.
 void Executor::after_combining(std::span<const plan::ReductionId> reductions) {
-  worker_.note_fault();
+  worker_.note_trap();
   if (std::ranges::any_of(reductions,
                           [&](auto id) { return worker_.plan.reductions[id].can_fail; }))
-    worker_.faults.suspect();
+    worker_.traps.suspect();
 }
 
 void Executor::execute(const plan::Round& round) {
@@ -181,12 +182,12 @@ void Executor::execute(const plan::Round& round) {
   delayed_halos_.clear();
   bool suspicious = false;
   for (plan::ReductionId id : round.reductions) suspicious |= worker_.whole(id).finish();
-  worker_.note_fault();
+  worker_.note_trap();
   if (suspicious) {
     worker_.team.count_round();
-    worker_.faults.check_now();
+    worker_.traps.check_now();
   }
-  worker_.faults.poll();
+  worker_.traps.poll();
 }
 
 void Executor::execute(const plan::Deliver& deliver) {
@@ -240,7 +241,7 @@ void Executor::execute(const plan::Multiply& multiply) {
 }
 
 void Executor::execute(const plan::Print& print) {
-  worker_.faults.settle();
+  worker_.traps.settle();
   const std::int64_t number = worker_.progress.lines++;
   if (worker_.team.rank() == 0) worker_.host.print(number, worker_.frame.format(print.text));
 }

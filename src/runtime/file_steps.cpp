@@ -85,7 +85,7 @@ bool may_be_sparse(const plan::Array& array, const files::Location& location) {
 }  // namespace
 
 void run_step(Worker& worker, const plan::Measure& measure) {
-  worker.faults.settle();
+  worker.traps.settle();
   const plan::Array& array = worker.plan.arrays[measure.array];
   worker.frame.set(
       measure.result,
@@ -120,12 +120,12 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
 }
 
 void run_step(Worker& worker, const plan::Read& read) {
-  worker.faults.settle();
+  worker.traps.settle();
   read_into(worker, worker.instances[read.array], input_location(worker, read.file, read.array));
 }
 
 void run_step(Worker& worker, const plan::Write& write) {
-  worker.faults.settle();
+  worker.traps.settle();
   const files::Location location = output_location(worker, write.file);
   Instance& instance = worker.instances[write.array];
   const files::Declared declared =

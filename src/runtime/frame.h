@@ -6,7 +6,7 @@
 #include <string>
 
 #include "arrays/box.h"
-#include "arrays/memory.h"
+#include "arrays/buffer.h"
 #include "plan/plan.h"
 
 namespace tessel::runtime {

@@ -53,8 +53,8 @@ Diagnostic too_large(const plan::Plan& plan, std::vector<const Instance*> instan
 
 }  // namespace
 
-Instances::Instances(collectives::Team& team, const plan::Plan& plan, Faults& faults, bool saves)
-    : team_(team), plan_(plan), faults_(faults), registry_(team.tiles()), saves_(saves) {
+Instances::Instances(collectives::Team& team, const plan::Plan& plan, Traps& traps, bool saves)
+    : team_(team), plan_(plan), traps_(traps), registry_(team.tiles()), saves_(saves) {
   names_.items.resize(plan.arrays.size());
   for (const plan::Array& array : plan.arrays)
     may_be_sparse_.push_back(array.storage == Storage::sparse || array.is_operator);
@@ -81,9 +81,9 @@ SharedInstance Instances::declare(plan::ArrayId id, const arrays::Region& region
                                   Bytes border_value, std::optional<std::uint64_t> serial) {
   const plan::Array& array = plan_.arrays[id];
   if (!arrays::checked_size(region))
-    faults_.raise({.code = "memory",
-                   .message = fmt::format("`{}` would have more than 2^63 elements", array.name),
-                   .labels = {{array.span, "its region is " + to_string(region)}}});
+    traps_.raise({.code = "memory",
+                  .message = fmt::format("`{}` would have more than 2^63 elements", array.name),
+                  .labels = {{array.span, "its region is " + to_string(region)}}});
   SharedInstance instance(new Instance{.serial = serial.value_or(next_serial_),
                                        .declared_as = id,
                                        .region = region,
@@ -170,7 +170,7 @@ void Instances::check_memory(const Instance& added) {
   std::vector<const Instance*> counted{&added};
   for (const auto& [serial, instance] : all_)
     if (counts(instance)) counted.push_back(instance);
-  faults_.raise(
+  traps_.raise(
       too_large(plan_, std::move(counted),
                 fmt::format("the job's arrays need {} of memory, but its processes have {}",
                             show_bytes(needed), show_bytes(available))));

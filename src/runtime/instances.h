@@ -10,7 +10,7 @@
 #include "arrays/registry.h"
 #include "files/location.h"
 #include "plan/plan.h"
-#include "runtime/faults.h"
+#include "runtime/traps.h"
 #include "sparse/array.h"
 
 namespace tessel::runtime {
@@ -59,7 +59,7 @@ inline int row_rank_of(const plan::Array& array) {
 /// All calls are collective. An instance lasts while it has a name, or is on the call stack.
 class Instances {
  public:
-  Instances(collectives::Team& team, const plan::Plan& plan, Faults& faults, bool saves);
+  Instances(collectives::Team& team, const plan::Plan& plan, Traps& traps, bool saves);
   ~Instances();
 
   arrays::Registry& registry() { return registry_; }
@@ -114,7 +114,7 @@ class Instances {
 
   collectives::Team& team_;
   const plan::Plan& plan_;
-  Faults& faults_;
+  Traps& traps_;
   arrays::Registry registry_;
   std::map<std::uint64_t, Instance*> all_;
   bool saves_;

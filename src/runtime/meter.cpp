@@ -125,8 +125,10 @@ void Meter::add_profile(job::Summary& summary) {
     std::memcpy(&summary.busy_s.emplace_back(), bytes.data(), sizeof busy_s);
 
   collectives::combine_each(team, std::span(costs_.items), [](Cost a, const Cost& b) {
-    a.messages += b.messages, a.sent_bytes += b.sent_bytes;
-    a.seconds += b.seconds, a.waiting_s += b.waiting_s;
+    a.messages += b.messages;
+    a.sent_bytes += b.sent_bytes;
+    a.seconds += b.seconds;
+    a.waiting_s += b.waiting_s;
     a.most_seconds = std::max(a.most_seconds, b.most_seconds);
     return a;
   });

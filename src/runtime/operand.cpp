@@ -86,7 +86,8 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   region_ = array.region();
   border_ = array.format().border;
   below_ = above_ = {};
-  below_[region_.rank - 1] = operand.before, above_[region_.rank - 1] = operand.after;
+  below_[region_.rank - 1] = operand.before;
+  above_[region_.rank - 1] = operand.after;
   for (int a : operand.anywhere) above_[a] = region_.ranges[a].count - 1;
   writes_ = operand.writes;
   lender_ = nullptr;
@@ -94,17 +95,19 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   cells_ = positions.value_or(indices);
   spread_ = !positions;
 
-  if (computed_ahead || setting.partition.whole().empty())
+  if (computed_ahead || setting.partition.whole().empty()) {
     reach_ = Reach::own;
-  else if (operand.anywhere.empty() && is_scattered(setting, array))
-    reach_ = Reach::scattered, picked_ = PickedCells(operand, indices, region_);
-  else if (spread_ ||
-           (setting.partition.layout().is_replicated() && !array.layout().is_replicated()))
+  } else if (operand.anywhere.empty() && is_scattered(setting, array)) {
+    reach_ = Reach::scattered;
+    picked_ = PickedCells(operand, indices, region_);
+  } else if (spread_ ||
+             (setting.partition.layout().is_replicated() && !array.layout().is_replicated())) {
     reach_ = Reach::anywhere;
-  else if (const std::optional<Reach> reach = reach_by_shift(setting, indices, array))
+  } else if (const std::optional<Reach> reach = reach_by_shift(setting, indices, array)) {
     reach_ = *reach;
-  else
+  } else {
     reach_ = array.format().has_ghosts() ? reach_by_tiles(setting, array) : Reach::anywhere;
+  }
 }
 
 /// Whether the box around some share's cells would dwarf both the share and a tile of the array, as
@@ -171,7 +174,8 @@ void BoundOperand::bind_scattered(const Setting& setting, const Array& array) {
     share.copied = !share.cells.empty();
     share.copy_bytes = share.cells.size() * array.element_bytes();
     share.in_copy = arrays::Patch::packed(nullptr, share.cells, array.element_bytes());
-    share.offset = share.in_copy.origin, share.step = share.in_copy.step;
+    share.offset = share.in_copy.origin;
+    share.step = share.in_copy.step;
     share.step[share.cells.rank - 1] = picked_.step();
   }
   targets_.resize(shares_.size());
@@ -252,7 +256,8 @@ void BoundOperand::find_storage(Share& share, const Box& box, int tile, const Ar
 
 void BoundOperand::find_view(Share& share, const arrays::Patch& storage) const {
   share.offset = std::uintptr_t(storage.at(cells_.base));
-  share.step = {}, share.array_step = storage.step;
+  share.step = {};
+  share.array_step = storage.step;
   for (int a = 0; a < cells_.array_rank; ++a)
     for (int d = 0; d < cells_.sweep_rank; ++d)
       share.step[d] = add(share.step[d], multiply(cells_.slope[a][d], storage.step[a]));

@@ -85,8 +85,12 @@ bool can_list(Worker& worker, const plan::Pattern& pattern, const arrays::Region
   if (pattern.kind == Kind::nonzero) return !obstacle(worker, pattern.leaf, region);
   std::size_t listable = 0;
   sparse::Dimensions bound;
-  for (const plan::Pattern& part : pattern.parts)
-    if (can_list(worker, part, region)) ++listable, bound |= dimensions_of(part);
+  for (const plan::Pattern& part : pattern.parts) {
+    if (can_list(worker, part, region)) {
+      ++listable;
+      bound |= dimensions_of(part);
+    }
+  }
   return pattern.kind == Kind::either ? listable == pattern.parts.size()
                                       : listable > 0 && bound == dimensions_of(pattern);
 }

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "runtime/worker.h"
-#include "sparse/patterns.h"
+#include "sparse/queries/patterns.h"
 
 namespace tessel::runtime {
 

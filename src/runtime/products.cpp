@@ -31,8 +31,10 @@ Products::Prepared& Products::prepared_for(Instance& matrix) {
     return found->second;
   forget_stale(matrix.serial);
   std::shared_ptr<const sparse::Operator> made = make_operator(matrix);
-  if (const std::int64_t nonzeros = made->counts().formats.nonzeros(); nonzeros > most_nonzeros_)
-    most_nonzeros_ = nonzeros, imbalance_ = made->imbalance();
+  if (const std::int64_t nonzeros = made->counts().formats.nonzeros(); nonzeros > most_nonzeros_) {
+    most_nonzeros_ = nonzeros;
+    imbalance_ = made->imbalance();
+  }
   descriptions_[matrix.declared_as] = made->describe();
   return prepared_[matrix.serial] = {matrix.version(), std::move(made)};
 }

@@ -5,7 +5,7 @@
 
 #include "runtime/instances.h"
 #include "runtime/threads.h"
-#include "sparse/product.h"
+#include "sparse/products/product.h"
 
 namespace tessel::runtime {
 

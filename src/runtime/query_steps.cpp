@@ -8,8 +8,8 @@
 #include "runtime/patterns.h"
 #include "runtime/survey.h"
 #include "sparse/convert.h"
-#include "sparse/indirect.h"
-#include "sparse/matrix_product.h"
+#include "sparse/queries/indirect.h"
+#include "sparse/queries/matrix_product.h"
 
 namespace tessel::runtime {
 
@@ -34,7 +34,8 @@ void KeptList::run(Worker& worker, const plan::ListPattern& list) {
         {worker.instances[leaf.array].version(), indices_of(leaf, region, worker.frame)});
   });
   const bool is_unchanged = region == region_ && leaves == leaves_;
-  region_ = region, leaves_ = std::move(leaves);
+  region_ = region;
+  leaves_ = std::move(leaves);
 
   if (!is_unchanged || arrays_.empty()) {
     arrays_.clear();
@@ -95,20 +96,22 @@ void run_step(Worker& worker, const plan::MarkSparse& mark) {
     instance.counts_as_sparse |= worker.frame.get<bool>(mark.condition);
   if (instance.is_sparse() && !instance.counts_as_sparse) {
     if (instance.sparse->nonzeros() > 0) worker.instances.dense(instance);
-    instance.sparse.reset(), instance.windows.clear(), instance.needs_zeros = true;
+    instance.sparse.reset();
+    instance.windows.clear();
+    instance.needs_zeros = true;
   }
   note_storage(worker, instance);
 }
 
 void check_listed_sweep(Worker& worker, const plan::Listed& listed) {
-  Fault fault = worker.faults.first_anywhere();
-  if (!fault) return;
-  const arrays::Region& swept = fault.region;
-  if (fault.moment != worker.progress.moment || swept.rank == 0) worker.faults.report(fault);
+  Trap trap = worker.traps.first_anywhere();
+  if (!trap) return;
+  const arrays::Region& swept = trap.region;
+  if (trap.moment != worker.progress.moment || swept.rank == 0) worker.traps.report(trap);
 
   std::vector<std::int64_t> index;
   for (int d = 0; d < swept.rank; ++d) {
-    const arrays::Point at{fault.details.position[d]};
+    const arrays::Point at{trap.details.position[d]};
     if (d != listed.dimension) {
       index.push_back(kernel::range_index(swept.ranges[d], at[0]));
       continue;
@@ -123,10 +126,12 @@ void check_listed_sweep(Worker& worker, const plan::Listed& listed) {
     }
   }
   // The region that starts at that index.
-  fault.region = {index.size() <= arrays::kMaxRank ? int(index.size()) : 0};
-  for (int d = 0; d < fault.region.rank; ++d)
-    fault.region.ranges[d] = {index[d], 2, 1}, fault.details.position[d] = 0;
-  worker.faults.report(fault);
+  trap.region = {index.size() <= arrays::kMaxRank ? int(index.size()) : 0};
+  for (int d = 0; d < trap.region.rank; ++d) {
+    trap.region.ranges[d] = {index[d], 2, 1};
+    trap.details.position[d] = 0;
+  }
+  worker.traps.report(trap);
 }
 
 void gather_sparse(Worker& worker, const plan::Gather& gather) {

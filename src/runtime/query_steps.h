@@ -29,7 +29,7 @@ void run_step(Worker& worker, const plan::Clear& clear);
 void run_step(Worker& worker, const plan::AskSparse& ask);
 void run_step(Worker& worker, const plan::MarkSparse& mark);
 
-/// After a sweep over a list: reports any fault now, while its entry's indices are still known.
+/// After a sweep over a list: reports any trap now, while its entry's indices are still known.
 void check_listed_sweep(Worker& worker, const plan::Listed& listed);
 
 void gather_sparse(Worker& worker, const plan::Gather& gather);

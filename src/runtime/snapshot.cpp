@@ -22,8 +22,8 @@ struct Plain {
 
 struct Header {
   std::int64_t iterations = 0;
-  Plain<Fault> fault;
-  TESSEL_FIELDS(iterations, fault)
+  Plain<Trap> trap;
+  TESSEL_FIELDS(iterations, trap)
 };
 
 struct SavedLayout {
@@ -122,7 +122,8 @@ std::string encode_layouts(const arrays::Registry& registry) {
   for (const auto& [region, in_order, model, offered] : registry.entries()) {
     SavedLayout& saved = layouts.emplace_back(SavedLayout{{region}, in_order, model});
     if (!offered) continue;
-    saved.offered.emplace(), saved.replicated = offered->is_replicated();
+    saved.offered.emplace();
+    saved.replicated = offered->is_replicated();
     for (const arrays::Layout::Cut& cut : offered->cuts()) saved.offered->push_back({cut});
   }
   return encoding::encode(layouts);
@@ -138,8 +139,8 @@ void add_tiles(job::Snapshot& snapshot, const Instance& instance) {
         {kFirstArrayKey + instance.serial, tile.version, bytes,
          [&tile](std::span<std::byte> into) { pack(tile.patch, tile.box, into.data()); }});
     const int last = tile.box.rank - 1;
-    constexpr std::int64_t long_row = 16;
-    if (last < 0 || tile.patch.step[last] != 1 || tile.box.extent(last) < long_row) continue;
+    constexpr std::int64_t kLongRow = 16;
+    if (last < 0 || tile.patch.step[last] != 1 || tile.box.extent(last) < kLongRow) continue;
     image.pieces.back().for_each_run = [&tile](const auto& visit) {
       for_each_row(tile.patch, tile.box, visit);
     };
@@ -228,7 +229,7 @@ void restore_names(Worker& worker, const Control& control) {
 
 job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
   const std::int64_t now = worker.progress.iterations;
-  const std::string header = encoding::encode(Header{now, {worker.faults.first_noted()}});
+  const std::string header = encoding::encode(Header{now, {worker.traps.first_noted()}});
   job::Snapshot snapshot;
   for (int tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile)
     snapshot.images.push_back({tile, {piece_of(kHeaderKey, now, header)}});
@@ -271,9 +272,9 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
     const auto header = decode<Header>(find_piece(image, kHeaderKey));
     TESSEL_CHECK(header.iterations == worker.progress.iterations,
                  "tiles were saved at different iterations");
-    worker.faults.note(header.fault.value);
+    worker.traps.note(header.trap.value);
   }
-  worker.faults.check_now();
+  worker.traps.check_now();
 
   restore_layouts(worker.instances.registry(),
                   decode<std::vector<SavedLayout>>(from_tile_0(kLayoutsKey)));

@@ -14,7 +14,7 @@
 
 namespace tessel::runtime {
 
-/// Sends nothing. A fault that this worker has noted and the others have not yet heard of is saved
+/// Sends nothing. A trap that this worker has noted and the others have not yet heard of is saved
 /// too, so a resumed job ends with the same error.
 job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration);
 

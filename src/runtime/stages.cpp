@@ -17,15 +17,20 @@ std::size_t whole_lines(std::size_t bytes) { return (bytes + 63) / 64 * 64; }
 
 Box box_of(const kernel::Block& block, int rank) {
   Box box{rank};
-  for (int d = 0; d < rank; ++d) box.low[d] = block.low[d], box.high[d] = block.high[d];
+  for (int d = 0; d < rank; ++d) {
+    box.low[d] = block.low[d];
+    box.high[d] = block.high[d];
+  }
   return box;
 }
 
-reductions::Elements elements_of(const plan::Elements& elements, Bench& bench, const Box& box) {
-  bench.inputs.clear();
-  for (plan::ColumnId column : elements.inputs) bench.inputs.push_back(bench.columns[column.value]);
-  const char* const mask = elements.mask ? bench.columns[elements.mask->value] : nullptr;
-  return {bench.inputs.data(), reinterpret_cast<const bool*>(mask), box.size()};
+reductions::Elements elements_of(const plan::Elements& elements, Workspace& workspace,
+                                 const Box& box) {
+  workspace.inputs.clear();
+  for (plan::ColumnId column : elements.inputs)
+    workspace.inputs.push_back(workspace.columns[column.value]);
+  const char* const mask = elements.mask ? workspace.columns[elements.mask->value] : nullptr;
+  return {workspace.inputs.data(), reinterpret_cast<const bool*>(mask), box.size()};
 }
 
 bool emits(const plan::Sweep& sweep, plan::ProductId product) {
@@ -39,11 +44,11 @@ bool emits(const plan::Sweep& sweep, plan::ProductId product) {
 
 Stages::Stages(Worker& worker, const plan::Sweep& sweep) : worker_(worker), sweep_(sweep) {
   in_any_order_ = !sweep.lead;
-  if (sweep.lead) lead_ = worker.library.block_kernel(sweep.lead->kernel);
+  if (sweep.lead) lead_ = worker.kernels.block_kernel(sweep.lead->kernel);
   for (const plan::Stage& stage : sweep.stages) {
     Ready& ready = stages_.emplace_back(Ready{&stage});
     if (const auto* compute = std::get_if<plan::Compute>(&stage))
-      ready.kernel = worker.library.block_kernel(compute->kernel);
+      ready.kernel = worker.kernels.block_kernel(compute->kernel);
     if (const auto* accumulate = std::get_if<plan::Accumulate>(&stage))
       ready.whole = &worker.whole(accumulate->reduction);
     if (const auto* group = std::get_if<plan::Group>(&stage))
@@ -55,7 +60,7 @@ Stages::Stages(Worker& worker, const plan::Sweep& sweep) : worker_(worker), swee
   for (plan::ReductionId id : sweep.in_lanes) {
     const plan::Reduction& reduction = worker.plan.reductions[id];
     in_lanes_.push_back(
-        {&worker.whole(id), &worker.library.reducer(id), reduction.lanes_bytes, slab_state_bytes_});
+        {&worker.whole(id), &worker.kernels.reducer(id), reduction.lanes_bytes, slab_state_bytes_});
     slab_state_bytes_ += whole_lines(reduction.state_bytes);
   }
 }
@@ -64,9 +69,9 @@ void Stages::run(const Binding& binding) {
   begin(binding);
   const std::int64_t tasks = in_any_order_ ? binding.slabs() : std::ssize(binding.shares());
   const bool together = tasks > 1 && binding.elements() >= kLeastForThreads;
-  benches_used_ = together ? worker_.benches.size() : 1;
-  for (std::size_t i = 0; i < benches_used_; ++i) lay_out(worker_.benches[i], binding);
-  if (benches_used_ > 1)
+  workspaces_used_ = together ? worker_.workspaces.size() : 1;
+  for (std::size_t i = 0; i < workspaces_used_; ++i) lay_out(worker_.workspaces[i], binding);
+  if (workspaces_used_ > 1)
     run_together(binding);
   else
     run_alone(binding);
@@ -90,7 +95,7 @@ void Stages::begin(const Binding& binding) {
   }
   if (nonzeros_) nonzeros_->begin(binding);
   begin_products(binding);
-  worker_.note_fault();
+  worker_.note_trap();
 }
 
 /// Results come first, since a sweep may emit a product and also feed it anew.
@@ -105,7 +110,7 @@ void Stages::begin_products(const Binding& binding) {
           emits(sweep_, feed->product) ? sparse::Last::still_wanted : sparse::Last::finished_with);
 }
 
-void Stages::lay_out(Bench& bench, const Binding& binding) const {
+void Stages::lay_out(Workspace& workspace, const Binding& binding) const {
   // The gap keeps equal places in different columns out of one cache set.
   const auto room_for = [&](std::size_t value_bytes) {
     return whole_lines(value_bytes * binding.largest_block()) + 5 * 64;
@@ -113,18 +118,19 @@ void Stages::lay_out(Bench& bench, const Binding& binding) const {
   std::size_t bytes = 0;
   for (const InLanes& reduction : in_lanes_) bytes += whole_lines(reduction.lanes_bytes);
   for (std::uint32_t value_bytes : sweep_.columns) bytes += room_for(value_bytes);
-  bench.memory.reserve(bytes);
+  workspace.memory.reserve(bytes);
 
-  char* next = bench.memory.data();
-  bench.lanes.clear(), bench.columns.clear();
+  char* next = workspace.memory.data();
+  workspace.lanes.clear();
+  workspace.columns.clear();
   for (const InLanes& reduction : in_lanes_)
-    bench.lanes.push_back(std::exchange(next, next + whole_lines(reduction.lanes_bytes)));
+    workspace.lanes.push_back(std::exchange(next, next + whole_lines(reduction.lanes_bytes)));
   for (std::uint32_t value_bytes : sweep_.columns)
-    bench.columns.push_back(std::exchange(next, next + room_for(value_bytes)));
+    workspace.columns.push_back(std::exchange(next, next + room_for(value_bytes)));
 }
 
 void Stages::run_alone(const Binding& binding) {
-  Bench& bench = worker_.benches.front();
+  Workspace& workspace = worker_.workspaces.front();
   bool backwards = false;
   if (binding.slabs() > 1) {
     auto& ends = worker_.ended_at_start;
@@ -136,7 +142,7 @@ void Stages::run_alone(const Binding& binding) {
     const Binding::Share& share = shares[backwards ? shares.size() - 1 - i : i];
     const std::int64_t slabs = share.blocks.slabs();
     for (std::int64_t slab = 0; slab < slabs; ++slab)
-      run_slab(bench, binding, share, backwards ? slabs - 1 - slab : slab);
+      run_slab(workspace, binding, share, backwards ? slabs - 1 - slab : slab);
   }
 }
 
@@ -146,44 +152,45 @@ void Stages::run_together(const Binding& binding) {
     worker_.threads.run(binding.slabs(), [&](int thread, std::int64_t slab) {
       const auto& share =
           std::ranges::upper_bound(shares, slab, {}, &Binding::Share::first_slab)[-1];
-      run_slab(worker_.benches[thread], binding, share, slab - share.first_slab);
+      run_slab(worker_.workspaces[thread], binding, share, slab - share.first_slab);
     });
   } else {
     worker_.threads.run(std::ssize(shares), [&](int thread, std::int64_t i) {
       for (std::int64_t slab = 0; slab < shares[i].blocks.slabs(); ++slab)
-        run_slab(worker_.benches[thread], binding, shares[i], slab);
+        run_slab(worker_.workspaces[thread], binding, shares[i], slab);
     });
   }
 }
 
-void Stages::run_slab(Bench& bench, const Binding& binding, const Binding::Share& share,
+void Stages::run_slab(Workspace& workspace, const Binding& binding, const Binding::Share& share,
                       std::int64_t slab) const {
   for (std::size_t i = 0; i < in_lanes_.size(); ++i)
-    in_lanes_[i].reducer->open_lanes(&bench.context, bench.lanes[i]);
+    in_lanes_[i].reducer->open_lanes(&workspace.context, workspace.lanes[i]);
 
-  kernel::Block block{
-      .operands = share.views, .columns = bench.columns.data(), .lanes = bench.lanes.data()};
+  kernel::Block block{.operands = share.views,
+                      .columns = workspace.columns.data(),
+                      .lanes = workspace.lanes.data()};
   const std::int64_t end = share.blocks.first_of_slab(slab + 1);
   for (std::int64_t number = share.blocks.first_of_slab(slab); number < end; ++number) {
     share.blocks.get_bounds(number, block.low, block.high);
-    if (lead_) run_lead(bench, binding, share, block);
+    if (lead_) run_lead(workspace, binding, share, block);
     for (const Ready& ready : stages_) {
       if (ready.kernel)
-        ready.kernel(&bench.context, &block);
+        ready.kernel(&workspace.context, &block);
       else
-        run_stage(bench, ready, share.tile, number, block);
-      if (bench.fault.check != 0) catch_fault(bench, binding, ready, block);
+        run_stage(workspace, ready, share.tile, number, block);
+      if (workspace.trap.check != 0) catch_trap(workspace, binding, ready, block);
     }
   }
 
   char* const states = slab_states_.data() + (share.first_slab + slab) * slab_state_bytes_;
   for (std::size_t i = 0; i < in_lanes_.size(); ++i)
-    in_lanes_[i].reducer->close_lanes(&bench.context, bench.lanes[i],
+    in_lanes_[i].reducer->close_lanes(&workspace.context, workspace.lanes[i],
                                       states + in_lanes_[i].state_offset);
 }
 
 /// The blocks' boxes, moved ahead and stretched at the tile's edges, cover the tile and its ghosts.
-void Stages::run_lead(Bench& bench, const Binding& binding, const Binding::Share& share,
+void Stages::run_lead(Workspace& workspace, const Binding& binding, const Binding::Share& share,
                       const kernel::Block& behind) const {
   const plan::Lead& lead = *sweep_.lead;
   const Box& tile = share.blocks.box();
@@ -197,47 +204,47 @@ void Stages::run_lead(Bench& bench, const Binding& binding, const Binding::Share
         behind.high[d] == tile.high[d] ? high : std::min(high, behind.high[d] + lead.ahead[d]);
     if (block.high[d] <= block.low[d]) return;
   }
-  lead_(&bench.context, &block);
+  lead_(&workspace.context, &block);
 }
 
-void Stages::run_stage(Bench& bench, const Ready& ready, int tile, std::int64_t number,
+void Stages::run_stage(Workspace& workspace, const Ready& ready, int tile, std::int64_t number,
                        const kernel::Block& block) const {
   const int own_tile = tile - worker_.team.own_tiles().begin;
   match(
       *ready.stage, [](const plan::Compute&) {},
       [&](const plan::Accumulate& accumulate) {
-        ready.whole->add(bench.context, tile,
-                         elements_of(accumulate.elements, bench, box_of(block, sweep_.rank)));
+        ready.whole->add(workspace.context, tile,
+                         elements_of(accumulate.elements, workspace, box_of(block, sweep_.rank)));
       },
       [&](const plan::Group& group) {
-        // With no key to fall back on, the kernel has recorded a fault for any element there is.
+        // With no key to fall back on, the kernel has recorded a trap for any element there is.
         if (worker_.instances.name(group.target)->region.box().empty()) return;
         const Box box = box_of(block, sweep_.rank);
         const auto* keys = std::get_if<plan::ColumnId>(&group.key);
         ready.keyed->add(
-            bench.context, tile, box, elements_of(group.elements, bench, box),
-            keys ? reinterpret_cast<const std::int64_t*>(bench.columns[keys->value]) : nullptr);
+            workspace.context, tile, box, elements_of(group.elements, workspace, box),
+            keys ? reinterpret_cast<const std::int64_t*>(workspace.columns[keys->value]) : nullptr);
       },
       [&](const plan::KeepNonzeros& keep) {
-        nonzeros_->add(own_tile, box_of(block, sweep_.rank), bench.columns[keep.column.value]);
+        nonzeros_->add(own_tile, box_of(block, sweep_.rank), workspace.columns[keep.column.value]);
       },
       [&](const plan::Feed& feed) {
-        ready.product->feed(own_tile, number, bench.columns[feed.column.value]);
+        ready.product->feed(own_tile, number, workspace.columns[feed.column.value]);
       },
       [&](const plan::Emit& emit) {
-        ready.product->emit(own_tile, number, bench.columns[emit.column.value]);
+        ready.product->emit(own_tile, number, workspace.columns[emit.column.value]);
       });
 }
 
-void Stages::catch_fault(Bench& bench, const Binding& binding, const Ready& ready,
-                         const kernel::Block& block) const {
-  Fault fault{worker_.progress.moment, &ready - stages_.data(), std::exchange(bench.fault, {}),
-              binding.region()};
+void Stages::catch_trap(Workspace& workspace, const Binding& binding, const Ready& ready,
+                        const kernel::Block& block) const {
+  Trap trap{worker_.progress.moment, &ready - stages_.data(), std::exchange(workspace.trap, {}),
+            binding.region()};
   if (!ready.kernel) {  // A reduction's steps do not know where they are.
-    fault.region = {};
-    std::ranges::copy(block.low, fault.details.position);
+    trap.region = {};
+    std::ranges::copy(block.low, trap.details.position);
   }
-  bench.first_fault.keep_first(fault);
+  workspace.first_trap.keep_first(trap);
 }
 
 void Stages::end(const Binding& binding) {
@@ -252,10 +259,10 @@ void Stages::end(const Binding& binding) {
     if (ready.whole) ready.whole->end();
   if (nonzeros_) nonzeros_->end();
 
-  for (std::size_t i = 0; i < benches_used_; ++i) {
-    Bench& bench = worker_.benches[i];
-    if (bench.first_fault) worker_.faults.note(std::exchange(bench.first_fault, {}));
-    worker_.note_fault(bench);
+  for (std::size_t i = 0; i < workspaces_used_; ++i) {
+    Workspace& workspace = worker_.workspaces[i];
+    if (workspace.first_trap) worker_.traps.note(std::exchange(workspace.first_trap, {}));
+    worker_.note_trap(workspace);
   }
 }
 

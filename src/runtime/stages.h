@@ -36,17 +36,17 @@ class Stages {
 
   void begin(const Binding& binding);
   void begin_products(const Binding& binding);
-  void lay_out(Bench& bench, const Binding& binding) const;
+  void lay_out(Workspace& workspace, const Binding& binding) const;
   void run_alone(const Binding& binding);
   void run_together(const Binding& binding);
-  void run_slab(Bench& bench, const Binding& binding, const Binding::Share& share,
+  void run_slab(Workspace& workspace, const Binding& binding, const Binding::Share& share,
                 std::int64_t slab) const;
-  void run_lead(Bench& bench, const Binding& binding, const Binding::Share& share,
+  void run_lead(Workspace& workspace, const Binding& binding, const Binding::Share& share,
                 const kernel::Block& behind) const;
-  void run_stage(Bench& bench, const Ready& ready, int tile, std::int64_t number,
+  void run_stage(Workspace& workspace, const Ready& ready, int tile, std::int64_t number,
                  const kernel::Block& block) const;
-  void catch_fault(Bench& bench, const Binding& binding, const Ready& ready,
-                   const kernel::Block& block) const;
+  void catch_trap(Workspace& workspace, const Binding& binding, const Ready& ready,
+                  const kernel::Block& block) const;
   void end(const Binding& binding);
 
   Worker& worker_;
@@ -58,7 +58,7 @@ class Stages {
   bool in_any_order_ = false;
   std::size_t slab_state_bytes_ = 0;
   arrays::Buffer slab_states_;
-  std::size_t benches_used_ = 1;
+  std::size_t workspaces_used_ = 1;
 };
 
 }  // namespace tessel::runtime

@@ -38,7 +38,7 @@ void Sweeper::run() {
   binding.open(arrays_);
   stages_.run(binding);
   binding.close(arrays_);
-  if (sweep_.can_fail) worker_.faults.suspect();
+  if (sweep_.can_fail) worker_.traps.suspect();
 
   // A fetch's messages can be as large as its array, and many sweeps run only once.
   if (!has_run_ && binding.fetches()) bindings_.clear();

@@ -7,7 +7,7 @@
 #include "collectives/setup.h"
 #include "runtime/operand.h"
 #include "runtime/survey.h"
-#include "sparse/indirect.h"
+#include "sparse/queries/indirect.h"
 
 namespace tessel::runtime {
 namespace {
@@ -38,7 +38,7 @@ sparse::Sorted keys_of(const sparse::Sorted& entries) {
 }  // namespace
 
 Traverser::Traverser(Worker& worker, const plan::Traversal& step)
-    : worker_(worker), step_(step), kernel_(worker.library.traversal_kernel(step.kernel)) {}
+    : worker_(worker), step_(step), kernel_(worker.kernels.traversal_kernel(step.kernel)) {}
 
 void Traverser::run() {
   const arrays::Region region = worker_.frame.region(step_.region, step_.rank);
@@ -49,7 +49,8 @@ void Traverser::run() {
   array_ = pattern_.find(worker_, step_.pattern, region.factor(0, step_.bound), row_rank);
   entries_ = &array_->sorted(worker_.team);
   if (array_->skeleton() != skeleton_ || region != region_) {
-    skeleton_ = array_->skeleton(), region_ = region;
+    skeleton_ = array_->skeleton();
+    region_ = region;
     tables_ = std::vector<KeptTable>(step_.tables.size());
     result_ = {};
   }
@@ -128,7 +129,8 @@ void Traverser::fill(const Table& table, KeptTable& kept) {
   if (source.is_sparse() && table.dimensions == step_.bound_dimensions() &&
       is_whole(worker_, *table.access, region_.factor(0, step_.bound)) &&
       source.sparse->has_keys_of(worker_.team, *array_)) {
-    kept.addresses.clear(), kept.version.reset();
+    kept.addresses.clear();
+    kept.version.reset();
     for (const sparse::EntryList& list : source.sparse->sorted(worker_.team).tiles)
       kept.addresses.push_back(reinterpret_cast<const char*>(list.value(0)));
     return;
@@ -159,7 +161,8 @@ void Traverser::fill_indices(const Table& table, KeptTable& kept) const {
 void Traverser::fill_from_sparse(const Table& table, KeptTable& kept, sparse::Array& source) const {
   const std::size_t bytes = size_of(source.element());
   const sparse::Coordinates coordinates(source.shape());
-  kept.buffers.resize(tiles()), kept.addresses.clear();
+  kept.buffers.resize(tiles());
+  kept.addresses.clear();
   sparse::look_up(worker_.team, source.sorted(worker_.team), [&](const auto& want) {
     for (int tile = 0; tile < tiles(); ++tile) {
       kept.buffers[tile].reserve(size_of_table(table, tile) * bytes);
@@ -181,7 +184,7 @@ std::int64_t Traverser::run_kernel(
 
   std::atomic<std::int64_t> zeros = 0;
   const auto run_tile = [&](int thread, std::int64_t tile) {
-    const kernel::Context& context = worker_.benches[thread].context;
+    const kernel::Context& context = worker_.workspaces[thread].context;
     std::vector<const char*> tables;
     for (const KeptTable& kept : tables_) tables.push_back(kept.addresses[tile]);
     tables.push_back(result(context, tile));
@@ -194,8 +197,12 @@ std::int64_t Traverser::run_kernel(
     kernel_(&context, &entries);
     zeros += entries.zeros;
   };
-  tiles() == 1 ? run_tile(0, 0) : worker_.threads.run(tiles(), run_tile);
-  for (Bench& bench : worker_.benches) worker_.note_fault(bench);
+  if (tiles() == 1) {
+    run_tile(0, 0);
+  } else {
+    worker_.threads.run(tiles(), run_tile);
+  }
+  for (Workspace& workspace : worker_.workspaces) worker_.note_trap(workspace);
   return zeros;
 }
 
@@ -217,7 +224,8 @@ void Traverser::reduce_along(plan::ReductionId id) {
   aim(step_.result, result_, instance);
   sparse::Route& route =
       route_for(step_.result, result_, target, sparse::Route::Way::to_owners, bytes);
-  result_.buffers.resize(tiles()), totals_.resize(tiles());
+  result_.buffers.resize(tiles());
+  totals_.resize(tiles());
   for (int tile = 0; tile < tiles(); ++tile)
     result_.buffers[tile].reserve(size_of_table(step_.result, tile) * bytes);
   run_kernel([&](const kernel::Context& context, int tile) {

@@ -6,7 +6,7 @@
 
 #include "runtime/patterns.h"
 #include "runtime/worker.h"
-#include "sparse/route.h"
+#include "sparse/queries/route.h"
 
 namespace tessel::runtime {
 

@@ -9,30 +9,30 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
       host(host),
       plan(plan::decode(job.executable.plan)),
       team(endpoint, job.tiles),
-      library(job.executable, plan),
+      kernels(job.executable, plan),
       files(team, host),
-      faults(team, plan),
+      traps(team, plan),
       threads(job.threads),
-      benches(job.threads),
+      workspaces(job.threads),
       frame(plan, job.parameters),
-      instances(team, plan, faults, host.saves()),
+      instances(team, plan, traps, host.saves()),
       products(team, plan, instances, threads) {
-  for (Bench& bench : benches)
-    bench.context = {frame.data(), &bench.fault, library.externs(), team.tiles()};
+  for (Workspace& workspace : workspaces)
+    workspace.context = {frame.data(), &workspace.trap, kernels.externs(), team.tiles()};
   groupings.items.resize(plan.reductions.size());
   wholes_.items.resize(plan.reductions.size());
   keyeds_.items.resize(plan.reductions.size());
 }
 
-bool Worker::note_fault(Bench& bench) {
-  kernel::Fault& fault = bench.fault;
-  if (fault.check == 0) return false;
-  faults.note({.moment = progress.moment, .details = std::exchange(fault, {})});
+bool Worker::note_trap(Workspace& workspace) {
+  kernel::Trap& trap = workspace.trap;
+  if (trap.check == 0) return false;
+  traps.note({.moment = progress.moment, .details = std::exchange(trap, {})});
   return true;
 }
 
 reductions::Operation Worker::operation(plan::ReductionId id) const {
-  return {&plan.reductions[id], &library.reducer(id), &context()};
+  return {&plan.reductions[id], &kernels.reducer(id), &context()};
 }
 
 reductions::Whole& Worker::whole(plan::ReductionId id) {

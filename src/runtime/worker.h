@@ -10,20 +10,20 @@
 #include "job/host.h"
 #include "reductions/keyed.h"
 #include "reductions/whole.h"
-#include "runtime/faults.h"
 #include "runtime/frame.h"
 #include "runtime/instances.h"
-#include "runtime/library.h"
+#include "runtime/loaded_kernels.h"
 #include "runtime/products.h"
 #include "runtime/threads.h"
+#include "runtime/traps.h"
 
 namespace tessel::runtime {
 
 /// What a thread needs to run kernels. All sweeps use the same, so it stays in cache.
-struct alignas(64) Bench {
+struct alignas(64) Workspace {
   kernel::Context context{};
-  kernel::Fault fault{};  // Where kernels write.
-  Fault first_fault;      // The first that this thread has found in the current sweep.
+  kernel::Trap trap{};    // Where kernels write.
+  Trap first_trap;        // The first that this thread has found in the current sweep.
   arrays::Buffer memory;  // Columns and lanes.
   std::vector<char*> columns, lanes;
   std::vector<const char*> inputs;
@@ -50,10 +50,10 @@ struct Worker {
   Worker(const Worker&) = delete;
 
   /// The context of thread 0.
-  const kernel::Context& context() const { return benches.front().context; }
+  const kernel::Context& context() const { return workspaces.front().context; }
   /// Notes what a kernel that knows no index has recorded. Returns whether one has.
-  bool note_fault(Bench& bench);
-  bool note_fault() { return note_fault(benches.front()); }
+  bool note_trap(Workspace& workspace);
+  bool note_trap() { return note_trap(workspaces.front()); }
 
   reductions::Operation operation(plan::ReductionId id) const;
   reductions::Whole& whole(plan::ReductionId id);
@@ -63,11 +63,11 @@ struct Worker {
   job::Host& host;
   const plan::Plan plan;
   collectives::Team team;
-  const Library library;
+  const LoadedKernels kernels;
   arrays::ArrayFiles files;
-  Faults faults;
+  Traps traps;
   Threads threads;
-  std::vector<Bench> benches;  // By thread.
+  std::vector<Workspace> workspaces;  // By thread.
 
   // A snapshot holds these.
   Progress progress;

@@ -1,3 +1,4 @@
+// Time and chance.
 #pragma once
 
 #include <chrono>

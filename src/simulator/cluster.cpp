@@ -53,7 +53,7 @@ void Node::lost(const Peer& peer) { machine.lost(peer); }
 void Node::tick() { machine.ended() ? kill(false) : machine.tick(); }
 
 Client::Client(Cluster& cluster)
-    : Process(cluster.clock, cluster.network, Cluster::client_host),
+    : Process(cluster.clock, cluster.network, Cluster::kClientHost),
       watcher(*this, cluster.shape.job, {cluster.witnessed, std::ssize(cluster.log)},
               {.on_event = [this](const protocol::Event& event) { hear(event); },
                .on_lines =

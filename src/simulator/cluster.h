@@ -1,3 +1,4 @@
+// Simulated nodes and clients, each with the real protocol inside.
 #pragma once
 
 #include <list>
@@ -56,7 +57,7 @@ struct Shape {
 /// The hosts of one simulated job, with the real protocol on each. Nothing here starts by itself.
 class Cluster {
  public:
-  static constexpr int client_host = -1;
+  static constexpr int kClientHost = -1;
 
   struct Host {
     Drive drive;

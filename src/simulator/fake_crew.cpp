@@ -69,8 +69,8 @@ void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::Source
 
 /// It talks to every seat of a small job, and to those nearby in a large one.
 void FakeCrew::meet_neighbours() {
-  constexpr int reach = 8;
-  for (int seat = std::max(0, shift_->seat - reach); seat <= shift_->seat + reach; ++seat) {
+  constexpr int kReach = 8;
+  for (int seat = std::max(0, shift_->seat - kReach); seat <= shift_->seat + kReach; ++seat) {
     collectives::Run ranks = shift_->roster.ranks_of(seat);
     if (ranks.size() == 0) continue;
     shift_->strangers.insert(seat);

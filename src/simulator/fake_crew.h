@@ -1,3 +1,4 @@
+// Workers that only pretend to compute, in place of node/crew.h.
 #pragma once
 
 #include "protocol/member.h"

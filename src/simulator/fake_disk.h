@@ -1,3 +1,4 @@
+// A disk that can be slow, full or torn, in place of node/disk.h.
 #pragma once
 
 #include <array>

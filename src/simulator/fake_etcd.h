@@ -1,3 +1,4 @@
+// etcd as far as ballots need it, in place of node/etcd_host.h.
 #pragma once
 
 #include <memory>

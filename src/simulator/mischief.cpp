@@ -115,7 +115,7 @@ void Mischief::partition() {
   std::vector<int> sides[2];
   for (int host = 0; host < std::ssize(cluster_.hosts); ++host)
     sides[clock_.below(2)].push_back(host);
-  if (clock_.one_in(2)) sides[0].push_back(Cluster::client_host);
+  if (clock_.one_in(2)) sides[0].push_back(Cluster::kClientHost);
   cut(sides[0], sides[1], false);
 }
 
@@ -123,7 +123,7 @@ void Mischief::divide() {
   std::vector<int> sides[2] = {{0}, {1}};
   for (int host = 2; host < std::ssize(cluster_.hosts); ++host)
     sides[clock_.below(2)].push_back(host);
-  if (clock_.one_in(2)) sides[clock_.below(2)].push_back(Cluster::client_host);
+  if (clock_.one_in(2)) sides[clock_.below(2)].push_back(Cluster::kClientHost);
   cut(sides[0], sides[1], true);
 }
 
@@ -139,7 +139,7 @@ void Mischief::cut_workers() {
 
 std::vector<int> Mischief::all_but(int host) const {
   std::vector<int> others;
-  if (clock_.one_in(2)) others.push_back(Cluster::client_host);
+  if (clock_.one_in(2)) others.push_back(Cluster::kClientHost);
   for (int other = 0; other < std::ssize(cluster_.hosts); ++other) {
     if (other != host) others.push_back(other);
   }

@@ -19,7 +19,11 @@ Process::Process(Clock& clock, Network& network, int host)
 
 void Process::run(Action action) {
   if (!alive_) return;
-  frozen_ ? put_off_.push_back(std::move(action)) : action();
+  if (frozen_) {
+    put_off_.push_back(std::move(action));
+  } else {
+    action();
+  }
 }
 
 void Process::after(Time delay, Action action) {
@@ -37,7 +41,7 @@ void Process::kill(bool power_cut) {
 
 void Process::start_ticking() {
   tick();
-  after(protocol::tick_length + clock_.up_to(5ms), [this] { start_ticking(); });
+  after(protocol::kTickLength + clock_.up_to(5ms), [this] { start_ticking(); });
 }
 
 void Process::send(const Peer& to, Message message) {
@@ -83,7 +87,7 @@ void Network::send(Process& from, const Peer& to, Message message) {
 }
 
 void Network::pump(Ends ends) {
-  constexpr Time patience = 10s;
+  constexpr Time kPatience = 10s;
   Link& link = links_[ends];
   Process &from = *processes_[ends.first], &to = *processes_[ends.second];
   auto cut = cuts_.find(std::minmax({from.host(), to.host()}));
@@ -92,7 +96,7 @@ void Network::pump(Ends ends) {
   if (link.queue.empty()) {
     // It was severed meanwhile.
   } else if (unanswered) {
-    if (clock_.now() - link.queue.front().first > patience) sever(ends, false);
+    if (clock_.now() - link.queue.front().first > kPatience) sever(ends, false);
   } else if (cut != cuts_.end() || !to.alive()) {
     sever(ends, false);
   } else {

@@ -1,3 +1,4 @@
+// Processes that can freeze or die, and a network that can be cut, in place of node/mesh.h.
 #pragma once
 
 #include <deque>

@@ -8,7 +8,7 @@
 namespace tessel::simulator {
 namespace {
 
-constexpr std::int64_t most_lost = 50;
+constexpr std::int64_t kMostLost = 50;
 
 template <class... Arguments>
 void require(bool holds, fmt::format_string<Arguments...> complaint, Arguments&&... arguments) {
@@ -119,7 +119,7 @@ void Referee::computed(Epoch epoch, std::int64_t iteration) const {
   require(facts.origin == 0 || facts.saved >= facts.origin,
           "epoch {} computed before its tiles were on two machines again", epoch.number);
   std::int64_t saved = std::max<std::int64_t>(facts.saved, 0);
-  require(iteration <= saved + most_lost, "iteration {} ran with only {} saved", iteration, saved);
+  require(iteration <= saved + kMostLost, "iteration {} ran with only {} saved", iteration, saved);
 }
 
 void Referee::told(const protocol::Event& event) {
@@ -139,7 +139,7 @@ void Referee::told(const protocol::Event& event) {
             told_saved_, event.iteration);
     require(event.processes == processes_, "the job resumed with {} processes", event.processes);
   } else if (event.kind == Kind::failed) {
-    require(event.iteration <= told_saved_ + most_lost,
+    require(event.iteration <= told_saved_ + kMostLost,
             "a client saw a failure at iteration {} with only {} saved", event.iteration,
             told_saved_);
   }

@@ -1,3 +1,4 @@
+// The promises of docs/guarantees.md, as checks.
 #pragma once
 
 #include <map>

@@ -17,7 +17,10 @@ Shape draw_shape(Clock& clock, Kind kind) {
                          .machines = 2 + clock.below(3),
                          .spares = kind == Kind::lasting ? 1 + clock.below(2) : clock.below(3),
                          .fan_out = 1 + clock.below(4)};
-  if (kind == Kind::divided) job.machines = 2, job.spares = 3 + clock.below(3);
+  if (kind == Kind::divided) {
+    job.machines = 2;
+    job.spares = 3 + clock.below(3);
+  }
   if (kind == Kind::muted) job.spares = 1 + clock.below(2);
   job.tiles = job.processes + clock.below(4);
   return {.job = job,
@@ -83,7 +86,13 @@ class Schedule {
   void play_lasting_fault() {
     while (cluster_.events[EventKind::started] == 0) run_for(10ms);
     run_for(clock_.up_to(shape_.program.iterations * shape_.iteration_time));
-    if (!finished()) kind_ == Kind::muted ? mischief_.cut_workers() : mischief_.lasting_fault();
+    if (!finished()) {
+      if (kind_ == Kind::muted) {
+        mischief_.cut_workers();
+      } else {
+        mischief_.lasting_fault();
+      }
+    }
     run_for(kind_ == Kind::muted ? 150s : 40s);
     if (cluster_.events[EventKind::paused] > 0) throw Violation("the job paused with a spare");
   }

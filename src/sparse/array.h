@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "arrays/registry.h"
-#include "sparse/operator.h"
-#include "sparse/skeleton.h"
+#include "sparse/products/operator.h"
+#include "sparse/queries/skeleton.h"
 #include "sparse/sorted.h"
 
 namespace tessel::sparse {

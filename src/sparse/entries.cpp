@@ -104,7 +104,10 @@ void EntryList::drop_zeros(const Type& element) {
     for (Run& run : runs_) {
       for (std::size_t i = std::exchange(run.begin, kept); i < run.end; ++i) {
         if (test(value(i), bytes)) continue;
-        if (kept < i) columns_[kept] = columns_[i], std::memcpy(value(kept), value(i), bytes);
+        if (kept < i) {
+          columns_[kept] = columns_[i];
+          std::memcpy(value(kept), value(i), bytes);
+        }
         ++kept;
       }
       run.end = kept;
@@ -117,7 +120,8 @@ void EntryList::drop_zeros(const Type& element) {
     sift(element_bytes_, is_zero);
   if (kept == size()) return;
   std::erase_if(runs_, [](const Run& run) { return run.size() == 0; });
-  columns_.resize(kept), values_.resize(kept * element_bytes_);
+  columns_.resize(kept);
+  values_.resize(kept * element_bytes_);
 }
 
 bool EntryList::is_sorted() const {

@@ -105,12 +105,14 @@ class EntryList {
   /// A copy whose values have no bytes.
   EntryList keys() const {
     EntryList keys;
-    keys.runs_ = runs_, keys.columns_ = columns_;
+    keys.runs_ = runs_;
+    keys.columns_ = columns_;
     return keys;
   }
   /// Trades its values for others, one for each entry.
   void swap_values(LargeVector<std::byte>& values, std::size_t element_bytes) {
-    values_.swap(values), element_bytes_ = element_bytes;
+    values_.swap(values);
+    element_bytes_ = element_bytes;
   }
 
   bool has_keys_of(const EntryList& other) const {

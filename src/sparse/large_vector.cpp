@@ -40,8 +40,10 @@ char* Recycling::take(std::size_t length) {
 }
 
 void Recycling::give_back(char* memory, std::size_t length) {
-  if (const auto after = spare_.find(memory + length); after != spare_.end())
-    length += after->second, spare_.erase(after);
+  if (const auto after = spare_.find(memory + length); after != spare_.end()) {
+    length += after->second;
+    spare_.erase(after);
+  }
   const auto next = spare_.lower_bound(memory);
   if (next != spare_.begin() && std::prev(next)->first + std::prev(next)->second == memory)
     std::prev(next)->second += length;

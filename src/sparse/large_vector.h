@@ -1,3 +1,4 @@
+// A vector with an element for each nonzero.
 #pragma once
 
 #include <cstddef>

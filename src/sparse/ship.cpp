@@ -61,7 +61,8 @@ class Receiver {
       const Header& header = notice.as<Header>().front();
       Place& total = totals[header.bin - first_bin_];
       bins_[header.bin - first_bin_].next[notice.rank] = total;
-      total.runs += header.runs, total.entries += header.entries;
+      total.runs += header.runs;
+      total.entries += header.entries;
     }
     for (std::size_t i = 0; i < bins_.size(); ++i) {
       bins_[i].runs.resize(totals[i].runs);
@@ -284,7 +285,8 @@ std::vector<Letter> deliver(Team& team, std::vector<Letter> letters) {
   int address[2];
   std::vector<Parcel> parcels;
   for (Letter& letter : letters) {
-    address[0] = letter.from, address[1] = letter.to;
+    address[0] = letter.from;
+    address[1] = letter.to;
     const auto trailer = std::as_bytes(std::span(address));
     letter.bytes.insert(letter.bytes.end(), trailer.begin(), trailer.end());
     parcels.push_back({team.owner_of(letter.to), std::move(letter.bytes)});

@@ -44,7 +44,10 @@ long involuntary_switches() {
 /// A yield is also long when a hypervisor takes the processor away. Sleeping would make that worse,
 /// so only those count in which this kernel ran another thread.
 void yield(Patience& patience, Pin& pin) {
-  if (!patience.minds_strangers()) return void(sched_yield());
+  if (!patience.minds_strangers()) {
+    sched_yield();
+    return;
+  }
   const long switches = involuntary_switches();
   const Clock::time_point before = Clock::now();
   sched_yield();
@@ -237,7 +240,10 @@ void Endpoint::wait_asleep(Condition done, int rank, Clock::time_point start) {
   for (Clock::time_point next_report = start + kNap;;) {
     progress();
     if (done()) return;
-    if (is_far) network->watch(rank), network->expect_alive(rank);
+    if (is_far) {
+      network->watch(rank);
+      network->expect_alive(rank);
+    }
     const int descriptor = network ? network->arm() : -1;
     if (!network || descriptor >= 0) sleeper.sleep(descriptor, kNap);
 

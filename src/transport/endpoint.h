@@ -35,8 +35,14 @@ struct Counters {
   std::int64_t connections = 0;    // To workers on other machines.
   double waited_s = 0;
 
-  void count_sent(std::size_t bytes) { ++sent_messages, sent_bytes += bytes; }
-  void count_received(std::size_t bytes) { ++received_messages, received_bytes += bytes; }
+  void count_sent(std::size_t bytes) {
+    ++sent_messages;
+    sent_bytes += bytes;
+  }
+  void count_received(std::size_t bytes) {
+    ++received_messages;
+    received_bytes += bytes;
+  }
 };
 
 /// For one thread at a time. Sending to or waiting for a dead worker on another machine throws a

@@ -7,6 +7,8 @@
 #include <bit>
 #include <new>
 
+#include "base/rounding.h"
+
 namespace tessel::transport {
 namespace {
 
@@ -23,10 +25,6 @@ std::uint32_t class_for(std::size_t capacity) {
   if (capacity <= 2 * kApart) return 0;
   const std::uint32_t even = 2 * std::bit_width((capacity - 1) / (2 * kApart));
   return capacity <= capacity_of(even - 1) ? even - 1 : even;
-}
-
-std::size_t round_up(std::size_t bytes, std::size_t unit) {
-  return (bytes + unit - 1) / unit * unit;
 }
 
 void drop_pages_within(BufferHeader* buffer, std::size_t capacity) {

@@ -5,14 +5,13 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/rounding.h"
 #include "kernel/abi.h"
 
 namespace tessel {
 namespace {
 
 using Kind = Type::Kind;
-
-std::size_t round_up(std::size_t size, std::size_t unit) { return (size + unit - 1) / unit * unit; }
 
 std::size_t end_of_fields(const Type& tuple, std::size_t count) {
   std::size_t end = 0;

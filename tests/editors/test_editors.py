@@ -1,3 +1,5 @@
+"""The editors' syntax files know the language's words."""
+
 import json
 import re
 import shutil

@@ -1,3 +1,5 @@
+"""HDF5 files, against h5py."""
+
 import time
 
 import h5py

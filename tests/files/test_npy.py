@@ -1,3 +1,5 @@
+""".npy files, against NumPy."""
+
 import numpy as np
 import pytest
 from copying import DTYPES, assert_reads_as, copy, random_array, read, refusal

@@ -1,3 +1,5 @@
+"""SEG-Y files, against segyio."""
+
 import numpy as np
 import pytest
 import segyio

@@ -1,3 +1,5 @@
+""".npz and Matrix Market files, against SciPy."""
+
 import numpy as np
 import pytest
 import scipy.io

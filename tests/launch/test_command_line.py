@@ -1,3 +1,5 @@
+"""Options, and what is said about a mistake in them."""
+
 import pytest
 
 from support import TESSEL

@@ -1,3 +1,5 @@
+"""A job of a thousand processes."""
+
 import os
 import signal
 

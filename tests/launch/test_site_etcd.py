@@ -1,3 +1,5 @@
+"""A job that uses a site's etcd in place of its own."""
+
 import os
 import signal
 

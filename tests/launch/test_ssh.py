@@ -1,3 +1,5 @@
+"""Jobs whose nodes are started over ssh."""
+
 import os
 import shlex
 import signal

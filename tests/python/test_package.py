@@ -1,3 +1,5 @@
+"""The Python package."""
+
 import signal
 import sys
 

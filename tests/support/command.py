@@ -1,3 +1,5 @@
+"""Runs the `tessel` command."""
+
 import json
 import os
 import signal

@@ -1,3 +1,5 @@
+"""Watches a job from outside."""
+
 import fcntl
 import hashlib
 import json

@@ -12,7 +12,10 @@ namespace tessel::sparse {
 static_assert(kLongLine <= 128, "the loops rely on the top bit of a group's lengths");
 
 void Formats::sort(std::span<const Line> lines) {
-  banded.clear(), grouped.clear(), singles.clear(), points.clear();
+  banded.clear();
+  grouped.clear();
+  singles.clear();
+  points.clear();
   for (std::size_t i = 0; i < lines.size();) {
     if (starts_a_band(lines.subspan(i))) {
       for (int k = 0; k < kLanes; ++k) banded.push_back(lines[i++]);
@@ -69,9 +72,12 @@ void Formats::measure(std::span<const Line> lines) {
   panel = {};
   if (lines.empty()) return;
   std::uint32_t low = UINT32_MAX, high = 0;
-  for (const Line& line : lines)
-    for (const std::uint32_t minor : std::span(minors_ + line.begin, line.size))
-      low = std::min(low, minor), high = std::max(high, minor);
+  for (const Line& line : lines) {
+    for (const std::uint32_t minor : std::span(minors_ + line.begin, line.size)) {
+      low = std::min(low, minor);
+      high = std::max(high, minor);
+    }
+  }
   const auto [first, last] = std::ranges::minmax(lines, {}, &Line::major);
   TESSEL_CHECK(last.major - first.major <= UINT16_MAX, "a panel's majors are far apart");
   panel = {.bands = std::uint32_t(banded.size() / kLanes),

@@ -29,8 +29,11 @@ class Writer {
     const char* const start = structure_;
     panel_ = lines.panel;
     Single* const singles = write_heads(lines);
-    panel_.wide ? write_lines<std::uint32_t>(lines, singles)
-                : write_lines<std::uint16_t>(lines, singles);
+    if (panel_.wide) {
+      write_lines<std::uint32_t>(lines, singles);
+    } else {
+      write_lines<std::uint16_t>(lines, singles);
+    }
     while ((structure_ - start) % 8 != 0) put(char{0});
   }
 
@@ -86,7 +89,10 @@ class Writer {
       for (const Line& line : group) counts_.grouped += line.size;
       for (std::size_t step = 0; step < group[0].size; ++step) {
         while (group.back().size <= step) group = group.first(group.size() - 1);
-        for (const Line& line : group) put_minor(line.begin + step), put_value(line.begin + step);
+        for (const Line& line : group) {
+          put_minor(line.begin + step);
+          put_value(line.begin + step);
+        }
       }
     }
     for (const Line& line : lines.singles) {
@@ -96,7 +102,10 @@ class Writer {
       (head.dense ? counts_.dense : counts_.single) += line.size;
       if (source_) write_values({source_ + line.begin, line.size}, head);
     }
-    for (const Line& point : lines.points) put_minor(point.begin), put_value(point.begin);
+    for (const Line& point : lines.points) {
+      put_minor(point.begin);
+      put_value(point.begin);
+    }
     counts_.points += lines.points.size();
     structure_ = reinterpret_cast<char*>(next);
   }
@@ -165,7 +174,8 @@ Panels::Panels(const Nonzeros& nonzeros, const Draft& draft, LineOrder order)
     for (std::size_t p = 0; p < draft.panels(); ++p) {
       lines.sort(draft[p]);
       Panel& panel = panels_.emplace_back(lines.panel);
-      panel.structure = writer.next_structure(), panel.values = writer.next_value();
+      panel.structure = writer.next_structure();
+      panel.values = writer.next_value();
       writer.write(lines);
     }
     structure.resize(writer.next_structure() - structure.data());

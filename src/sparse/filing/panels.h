@@ -4,7 +4,7 @@
 #include <functional>
 #include <vector>
 
-#include "arrays/memory.h"
+#include "arrays/buffer.h"
 #include "sparse/filing/formats.h"
 
 namespace tessel::sparse {

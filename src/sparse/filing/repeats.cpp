@@ -53,9 +53,12 @@ bool hardly_repeats(const Nonzeros& nonzeros, std::size_t minors) {
   constexpr std::size_t kEnough = 2000;
   Pairs<Real> pairs(minors / kOneIn + 1, kEnough);
   std::size_t uses = 0;
-  for (std::size_t i = 0; i < nonzeros.minors.size(); ++i)
-    if (const std::uint32_t minor = nonzeros.minors[i]; minor % kOneIn == 0)
-      pairs.number(minor / kOneIn, nonzeros.values_as<Real>()[i]), ++uses;
+  for (std::size_t i = 0; i < nonzeros.minors.size(); ++i) {
+    if (const std::uint32_t minor = nonzeros.minors[i]; minor % kOneIn == 0) {
+      pairs.number(minor / kOneIn, nonzeros.values_as<Real>()[i]);
+      ++uses;
+    }
+  }
   return uses >= kEnough && uses < 2 * pairs.all().size();
 }
 

@@ -34,7 +34,8 @@ class Dictionary {
  public:
   /// Writes each value's place in the dictionary to `codes`, unless there are over kMostCodes.
   bool code(std::span<const Real> line, std::uint8_t* codes) {
-    values_[0] = line[0], size_ = 1;
+    values_[0] = line[0];
+    size_ = 1;
     for (const Real value : line) {
       std::uint8_t& code = guesses_[bits_of(value) * 0x9e3779b97f4a7c15 >> 56];
       if (code >= size_ || bits_of(values_[code]) != bits_of(value)) {

@@ -26,7 +26,10 @@ struct PairedLanes {
     return make([&](int k) { return from + at[last_of(k, count)]; }).first(count);
   }
 
-  void store(double* to) const { _mm256_storeu_pd(to, low), _mm256_storeu_pd(to + 4, high); }
+  void store(double* to) const {
+    _mm256_storeu_pd(to, low);
+    _mm256_storeu_pd(to + 4, high);
+  }
   /// Goes backwards, so that the spare lanes, which repeat the last index, are overwritten.
   template <class Index>
   void scatter(double* to, const Index* at, int count) const {
@@ -88,10 +91,13 @@ struct PairedLanes {
   }
   void put(auto place) const {
     const auto two = [&](int k, __m128d pair) {
-      _mm_storeh_pd(place(k + 1), pair), _mm_store_sd(place(k), pair);
+      _mm_storeh_pd(place(k + 1), pair);
+      _mm_store_sd(place(k), pair);
     };
-    two(6, _mm256_extractf128_pd(high, 1)), two(4, _mm256_castpd256_pd128(high));
-    two(2, _mm256_extractf128_pd(low, 1)), two(0, _mm256_castpd256_pd128(low));
+    two(6, _mm256_extractf128_pd(high, 1));
+    two(4, _mm256_castpd256_pd128(high));
+    two(2, _mm256_extractf128_pd(low, 1));
+    two(0, _mm256_castpd256_pd128(low));
   }
 };
 

@@ -1,3 +1,4 @@
+// The loops for processors with AVX-512.
 #ifdef __x86_64__
 
 #include <immintrin.h>
@@ -57,10 +58,13 @@ void add_in_pairs(double* to, const Index* at, __m512d terms) {
   for (int k = 0; k < kLanes; ++k) places[k] = to + at[k];
   const auto two = [&](int k, __m128d pair) {
     pair = _mm_loadh_pd(_mm_load_sd(places[k]), places[k + 1]) + pair;
-    _mm_store_sd(places[k], pair), _mm_storeh_pd(places[k + 1], pair);
+    _mm_store_sd(places[k], pair);
+    _mm_storeh_pd(places[k + 1], pair);
   };
-  two(0, __builtin_shufflevector(terms, terms, 0, 1)), two(2, _mm512_extractf64x2_pd(terms, 1));
-  two(4, _mm512_extractf64x2_pd(terms, 2)), two(6, _mm512_extractf64x2_pd(terms, 3));
+  two(0, __builtin_shufflevector(terms, terms, 0, 1));
+  two(2, _mm512_extractf64x2_pd(terms, 1));
+  two(4, _mm512_extractf64x2_pd(terms, 2));
+  two(6, _mm512_extractf64x2_pd(terms, 3));
 }
 
 /// As PortableLanes.

@@ -1,3 +1,4 @@
+// The loops for any processor, and the choice of the best that this one can run.
 #include "sparse/kernels/loops.h"
 #include "sparse/kernels/portable_lanes.h"
 

@@ -50,7 +50,9 @@ struct Cursor {
           (Lanes::load(target) + values.load(i * kLanes) * factors_from(first[band].major))
               .store(target);
         }
-      first += count, minors += count * length, values.skip(count * length * kLanes);
+      first += count;
+      minors += count * length;
+      values.skip(count * length * kLanes);
     }
   }
 
@@ -112,12 +114,21 @@ struct Cursor {
   }
 
  private:
-  void skip(size_t count) { minors += count, values.skip(count); }
+  void skip(size_t count) {
+    minors += count;
+    values.skip(count);
+  }
   [[gnu::always_inline]] void prefetch(const auto& source) const {
-    if constexpr (kFirstReading) source.prefetch(), prefetch_ahead(minors);
+    if constexpr (kFirstReading) {
+      source.prefetch();
+      prefetch_ahead(minors);
+    }
   }
   [[gnu::always_inline]] void prefetch_coded(const Single&) const {
-    if constexpr (kFirstReading) values.prefetch(), values.prefetch(kLanes);
+    if constexpr (kFirstReading) {
+      values.prefetch();
+      values.prefetch(kLanes);
+    }
   }
 
   Real dense_dot(uint32_t left, const Real* vector) {
@@ -148,7 +159,8 @@ struct Cursor {
     }
     prefetch(source);
     sums = sums + source.load(0, left) * Lanes::gather(vector, minors, left);
-    minors += left, source.skip(left);
+    minors += left;
+    source.skip(left);
     return sums.total();
   }
 
@@ -160,7 +172,8 @@ struct Cursor {
     }
     prefetch(source);
     (source.load(0, left) * factors).add_to(vector, minors, left);
-    minors += left, source.skip(left);
+    minors += left;
+    source.skip(left);
   }
 };
 

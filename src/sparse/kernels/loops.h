@@ -25,7 +25,8 @@ class Walk {
             Values(panel.values)} {}
 
   void dot(const Real* minors, Real* majors, bool add) {
-    minors += panel_.first_minor, majors += panel_.first_major;
+    minors += panel_.first_minor;
+    majors += panel_.first_major;
     for (const Band *band = bands_, *end = band + panel_.bands; band != end; ++band) {
       const Lanes sums = at_.dot(*band, minors);
       (add ? Lanes::load(majors + band->major) + sums : sums).store(majors + band->major);
@@ -45,7 +46,8 @@ class Walk {
   }
 
   void update(const Real* majors, Real* minors) {
-    minors += panel_.first_minor, majors += panel_.first_major;
+    minors += panel_.first_minor;
+    majors += panel_.first_major;
     at_.update(bands_, panel_.bands, minors,
                [=](size_t major) { return Lanes::load(majors + major); });
     for (const Group *group = groups_, *end = group + panel_.groups; group != end; ++group) {
@@ -61,7 +63,9 @@ class Walk {
   }
 
   void round_trip(const Real* minors, const Real* weights, Real* majors, Real* back) {
-    minors += panel_.first_minor, back += panel_.first_minor, majors += panel_.first_major;
+    minors += panel_.first_minor;
+    back += panel_.first_minor;
+    majors += panel_.first_major;
     if (weights) weights += panel_.first_major;
     auto first_band = at_.again();
     for (const Band *band = bands_, *end = band + panel_.bands; band != end; ++band)
@@ -97,11 +101,16 @@ class Walk {
     Values values = at_.values;
     size_t left = panel_.points;
     for (; left >= kLanes; left -= kLanes, to += kLanes, from += kLanes, values.skip(kLanes)) {
-      values.prefetch(), prefetch_ahead(to), prefetch_ahead(from);
+      values.prefetch();
+      prefetch_ahead(to);
+      prefetch_ahead(from);
       size_t places[kLanes];
       Real terms[kLanes];
 #pragma GCC unroll 8
-      for (int k = 0; k < kLanes; ++k) places[k] = to[k], terms[k] = values[k] * element(from[k]);
+      for (int k = 0; k < kLanes; ++k) {
+        places[k] = to[k];
+        terms[k] = values[k] * element(from[k]);
+      }
       asm volatile("" ::: "memory");
 #pragma GCC unroll 8
       for (int k = 0; k < kLanes; ++k) result[places[k]] += terms[k];
@@ -125,11 +134,18 @@ struct Loops {
   static Real* out(char* bytes) { return reinterpret_cast<Real*>(bytes); }
   template <class Values>
   static void walk(const Panel& panel, auto visit) {
-    panel.wide ? visit(Walk<Lanes, uint32_t, Values>(panel))
-               : visit(Walk<Lanes, uint16_t, Values>(panel));
+    if (panel.wide) {
+      visit(Walk<Lanes, uint32_t, Values>(panel));
+    } else {
+      visit(Walk<Lanes, uint16_t, Values>(panel));
+    }
   }
   static void walk(const Panel& panel, auto visit) {
-    panel.values ? walk<Plain<Lanes>>(panel, visit) : walk<Ones<Lanes>>(panel, visit);
+    if (panel.values) {
+      walk<Plain<Lanes>>(panel, visit);
+    } else {
+      walk<Ones<Lanes>>(panel, visit);
+    }
   }
 
   [[gnu::flatten]] static void dot(const Panel& panel, const char* minors, char* majors, bool add) {
@@ -148,7 +164,8 @@ struct Loops {
     const auto [at, values, count] = factors;
     size_t i = 0;
     for (; i + kLanes <= count; i += kLanes) {
-      prefetch_ahead(in(values) + i), prefetch_ahead(at + i);
+      prefetch_ahead(in(values) + i);
+      prefetch_ahead(at + i);
       (Lanes::load(in(values) + i) * Lanes::gather(in(minors), at + i)).store(out(terms) + i);
     }
     for (; i < count; ++i) out(terms)[i] = in(values)[i] * in(minors)[at[i]];
@@ -158,7 +175,8 @@ struct Loops {
     const auto [at, values, count] = factors;
     size_t i = 0;
     for (; i + kLanes <= count; i += kLanes) {
-      prefetch_ahead(in(values) + i), prefetch_ahead(at + i);
+      prefetch_ahead(in(values) + i);
+      prefetch_ahead(at + i);
       size_t places[kLanes];
       Real terms[kLanes];
 #pragma GCC unroll 8
@@ -168,7 +186,10 @@ struct Loops {
 #pragma GCC unroll 8
       for (int k = 0; k < kLanes; ++k) out(minors)[places[k]] += terms[k];
     }
-    for (; i < count; ++i) out(minors)[at[i]] += in(values)[i] * in(sums)[i], out(sums)[i] = 0;
+    for (; i < count; ++i) {
+      out(minors)[at[i]] += in(values)[i] * in(sums)[i];
+      out(sums)[i] = 0;
+    }
   }
 
   template <class Index>
@@ -198,7 +219,8 @@ struct Loops {
   static void drain_at(char* from, const uint16_t* at, size_t count, char* to) {
     for (size_t i = 0; i < count; ++i) {
       const size_t place = at[i];
-      out(to)[place] += in(from)[place], out(from)[place] = 0;
+      out(to)[place] += in(from)[place];
+      out(from)[place] = 0;
     }
   }
   static void drain(char* from, size_t count, char* to) {
@@ -207,7 +229,10 @@ struct Loops {
       (Lanes::load(out(to) + i) + Lanes::load(in(from) + i)).store(out(to) + i);
       Lanes::all(0).store(out(from) + i);
     }
-    for (; i < count; ++i) out(to)[i] += in(from)[i], out(from)[i] = 0;
+    for (; i < count; ++i) {
+      out(to)[i] += in(from)[i];
+      out(from)[i] = 0;
+    }
   }
 
   static constexpr Kernels kTable{

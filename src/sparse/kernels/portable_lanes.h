@@ -1,3 +1,4 @@
+// Lanes for any processor. The other kinds must give the same bits as these.
 #pragma once
 
 #include "sparse/kernels/kernels.h"

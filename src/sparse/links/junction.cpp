@@ -23,7 +23,8 @@ std::vector<Junction::Branch> cut_at_blocks(const std::vector<Junction::Branch>&
           std::ranges::upper_bound(rest.addresses, (block_of(rest) + 1) * kBlock - 1) -
           rest.addresses.begin();
       pieces.emplace_back(rest).addresses = rest.addresses.first(count);
-      rest.addresses = rest.addresses.subspan(count), rest.place.at += count;
+      rest.addresses = rest.addresses.subspan(count);
+      rest.place.at += count;
     }
   std::ranges::sort(pieces, {}, [](const Junction::Branch& piece) {
     return std::pair(block_of(piece), piece.tile);
@@ -99,7 +100,9 @@ void Junction::add_fold(std::span<const Part> parts, int sum) {
   Stretch& fold = stretches_.emplace_back(
       Stretch{.count = high - low, .first = low, .sum = std::uint8_t(sum), .folds = true});
   if (count * kWholeFromOneIn >= fold.count) return;
-  fold.count = count, fold.first = std::uint32_t(list_.size()), fold.listed = true;
+  fold.count = count;
+  fold.first = std::uint32_t(list_.size());
+  fold.listed = true;
   for (std::uint32_t offset = low; offset < high; ++offset)
     if (offsets[offset]) list_.push_back(offset);
 }

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "arrays/memory.h"
+#include "arrays/buffer.h"
 
 namespace tessel::sparse {
 namespace {
@@ -115,12 +115,18 @@ void Mail::sum_block(const Junction& junction, std::int64_t block, std::size_t c
     char* to = sum(stretch.sum);
     if (stretch.listed) {
       const std::uint16_t* at = &junction.list()[stretch.first];
-      stretch.folds ? kernels_.drain16(sum(stretch.sum + 1), at, stretch.count, to)
-                    : kernels_.add16(incoming(stretch.place), at, stretch.count, to);
+      if (stretch.folds) {
+        kernels_.drain16(sum(stretch.sum + 1), at, stretch.count, to);
+      } else {
+        kernels_.add16(incoming(stretch.place), at, stretch.count, to);
+      }
     } else {
       const std::size_t first = stretch.first * element_bytes_;
-      stretch.folds ? kernels_.drain(sum(stretch.sum + 1) + first, stretch.count, to + first)
-                    : kernels_.add(incoming(stretch.place), stretch.count, to + first);
+      if (stretch.folds) {
+        kernels_.drain(sum(stretch.sum + 1) + first, stretch.count, to + first);
+      } else {
+        kernels_.add(incoming(stretch.place), stretch.count, to + first);
+      }
     }
   }
 }

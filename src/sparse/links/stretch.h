@@ -43,8 +43,10 @@ void add_stretches(Place place, std::span<const Index> indices, std::vector<Stre
   std::size_t done = 0;
   for (std::size_t i = 1, begin = 0; i <= indices.size(); ++i) {
     const bool continues = i < indices.size() && indices[i] == indices[i - 1] + 1;
-    if (i - begin >= std::min(kLongRow, indices.size()) && !continues)
-      add(done, begin, true), add(begin, done = i, false);
+    if (i - begin >= std::min(kLongRow, indices.size()) && !continues) {
+      add(done, begin, true);
+      add(begin, done = i, false);
+    }
     begin = continues ? begin : i;
   }
   add(done, indices.size(), true);

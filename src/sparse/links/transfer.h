@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "arrays/memory.h"
+#include "arrays/buffer.h"
 #include "sparse/links/link.h"
 #include "sparse/links/mail.h"
 

@@ -20,7 +20,8 @@ TravelOrder::TravelOrder(const arrays::Layout& layout, std::span<const std::int6
              [](const Item& item) { return std::uint64_t{item.owner} << 32 | item.address; });
   for (std::size_t i = 0; const auto& [owner, address, number] : items) {
     if (owners.empty() || owners.back().tile != int(owner)) owners.push_back({int(owner), i});
-    addresses[i] = address, numbers[i] = number;
+    addresses[i] = address;
+    numbers[i] = number;
     owners.back().end = ++i;
   }
 }

@@ -51,7 +51,8 @@ Split halve(std::span<Item> items) {
   for (std::size_t i = 0; i < items.size(); i += stride, ++count)
     for (int f = 0; f < kFeatures; ++f) {
       const double deviation = items[i].features[f] - items[0].features[f];
-      sums[f] += deviation, squares[f] += deviation * deviation;
+      sums[f] += deviation;
+      squares[f] += deviation * deviation;
     }
   for (int f = 0; f < kFeatures; ++f) squares[f] -= sums[f] * sums[f] / count;
   const int widest = int(std::ranges::max_element(squares) - squares.begin());

@@ -28,12 +28,14 @@ Bins homes_of_entries(const Sorted& matrix, Side side, const arrays::Layout& lay
     if (side == Side::columns && layout.tiles() > 1) {
       for (std::int64_t column : list.columns()) {
         const int owner = locator.owner(column);
-        *next++ = bin_of(owner, kHome), ++counts[owner];
+        *next++ = bin_of(owner, kHome);
+        ++counts[owner];
       }
     } else {
       for (const EntryList::Run& run : list.runs()) {
         const int owner = layout.tiles() > 1 ? locator.owner(run.row) : 0;
-        next = std::fill_n(next, run.size(), bin_of(owner, kHome)), counts[owner] += run.size();
+        next = std::fill_n(next, run.size(), bin_of(owner, kHome));
+        counts[owner] += run.size();
       }
     }
   }

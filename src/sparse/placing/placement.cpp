@@ -135,7 +135,11 @@ Choice cheapest(Team& team, const Sorted& matrix, const std::vector<Policy>& pol
         best.estimates.emplace_back(estimate(team, matrix, samples, policy, layouts, best.clusters))
             .cost;
     // A later policy must be clearly better, since these are estimates.
-    if (cost < 0.95 * least) least = cost, best.policy = policy, best.layouts = layouts;
+    if (cost < 0.95 * least) {
+      least = cost;
+      best.policy = policy;
+      best.layouts = layouts;
+    }
   }
   if (best.policy != Policy::clustered) best.clusters = Bins();
   return best;

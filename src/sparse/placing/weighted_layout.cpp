@@ -82,7 +82,10 @@ Layout::Cut best_cut(const Box& box, int tiles, std::span<const Point> points, W
       const int left = std::clamp(int(std::lround(share * tiles)), 1, tiles - 1);
       const double imbalance = tiles * std::max(share / left, (1 - share) / (tiles - left));
       const double merit = length / (1 + 20 * (imbalance - 1));
-      if (merit > best_merit * 1.02) best = {position, d, left}, best_merit = merit;
+      if (merit > best_merit * 1.02) {
+        best = {position, d, left};
+        best_merit = merit;
+      }
     }
   }
   return best;

@@ -1,3 +1,4 @@
+// Cuts an operator's vectors so that tiles have equal work, not equal lengths.
 #pragma once
 
 #include "arrays/layout.h"

@@ -83,7 +83,7 @@ class Copies : public testing::Test {
     std::vector<Write> writes = plan(iteration);
     std::uint64_t bytes = 0;
     for (const Write& write : writes) {
-      EXPECT_LE(write.bytes.size(), Write::max_bytes);
+      EXPECT_LE(write.bytes.size(), Write::kMaxBytes);
       for (CopyWriter& writer : writers_)
         EXPECT_EQ(writer.write({&write, 1}), &write == &writes.back());
       bytes += write.bytes.size();

@@ -49,7 +49,7 @@ struct Network : testing::Test {
   Wait hung = loop.after(60s, [] { throw std::runtime_error("the test hung"); });
   Security ours = keys("ours");
   std::vector<std::unique_ptr<Connection>> accepted;
-  Listener listener{loop, ours, loopback, {}, [this](auto made) { accept(std::move(made)); }};
+  Listener listener{loop, ours, kLoopback, {}, [this](auto made) { accept(std::move(made)); }};
 };
 
 std::string noise(std::size_t size) {
@@ -95,7 +95,7 @@ TEST_F(Network, GarbageAndSilenceDoNotKeepAFriendOut) {
 
 TEST_F(Network, APortWithNobodyThereClosesTheConnection) {
   std::string why;
-  const auto client = connect(loop, ours, {loopback, free_port(loopback, {})});
+  const auto client = connect(loop, ours, {kLoopback, free_port(kLoopback, {})});
   client->handle({.on_close = [&](const std::string& reason) { why = reason, loop.stop(); }});
   loop.run();
   EXPECT_THAT(why, testing::HasSubstr("refused"));
@@ -164,7 +164,7 @@ TEST_F(Network, KeysThatOthersCanReadAreRefused) {
 }
 
 TEST(Addresses, AnInterfaceIsFoundByNameAddressOrSubnet) {
-  for (const char* name : {"lo", "127.0.0.1", "127.0.0.0/8"}) EXPECT_EQ(own_host(name), loopback);
+  for (const char* name : {"lo", "127.0.0.1", "127.0.0.0/8"}) EXPECT_EQ(own_host(name), kLoopback);
   EXPECT_THROW(own_host("nothing0"), UserError);
   EXPECT_THROW(PortRange::parse("9-1"), UserError);
   EXPECT_EQ(Address::parse("localhost:80").text(), "127.0.0.1:80");

@@ -1,4 +1,4 @@
-#include "node/keepsakes.h"
+#include "node/workers/keepsakes.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/zygote.h"
+#include "node/spawning/zygote.h"
 
 #include <gtest/gtest.h>
 
@@ -6,8 +6,9 @@
 #include <map>
 
 #include "base/errors.h"
+#include "base/processor.h"
 #include "net/frames.h"
-#include "node/cores.h"
+#include "node/spawning/cores.h"
 
 namespace tessel::node {
 namespace {

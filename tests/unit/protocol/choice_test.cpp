@@ -94,12 +94,12 @@ TEST_F(Choosing, RanksGoToTheMachinesThatHoldTheirTiles) {
 TEST(Roster, TheTreeReachesTwoThousandMachinesInThreeSteps) {
   Roster roster{.rows = {{2000, 1}}};
   std::vector<int> depth(2000);
-  for (int seat = root_seat; seat < roster.size(); ++seat) {
+  for (int seat = kRootSeat; seat < roster.size(); ++seat) {
     collectives::Run children = roster.children_of(seat);
     EXPECT_LE(children.size(), 32);
     for (int child = children.begin; child < children.end; ++child) {
       EXPECT_EQ(roster.parent_of(child), seat);
-      depth[child] = 1 + (seat == root_seat ? 0 : depth[seat]);
+      depth[child] = 1 + (seat == kRootSeat ? 0 : depth[seat]);
     }
   }
   EXPECT_EQ(std::ranges::min(depth), 1);
@@ -110,7 +110,7 @@ TEST(Roster, AnExcerptServesItsSeatAndYieldsThoseOfItsChildren) {
   Roster whole{.holders = 1998, .processes = 3 * 1990 + 8, .tiles = 6000};
   for (int seat = 0; seat < 2000; ++seat)
     whole.add({std::to_string(seat)}, seat < 1990 ? 3 : seat < 1998 ? 1 : 0);
-  std::map<int, Roster> excerpts{{root_seat, whole}};
+  std::map<int, Roster> excerpts{{kRootSeat, whole}};
   for (int seat = 0; seat < whole.size(); ++seat) {
     const Roster& own = excerpts[seat] = excerpts.at(whole.parent_of(seat)).excerpt_for(seat);
     EXPECT_TRUE(own.serves(seat));

@@ -173,7 +173,7 @@ TEST_F(Resume, DataFromAFileThatTheJobWritesIsState) {
   expect_same_end_from_every_snapshot(4);
 }
 
-TEST_F(Resume, AFaultThatOnlyOneWorkerHadSeenIsNotLost) {
+TEST_F(Resume, ATrapThatOnlyOneWorkerHadSeenIsNotLost) {
   compile(R"(
     var a: [0..100] int
     iterate k in 0..5 {

@@ -1,4 +1,4 @@
-#include "sparse/product.h"
+#include "sparse/products/product.h"
 
 #include <gtest/gtest.h>
 

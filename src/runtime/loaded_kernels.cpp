@@ -1,0 +1,76 @@
+#include "runtime/loaded_kernels.h"
+
+#include <dlfcn.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
+
+#include "base/errors.h"
+#include "base/processor.h"
+
+namespace tessel::runtime {
+namespace {
+
+const std::string& best_object(const job::Executable& executable) {
+  const std::vector<std::string> levels = processor_levels();
+  for (const std::string& level : levels)
+    if (const auto found = executable.kernels.find(level); found != executable.kernels.end())
+      return found->second;
+  throw UserError(fmt::format(
+      "the program was compiled for newer processors than this machine's, which is {}; start the "
+      "job from the oldest of its machines",
+      levels.front()));
+}
+
+}  // namespace
+
+LoadedKernels::LoadedKernels(const job::Executable& executable, const plan::Plan& plan)
+    : file_(memfd_create("tessel-kernels", MFD_CLOEXEC), "the kernels' memory file"),
+      handle_(nullptr, dlclose) {
+  if (!file_) throw_errno("cannot make a memory file for the kernels");
+  file_.write(best_object(executable));
+  const std::string path = fmt::format("/proc/self/fd/{}", file_.get());
+  handle_.reset(dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL));
+  if (!handle_) throw WorldError(fmt::format("cannot load the program's kernels: {}", dlerror()));
+  for (const plan::Extern& function : plan.externs) load_extern(plan, function);
+}
+
+void LoadedKernels::load_extern(const plan::Plan& plan, const plan::Extern& function) {
+  void* const library = dlopen(function.library.c_str(), RTLD_NOW | RTLD_LOCAL);
+  if (library) extern_libraries_.emplace_back(library, dlclose);
+  void* const address = library ? dlsym(library, function.symbol.c_str()) : nullptr;
+  if (!address)
+    throw UserError(render(
+        plan.sources,
+        {.code = "extern",
+         .message = fmt::format("cannot load `{}` from `{}`", function.symbol, function.library),
+         .labels = {{function.span, ""}},
+         .notes = {dlerror()},
+         .help = "the library must be on every machine: give its full path, or set "
+                 "LD_LIBRARY_PATH"}));
+  externs_.push_back(address);
+}
+
+void* LoadedKernels::symbol(const std::string& name) const {
+  void* const address = dlsym(handle_.get(), name.c_str());
+  TESSEL_CHECK(address, "the kernels lack " + name);
+  return address;
+}
+
+kernel::ScalarKernel LoadedKernels::scalar_kernel(plan::KernelId id) const {
+  return reinterpret_cast<kernel::ScalarKernel>(symbol(fmt::format("tessel_kernel_{}", id.value)));
+}
+
+kernel::BlockKernel LoadedKernels::block_kernel(plan::KernelId id) const {
+  return reinterpret_cast<kernel::BlockKernel>(symbol(fmt::format("tessel_kernel_{}", id.value)));
+}
+
+kernel::TraversalKernel LoadedKernels::traversal_kernel(plan::KernelId id) const {
+  return reinterpret_cast<kernel::TraversalKernel>(
+      symbol(fmt::format("tessel_kernel_{}", id.value)));
+}
+
+const kernel::Reducer& LoadedKernels::reducer(plan::ReductionId id) const {
+  return *static_cast<const kernel::Reducer*>(symbol(fmt::format("tessel_reducer_{}", id.value)));
+}
+
+}  // namespace tessel::runtime

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "job/job.h"
+#include "kernel/abi.h"
+#include "plan/plan.h"
+
+namespace tessel::runtime {
+
+/// A program's kernels, built for the best level that this processor has, and its extern functions.
+/// The kernels are loaded from memory, so a worker needs no place to write files.
+class LoadedKernels {
+ public:
+  LoadedKernels(const job::Executable& executable, const plan::Plan& plan);
+
+  kernel::ScalarKernel scalar_kernel(plan::KernelId id) const;
+  kernel::BlockKernel block_kernel(plan::KernelId id) const;
+  kernel::TraversalKernel traversal_kernel(plan::KernelId id) const;
+  const kernel::Reducer& reducer(plan::ReductionId id) const;
+  void* const* externs() const { return externs_.data(); }
+
+ private:
+  using Handle = std::unique_ptr<void, int (*)(void*)>;
+
+  void* symbol(const std::string& name) const;
+  void load_extern(const plan::Plan& plan, const plan::Extern& function);
+
+  FileDescriptor file_;  // The loader knows an object by its path, which must stay taken.
+  Handle handle_;
+  std::vector<Handle> extern_libraries_;
+  std::vector<void*> externs_;
+};
+
+}  // namespace tessel::runtime
