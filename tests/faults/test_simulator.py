@@ -33,7 +33,7 @@ PLANTED = {
     ),
     "no 50-iteration wait": (
         "pacing.cpp",
-        "return iteration >= saved + max_unsaved_iterations;",
+        "return iteration >= saved + kMaxUnsavedIterations;",
         "return iteration < 0;",
         "ran with only",
     ),
