@@ -30,15 +30,18 @@ std::optional<Expr> sure_read(const Task& task, ArrayId array) {
 Block fail_if_outside(Program& program, Procedure& procedure, const Region& region,
                       const Expr& read) {
   Expr inside = boolean(true);
+  Expr has_indices = boolean(true);
   for (int d = 0; d < region.rank(); ++d) {
     const Expr range = axis(program, region, d);
     const Expr last = add(builtin("range_count", Type::integer(), {range}), integer(-1));
+    has_indices = both(has_indices, negation(equal(last, integer(-1))));
     for (const Expr& position : {integer(0), last}) {
       const Expr index = builtin("range_index", Type::integer(), {range, position});
       const Expr whole = axis(program, program.arrays[array_of(read)].region, d);
       inside = both(inside, builtin("range_contains", Type::boolean(), {whole, index}));
     }
   }
+  inside = select(has_indices, inside, boolean(true));
   const VariableId is_inside =
       procedure.variables.emplace_back(program.source.variables.add({"", Type::boolean()}));
   const Sweep stray{region, read, false, {}, {{Store{read, read}, std::nullopt, read.span}}};
