@@ -71,4 +71,8 @@ delayed: the starter waits on a socket that closes with the keeper.
 ## Fuzzing
 Under ASan and UBSan, seven minutes each, with no finding: 4.1 million inputs for etcd's replies, 3.1 million for the protocol's
 messages and the streams of tiles, 4.5 million for jobs, summaries and streamed outputs' headings, and 73,000 for the frame
-reader. Workers' own messages are not fuzzed: UCX parses them, and only those with the epoch's secret get further.
+reader. The workers' own formats had 7.6 million inputs, in two runs of five minutes on a busy machine, also with no finding: routed
+and gathered parcels, keyed pieces, shipped entries, entry lists and letters. They used to believe their lengths, since only messages
+with the epoch's secret reach them. Now they are read through `transport::MessageReader`, which checks once for each part or run, never
+for each element. Messages of an agreed length (rounds, scans, exchanges) have nothing to parse, and only their length is checked.
+Indices are not checked: that would be work for each element, and could not stop a holder of the secret, who may as well forge values.

@@ -8,6 +8,7 @@
 #include "collectives/setup.h"
 #include "files/entry_batch.h"
 #include "files/reader.h"
+#include "transport/message_reader.h"
 
 namespace tessel::arrays {
 namespace {
@@ -59,6 +60,7 @@ void together(collectives::Team& team, const std::function<void()>& action) {
                                              [](int a, int b) { return std::min(a, b); });
   if (first == team.size()) return;
   const Bytes bytes = collectives::broadcast(team, first, std::as_bytes(std::span(failure)));
+  transport::expect_framed(!bytes.empty(), "a file's error");
   failure.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   if (failure[0] == 'U') throw UserError(failure.substr(1));
   throw WorldError(failure.substr(1));

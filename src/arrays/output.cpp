@@ -7,6 +7,7 @@
 #include "arrays/array_files.h"
 #include "base/hash.h"
 #include "collectives/setup.h"
+#include "transport/message_reader.h"
 
 namespace tessel::arrays {
 namespace {
@@ -78,14 +79,15 @@ Bytes pack_own(const Array& array, Stretch stretch) {
 /// Puts what `pack_own` made on each worker into row-major order.
 void assemble(const collectives::Team& team, const Array& array, Stretch stretch,
               const std::vector<Parcel>& parcels, std::byte* out) {
-  std::map<int, const std::byte*> next;
-  for (const Parcel& parcel : parcels) next[parcel.rank] = parcel.bytes.data();
+  constexpr const char* kWhat = "a part of an output";
+  std::map<int, transport::MessageReader> readers;
+  for (const auto& [rank, bytes] : parcels) readers.try_emplace(rank, bytes, kWhat);
   for (const Box& box : boxes_of(stretch, array.region())) {
     const Patch patch = Patch::packed(out, box, array.element_bytes());
     array.layout().for_each_overlap(box, [&](int tile, const Box& part) {
-      const std::byte*& from = next.at(team.owner_of(tile));
-      unpack(from, patch, part);
-      from += part.size() * array.element_bytes();
+      const auto reader = readers.find(team.owner_of(tile));
+      transport::expect_framed(reader != readers.end(), kWhat);
+      unpack(reader->second.take_bytes(part.size(), array.element_bytes()).data(), patch, part);
     });
     out += box.size() * array.element_bytes();
   }
@@ -122,8 +124,7 @@ Output::Output(collectives::Team& team, const files::Location& location,
     draft_.emplace(location, declared, options);
     maker = {draft_->address(), durable ? kernel_id() : 0};
   });
-  const Bytes sent = collectives::broadcast(team, 0, std::as_bytes(std::span(&maker, 1)));
-  std::copy(sent.begin(), sent.end(), reinterpret_cast<std::byte*>(&maker));
+  collectives::broadcast_in_place(team, 0, std::as_writable_bytes(std::span(&maker, 1)));
   own_durability_ = durable && maker.kernel != kernel_id() ? durability_ : Durability::cached;
 
   const bool is_hidden = collectives::max_of_all(team, access(maker.address.path, W_OK) != 0);
@@ -227,12 +228,14 @@ void Output::send_entries_to_rank_0(
     while (next < own && before + next < done + kBatchesAtOnce)
       parcels.push_back(std::move(batches[next++]));
     for (const Parcel& batch : collectives::all_to_all(team_, std::move(parcels))) {
-      const auto words = batch.as<std::int64_t>();
-      const std::size_t count = (batch.bytes.size() - 8) / (16 + element_bytes_);
-      attempt([&] {
-        writer_->write_entries(words[0], {words.subspan(1, count), words.subspan(1 + count, count),
-                                          batch.bytes.data() + 8 + 16 * count});
-      });
+      transport::MessageReader reader(batch.bytes, "a batch of an output's entries");
+      const auto place = reader.take<std::int64_t>();
+      const std::size_t count = reader.bytes_left() / (2 * sizeof(std::int64_t) + element_bytes_);
+      const files::Entries entries{reader.take<std::int64_t>(count),
+                                   reader.take<std::int64_t>(count),
+                                   reader.take_bytes(count, element_bytes_).data()};
+      reader.expect(reader.is_done());
+      attempt([&] { writer_->write_entries(place, entries); });
     }
   }
 }

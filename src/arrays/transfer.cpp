@@ -4,6 +4,7 @@
 #include <set>
 
 #include "collectives/setup.h"
+#include "transport/message_reader.h"
 
 namespace tessel::arrays {
 
@@ -99,6 +100,8 @@ void replicate(collectives::Team& team, Array& array) {
   Bytes packed(team.rank() == 0 ? whole.box.size() * array.element_bytes() : 0);
   if (team.rank() == 0) pack(whole.patch, whole.box, packed.data());
   packed = collectives::broadcast(team, 0, packed);
+  transport::expect_framed(packed.size() == whole.box.size() * array.element_bytes(),
+                           "a replicated array");
   if (team.rank() != 0) unpack(packed.data(), whole.patch, whole.box);
 }
 

@@ -2,45 +2,22 @@
 
 #include <algorithm>
 
+#include "collectives/framing.h"
 #include "collectives/routes.h"
 
 namespace tessel::collectives {
 namespace {
 
 using transport::Buffer;
-
-/// A parcel this long goes straight to its rank, and only its label takes the routes.
-constexpr std::size_t kDirectBytes = 16 << 10;
-
-struct Label {
-  std::int32_t from, to;
-  std::uint64_t bytes;
-
-  bool is_direct() const { return bytes >= kDirectBytes; }
-  std::size_t carried_bytes() const { return is_direct() ? 0 : bytes; }
-};
-
-struct Item {
-  Label label;
-  const std::byte* bytes;
-};
-
-void append_items(const Buffer& message, std::vector<Item>& items) {
-  for (const std::byte* at = message.data(); at < message.data() + message.size();) {
-    Item& item = items.emplace_back();
-    std::memcpy(&item.label, at, sizeof(Label));
-    item.bytes = at + sizeof(Label);
-    at = item.bytes + item.label.carried_bytes();
-  }
-}
+using Label = RoutedParcel::Label;
 
 void send_items(transport::Endpoint& endpoint, int to, transport::Tag tag,
-                std::span<const Item> items) {
+                std::span<const RoutedParcel> items) {
   std::size_t bytes = 0;
-  for (const Item& item : items) bytes += sizeof(Label) + item.label.carried_bytes();
+  for (const RoutedParcel& item : items) bytes += sizeof(Label) + item.label.carried_bytes();
   Buffer message = endpoint.allocate(to, bytes);
   std::byte* at = message.data();
-  for (const Item& item : items) {
+  for (const RoutedParcel& item : items) {
     std::memcpy(at, &item.label, sizeof(Label));
     at = std::copy_n(item.bytes, item.label.carried_bytes(), at + sizeof(Label));
   }
@@ -50,8 +27,8 @@ void send_items(transport::Endpoint& endpoint, int to, transport::Tag tag,
 /// Passes items on to whoever in the stage's group looks after their ranks, and replaces them with
 /// those that this worker looks after. Their bytes then lie in the messages returned.
 std::vector<Buffer> forward(Team& team, const Stage& stage, transport::Tag tag,
-                            std::vector<Item>& items) {
-  const auto destination = [](const Item& item) -> std::size_t { return item.label.to; };
+                            std::vector<RoutedParcel>& items) {
+  const auto destination = [](const RoutedParcel& item) -> std::size_t { return item.label.to; };
   std::ranges::stable_sort(items, {}, destination);
   const Run customers = stage.customers();
   auto next = items.begin();
@@ -65,7 +42,8 @@ std::vector<Buffer> forward(Team& team, const Stage& stage, transport::Tag tag,
   for (int subgroup = 0; subgroup < std::ssize(stage.subgroups); ++subgroup) {
     const Run suppliers = stage.suppliers_in(subgroup);
     for (int supplier = suppliers.begin; supplier < suppliers.end; ++supplier)
-      append_items(messages.emplace_back(team.endpoint().receive(supplier, tag)), items);
+      read_routed(messages.emplace_back(team.endpoint().receive(supplier, tag)).bytes(),
+                  team.size(), items);
   }
   return messages;
 }
@@ -77,7 +55,7 @@ void all_to_all(Team& team, std::span<const ParcelView> parcels,
                 const std::function<void(std::size_t)>& release) {
   transport::Endpoint& endpoint = team.endpoint();
   const transport::Tag routed = endpoint.new_tag(), direct = endpoint.new_tag();
-  std::vector<Item> items;
+  std::vector<RoutedParcel> items;
   for (const ParcelView& parcel : parcels) {
     items.push_back({{team.rank(), parcel.rank, parcel.bytes.size()}, parcel.bytes.data()});
     if (!items.back().label.is_direct()) continue;
@@ -89,7 +67,8 @@ void all_to_all(Team& team, std::span<const ParcelView> parcels,
   for (const Stage& stage : team.routes().stages()) messages = forward(team, stage, routed, items);
 
   for (const auto& [label, bytes] : items) {
-    const Buffer message = label.is_direct() ? endpoint.receive(label.from, direct) : Buffer();
+    const Buffer message =
+        label.is_direct() ? endpoint.receive(label.from, direct, label.bytes) : Buffer();
     receive({label.from, {message ? message.data() : bytes, label.bytes}});
   }
   endpoint.flush();

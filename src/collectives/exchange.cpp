@@ -7,6 +7,8 @@
 #include <memory>
 #include <new>
 
+#include "transport/message_reader.h"
+
 namespace tessel::collectives {
 namespace {
 
@@ -146,6 +148,7 @@ bool Exchange::poll(std::size_t j) {
   const auto [rank, bytes] = receives_[j];
   if (!inlet.near) {
     if (!(inlet.memory = endpoint_->try_receive(rank, data_tag_))) return false;
+    transport::expect_framed(inlet.memory.size() == bytes, "a message of an exchange");
   } else {
     if (!inlet.memory && !(inlet.memory = endpoint_->try_borrow(rank, data_tag_))) return false;
     if (Channel::in(inlet.memory).sent.load(std::memory_order_acquire) < use_) return false;

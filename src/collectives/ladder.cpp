@@ -31,7 +31,8 @@ const std::byte* Ladder::swap_forests(const Packing& packing, const std::byte* f
     forests_.assign(stage.subgroups.size(), forest);
     for (int other = 0; other < std::ssize(stage.subgroups); ++other) {
       if (other == stage.own) continue;
-      received_.push_back(endpoint_.receive(routes_.rank_of(stage.informant_in(other)), tag_));
+      received_.push_back(endpoint_.receive(routes_.rank_of(stage.informant_in(other)), tag_,
+                                            rung.nodes[other] * packing.bytes()));
       forests_[other] = received_.back().data();
     }
     const std::size_t bytes = rung.merge.fold.registers() * packing.bytes();
@@ -77,7 +78,8 @@ class Ladder::Scatter {
   std::vector<const std::byte*> receive_up(std::vector<std::byte>& memory) const {
     std::vector<std::vector<Delivery>> deliveries(stage_.subgroups.size());
     for_each_supplier([&](int subgroup, int rank, const Trade& trade) {
-      deliveries[subgroup].push_back({trade, ladder_.endpoint_.receive(rank, ladder_.tag_)});
+      const std::size_t bytes = rung_.nodes[subgroup] * trade.bytes;
+      deliveries[subgroup].push_back({trade, ladder_.endpoint_.receive(rank, ladder_.tag_, bytes)});
     });
     const Trade held =
         trade_between({stage_.member, stage_.member + 1}, stage_.member, stage_.member);
@@ -103,7 +105,7 @@ class Ladder::Scatter {
     });
     for_each_customer([&](int rank, const Trade& trade) {
       if (rank == ladder_.endpoint_.rank()) return;
-      const Buffer message = ladder_.endpoint_.receive(rank, ladder_.tag_);
+      const Buffer message = ladder_.endpoint_.receive(rank, ladder_.tag_, trade.bytes);
       for_each_result(trade, [&](std::span<std::byte> result, std::size_t offset) {
         std::copy_n(message.data() + offset, result.size(), result.data());
       });

@@ -63,7 +63,7 @@ Meeting::Meeting(transport::Endpoint& endpoint, const Ownership& ownership, cons
     for (const int rank : std::span(ranks_).subspan(1))
       endpoint.send(rank, tag, std::as_bytes(std::span(&offset, 1)));
   } else {
-    offset = endpoint.receive(ranks_.front(), tag).as<std::uint64_t>()[0];
+    offset = endpoint.receive(ranks_.front(), tag, sizeof offset).as<std::uint64_t>()[0];
   }
   board_ = reinterpret_cast<Board*>(endpoint.at(offset));
   plan_visits();

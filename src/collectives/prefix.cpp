@@ -64,7 +64,8 @@ Stack earlier_tiles(Team& team, const Ownership& ownership, const Field& field) 
     for (int subgroup = 0; subgroup < std::ssize(stage.subgroups); ++subgroup) {
       const Run tiles = ownership.tiles_of(stage.subgroups[subgroup]);
       if (subgroup != stage.own) {
-        wider.push_forest(tiles, endpoint.receive(stage.informant_in(subgroup), tag).data());
+        const std::size_t bytes = cover(tiles, ownership.tiles()).size() * padded(field.bytes());
+        wider.push_forest(tiles, endpoint.receive(stage.informant_in(subgroup), tag, bytes).data());
         continue;
       }
       const Stack inner = std::exchange(earlier, wider);

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <functional>
 
+#include "collectives/framing.h"
 #include "collectives/routes.h"
+#include "transport/message_reader.h"
 
 namespace tessel::collectives {
 namespace {
@@ -50,17 +52,6 @@ Bytes gather_framed(Team& team, std::span<const std::byte> bytes) {
   return {};
 }
 
-std::vector<Bytes> unframe(const Bytes& framed) {
-  std::vector<Bytes> all;
-  for (auto at = framed.begin(); at != framed.end(); at += all.back().size()) {
-    std::uint64_t length;
-    std::memcpy(&length, &*at, sizeof length);
-    at += sizeof length;
-    all.emplace_back(at, at + length);
-  }
-  return all;
-}
-
 }  // namespace
 
 void barrier(Team& team) { sum_of_all(team, 0); }
@@ -80,12 +71,18 @@ Bytes broadcast(Team& team, int root, std::span<const std::byte> bytes) {
   return Bytes(bytes.begin(), bytes.end());
 }
 
+void broadcast_in_place(Team& team, int root, std::span<std::byte> bytes) {
+  const Bytes sent = broadcast(team, root, bytes);
+  transport::expect_framed(sent.size() == bytes.size(), "a broadcast");
+  std::ranges::copy(sent, bytes.begin());
+}
+
 std::vector<Bytes> gather(Team& team, std::span<const std::byte> bytes) {
-  return unframe(gather_framed(team, bytes));
+  return read_gathered(gather_framed(team, bytes), team.rank() == 0 ? team.size() : 0);
 }
 
 std::vector<Bytes> all_gather(Team& team, std::span<const std::byte> bytes) {
-  return unframe(broadcast(team, 0, gather_framed(team, bytes)));
+  return read_gathered(broadcast(team, 0, gather_framed(team, bytes)), team.size());
 }
 
 std::int64_t sum_of_all(Team& team, std::int64_t value) {

@@ -17,6 +17,8 @@ void barrier(Team& team);
 
 /// Returns the `bytes` of `root` everywhere.
 Bytes broadcast(Team& team, int root, std::span<const std::byte> bytes);
+/// Overwrites `bytes`, which are equally long everywhere, with those of `root`.
+void broadcast_in_place(Team& team, int root, std::span<std::byte> bytes);
 
 /// Every worker's bytes, of any lengths, by rank: on rank 0 only, or on all.
 std::vector<Bytes> gather(Team& team, std::span<const std::byte> bytes);

@@ -7,6 +7,7 @@
 #include "arrays/box.h"
 #include "collectives/packing.h"
 #include "collectives/setup.h"
+#include "transport/message_reader.h"
 
 namespace tessel::reductions {
 namespace {
@@ -86,6 +87,7 @@ class Dealer {
     parcels_ = collectives::all_to_all(team_, std::move(parcels_));
 
     for (collectives::Parcel& parcel : parcels_) {
+      transport::expect_framed(parcel.bytes.size() % run_bytes_ == 0, kWhat);
       for (std::size_t at = 0; at < parcel.bytes.size(); at += run_bytes_) {
         Held& held = held_.emplace_back(0, parcel.bytes.data() + at + sizeof(std::int64_t));
         std::memcpy(&held.start, &parcel.bytes[at], sizeof held.start);
@@ -108,16 +110,19 @@ class Dealer {
       std::memcpy(held++->state, state, state_bytes_);
     });
     parcels_ = collectives::all_to_all(team_, std::move(parcels_));
-    std::map<int, const std::byte*> next;
-    for (const collectives::Parcel& parcel : parcels_) next[parcel.rank] = parcel.bytes.data();
+    std::map<int, transport::MessageReader> readers;
+    for (const auto& [rank, bytes] : parcels_) readers.try_emplace(rank, bytes, kWhat);
     for_each_run(runs, [&](int rank, std::int64_t, char* state) {
-      const std::byte*& run = next[rank];
+      const auto reader = readers.find(rank);
+      transport::expect_framed(reader != readers.end(), kWhat);
+      const std::byte* run = reader->second.take_bytes(run_bytes_).data();
       std::memcpy(state, run + sizeof(std::int64_t), state_bytes_);
-      run += run_bytes_;
     });
   }
 
  private:
+  static constexpr const char* kWhat = "a scan's carry";
+
   struct Held {
     std::int64_t start;
     std::byte* state;  // In `parcels_`.

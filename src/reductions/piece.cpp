@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "transport/message_reader.h"
+
 namespace tessel::reductions {
 namespace {
 
@@ -55,13 +57,16 @@ void encode(std::span<const Piece> pieces, std::span<const std::size_t> state_by
 
 void decode(std::span<const std::byte> message, std::span<const std::size_t> state_bytes,
             std::vector<Piece>& pieces) {
-  while (!message.empty()) {
-    Piece& piece = pieces.emplace_back();
-    std::memcpy(&piece.label, message.data(), sizeof piece.label);
-    const Sizes sizes(piece, state_bytes);
-    piece.states = reinterpret_cast<const char*>(message.data() + sizeof piece.label);
-    piece.offsets = reinterpret_cast<const std::uint16_t*>(message.data() + sizes.offsets_at());
-    message = message.subspan(sizes.total());
+  for (transport::MessageReader reader(message, "a piece of a keyed reduction");
+       !reader.is_done();) {
+    Piece piece{reader.take<Piece::Label>()};
+    const std::size_t reduction = piece.label.reduction, count = piece.label.count;
+    reader.expect(reduction < state_bytes.size() && piece.label.count >= 0);
+    const auto states = reader.take_padded(count, state_bytes[reduction]);
+    const auto offsets = reader.take_padded(piece.is_dense() ? 0 : count, sizeof(std::uint16_t));
+    piece.states = reinterpret_cast<const char*>(states.data());
+    piece.offsets = reinterpret_cast<const std::uint16_t*>(offsets.data());
+    pieces.push_back(piece);
   }
 }
 

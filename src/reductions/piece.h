@@ -48,7 +48,7 @@ class Arena {
 /// Pieces as the bytes of a message. `state_bytes` has an entry for each reduction.
 std::size_t encoded_size(std::span<const Piece> pieces, std::span<const std::size_t> state_bytes);
 void encode(std::span<const Piece> pieces, std::span<const std::size_t> state_bytes, std::byte* to);
-/// Appends pieces that point into `message`.
+/// Appends pieces that point into `message`. Throws a WorldError if they do not fit it.
 void decode(std::span<const std::byte> message, std::span<const std::size_t> state_bytes,
             std::vector<Piece>& pieces);
 

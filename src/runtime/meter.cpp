@@ -5,6 +5,7 @@
 #include <map>
 
 #include "collectives/setup.h"
+#include "transport/message_reader.h"
 
 namespace tessel::runtime {
 namespace {
@@ -122,7 +123,7 @@ void Meter::add_profile(job::Summary& summary) {
   double busy_s = 0;
   for (const Cost& cost : costs_) busy_s += cost.seconds - cost.waiting_s;
   for (const Bytes& bytes : collectives::gather(team, std::as_bytes(std::span(&busy_s, 1))))
-    std::memcpy(&summary.busy_s.emplace_back(), bytes.data(), sizeof busy_s);
+    summary.busy_s.push_back(transport::MessageReader(bytes, "a worker's time").take<double>());
 
   collectives::combine_each(team, std::span(costs_.items), [](Cost a, const Cost& b) {
     a.messages += b.messages;

@@ -5,6 +5,8 @@
 #include <functional>
 #include <utility>
 
+#include "transport/message_reader.h"
+
 namespace tessel::sparse {
 namespace {
 
@@ -147,19 +149,21 @@ void EntryList::write_image(std::span<std::byte> image) const {
 }
 
 EntryList EntryList::from_image(std::span<const std::byte> image, std::size_t element_bytes) {
-  const auto take = [&](auto& values, std::size_t count) {
-    using Value = std::decay_t<decltype(values[0])>;
-    values.resize(count);
-    std::ranges::copy(image.first(count * sizeof(Value)),
-                      reinterpret_cast<std::byte*>(values.data()));
-    image = image.subspan(count * sizeof(Value));
+  transport::MessageReader reader(image, "a list of entries");
+  const auto take = [&](auto& values, std::size_t count, std::size_t bytes_each) {
+    const auto bytes = reader.take_bytes(count, bytes_each);
+    values.resize(bytes.size() / sizeof values[0]);
+    std::ranges::copy(bytes, reinterpret_cast<std::byte*>(values.data()));
   };
   EntryList list(element_bytes);
-  std::vector<std::size_t> run_count;
-  take(run_count, 1);
-  take(list.runs_, run_count[0]);
-  take(list.columns_, list.runs_.empty() ? 0 : list.runs_.back().end);
-  take(list.values_, list.size() * element_bytes);
+  take(list.runs_, reader.take<std::size_t>(), sizeof(Run));
+  std::size_t entries = 0;
+  for (const Run& run : list.runs_) {
+    reader.expect(run.begin <= run.end && entries <= run.end);
+    entries = run.end;
+  }
+  take(list.columns_, entries, sizeof(std::int64_t));
+  take(list.values_, entries, element_bytes);
   return list;
 }
 

@@ -121,7 +121,7 @@ class EntryList {
   /// Whether the keys rise strictly.
   bool is_sorted() const;
 
-  /// The list as plain bytes, and back.
+  /// The list as plain bytes, and back. An image whose counts do not fit it is a WorldError.
   std::size_t image_bytes() const;
   void write_image(std::span<std::byte> image) const;
   static EntryList from_image(std::span<const std::byte> image, std::size_t element_bytes);

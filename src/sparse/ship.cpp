@@ -7,6 +7,8 @@
 
 #include "collectives/all_to_all.h"
 #include "collectives/setup.h"
+#include "sparse/shipment.h"
+#include "transport/message_reader.h"
 
 namespace tessel::sparse {
 namespace {
@@ -14,114 +16,12 @@ namespace {
 using collectives::Parcel;
 using collectives::ParcelView;
 using collectives::Team;
+using shipment::Header, shipment::Packed, shipment::PackedRun, shipment::Receiver;
 using Run = EntryList::Run;
 
 /// Entries travel in waves, so that the copies on the way stay in cache and touch few fresh pages.
 /// These are how many a worker sends in one, and how many waves are worth their latency.
 constexpr std::int64_t kSmallWave = 1 << 13, kLargeWave = 1 << 16, kFewWaves = 64;
-
-/// A parcel of entries is this, then its runs, its columns and its values.
-struct Header {
-  std::size_t bin = 0, runs = 0, entries = 0;
-};
-struct PackedRun {
-  std::int64_t row;
-  std::size_t size;
-};
-
-struct Packed {
-  Packed() = default;
-  explicit Packed(const std::byte* bytes)
-      : header(reinterpret_cast<Header*>(const_cast<std::byte*>(bytes))),
-        runs(reinterpret_cast<PackedRun*>(header + 1)),
-        columns(reinterpret_cast<std::int64_t*>(runs + header->runs)),
-        values(reinterpret_cast<std::byte*>(columns + header->entries)) {}
-
-  static std::size_t bytes_for(const Header& header, std::size_t element_bytes) {
-    return sizeof header + header.runs * sizeof(PackedRun) + header.entries * sizeof(std::int64_t) +
-           (header.entries * element_bytes + 7) / 8 * 8;
-  }
-
-  Header* header = nullptr;
-  PackedRun* runs = nullptr;
-  std::int64_t* columns = nullptr;
-  std::byte* values = nullptr;
-};
-
-/// Knows beforehand how much each sender has for each bin, so it stores entries in their places.
-class Receiver {
- public:
-  Receiver(const Team& team, std::size_t element_bytes, int bins_per_tile,
-           const std::vector<Parcel>& notices)
-      : element_bytes_(element_bytes),
-        first_bin_(std::size_t(team.own_tiles().begin) * bins_per_tile),
-        bins_(std::size_t(team.own_tiles().size()) * bins_per_tile) {
-    std::vector<Place> totals(bins_.size());
-    for (const Parcel& notice : notices) {
-      const Header& header = notice.as<Header>().front();
-      Place& total = totals[header.bin - first_bin_];
-      bins_[header.bin - first_bin_].next[notice.rank] = total;
-      total.runs += header.runs;
-      total.entries += header.entries;
-    }
-    for (std::size_t i = 0; i < bins_.size(); ++i) {
-      bins_[i].runs.resize(totals[i].runs);
-      bins_[i].columns.resize(totals[i].entries);
-      bins_[i].values.resize(totals[i].entries * element_bytes);
-    }
-  }
-
-  void store(const ParcelView& parcel) {
-    const Packed packed(parcel.bytes.data());
-    store(packed.header->bin, parcel.rank, {packed.runs, packed.header->runs},
-          {packed.columns, packed.header->entries}, packed.values);
-  }
-
-  void store(std::size_t which, int sender, std::span<const PackedRun> runs,
-             std::span<const std::int64_t> columns, const std::byte* values) {
-    Bin& bin = bins_[which - first_bin_];
-    Place& next = bin.next[sender];
-    std::ranges::copy(columns, &bin.columns[next.entries]);
-    std::copy_n(values, columns.size() * element_bytes_,
-                bin.values.data() + next.entries * element_bytes_);
-    for (const PackedRun& run : runs) {
-      // A wave may end inside a run.
-      if (!std::exchange(next.begun, true) || bin.runs[next.runs - 1].row != run.row)
-        bin.runs[next.runs++] = {run.row, next.entries};
-      bin.runs[next.runs - 1].end = next.entries += run.size;
-    }
-  }
-
-  /// Once all are stored: how many of a bin's entries came from lower ranks.
-  std::size_t entries_before(std::size_t which, int rank) const {
-    const Bin& bin = bins_[which - first_bin_];
-    const auto later = bin.next.lower_bound(rank);
-    return later == bin.next.begin() ? 0 : std::prev(later)->second.entries;
-  }
-
-  std::vector<EntryList> lists() && {
-    std::vector<EntryList> lists;
-    for (Bin& bin : bins_)
-      lists.emplace_back(element_bytes_, std::move(bin.runs), std::move(bin.columns),
-                         std::move(bin.values));
-    return lists;
-  }
-
- private:
-  struct Place {
-    std::size_t runs = 0, entries = 0;
-    bool begun = false;
-  };
-  struct Bin {
-    LargeVector<Run> runs;
-    LargeVector<std::int64_t> columns;
-    LargeVector<std::byte> values;
-    std::map<int, Place> next;  // By sender.
-  };
-
-  std::size_t element_bytes_, first_bin_;
-  std::vector<Bin> bins_;
-};
 
 class Sender {
  public:
@@ -255,7 +155,7 @@ Receiver send_in_waves(Team& team, std::size_t element_bytes, std::vector<EntryL
   const std::int64_t most = collectives::max_of_all(team, std::ssize(bins));
   const std::int64_t wave = std::clamp(most / kFewWaves, kSmallWave, kLargeWave);
   Sender sender(team, element_bytes, std::move(lists), std::move(bins), bins_per_tile);
-  Receiver receiver(team, element_bytes, bins_per_tile,
+  Receiver receiver(team.own_tiles(), element_bytes, bins_per_tile,
                     collectives::all_to_all(team, sender.notices()));
   for (std::int64_t first = 0; first < most; first += wave)
     collectives::all_to_all(team, sender.pack(first, first + wave, receiver),
@@ -281,6 +181,15 @@ std::vector<EntryList> ship(Team& team, std::size_t element_bytes, std::vector<E
   return own;
 }
 
+Letter Letter::in(Bytes parcel) {
+  int address[2];
+  transport::expect_framed(parcel.size() >= sizeof address, "a letter between tiles");
+  const std::size_t size = parcel.size() - sizeof address;
+  std::memcpy(address, parcel.data() + size, sizeof address);
+  parcel.resize(size);
+  return {address[0], address[1], std::move(parcel)};
+}
+
 std::vector<Letter> deliver(Team& team, std::vector<Letter> letters) {
   int address[2];
   std::vector<Parcel> parcels;
@@ -292,12 +201,8 @@ std::vector<Letter> deliver(Team& team, std::vector<Letter> letters) {
     parcels.push_back({team.owner_of(letter.to), std::move(letter.bytes)});
   }
   letters.clear();
-  for (Parcel& parcel : collectives::all_to_all(team, std::move(parcels))) {
-    const std::size_t size = parcel.bytes.size() - sizeof address;
-    std::memcpy(address, parcel.bytes.data() + size, sizeof address);
-    parcel.bytes.resize(size);
-    letters.push_back({address[0], address[1], std::move(parcel.bytes)});
-  }
+  for (Parcel& parcel : collectives::all_to_all(team, std::move(parcels)))
+    letters.push_back(Letter::in(std::move(parcel.bytes)));
   return letters;
 }
 

@@ -25,6 +25,8 @@ struct Letter {
     const auto bytes = std::as_bytes(values);
     return {from, to, Bytes(bytes.begin(), bytes.end())};
   }
+  /// Opens a parcel, which is the letter's bytes and then `from` and `to`.
+  static Letter in(Bytes parcel);
   template <class Value>
   std::span<const Value> as() const {
     return {reinterpret_cast<const Value*>(bytes.data()), bytes.size() / sizeof(Value)};

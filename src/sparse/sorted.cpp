@@ -62,8 +62,7 @@ std::vector<Key> choose_splitters(Team& team, const EntryList& list, std::int64_
   std::ranges::sort(all);
   for (std::size_t i = 0; i < splitters.size() && !all.empty(); ++i)
     splitters[i] = all[(i + 1) * all.size() / team.size()];
-  const Bytes chosen = collectives::broadcast(team, 0, std::as_bytes(std::span(splitters)));
-  std::ranges::copy(chosen, reinterpret_cast<std::byte*>(splitters.data()));
+  collectives::broadcast_in_place(team, 0, std::as_writable_bytes(std::span(splitters)));
   return splitters;
 }
 

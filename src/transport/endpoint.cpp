@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "transport/heap.h"
+#include "transport/message_reader.h"
 #include "transport/network.h"
 #include "transport/patience.h"
 #include "transport/pin.h"
@@ -181,6 +182,12 @@ Buffer Endpoint::try_receive(int from, Tag tag) {
 Buffer Endpoint::receive(int from, Tag tag) {
   Buffer message;
   wait_until([&] { return bool(message = try_receive(from, tag)); }, from);
+  return message;
+}
+
+Buffer Endpoint::receive(int from, Tag tag, std::size_t bytes) {
+  Buffer message = receive(from, tag);
+  expect_framed(message.size() == bytes, "a message of a collective");
   return message;
 }
 

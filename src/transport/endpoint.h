@@ -80,6 +80,8 @@ class Endpoint {
   /// The next message from `from` with this tag, or a null buffer if `progress` has seen none.
   Buffer try_receive(int from, Tag tag);
   Buffer receive(int from, Tag tag);
+  /// The same for a message whose length is known. One of another length is refused as garbled.
+  Buffer receive(int from, Tag tag, std::size_t bytes);
   /// Drops that message, now or when it comes.
   void discard(int from, Tag tag);
 

@@ -2,6 +2,13 @@
 #   CXX=clang++ cmake -S . -B build/fuzz -G Ninja -DTESSEL_FUZZ=ON -DTESSEL_TESTS=OFF \
 #     -DTESSEL_SANITIZE=fuzzer-no-link,address,undefined
 #   ninja -C build/fuzz files_fuzz && build/fuzz/bin/files_fuzz CORPUS_DIRECTORY
+
+# workers_fuzz takes only these files of `reductions` and `sparse`: Clang 14 cannot compile them all.
+set(formats reductions/piece.cpp sparse/entries.cpp sparse/large_vector.cpp sparse/ship.cpp)
+list(TRANSFORM formats PREPEND ${PROJECT_SOURCE_DIR}/src/)
+add_library(tessel_workers STATIC ${formats})
+target_link_libraries(tessel_workers PUBLIC tessel_arrays)
+
 file(GLOB sources CONFIGURE_DEPENDS *_fuzz.cpp)
 foreach(source IN LISTS sources)
   get_filename_component(target ${source} NAME_WE)

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "collectives/all_to_all.h"
+#include "transport/message_reader.h"
 
 namespace tessel::sparse {
 namespace {
@@ -44,6 +45,7 @@ struct Request {
   }
   static Request in(const Parcel& parcel) {
     const auto words = parcel.as<Address>();
+    transport::expect_framed(words.size() >= 3, "a request for a link");
     return {words[0], int(words[1]), int(words[2]), words.subspan(3)};
   }
 };

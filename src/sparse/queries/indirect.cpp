@@ -6,6 +6,7 @@
 
 #include "collectives/setup.h"
 #include "sparse/ship.h"
+#include "transport/message_reader.h"
 
 namespace tessel::sparse {
 namespace {
@@ -86,9 +87,12 @@ void look_up(Team& team, const Sorted& source, const std::function<void(const Wa
       if (const std::byte* value = find(source.tiles[request.to - first_tile], keys[i]))
         std::memcpy(&reply.bytes[i * bytes], value, bytes);
   }
-  for (const Letter& reply : deliver(team, std::move(replies)))
-    for (std::size_t i = 0; void* place : by_holder[reply.from].places)
+  for (const Letter& reply : deliver(team, std::move(replies))) {
+    const std::vector<void*>& places = by_holder[reply.from].places;
+    transport::expect_framed(reply.bytes.size() == places.size() * bytes, "a reply to a look-up");
+    for (std::size_t i = 0; void* place : places)
       std::memcpy(place, &reply.bytes[bytes * i++], bytes);
+  }
 }
 
 std::vector<EntryList> fetch_rows(Team& team, const Sorted& source,

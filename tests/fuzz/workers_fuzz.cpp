@@ -1,0 +1,81 @@
+// Every format of the workers' own that carries a length or a count gives parts that lie inside the
+// message, or an error. Each part is read in full, so that the sanitizers see one that does not.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include <cstdlib>
+
+#include "base/errors.h"
+#include "collectives/framing.h"
+#include "reductions/piece.h"
+#include "sparse/ship.h"
+#include "sparse/shipment.h"
+
+namespace {
+
+using namespace tessel;
+using collectives::Bytes;
+
+void touch(const void* part, std::size_t bytes) {
+  const auto* first = static_cast<const volatile char*>(part);
+  for (std::size_t i = 0; i < bytes; ++i) static_cast<void>(char(first[i]));
+}
+
+void touch(const sparse::EntryList& list) {
+  list.for_each([&](sparse::Key, const std::byte* value) { touch(value, list.element_bytes()); });
+  list.for_each_run(0, list.size(), [&](const sparse::EntryList::Run& run) {
+    touch(list.columns(run).data(), list.columns(run).size_bytes());
+  });
+}
+
+void routed_parcels(const Bytes& message, int ranks) {
+  std::vector<collectives::RoutedParcel> parcels;
+  collectives::read_routed(message, ranks, parcels);
+  for (const auto& [label, bytes] : parcels) touch(bytes, label.carried_bytes());
+}
+
+void pieces(const Bytes& message, std::size_t bytes) {
+  const std::vector<std::size_t> state_bytes{bytes, 8, 1 << 20};
+  std::vector<reductions::Piece> pieces;
+  reductions::decode(message, state_bytes, pieces);
+  for (const reductions::Piece& piece : pieces) {
+    touch(piece.states, piece.label.count * state_bytes[piece.label.reduction]);
+    if (!piece.is_dense()) touch(piece.offsets, piece.label.count * sizeof *piece.offsets);
+  }
+  if (reductions::encoded_size(pieces, state_bytes) != message.size()) std::abort();
+}
+
+/// A notice may claim any amount of memory, so those here are small. Parcels are words that are
+/// mostly small too, or few would get past their headers.
+void shipment(FuzzedDataProvider& input, std::size_t element_bytes) {
+  const auto small = [&] { return std::size_t(input.ConsumeIntegral<std::uint8_t>()); };
+  std::vector<collectives::Parcel> notices;
+  for (std::size_t left = small() % 4; left > 0; --left)
+    notices.push_back(collectives::Parcel::of(
+        small() % 2, std::vector<sparse::shipment::Header>{{small(), small(), small()}}));
+  sparse::shipment::Receiver receiver({1, 2}, element_bytes, 2, notices);
+  while (input.remaining_bytes() > 0) {
+    std::vector<std::size_t> words(small() % 32);
+    for (std::size_t& word : words)
+      if ((word = small()) == 255) word = input.ConsumeIntegral<std::size_t>();
+    receiver.store({int(small() % 2), std::as_bytes(std::span(words))});
+  }
+  for (const sparse::EntryList& list : std::move(receiver).lists()) touch(list);
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  FuzzedDataProvider input(data, size);
+  const int kind = input.ConsumeIntegralInRange(0, 5), number = input.ConsumeIntegralInRange(0, 24);
+  const auto message = [&] { return input.ConsumeRemainingBytes<std::byte>(); };
+  try {
+    if (kind == 0) routed_parcels(message(), number);
+    if (kind == 1) collectives::read_gathered(message(), number);
+    if (kind == 2) pieces(message(), number);
+    if (kind == 3) touch(sparse::EntryList::from_image(message(), number));
+    if (kind == 4) sparse::Letter::in(message());
+    if (kind == 5) shipment(input, number);
+  } catch (const WorldError&) {
+  }
+  return 0;
+}

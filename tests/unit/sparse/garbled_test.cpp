@@ -1,0 +1,69 @@
+// A worker's message that is cut short, or not of the length agreed, is an error and is never read
+// past its end. tests/fuzz/workers_fuzz.cpp tries arbitrary bytes.
+#include <gtest/gtest.h>
+
+#include "base/errors.h"
+#include "collectives/exchange.h"
+#include "collectives/framing.h"
+#include "collectives/setup.h"
+#include "reductions/piece.h"
+#include "sparse/ship.h"
+#include "sparse/shipment.h"
+#include "support/workers.h"
+
+namespace tessel::sparse {
+namespace {
+
+using collectives::Parcel;
+using Message = std::span<const std::byte>;
+using Words = std::vector<std::uint64_t>;
+
+void expect_only_whole(const Words& words, const std::function<void(Message)>& read) {
+  const Message whole = std::as_bytes(std::span(words));
+  EXPECT_NO_THROW(read(whole));
+  for (std::size_t size = 1; size < whole.size(); ++size)
+    EXPECT_THROW(read(whole.first(size)), WorldError) << "cut to " << size << " bytes";
+}
+
+TEST(Garbled, CutMessagesAreRefused) {
+  expect_only_whole({1, 8, 42}, [](Message message) {
+    std::vector<collectives::RoutedParcel> parcels;
+    collectives::read_routed(message, 2, parcels);
+  });
+  expect_only_whole({8, 42, 0}, [](Message message) { collectives::read_gathered(message, 2); });
+  expect_only_whole({0, 0, 0x1'ffff'ffff, 42, 3}, [](Message message) {  // One listed offset.
+    std::vector<reductions::Piece> pieces;
+    reductions::decode(message, std::vector<std::size_t>{8}, pieces);
+  });
+  expect_only_whole({1, 5, 0, 1, 7, 42}, [](Message image) { EntryList::from_image(image, 8); });
+  EXPECT_THROW(Letter::in(Bytes(7)), WorldError);
+}
+
+TEST(Garbled, ShippedEntriesMustBeThoseAnnounced) {
+  const auto receive = [](const Words& notice, Message parcel) {
+    shipment::Receiver receiver({0, 1}, 8, 1, {Parcel::of(1, notice)});
+    receiver.store({1, parcel});
+    std::move(receiver).lists();
+  };
+  const Words parcel{0, 1, 2, /*run*/ 5, 2, /*columns*/ 7, 8, /*values*/ 42, 43};
+  expect_only_whole(parcel, [&](Message message) { receive({0, 1, 2}, message); });
+  for (const Words& notice : {Words{0, 1, 1}, {0, 1, 3}, {0, 0, 2}, {0, 2, 2}, {1, 1, 2}})
+    EXPECT_THROW(receive(notice, std::as_bytes(std::span(parcel))), WorldError);
+}
+
+TEST(Garbled, MessagesOfAnotherLengthThanAgreedAreRefused) {
+  using collectives::Exchange;
+  testing::run_workers({.workers = 2, .machines = 2}, [](collectives::Team& team) {
+    const int other = 1 - team.rank();
+    Exchange exchange(team, {{other, 8}}, {{other, 16}});
+    exchange.start();
+    exchange.send(0);
+    EXPECT_THROW(exchange.incoming(0), WorldError);
+
+    std::vector<std::int64_t> values(100 + 100 * team.rank());
+    EXPECT_THROW(collectives::exclusive_sums(team, values), WorldError);
+  });
+}
+
+}  // namespace
+}  // namespace tessel::sparse
