@@ -187,7 +187,8 @@ class Explainer {
           return names({s.reduction}) + (s.key.index() == 0 ? " by key" : " along dimensions");
         },
         [&](const KeepNonzeros& s) {
-          return "keep only the nonzeros of " + name(s.array) + (s.if_few ? ", if they are few" : "");
+          return "keep only the nonzeros of " + name(s.array) +
+                 (s.if_few ? ", if they are few" : "");
         },
         [&](const Feed& s) {
           return "feed the product with " + name(s.product) +

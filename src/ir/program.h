@@ -48,9 +48,9 @@ struct Array {
   VariableId border_value;
   /// The array is the result of this product. It is never stored: sweeps emit it as they go.
   std::optional<ProductId> product;
-  bool starts_sparse = false;  // It is annotated so, or is built entry by entry.
+  bool starts_sparse = false;    // It is annotated so, or is built entry by entry.
   bool made_by_formula = false;  // As in tree::Array.
-  bool is_list = false;        // Of a ListPattern, which may keep it for the next time.
+  bool is_list = false;          // Of a ListPattern, which may keep it for the next time.
 
   bool is_swappable() const {
     return !is_list && !info.is_queried && !product && !info.is_operator &&

@@ -25,8 +25,8 @@ Piece copy_of(const Piece& piece, std::size_t state_bytes, Arena& arena) {
   return {piece.label, offsets, states};
 }
 
-/// A stable counting sort, unless the bins are too far apart for one. Pieces mostly come in order of
-/// source, and then need no other.
+/// A stable counting sort, unless the bins are too far apart for one. Pieces mostly come in order
+/// of source, and then need no other.
 void deal_by_bin(std::vector<Piece>& pieces) {
   const auto [low, high] = std::ranges::minmax(
       pieces | std::views::transform([](const Piece& piece) { return piece.label.bin; }));

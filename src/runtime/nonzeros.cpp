@@ -22,9 +22,9 @@ void Nonzeros::begin(const Binding& binding) {
   is_replica_ = binding.layout().is_replicated() && worker_.team.rank() != 0;
   tiles_.clear();
   for (const arrays::Box& box : binding.boxes())
-    tiles_.push_back({sparse::EntryList(size_of(array.element)), 0,
-                      stage_.if_few ? std::max(kAlwaysListed, box.size() / kListedShare)
-                                    : box.size()});
+    tiles_.push_back(
+        {sparse::EntryList(size_of(array.element)), 0,
+         stage_.if_few ? std::max(kAlwaysListed, box.size() / kListedShare) : box.size()});
 }
 
 void Nonzeros::add(int tile, const arrays::Box& block, const char* column) {
@@ -53,7 +53,8 @@ void Nonzeros::end() {
       count += tile.count;
       gave_up |= tile.count > tile.most_listed;
     }
-    const bool are_few = tree::are_few_nonzeros(collectives::sum_of_all(worker_.team, count), instance.region.size());
+    const bool are_few = tree::are_few_nonzeros(collectives::sum_of_all(worker_.team, count),
+                                                instance.region.size());
     const bool stored = are_few && !collectives::max_of_all(worker_.team, gave_up);
     instance.counts_as_sparse |= are_few;
     worker_.frame.set(*stage_.if_few, stored);

@@ -7,7 +7,8 @@
 
 namespace tessel::runtime {
 
-/// Runs a plan::KeepNonzeros: collects the nonzeros of a sweep's blocks, and makes an array of them.
+/// Runs a plan::KeepNonzeros: collects the nonzeros of a sweep's blocks, and makes an array of
+/// them.
 class Nonzeros {
  public:
   Nonzeros(Worker& worker, const plan::KeepNonzeros& stage) : worker_(worker), stage_(stage) {}

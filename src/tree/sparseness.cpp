@@ -118,7 +118,9 @@ bool may_give_zeros(const Expr& value) {
 
 bool is_made_by_formula(const Uses& uses, ArrayId array) {
   const auto stores_it = [&](const Parallel* store) { return store->array == array; };
-  const auto is_given_it = [&](const Call* call) { return std::ranges::count(call->arrays, array); };
+  const auto is_given_it = [&](const Call* call) {
+    return std::ranges::count(call->arrays, array);
+  };
   if (std::ranges::count_if(uses.stores, stores_it) != 1) return false;
   const Parallel& store = **std::ranges::find_if(uses.stores, stores_it);
   const auto is_index = [](const Expr& subscript, VariableId index) {
