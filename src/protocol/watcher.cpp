@@ -45,11 +45,25 @@ void Watcher::receive(const Peer& from, Message message) {
 }
 
 void Watcher::introduce(const Peer& seeker, const Seek& seek) {
-  if (!followed_.coordinator.empty()) return post_.send(seeker, Elsewhere{followed_.coordinator});
-  // Nodes that have the job elect one of themselves, so give them time.
-  if (!seek.wants_job || (has_followed_ && alone_for_ < ticks::silence)) return;
+  if (followed_.coordinator.empty()) {
+    // Nodes that have the job elect one of themselves, so give them time.
+    if (seek.wants_job && (!has_followed_ || alone_for_ >= ticks::silence)) appoint(seeker);
+    return;
+  }
+  if (seek.wants_job && !followed_.working && ++vain_seeks_[seeker] == ticks::silence / ticks::call)
+    ++strays_;
+  if (followed_.working || !seek.wants_job || strays_ < job_.machines)
+    return post_.send(seeker, Elsewhere{followed_.coordinator});
+  // Enough machines to run the job cannot reach its coordinator.
+  deposed_ = followed_.coordinator;
+  appoint(seeker);
+}
+
+void Watcher::appoint(const Peer& seeker) {
   if (!has_followed_) awaits_start_ = true;
   followed_ = {.coordinator = seeker};
+  vain_seeks_.clear();
+  strays_ = 0;
   attaching_ = false;
   silence_ = 0;
   post_.send(seeker, Appoint{job_});
@@ -57,7 +71,8 @@ void Watcher::introduce(const Peer& seeker, const Seek& seek) {
 
 void Watcher::answer(const Peer& from, const Call& call) {
   if (from == followed_.coordinator && attaching_) return;
-  if (from != followed_.coordinator && !followed_.coordinator.empty() && call.claim < followed_) {
+  const bool is_worse = call.claim < followed_ || (from == deposed_ && !call.claim.working);
+  if (from != followed_.coordinator && !followed_.coordinator.empty() && is_worse) {
     return post_.send(from, Elsewhere{followed_.coordinator});
   }
   followed_ = call.claim;

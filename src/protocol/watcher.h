@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 
 #include "protocol/world.h"
@@ -34,6 +35,7 @@ class Watcher {
 
  private:
   void introduce(const Peer& seeker, const Seek& seek);
+  void appoint(const Peer& seeker);
   void answer(const Peer& from, const Call& call);
   void hear(Message message);
   void pass_on(Event event);
@@ -56,6 +58,9 @@ class Watcher {
   int silence_ = 0;
   std::int64_t alone_for_ = 0;
   std::set<Peer> hinted_;
+  std::map<Peer, int> vain_seeks_;  // Of nodes that were sent to a coordinator that is not working.
+  int strays_ = 0;                  // How many of those have kept coming back.
+  Peer deposed_;
   std::set<std::string> notices_;
   std::string pause_reason_, last_failure_;
   std::vector<Event> failures_;  // Not yet passed on.

@@ -26,5 +26,25 @@ TEST(Arrivals, ASpareIsAwaitedForLongerWhereMachinesStartSlowly) {
   EXPECT_EQ(voters({0s, 40s, 120s}), 2);
 }
 
+TEST(Arrivals, AJobStartsWithoutAFirstComerThatTheOthersCannotReach) {
+  for (int seed = 0; seed < 40; ++seed) {
+    Clock clock(seed);
+    const int machines = 2 + seed % 3, first = seed % (machines + 1);
+    Shape shape{
+        {.processes = 4, .tiles = 4, .machines = machines, .spares = 1}, {4, 200}, 1ms, 1ms, 1ms};
+    Cluster cluster(clock, shape, nullptr);
+    cluster.start_client();
+    for (int host = 0; host <= machines; ++host) {
+      cluster.add_host();
+      if (host != first) cluster.network.cut(first, host, {});
+      clock.after(host == first ? 0s : 1s, [&, host] { cluster.start_node(host); });
+    }
+    while (!cluster.outcome && clock.now() < 60s) clock.step();
+    ASSERT_TRUE(cluster.outcome) << seed;
+    EXPECT_EQ(cluster.outcome->status, ExitStatus::done) << seed;
+    EXPECT_EQ(cluster.events[protocol::Event::Kind::paused], 0) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace tessel::simulator
