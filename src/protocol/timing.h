@@ -21,8 +21,8 @@ inline constexpr int ballot = 15;      // For etcd to answer, and for the winner
 inline constexpr int latecomers = 10;  // For machines that would be welcome but are not needed.
 inline constexpr int returns = 30;     // The same, when all the machines have just been restarted.
 inline constexpr int before_pause = 20;  // A shortage that lasts this long is called a pause.
-inline constexpr int before_unsure_pause =
-    90;                                   // The same, if machines may be starting or electing.
+// The same, if machines may be starting or electing. It outlasts one connection that times out.
+inline constexpr int before_unsure_pause = 130;
 inline constexpr int retry = 40;          // Before a machine that failed is tried again.
 inline constexpr int doubt = 5;           // For the real cause of a broken connection to show.
 inline constexpr int before_probes = 10;  // All workers have waited so long: test the links.

@@ -53,5 +53,22 @@ TEST(Restart, AFailureIsNotPlacedBeforeASaveThatOnlyTheDisksRemember) {
   EXPECT_GT(failures, 0);
 }
 
+TEST(Restart, AMachineThatComesTenSecondsLateIsNoPause) {
+  Clock clock(1);
+  Shape shape{{.processes = 2, .tiles = 2, .machines = 2}, {2, 900}, 1ms, 1ms, 1ms};
+  Cluster cluster(clock, shape, nullptr);
+  cluster.start_client();
+  for (int i = 0; i < 2; ++i) cluster.start_node(cluster.add_host());
+  while (cluster.witnessed.iteration < 100) clock.step();
+  cluster.kill_nodes(false);
+  cluster.client->kill(false);
+
+  cluster.start_client();
+  cluster.start_node(0);
+  clock.after(11s, [&] { cluster.start_node(1); });
+  while (!cluster.outcome) clock.step();
+  EXPECT_EQ(cluster.events[Event::Kind::paused], 0);
+}
+
 }  // namespace
 }  // namespace tessel::simulator
