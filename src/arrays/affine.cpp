@@ -63,6 +63,13 @@ Box Affine::image(const Box& box) const {
   return bounds;
 }
 
+bool Affine::is_cut_off(const Box& box) const {
+  const Box bounds = image(box);
+  for (int a = 0; a < array_rank; ++a)
+    if (bounds.low[a] == cut_off(-kFar) || bounds.high[a] > cut_off(kFar)) return true;
+  return false;
+}
+
 std::optional<Affine> to_positions(const Affine& indices, const Region& region) {
   Affine positions = indices;
   for (int a = 0; a < region.rank; ++a) {

@@ -20,6 +20,8 @@ struct Affine {
   Point operator()(const Point& position) const;
   /// The bounding box of the points of `box`, cut off at plus and minus 2^62.
   Box image(const Box& box) const;
+  /// Whether the image reaches so far that it leaves some of the points out.
+  bool is_cut_off(const Box& box) const;
 
   bool operator==(const Affine&) const = default;
 };

@@ -111,7 +111,8 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
 }
 
 /// Whether the box around some share's cells would dwarf both the share and a tile of the array, as
-/// for `flat[j * n + i]`. All workers judge by the whole sweep, and by its first share.
+/// for `flat[j * n + i]`, or lie too far out to be a box. All workers judge by the whole sweep, and
+/// by its first share.
 bool BoundOperand::is_scattered(const Setting& setting, const Array& array) const {
   constexpr double kMostWaste = 16, kFewCells = 4096;
   const auto dwarfs = [&](const Box& share, int tiles) {
@@ -122,7 +123,8 @@ bool BoundOperand::is_scattered(const Setting& setting, const Array& array) cons
            volume > kMostWaste * (double(share.size()) + double(region_.size()) / tiles);
   };
   if (writes_) return false;
-  if (dwarfs(setting.partition.whole(), 1)) return true;
+  const Box whole = setting.partition.whole();
+  if (cells_.is_cut_off(whole) || dwarfs(whole, 1)) return true;
   if (array.layout().is_replicated()) return false;
   std::optional<Box> first;
   setting.partition.search([&](const Box&) { return !first; },
