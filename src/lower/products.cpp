@@ -102,8 +102,9 @@ std::function<Expr()> match_product(Builder& builder, const Expr& expr, const Si
     return {};
 
   return [=, &builder] {
-    const ArrayId result =
-        emit_product(builder, *match, summed, lower_value(builder, vector, {summed}), expr.span);
+    const Site fed{summed, uniform_guard(site)};
+    const Expr value = select(fed.guard, lower_value(builder, vector, fed), zero(vector.type));
+    const ArrayId result = emit_product(builder, *match, summed, value, expr.span);
     Expr sum = element(builder.program, result, match->result_subscripts, expr.span);
     if (!outside.empty()) {
       const Expr scale = outside.product(builder, expr.type);

@@ -118,7 +118,11 @@ class ReduceQuery {
     auto dimensions = dimensions_;
     for (int d = 0; d < own_.rank(); ++d) dimensions.emplace_back(own_, d);
     if (is_possible_) space_ = {indices_, builder_.product(dimensions)};
-    emit_query(builder_, query(sparse_result));
+    auto compute = [&] { emit_query(builder_, query(sparse_result)); };
+    // A sparse result is computed before its statement's guard has been lowered.
+    const Expr is_needed = sparse_result ? boolean(true) : uniform_guard(outer_);
+    if (constant_of(is_needed) == 1) return compute(), result_;
+    builder_.emit(If{builder_.hold(is_needed), builder_.collect(compute)});
     return result_;
   }
 

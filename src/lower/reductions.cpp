@@ -42,13 +42,6 @@ const Expr* find_anchor(const std::vector<Expr>& values, const std::vector<Varia
   return found;
 }
 
-/// Those of the guard's conditions that are the same at every index, as far as the first that is
-/// not. They keep `if n > 0 then sum[R](x / n) else 0` from failing.
-Expr uniform_part(const Expr& guard, const std::vector<VariableId>& indices) {
-  if (!uses(guard, indices) && !names_array(guard)) return guard;
-  return guard.op == Op::logical_and ? uniform_part(guard.operands[0], indices) : boolean(true);
-}
-
 class ReduceLowering {
  public:
   ReduceLowering(Builder& builder, const Expr& expr, const Site& outer)
@@ -83,9 +76,8 @@ class ReduceLowering {
       use.parameters.push_back(builder_.hold(lower_value(builder_, parameter)));
     id_ = builder_.program.reductions.add(std::move(use));
 
-    site_.guard = reduce_.form == Form::fold && !kept_.empty()
-                      ? outer_.guard
-                      : uniform_part(outer_.guard, outer_.space.indices);
+    site_.guard =
+        reduce_.form == Form::fold && !kept_.empty() ? outer_.guard : uniform_guard(outer_);
     site_ = masked(builder_, site_, reduce_.domain);
     for (const Expr& input : reduce_.inputs) inputs_.push_back(lower_value(builder_, input, site_));
   }

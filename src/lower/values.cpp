@@ -51,6 +51,13 @@ Expr lower_value(Builder& builder, Expr expr, const Site& site) {
                           : lower_element(builder, std::move(expr), site);
 }
 
+Expr uniform_guard(const Site& site) {
+  const Expr& guard = site.guard;
+  if (!uses(guard, site.space.indices) && !names_array(guard)) return guard;
+  return guard.op == Op::logical_and ? uniform_guard({site.space, guard.operands[0]})
+                                     : boolean(true);
+}
+
 Space lower_space(Builder& builder, const tree::Domain& domain) {
   return {domain.indices, builder.region(lower_value(builder, domain.region))};
 }

@@ -23,6 +23,9 @@ Space lower_space(Builder& builder, const tree::Domain& domain);
 
 /// Narrows the site by the domain's mask.
 Site masked(Builder& builder, Site site, const tree::Domain& domain);
+/// Those of the guard's conditions that are the same at every index, as far as the first that is
+/// not. They keep `if n > 0 then sum[R](x / n) else 0` from failing.
+Expr uniform_guard(const Site& site);
 
 // elements.cpp
 
