@@ -54,8 +54,30 @@ Both stay. A traversal takes what cannot fail and has plain subscripts; lists ta
 - **Storage is tested at run time**, so each query is emitted beside its dense twin. A test in every statement would stop fusion for a
   dense table that merely might have been sparse. So the program after its inputs is emitted twice, and the dense copy has no tests.
   The main job has no query.
-- **Nothing that is kept decides a bit.** Entries are dealt by their keys and T alone, and states combine in tile order.
+- **Nothing that is kept decides a bit.** Entries are dealt by their keys and T alone, and states combine along the fixed tree.
   `tests/sparse/test_resuming.py` resumes, on fewer processes, a chaotic program whose pattern changes.
+
+## A traversal's messages
+They first went from tile to tile, so an element that 16 workers of a machine wanted crossed the network 16 times, and the owner of a full column heard
+from every tile. Routes (`sparse/queries/route.h`) now use the operator's wiring and relays (`sparse-exchange.md`). Exactly this holds:
+
+- **An element of a dense operand enters a machine once** for each table that has it. A replicated operand sends nothing.
+- **A machine sends one state of a result for each node of the fixed tree that its tiles make up.** The owner used to fold the tiles' states from left to right, which
+  no relay can do a part of. The operator's `Junction` would not serve either: it swaps its operands, and adds zeros. A `Bracket` keeps the lower tiles on the
+  left, and combines only states that exist, since a user's identity need not be exact.
+- **Work overlaps the operands' messages.** A tile's entries are cut into pieces of about 4,096, between lines where it can be. While a message is awaited, the pieces
+  that read only the worker's own elements run, and between them the worker relays. Pieces of a store, or of different rows' reductions, share nothing and run in any
+  order. Those of a column or whole reduction share states, so only the first few can run early. A graph without locality has no such piece.
+
+`tests/sparse/test_traversals.py` counts the bytes on a loopback of its own, headers included. For a trip of min-plus on a random graph of 4,096 vertices:
+
+| Processes, simulated machines | Tile to tile | Now | Each element once |
+|---|---|---|---|
+| 8, 2 | 133,755 | 34,096 | 32,768 |
+| 9, 3 | 200,157 | 67,293 | 65,536 |
+
+The gain in time on a real network is unmeasured. The cost on one process, where a table that is not a run of its array is copied through a message, was lost in
+the noise of a machine with a load of 300.
 
 ## Zero times NaN
 A query skips a zero, so it gave 0 where a dense sweep and the interpreter gave NaN, and which ran depended on counts. Even `abs(A) * x` differed
@@ -78,7 +100,8 @@ nonzeros (`runtime/nonzeros.h`). Without an annotation it counts as it goes, giv
 ## What falls short
 - `A[p[i], j]` visits every index. The manual says to scatter the nonzeros instead.
 - An array that a loop computes from dense ones stays dense, however many zeros it has, unless it is annotated.
-- A traversal's exchange does not overlap its work, and goes tile to tile: the owner of a full column hears from every tile.
+- A traversal's states leave only when all its work is done. A sparse operand that is looked up by key, and the rows that a product of matrices fetches,
+  still go from worker to worker, without relays or overlap.
 - Each traversal is a pass and a round of its own. A transposed or shifted sparse operand is looked up by key whenever its values change.
 - Only sums have the product of matrices; min-plus lists every term.
 - A check is made only where a query visits, so `A[i, j] * (1 / n[j])` may miss a zero in `n` that the interpreter reports.

@@ -1,5 +1,6 @@
 #include "runtime/traverser.h"
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 
@@ -14,20 +15,6 @@ namespace {
 
 using arrays::Point;
 using Lookup = plan::Traversal::Lookup;
-
-void combine(const reductions::Operation& operation, char* totals, const sparse::Places& places,
-             const char* states, arrays::Buffer& scratch) {
-  if (places.stretches().empty()) {
-    scratch.reserve(places.count() * operation.state_bytes());
-    places.pack(totals, scratch.data(), operation.state_bytes());
-    operation.combine(scratch.data(), states, places.count());
-    places.unpack(scratch.data(), totals, operation.state_bytes());
-  }
-  for (const auto [first, count] : places.stretches()) {
-    operation.combine(totals + first * operation.state_bytes(), states, count);
-    states += count * operation.state_bytes();
-  }
-}
 
 sparse::Sorted keys_of(const sparse::Sorted& entries) {
   sparse::Sorted keys{entries.shape, entries.element, entries.count, {}, entries.before};
@@ -53,6 +40,10 @@ void Traverser::run() {
     region_ = region;
     tables_ = std::vector<KeptTable>(step_.tables.size());
     result_ = {};
+    pieces_.clear();
+    for (int tile = 0; tile < tiles(); ++tile)
+      pieces_.push_back(cut_into_pieces(entries_->tiles[tile].size(), lines_of(tile),
+                                        step_.reduction.has_value()));
   }
   if (worker_.job.survey)
     note_method(worker_, "visits " + std::to_string(entries_->count) + " entries where they lie");
@@ -74,13 +65,30 @@ const std::vector<sparse::Skeleton::Slots>* Traverser::slots_of(const Table& tab
   return nullptr;
 }
 
+const sparse::Skeleton::Slots* Traverser::lines_of(int tile) const {
+  return step_.lines() ? &skeleton_->lines(*entries_, *step_.lines())[tile] : nullptr;
+}
+
 std::int64_t Traverser::size_of_table(const Table& table, int tile) const {
   std::int64_t size = entries_->tiles[tile].size();
   if (const auto* slots = slots_of(table)) size = (*slots)[tile].positions.size();
   if (step_.lookup_for(table) == Lookup::only_slot) size = size > 0;
+  return size * width_of(table);
+}
+
+/// The elements in each slot.
+std::int64_t Traverser::width_of(const Table& table) const {
+  std::int64_t width = 1;
   for (int d = step_.bound; d < step_.rank; ++d)
-    if (table.dimensions >> d & 1) size *= region_.ranges[d].count;
-  return size;
+    if (table.dimensions >> d & 1) width *= region_.ranges[d].count;
+  return width;
+}
+
+std::size_t Traverser::element_bytes(const Table& table) const {
+  if (&table == &step_.result && step_.reduction)
+    return worker_.operation(*step_.reduction).state_bytes();
+  return table.access ? size_of(worker_.plan.arrays[table.access->array].element)
+                      : sizeof(std::int64_t);
 }
 
 /// Visits the region's position for each element of the table, with 0 in the other dimensions.
@@ -105,21 +113,19 @@ void Traverser::for_each_position(const Table& table, int tile, auto visit) cons
 }
 
 /// Forgets the table if its subscripts have changed.
-void Traverser::aim(const Table& table, KeptTable& kept, const Instance& array) const {
+void Traverser::aim(const Table& table, auto& kept, const Instance& array) const {
   const arrays::Affine positions =
       to_positions(indices_of(*table.access, region_, worker_.frame), array.region).value();
-  if (positions != kept.positions) kept = {positions};
+  if (positions == kept.positions) return;
+  kept = {};
+  kept.positions = positions;
 }
 
-sparse::Route& Traverser::route_for(const Table& table, KeptTable& kept, const arrays::Array& array,
-                                    sparse::Route::Way way, std::size_t bytes) const {
-  if (kept.layout != array.shared_layout()) {
-    kept.layout = array.shared_layout();
-    kept.route.emplace(worker_.team, *kept.layout, bytes, way, [&](int tile, const auto& add) {
-      for_each_position(table, tile, [&](const Point& position) { add(kept.positions(position)); });
-    });
-  }
-  return *kept.route;
+sparse::TableContents Traverser::contents_of(const Table& table,
+                                             const arrays::Affine& positions) const {
+  return [&, this](int tile, const auto& add) {
+    for_each_position(table, tile, [&](const Point& position) { add(positions(position)); });
+  };
 }
 
 void Traverser::fill(const Table& table, KeptTable& kept) {
@@ -139,13 +145,25 @@ void Traverser::fill(const Table& table, KeptTable& kept) {
   if (source.is_sparse()) {
     fill_from_sparse(table, kept, *source.sparse);
   } else {
-    const arrays::Array& dense = worker_.instances.dense(source);
-    const auto tables =
-        route_for(table, kept, dense, sparse::Route::Way::to_tables, dense.element_bytes())
-            .fetch(dense);
-    kept.addresses.assign(tables.begin(), tables.end());
+    start_fetching(table, kept, worker_.instances.dense(source));
   }
   kept.version = source.version();
+}
+
+void Traverser::start_fetching(const Table& table, KeptTable& kept, const arrays::Array& source) {
+  if (kept.layout != source.shared_layout()) {
+    kept.layout = source.shared_layout();
+    kept.route = std::make_unique<sparse::RouteToTables>(
+        worker_.team, kept.layout, source.element_bytes(), contents_of(table, kept.positions));
+    kept.waits.clear();
+    const auto* slots = slots_of(table);
+    for (int tile = 0; tile < tiles(); ++tile)
+      kept.waits.push_back(pieces_that_read(pieces_[tile], kept.route->remote(tile),
+                                            step_.lookup_for(table),
+                                            slots ? &(*slots)[tile] : nullptr));
+  }
+  kept.addresses = kept.route->start(source);
+  travelling_.push_back(&kept);
 }
 
 void Traverser::fill_indices(const Table& table, KeptTable& kept) const {
@@ -175,33 +193,84 @@ void Traverser::fill_from_sparse(const Table& table, KeptTable& kept, sparse::Ar
   });
 }
 
+void Traverser::for_each_tile(const std::function<void(int, std::int64_t)>& work) {
+  if (tiles() == 1) return work(0, 0);
+  worker_.threads.run(tiles(), work);
+}
+
+/// Each tile's pieces that can run before any message has come, in order.
+std::vector<std::vector<std::size_t>> Traverser::pieces_at_hand() const {
+  std::vector<std::vector<std::size_t>> at_hand(tiles());
+  for (int tile = 0; tile < tiles(); ++tile) {
+    bool is_at_hand = true;
+    for (std::size_t p = 0; p < pieces_[tile].size(); ++p) {
+      is_at_hand = (is_at_hand || !pieces_[tile][p].follows) &&
+                   std::ranges::none_of(travelling_, [&](const KeptTable* kept) -> bool {
+                     return kept->waits[tile][p];
+                   });
+      if (is_at_hand) at_hand[tile].push_back(p);
+    }
+  }
+  return at_hand;
+}
+
+/// Works ahead only for as long as some message has not come.
+void Traverser::run_pieces(const PieceRunner& run_piece) {
+  const auto have_all_arrived = [&] {
+    bool all = true;
+    for (KeptTable* kept : travelling_) all &= kept->route->has_arrived();
+    return all;
+  };
+  std::vector<std::vector<std::size_t>> ahead(tiles());
+  if (!have_all_arrived()) ahead = pieces_at_hand();
+  const std::size_t most = std::ranges::max_element(ahead, {}, std::ranges::size)->size();
+  std::size_t done = 0;
+  for (; done < most && !have_all_arrived(); ++done)
+    for_each_tile([&](int thread, int tile) {
+      if (done < ahead[tile].size()) run_piece(thread, tile, pieces_[tile][ahead[tile][done]]);
+    });
+
+  for (KeptTable* kept : std::exchange(travelling_, {})) kept->route->finish();
+  for_each_tile([&](int thread, int tile) {
+    const std::span skipped(ahead[tile].data(), std::min(done, ahead[tile].size()));
+    for (std::size_t p = 0; p < pieces_[tile].size(); ++p)
+      if (!std::ranges::binary_search(skipped, p)) run_piece(thread, tile, pieces_[tile][p]);
+  });
+}
+
 std::int64_t Traverser::run_kernel(
     const std::function<char*(const kernel::Context&, int)>& result) {
-  std::vector<const std::vector<sparse::Skeleton::Slots>*> slots;
-  for (const Table& table : step_.tables) slots.push_back(slots_of(table));
-  slots.push_back(slots_of(step_.result));
-  const auto* lines = step_.lines() ? &skeleton_->lines(*entries_, *step_.lines()) : nullptr;
+  struct View {
+    Lookup lookup;
+    std::size_t slot_bytes;
+    const std::vector<sparse::Skeleton::Slots>* slots;
+    const std::vector<const char*>& addresses;
+  };
+  std::vector<const char*> results(tiles());
+  for_each_tile([&](int thread, int tile) {
+    results[tile] = result(worker_.workspaces[thread].context, tile);
+  });
+  std::vector<View> views;
+  for (std::size_t t = 0; t <= tables_.size(); ++t) {
+    const bool is_result = t == tables_.size();
+    const Table& table = is_result ? step_.result : step_.tables[t];
+    views.push_back({step_.lookup_for(table), width_of(table) * element_bytes(table),
+                     slots_of(table), is_result ? results : tables_[t].addresses});
+  }
 
   std::atomic<std::int64_t> zeros = 0;
-  const auto run_tile = [&](int thread, std::int64_t tile) {
-    const kernel::Context& context = worker_.workspaces[thread].context;
-    std::vector<const char*> tables;
-    for (const KeptTable& kept : tables_) tables.push_back(kept.addresses[tile]);
-    tables.push_back(result(context, tile));
-    std::vector<const std::uint32_t*> numbers;
-    for (const auto* known : slots)
-      numbers.push_back(known ? (*known)[tile].numbers.data() : nullptr);
-    kernel::Entries entries{std::ssize(entries_->tiles[tile]),
-                            lines ? (*lines)[tile].numbers.data() : nullptr, numbers.data(),
+  run_pieces([&](int thread, int tile, const Piece& piece) {
+    std::vector<const char*> tables(views.size());
+    std::vector<const std::uint32_t*> numbers(views.size());
+    for (std::size_t t = 0; const auto& [lookup, slot_bytes, slots, addresses] : views) {
+      if (lookup == Lookup::by_number) numbers[t] = &(*slots)[tile].numbers[piece.begin];
+      tables[t++] = addresses[tile] + first_slot(piece, lookup) * slot_bytes;
+    }
+    kernel::Entries entries{piece.end - piece.begin, piece.line_ends.data(), numbers.data(),
                             tables.data()};
-    kernel_(&context, &entries);
-    zeros += entries.zeros;
-  };
-  if (tiles() == 1) {
-    run_tile(0, 0);
-  } else {
-    worker_.threads.run(tiles(), run_tile);
-  }
+    kernel_(&worker_.workspaces[thread].context, &entries);
+    if (entries.zeros > 0) zeros += entries.zeros;
+  });
   for (Workspace& workspace : worker_.workspaces) worker_.note_trap(workspace);
   return zeros;
 }
@@ -222,10 +291,12 @@ void Traverser::reduce_along(plan::ReductionId id) {
   Instance& instance = worker_.instances[step_.result.access->array];
   arrays::Array& target = worker_.instances.for_writing(instance);
   aim(step_.result, result_, instance);
-  sparse::Route& route =
-      route_for(step_.result, result_, target, sparse::Route::Way::to_owners, bytes);
+  if (result_.layout != target.shared_layout()) {
+    result_.layout = target.shared_layout();
+    result_.route = std::make_unique<sparse::RouteToOwners>(
+        worker_.team, *result_.layout, bytes, contents_of(step_.result, result_.positions));
+  }
   result_.buffers.resize(tiles());
-  totals_.resize(tiles());
   for (int tile = 0; tile < tiles(); ++tile)
     result_.buffers[tile].reserve(size_of_table(step_.result, tile) * bytes);
   run_kernel([&](const kernel::Context& context, int tile) {
@@ -234,18 +305,13 @@ void Traverser::reduce_along(plan::ReductionId id) {
     return states;
   });
 
-  for (int t = 0; const arrays::Tile& tile : target.tiles()) {
-    totals_[t].reserve(tile.box.size() * bytes);
-    operation.identity(totals_[t++].data(), tile.box.size());
-  }
-  route.deliver(result_.buffers, [&](int tile, const sparse::Places& places, const char* states) {
-    combine(operation, totals_[tile].data(), places, states, scratch_);
-  });
+  result_.route->deliver(operation, result_.buffers);
   for (int t = 0; const arrays::Tile& tile : target.tiles()) {
     arrays::Buffer packed;
     if (target.format().has_ghosts()) packed.reserve(tile.box.size() * target.element_bytes());
     char* const results = packed.data() ? packed.data() : tile.patch.at(tile.box.low);
-    operation.finalize(totals_[t++].data(), results, tile.box.size());
+    operation.finalize(result_.route->totals(operation, t++, tile.box.size()), results,
+                       tile.box.size());
     if (packed.data()) arrays::unpack(results, tile.patch, tile.box);
   }
   target.mark_written();

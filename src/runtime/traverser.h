@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "runtime/patterns.h"
+#include "runtime/pieces.h"
 #include "runtime/worker.h"
 #include "sparse/queries/route.h"
 
@@ -21,27 +22,39 @@ class Traverser {
  private:
   using Table = plan::Traversal::Table;
 
-  struct KeptTable {
+  template <class Route>
+  struct Kept {
     arrays::Affine positions;  // In the array, of the region's positions.
     arrays::SharedLayout layout;
-    std::optional<sparse::Route> route;
-
-    std::optional<std::uint64_t> version;  // Of the array whose elements it holds.
-    std::vector<arrays::Buffer> buffers;   // By tile, unless the elements lie elsewhere.
-    std::vector<const char*> addresses;    // By tile.
+    std::unique_ptr<Route> route;
+    std::vector<arrays::Buffer> buffers;  // By tile, unless the elements lie elsewhere.
   };
+  struct KeptTable : Kept<sparse::RouteToTables> {
+    std::optional<std::uint64_t> version;  // Of the array whose elements it holds.
+    std::vector<const char*> addresses;    // By tile.
+    std::vector<std::vector<bool>> waits;  // By tile and piece: whether it reads a remote element.
+  };
+  /// Runs one piece of one tile.
+  using PieceRunner = std::function<void(int thread, int tile, const Piece&)>;
 
   int tiles() const { return worker_.team.own_tiles().size(); }
   const std::vector<sparse::Skeleton::Slots>* slots_of(const Table& table) const;
+  const sparse::Skeleton::Slots* lines_of(int tile) const;
   std::int64_t size_of_table(const Table& table, int tile) const;
+  std::int64_t width_of(const Table& table) const;
+  std::size_t element_bytes(const Table& table) const;
   void for_each_position(const Table& table, int tile, auto visit) const;
-  void aim(const Table& table, KeptTable& kept, const Instance& array) const;
-  sparse::Route& route_for(const Table& table, KeptTable& kept, const arrays::Array& array,
-                           sparse::Route::Way way, std::size_t bytes) const;
+  void aim(const Table& table, auto& kept, const Instance& array) const;
+  sparse::TableContents contents_of(const Table& table, const arrays::Affine& positions) const;
 
   void fill(const Table& table, KeptTable& kept);
+  void start_fetching(const Table& table, KeptTable& kept, const arrays::Array& source);
   void fill_indices(const Table& table, KeptTable& kept) const;
   void fill_from_sparse(const Table& table, KeptTable& kept, sparse::Array& source) const;
+
+  void for_each_tile(const std::function<void(int thread, std::int64_t tile)>& work);
+  std::vector<std::vector<std::size_t>> pieces_at_hand() const;
+  void run_pieces(const PieceRunner& run_piece);
   /// Returns how many of the values that it stored are zeros.
   std::int64_t run_kernel(const std::function<char*(const kernel::Context&, int tile)>& result);
 
@@ -59,11 +72,11 @@ class Traverser {
   std::shared_ptr<sparse::Array> array_;
   const sparse::Sorted* entries_ = nullptr;
   std::shared_ptr<sparse::Skeleton> skeleton_;
+  std::vector<KeptTable*> travelling_;  // The tables whose remote elements are still to come.
 
+  std::vector<std::vector<Piece>> pieces_;  // By tile.
   std::vector<KeptTable> tables_;
-  KeptTable result_;
-  arrays::Buffer scratch_;
-  std::vector<arrays::Buffer> totals_;  // The states of the results that each tile owns.
+  Kept<sparse::RouteToOwners> result_;
   std::vector<sparse::LargeVector<std::byte>> values_;  // To be stored, by tile.
 };
 

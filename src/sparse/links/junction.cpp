@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <bitset>
 
 namespace tessel::sparse {
@@ -63,10 +62,7 @@ Junction::Junction(const std::vector<Branch>& branches) {
 /// The sum is zero wherever these parts have elements.
 void Junction::add_sum(std::span<const Part> parts, int sum) {
   if (parts.size() == 1) return add_part(parts[0], sum);
-  const unsigned half = std::bit_floor(unsigned(parts.front().tile ^ parts.back().tile));
-  const std::size_t middle =
-      std::ranges::partition_point(parts, [&](const Part& part) { return !(part.tile & half); }) -
-      parts.begin();
+  const std::size_t middle = size_of_first_half(parts);
   auto first = parts.first(middle), second = parts.subspan(middle);
   if (first.size() == 1) std::swap(first, second);  // Addition commutes.
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <span>
 #include <vector>
 
@@ -45,5 +47,14 @@ class Junction {
   std::vector<std::uint16_t> list_;
   int sums_ = 1;
 };
+
+/// Of two or more branches in the order of their tiles, how many are in the first half of the least
+/// node that has them all.
+template <class Branch>
+std::size_t size_of_first_half(std::span<const Branch> branches) {
+  const unsigned half = std::bit_floor(unsigned(branches.front().tile ^ branches.back().tile));
+  return std::ranges::partition_point(branches, [&](const Branch& b) { return !(b.tile & half); }) -
+         branches.begin();
+}
 
 }  // namespace tessel::sparse

@@ -32,14 +32,18 @@ bool all_groups_are_nodes(Team& team, const Relays& relays) {
 
 }  // namespace
 
+Relays relays_for(Team& team, const std::vector<TravelOrder>& slots) {
+  return Relays(team, most_peers(team, slots));
+}
+
 Link::Owner::Owner(const arrays::Box& tile) : blocks(addressable_blocks(tile)) {
   for (std::int64_t block = 0; block < blocks.count(); ++block)
     sizes.push_back(blocks[block].size());
 }
 
 Link::Link(Team& team, arrays::SharedLayout shared_layout, const std::vector<TravelOrder>& slots)
-    : layout(std::move(shared_layout)) {
-  if (layout->is_replicated()) {
+    : layout(std::move(shared_layout)), is_replicated(layout->is_replicated()) {
+  if (is_replicated) {
     owners.resize(slots.size());
     const std::vector<std::uint16_t>& sizes = (owners[0] = Owner(layout->region().box())).sizes;
     slot_counts.assign(
@@ -57,7 +61,7 @@ Link::Link(Team& team, arrays::SharedLayout shared_layout, const std::vector<Tra
     }
     owners.emplace_back(layout->box(tile++));
   }
-  const Relays relays(team, most_peers(team, slots));
+  const Relays relays = relays_for(team, slots);
   sums = std::make_shared<Wiring>(team, relays, Wiring::Merging::by_node, slots);
   copies = all_groups_are_nodes(team, relays)
                ? sums

@@ -35,6 +35,7 @@ struct Link {
   Link(collectives::Team& team, arrays::SharedLayout layout, const std::vector<TravelOrder>& slots);
 
   arrays::SharedLayout layout;
+  bool is_replicated = false;
   std::vector<std::size_t> slot_counts;  // By this worker's tiles, from 0.
   std::vector<Owner> owners;             // Likewise. The first has all of a replicated vector.
   std::shared_ptr<const Wiring> copies, sums;  // Often the same.
@@ -42,5 +43,8 @@ struct Link {
   std::int64_t remote_slots = 0;
   bool reaches_another_machine = false;
 };
+
+/// The relays that suit these slots, which are those of each of this worker's tiles. Collective.
+Relays relays_for(collectives::Team& team, const std::vector<TravelOrder>& slots);
 
 }  // namespace tessel::sparse

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "arrays/buffer.h"
+#include "reductions/copying.h"
 
 namespace tessel::sparse {
 namespace {
@@ -66,7 +67,10 @@ void Mail::copy_block(const Junction& junction, std::int64_t block, const char* 
   for (const Stretch& stretch : junction.in_block(block)) {
     if (stretch.folds) continue;
     char* message = outgoing(stretch.place);
-    if (stretch.listed)
+    if (stretch.listed && !has_kernels())
+      reductions::gather(message, column, &junction.list()[stretch.first], stretch.count,
+                         element_bytes_);
+    else if (stretch.listed)
       kernels_.pick16(column, &junction.list()[stretch.first], stretch.count, message);
     else
       std::memcpy(message, column + stretch.first * element_bytes_, stretch.count * element_bytes_);
@@ -82,7 +86,10 @@ void Mail::fill_slots(const Wiring::Holder& holder, int leg, char* slots) const 
   for (const Stretch& stretch : holder.stretches) {
     if (int(stretch.place.leg) != leg) continue;
     const char* message = incoming(stretch.place);
-    if (stretch.listed)
+    if (stretch.listed && !has_kernels())
+      reductions::scatter(slots, message, &holder.list[stretch.first], stretch.count,
+                          element_bytes_);
+    else if (stretch.listed)
       kernels_.put32(message, &holder.list[stretch.first], stretch.count, slots);
     else
       std::memcpy(slots + stretch.first * element_bytes_, message, stretch.count * element_bytes_);
@@ -93,7 +100,10 @@ void Mail::take_slots(const Wiring::Holder& holder, int leg, const char* slots) 
   for (const Stretch& stretch : holder.stretches) {
     if (int(stretch.place.leg) != leg) continue;
     char* message = outgoing(stretch.place);
-    if (stretch.listed)
+    if (stretch.listed && !has_kernels())
+      reductions::gather(message, slots, &holder.list[stretch.first], stretch.count,
+                         element_bytes_);
+    else if (stretch.listed)
       kernels_.pick32(slots, &holder.list[stretch.first], stretch.count, message);
     else
       std::memcpy(message, slots + stretch.first * element_bytes_, stretch.count * element_bytes_);

@@ -24,6 +24,13 @@ class Mail {
   bool has_arrived(int leg);
   void wait(int leg);
 
+  char* outgoing(const Place& place) const {
+    return legs_[place.leg].outgoing[place.peer] + place.at * element_bytes_;
+  }
+  const char* incoming(const Place& place) const {
+    return legs_[place.leg].incoming[place.peer] + place.at * element_bytes_;
+  }
+
   /// Let other memory stand in for the message on the own leg, this once.
   void redirect_outgoing(char* memory) { legs_[Wiring::kOwnLeg].outgoing[0] = memory; }
   void redirect_incoming(const char* memory) { legs_[Wiring::kOwnLeg].incoming[0] = memory; }
@@ -33,7 +40,7 @@ class Mail {
   void relay_copies(const Wiring::Relay& relay) const;
   void fill_slots(const Wiring::Holder& holder, int leg, char* slots) const;
 
-  /// Toward the owners.
+  /// Toward the owners. Only sums need the elements to be reals.
   void take_slots(const Wiring::Holder& holder, int leg, const char* slots) const;
   void relay_sums(const Wiring::Relay& relay) const;
   void sum_block(const Junction& junction, std::int64_t block, std::size_t count,
@@ -46,11 +53,9 @@ class Mail {
     std::vector<const char*> incoming;
   };
 
-  char* outgoing(const Place& place) const {
-    return legs_[place.leg].outgoing[place.peer] + place.at * element_bytes_;
-  }
-  const char* incoming(const Place& place) const {
-    return legs_[place.leg].incoming[place.peer] + place.at * element_bytes_;
+  /// Whether the kernels can move elements of this size.
+  bool has_kernels() const {
+    return element_bytes_ == sizeof(float) || element_bytes_ == sizeof(double);
   }
 
   std::size_t element_bytes_;

@@ -26,9 +26,8 @@ Spread::Spread(collectives::Team& team, const Link& link, std::size_t element_by
       element_bytes_(element_bytes),
       offsets_(slot_offsets(link, element_bytes)),
       mail_(team, wiring_, element_bytes, Mail::Toward::holders) {
-  const bool replicated = link.layout->is_replicated();
-  slots_ = Buffer(replicated ? offsets_[1] : offsets_.back(), Buffer::Start::zeros);
-  if (replicated) std::ranges::fill(offsets_, 0);
+  slots_ = Buffer(link.is_replicated ? offsets_[1] : offsets_.back(), Buffer::Start::zeros);
+  if (link.is_replicated) std::ranges::fill(offsets_, 0);
 }
 
 void Spread::begin(Last last) {
@@ -39,7 +38,7 @@ void Spread::begin(Last last) {
 }
 
 void Spread::pack(int tile, std::int64_t block, const char* column) {
-  if (link_.layout->is_replicated())
+  if (link_.is_replicated)
     std::memcpy(slots_.data() + block * kBlock * element_bytes_, column,
                 link_.owners[tile].sizes[block] * element_bytes_);
   else
@@ -47,7 +46,7 @@ void Spread::pack(int tile, std::int64_t block, const char* column) {
 }
 
 void Spread::send() {
-  if (link_.layout->is_replicated()) return;
+  if (link_.is_replicated) return;
   mail_.send(leg_ = mail_.legs() - 1);
   mail_.send(kOwnLeg);
   mail_.wait(kOwnLeg);
@@ -61,13 +60,13 @@ void Spread::relay() {
 }
 
 bool Spread::has_arrived() {
-  if (link_.layout->is_replicated()) return true;
+  if (link_.is_replicated) return true;
   while (leg_ > 1 && mail_.has_arrived(leg_)) relay();
   return leg_ == 1 && mail_.has_arrived(leg_);
 }
 
 void Spread::wait() {
-  if (link_.layout->is_replicated()) return;
+  if (link_.is_replicated) return;
   while (leg_ > 1) relay();
   mail_.wait(leg_);
 }
@@ -79,6 +78,10 @@ void Spread::unpack_own(int tile) {
 
 void Spread::unpack(int tile) {
   unpack_own(tile);
+  unpack_remote(tile);
+}
+
+void Spread::unpack_remote(int tile) {
   mail_.fill_slots(wiring_.holders[tile], 1, slots_.data() + offsets_[tile]);
 }
 
@@ -90,7 +93,7 @@ Collect::Collect(collectives::Team& team, const Link& link, std::size_t element_
       offsets_(slot_offsets(link, element_bytes)),
       slots_(offsets_.back(), Buffer::Start::zeros),
       mail_(team, wiring_, element_bytes, Mail::Toward::owners) {
-  if (link.layout->is_replicated()) sums_ = Buffer(offsets_[1], Buffer::Start::zeros);
+  if (link.is_replicated) sums_ = Buffer(offsets_[1], Buffer::Start::zeros);
 }
 
 void Collect::begin(Last last) {
@@ -115,7 +118,7 @@ void Collect::take_slots(int leg) {
 }
 
 void Collect::send() {
-  if (link_.layout->is_replicated()) return join_round();
+  if (link_.is_replicated) return join_round();
   take_slots(1);
   // Relaying now, rather than in `wait`, lets the last leg overlap the steps between.
   for (int leg = 1; leg + 1 < mail_.legs(); ++leg) {
@@ -127,7 +130,7 @@ void Collect::send() {
 }
 
 void Collect::send_own() {
-  if (link_.layout->is_replicated()) return;
+  if (link_.is_replicated) return;
   if (wiring_.shortcut) {
     own_sums_ = slots(0) + *wiring_.shortcut * element_bytes_;
     mail_.redirect_incoming(own_sums_);
@@ -150,11 +153,11 @@ void Collect::join_round() {
                            .combine = add});
 }
 
-void Collect::wait() { link_.layout->is_replicated() ? begin() : mail_.wait(mail_.legs() - 1); }
+void Collect::wait() { link_.is_replicated ? begin() : mail_.wait(mail_.legs() - 1); }
 
 void Collect::sum_into(int tile, std::int64_t block, char* column) const {
   const std::size_t count = link_.owners[tile].sizes[block];
-  if (link_.layout->is_replicated())
+  if (link_.is_replicated)
     std::memcpy(column, sums_.data() + block * kBlock * element_bytes_, count * element_bytes_);
   else
     mail_.sum_block(wiring_.owners[tile], block, count, column);

@@ -28,7 +28,10 @@ class Spread {
   bool has_arrived();
   void wait();
   void unpack(int tile);
+  /// The part of `unpack` that `unpack_own` leaves.
+  void unpack_remote(int tile);
 
+  char* slots(int tile) { return slots_.data() + offsets_[tile]; }
   const char* slots(int tile) const { return slots_.data() + offsets_[tile]; }
 
  private:

@@ -87,7 +87,13 @@ class Planner {
       }
       if (!to_relay.empty()) plan_relays(leg, to_relay);
     }
-    for (const std::vector<Branch>& branches : of_owners) wiring_.owners.emplace_back(branches);
+    for (const std::vector<Branch>& branches : of_owners) {
+      if (merging_ == Wiring::Merging::in_order) {
+        wiring_.brackets.emplace_back(branches);
+      } else {
+        wiring_.owners.emplace_back(branches);
+      }
+    }
   }
 
  private:
@@ -132,8 +138,14 @@ class Planner {
       }
       branch.addresses = places;
     }
-    wiring_.legs[leg].relays.push_back(
-        {ask({leg + 1, branches[0].tile, owner, all}), all.size(), Junction(branches)});
+    Wiring::Relay& relay = wiring_.legs[leg].relays.emplace_back();
+    relay.onward = ask({leg + 1, branches[0].tile, owner, all});
+    relay.count = all.size();
+    if (merging_ == Wiring::Merging::in_order) {
+      relay.bracket = Bracket(std::move(branches));
+    } else {
+      relay.junction = Junction(branches);
+    }
   }
 
   Team& team_;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "sparse/links/bracket.h"
 #include "sparse/links/junction.h"
 #include "sparse/links/relays.h"
 #include "sparse/links/travel_order.h"
@@ -14,8 +15,9 @@ namespace tessel::sparse {
 struct Wiring {
   /// What a relay does with the requests of its group for one position.
   enum class Merging {
-    all,      // Makes them one. Copies can go this way, but sums would be grouped by placement.
-    by_node,  // Makes them one for each node of the fixed tree that the group is made of.
+    all,       // Makes them one. Copies can go this way, but sums would be grouped by placement.
+    by_node,   // Makes them one for each node of the fixed tree that the group is made of.
+    in_order,  // The same for a reduction's states, with brackets in place of junctions.
   };
 
   /// The leg between a worker and itself.
@@ -32,6 +34,7 @@ struct Wiring {
     Place onward;
     std::size_t count = 0;
     Junction junction;
+    Bracket bracket;
   };
 
   struct Leg {
@@ -53,6 +56,7 @@ struct Wiring {
 
   std::vector<Holder> holders;  // By this worker's tiles, from 0.
   std::vector<Junction> owners;
+  std::vector<Bracket> brackets;  // The owners', if merging is in order.
   std::vector<Leg> legs;
   /// If the message on the own leg is just a run of one tile's slots, the first of them. It then
   /// need not be copied to them or from them.

@@ -1,164 +1,216 @@
 #include "sparse/queries/route.h"
 
+#include <algorithm>
 #include <cstring>
-#include <map>
 
-#include "reductions/copying.h"
-#include "sparse/ship.h"
+#include "base/errors.h"
+#include "base/radix_sort.h"
 
 namespace tessel::sparse {
 namespace {
 
-using collectives::Exchange;
-using Stretches = std::vector<Places::Stretch>;
+using collectives::Team;
 
-void extend(Stretches& stretches, std::int64_t place) {
-  if (stretches.empty() || stretches.back().first + stretches.back().count != place)
-    stretches.push_back({place, 0});
-  ++stretches.back().count;
+constexpr std::int64_t kBlock = arrays::Blocks::kMostElements;
+constexpr int kOwnLeg = Wiring::kOwnLeg;
+
+void check_addressable(std::int64_t size) {
+  if (size > UINT32_MAX - kBlock)
+    throw UserError(
+        "a tile of an array is too large for a statement with a sparse array; use more processes, "
+        "or a larger --tiles");
 }
 
-struct Ends {
-  Stretches in_table, in_box;
+struct Element {
+  std::uint32_t owner, address, number;
+
+  std::uint64_t place() const { return std::uint64_t{owner} << 32 | address; }
 };
 
-/// Sorts one table's elements by the tiles that own them, and counts them in `size`.
-std::map<int, Ends> split_by_owner(const arrays::Layout& layout, const Route::Contents& contents,
-                                   int tile, std::int64_t& size) {
-  std::map<int, Ends> by_owner;
-  Ends* ends = nullptr;
+/// A table's elements, by owner and then by address. `keeper` stands in for every owner, if given.
+LargeVector<Element> elements_of(const TableContents& contents, int tile,
+                                 const arrays::Layout& layout, std::optional<int> keeper) {
+  LargeVector<Element> elements;
+  int owner = 0;
   arrays::Box box;
   contents(tile, [&](const arrays::Point& position) {
-    if (!ends || !box.contains(position)) {
-      const int owner = layout.owner(position);
-      ends = &by_owner[owner];
+    if (elements.empty() || !box.contains(position)) {
+      owner = layout.owner(position);
       box = layout.box(owner);
+      check_addressable(box.size());
     }
-    extend(ends->in_table, size++);
-    extend(ends->in_box, box.offset_of(position));
+    elements.push_back({std::uint32_t(keeper.value_or(owner)), Address(box.offset_of(position)),
+                        std::uint32_t(elements.size())});
   });
-  return by_owner;
+  check_addressable(std::ssize(elements));
+  radix_sort(elements, [](const Element& element) { return element.place(); });
+  return elements;
+}
+
+/// Takes the first of equal elements, and calls `repeat(its number, another's)` for the rest.
+TravelOrder travel_order(std::span<const Element> elements, auto repeat) {
+  TravelOrder order;
+  order.addresses.reserve(elements.size());
+  order.numbers.reserve(elements.size());
+  for (const auto& [owner, address, number] : elements) {
+    if (order.owners.empty() || order.owners.back().tile != int(owner)) {
+      order.owners.push_back({int(owner), order.addresses.size()});
+    } else if (address == order.addresses.back()) {
+      repeat(order.numbers.back(), number);
+      continue;
+    }
+    order.addresses.push_back(address);
+    order.numbers.push_back(number);
+    order.owners.back().end = order.addresses.size();
+  }
+  return order;
+}
+
+bool is_a_run_of_one_tile(std::span<const Element> elements) {
+  return !elements.empty() && std::ranges::all_of(elements, [&](const Element& element) {
+    return element.place() == elements.front().place() + element.number;
+  });
+}
+
+std::vector<bool> owned_by_others(std::span<const Element> elements, collectives::Run own) {
+  std::vector<bool> remote;
+  for (const Element& element : elements) {
+    if (own.contains(element.owner)) continue;
+    if (remote.empty()) remote.resize(elements.size());
+    remote[element.number] = true;
+  }
+  return remote;
+}
+
+Wiring wire_to_owners(Team& team, const arrays::Layout& layout, const TableContents& contents) {
+  std::vector<TravelOrder> orders;
+  for (int tile = 0; tile < team.own_tiles().size(); ++tile)
+    orders.push_back(travel_order(
+        elements_of(contents, tile, layout, std::nullopt),
+        [](auto, auto) { TESSEL_UNREACHABLE("a table of states has an element twice"); }));
+  return Wiring(team, relays_for(team, orders), Wiring::Merging::in_order, orders);
 }
 
 }  // namespace
 
-Places::Places(std::span<const Stretch> stretches) {
-  constexpr std::int64_t kShortStretch = 8;
-  for (const Stretch& stretch : stretches) count_ += stretch.count;
-  if (stretches.size() == 1 || count_ >= kShortStretch * std::ssize(stretches)) {
-    stretches_.assign(stretches.begin(), stretches.end());
-    return;
-  }
-  listed_.reserve(count_);
-  for (const auto [first, count] : stretches)
-    for (std::int64_t i = 0; i < count; ++i) listed_.push_back(first + i);
-}
-
-void Places::pack(const char* row, char* packed, std::size_t bytes) const {
-  reductions::gather(packed, row, listed_.data(), listed_.size(), bytes);
-  for (const auto [first, count] : stretches_)
-    packed = std::copy_n(row + first * bytes, count * bytes, packed);
-}
-
-void Places::unpack(const char* packed, char* row, std::size_t bytes) const {
-  reductions::scatter(row, packed, listed_.data(), listed_.size(), bytes);
-  for (const auto [first, count] : stretches_)
-    std::memcpy(row + first * bytes, std::exchange(packed, packed + count * bytes), count * bytes);
-}
-
-Route::Route(collectives::Team& team, const arrays::Layout& layout, std::size_t bytes, Way way,
-             const Contents& contents)
-    : bytes_(bytes),
-      sizes_(team.own_tiles().size()),
-      tables_(sizes_.size()),
-      addresses_(sizes_.size()) {
-  struct Messages {
-    std::vector<Exchange::Peer> peers;
-    std::map<int, int> by_rank;
-  } of_tables, of_owners;
-  auto add = [&](std::vector<Leg>& legs, Messages& messages, Leg leg, int other_tile) {
-    if (const int rank = team.owner_of(other_tile); rank != team.rank()) {
-      const auto [known, is_new] = messages.by_rank.try_emplace(rank, messages.peers.size());
-      if (is_new) messages.peers.push_back({rank});
-      leg.message = known->second;
-      leg.offset = messages.peers[leg.message].bytes;
-      messages.peers[leg.message].bytes += leg.places.count() * bytes;
+RouteToTables::RouteToTables(Team& team, const arrays::SharedLayout& layout, std::size_t bytes,
+                             const TableContents& contents)
+    : bytes_(bytes), tables_(team.own_tiles().size()) {
+  const collectives::Run own = team.own_tiles();
+  const auto keeper = layout->is_replicated() ? std::optional(own.begin) : std::nullopt;
+  std::vector<TravelOrder> orders;
+  for (int tile = 0; tile < own.size(); ++tile) {
+    Table& table = tables_[tile];
+    LargeVector<Element> elements = elements_of(contents, tile, *layout, keeper);
+    if (is_a_run_of_one_tile(elements) && own.contains(elements.front().owner)) {
+      table.within = elements.front().owner - own.begin;
+      table.first = elements.front().address;
+      elements.clear();
     }
-    legs.push_back(std::move(leg));
-  };
-
-  const int first = team.own_tiles().begin;
-  std::vector<Letter> letters;
-  for (int tile = 0; tile < std::ssize(sizes_); ++tile)
-    for (const auto& [owner, ends] : split_by_owner(layout, contents, tile, sizes_[tile])) {
-      add(at_tables_, of_tables, {tile, Places(ends.in_table)}, owner);
-      letters.push_back(Letter::of(first + tile, owner, std::span(ends.in_box)));
-    }
-  for (const Letter& letter : sparse::deliver(team, std::move(letters)))
-    add(at_owners_, of_owners, {letter.to - first, Places(letter.as<Places::Stretch>())},
-        letter.from);
-  if (way == Way::to_tables) std::swap(of_tables, of_owners);
-  exchange_.emplace(team, std::move(of_tables.peers), std::move(of_owners.peers));
-}
-
-void Route::send(std::span<const Leg> legs, std::span<const char* const> rows) {
-  exchange_->start();
-  std::vector<std::span<std::byte>> messages(exchange_->sends().size());
-  for (const Leg& leg : legs) {
-    if (leg.message == kLocal) continue;
-    std::span<std::byte>& message = messages[leg.message];
-    if (leg.offset == 0) message = exchange_->outgoing(leg.message);
-    leg.places.pack(rows[leg.tile], reinterpret_cast<char*>(message.data() + leg.offset), bytes_);
-    if (leg.offset + leg.places.count() * bytes_ == exchange_->sends()[leg.message].bytes)
-      exchange_->send(leg.message);
+    std::vector<std::int64_t> originals, repeats;
+    orders.push_back(travel_order(elements, [&](std::int64_t original, std::int64_t repeat) {
+      originals.push_back(original);
+      repeats.push_back(repeat);
+    }));
+    table.originals = Places(std::move(originals));
+    table.repeats = Places(std::move(repeats));
+    table.remote = owned_by_others(elements, own);
+    link_.slot_counts.push_back(elements.size());
   }
+  link_.copies =
+      std::make_shared<Wiring>(team, relays_for(team, orders), Wiring::Merging::all, orders);
+  spread_.emplace(team, link_, bytes);
 }
 
-const char* Route::receive(const Leg& leg, std::vector<Leg>::const_iterator& local,
-                           std::span<const char* const> rows) {
-  if (leg.message != kLocal)
-    return reinterpret_cast<const char*>(exchange_->incoming(leg.message).data() + leg.offset);
-  while (local->message != kLocal) ++local;
-  const Leg& from = *local++;
-  if (from.places.stretches().size() == 1)
-    return rows[from.tile] + from.places.stretches().front().first * bytes_;
-  scratch_.reserve(from.places.count() * bytes_);
-  from.places.pack(rows[from.tile], scratch_.data(), bytes_);
-  return scratch_.data();
-}
-
-std::span<const char* const> Route::fetch(const arrays::Array& source) {
-  std::vector<arrays::Buffer> without_ghosts;
-  std::vector<const char*> rows;
-  for (const arrays::Tile& tile : source.tiles()) {
+std::vector<const char*> RouteToTables::start(const arrays::Array& source) {
+  spread_->begin();
+  std::vector<const char*> rows, tables;
+  without_ghosts_.resize(tables_.size());
+  for (int t = 0; const arrays::Tile& tile : source.tiles()) {
     rows.push_back(tile.patch.at(tile.box.low));
-    if (!source.format().has_ghosts() || tile.box.empty()) continue;
-    without_ghosts.emplace_back().reserve(tile.box.size() * bytes_);
-    arrays::pack(tile.patch, tile.box, without_ghosts.back().data());
-    rows.back() = without_ghosts.back().data();
-  }
-  send(at_owners_, rows);
-  auto local = at_owners_.cbegin();
-  for (const Leg& leg : at_tables_) {
-    const char* const packed = receive(leg, local, rows);
-    const bool lies_in_source =
-        leg.message == kLocal && packed != scratch_.data() && without_ghosts.empty();
-    if (lies_in_source && leg.places.count() == sizes_[leg.tile]) {
-      addresses_[leg.tile] = packed;
-      continue;
+    if (source.format().has_ghosts() && !tile.box.empty()) {
+      without_ghosts_[t].reserve(tile.box.size() * bytes_);
+      arrays::pack(tile.patch, tile.box, without_ghosts_[t].data());
+      rows.back() = without_ghosts_[t].data();
     }
-    tables_[leg.tile].reserve(sizes_[leg.tile] * bytes_);
-    leg.places.unpack(packed, tables_[leg.tile].data(), bytes_);
-    addresses_[leg.tile] = tables_[leg.tile].data();
+    for (std::int64_t first = 0; first < tile.box.size(); first += kBlock)
+      spread_->pack(t, first / kBlock, rows.back() + first * bytes_);
+    ++t;
   }
-  return addresses_;
+  spread_->send();
+  for (int tile = 0; const Table& table : tables_) {
+    spread_->unpack_own(tile);
+    copy_repeats(tile);
+    tables.push_back(table.within ? rows[*table.within] + table.first * bytes_
+                                  : spread_->slots(tile));
+    ++tile;
+  }
+  return tables;
 }
 
-void Route::deliver(std::span<const arrays::Buffer> tables, const Taker& take) {
-  std::ranges::transform(tables, addresses_.begin(), &arrays::Buffer::data);
-  send(at_tables_, addresses_);
-  auto local = at_tables_.cbegin();
-  for (const Leg& leg : at_owners_) take(leg.tile, leg.places, receive(leg, local, addresses_));
+void RouteToTables::finish() {
+  spread_->wait();
+  for (int tile = 0; tile < std::ssize(tables_); ++tile) {
+    if (tables_[tile].remote.empty()) continue;
+    spread_->unpack_remote(tile);
+    copy_repeats(tile);
+  }
+}
+
+void RouteToTables::copy_repeats(int tile) {
+  const Table& table = tables_[tile];
+  if (table.repeats.count() == 0) return;
+  scratch_.reserve(table.repeats.count() * bytes_);
+  table.originals.pack(spread_->slots(tile), scratch_.data(), bytes_);
+  table.repeats.unpack(scratch_.data(), spread_->slots(tile), bytes_);
+}
+
+RouteToOwners::RouteToOwners(Team& team, const arrays::Layout& layout, std::size_t bytes,
+                             const TableContents& contents)
+    : wiring_(wire_to_owners(team, layout, contents)),
+      mail_(team, wiring_, bytes, Mail::Toward::owners) {}
+
+void RouteToOwners::deliver(const reductions::Operation& operation,
+                            std::span<const arrays::Buffer> tables) {
+  const std::size_t bytes = operation.state_bytes();
+  send_tables(1, tables);
+  for (int leg = 1; leg + 1 < mail_.legs(); ++leg) {
+    mail_.start(leg + 1);
+    mail_.wait(leg);
+    for (const Wiring::Relay& relay : wiring_.legs[leg].relays)
+      std::memcpy(mail_.outgoing(relay.onward), combine(operation, relay.bracket, relay.count),
+                  relay.count * bytes);
+    mail_.send(leg + 1);
+  }
+  if (wiring_.shortcut) {
+    mail_.redirect_incoming(tables[0].data() + *wiring_.shortcut * bytes);
+  } else {
+    send_tables(kOwnLeg, tables);
+    mail_.wait(kOwnLeg);
+  }
+  mail_.wait(mail_.legs() - 1);
+}
+
+const char* RouteToOwners::totals(const reductions::Operation& operation, int tile,
+                                  std::int64_t count) {
+  return combine(operation, wiring_.brackets[tile], count);
+}
+
+void RouteToOwners::send_tables(int leg, std::span<const arrays::Buffer> tables) {
+  mail_.start(leg);
+  for (std::size_t tile = 0; tile < tables.size(); ++tile)
+    mail_.take_slots(wiring_.holders[tile], leg, tables[tile].data());
+  mail_.send(leg);
+}
+
+char* RouteToOwners::combine(const reductions::Operation& operation, const Bracket& bracket,
+                             std::int64_t count) {
+  row_.reserve((bracket.spare() + count) * operation.state_bytes());
+  char* const totals = row_.data() + bracket.spare() * operation.state_bytes();
+  if (bracket.reached() < count) operation.identity(totals, count);
+  const auto incoming = [&](const Place& place) { return mail_.incoming(place); };
+  bracket.run(operation, incoming, row_.data(), scratch_);
+  return totals;
 }
 
 }  // namespace tessel::sparse

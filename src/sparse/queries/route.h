@@ -1,3 +1,8 @@
+// Routes join a table on each of this worker's tiles to the owners of some elements of a dense
+// array. They are wired as an operator's links are, with the same relays, but their elements may be
+// of any size, and an element's address is its row-major offset in its tile.
+//
+// Tiles count from the worker's first. Calls that are not const are collective.
 #pragma once
 
 #include <functional>
@@ -6,76 +11,71 @@
 #include <vector>
 
 #include "arrays/array.h"
-#include "collectives/exchange.h"
+#include "sparse/links/transfer.h"
 
 namespace tessel::sparse {
 
-/// Some elements of a row in memory, by number, in the order in which they travel.
-class Places {
+/// Calls its second argument with the position of each element of that tile's table, in order.
+using TableContents = std::function<void(int, const std::function<void(const arrays::Point&)>&)>;
+
+/// Fills the tables. An element enters a machine once, however many of its tiles want it.
+class RouteToTables {
  public:
-  struct Stretch {
-    std::int64_t first, count;
-  };
+  RouteToTables(collectives::Team& team, const arrays::SharedLayout& layout, std::size_t bytes,
+                const TableContents& contents);
+  RouteToTables(const RouteToTables&) = delete;
 
-  /// Short stretches are listed element by element.
-  explicit Places(std::span<const Stretch> stretches);
+  /// Gives each tile's table, with only this worker's own elements in it until `finish`. They last
+  /// until the next `start`, or until `source` changes.
+  std::vector<const char*> start(const arrays::Array& source);
+  /// Whether `finish` would return at once. It passes on what has come for others, so it should be
+  /// called often. Not collective.
+  bool has_arrived() { return spread_->has_arrived(); }
+  void finish();
 
-  std::int64_t count() const { return count_; }
-  /// None, if the places are listed.
-  std::span<const Stretch> stretches() const { return stretches_; }
-
-  void pack(const char* row, char* packed, std::size_t bytes) const;
-  void unpack(const char* packed, char* row, std::size_t bytes) const;
+  /// For each element of the table, whether another worker owns it. Empty if none does.
+  const std::vector<bool>& remote(int tile) const { return tables_[tile].remote; }
 
  private:
-  std::int64_t count_ = 0;
-  std::vector<Stretch> stretches_;
-  std::vector<std::int64_t> listed_;
-};
+  struct Table {
+    /// If the table is just a run of one of this worker's tiles, it is not copied.
+    std::optional<int> within;
+    Address first = 0;
 
-/// Joins a table on each of this worker's tiles to the owners of some elements of a dense array.
-/// Planning takes one all-to-all. A use is then one message between each pair of workers concerned,
-/// with just those elements. Tiles count from the worker's first, and all calls are collective.
-class Route {
- public:
-  enum class Way { to_tables, to_owners };
-  /// Calls its second argument with the position of each element of that tile's table, in order.
-  using Contents = std::function<void(int, const std::function<void(const arrays::Point&)>&)>;
-
-  Route(collectives::Team& team, const arrays::Layout& layout, std::size_t bytes, Way way,
-        const Contents& contents);
-
-  /// Gives each tile's table. They last until the next call, or until `source` changes.
-  std::span<const char* const> fetch(const arrays::Array& source);
-
-  /// Calls `take(owning tile, places in its box, packed elements)`, in the order of the tables'
-  /// tiles.
-  using Taker = std::function<void(int, const Places&, const char*)>;
-  void deliver(std::span<const arrays::Buffer> tables, const Taker& take);
-
- private:
-  /// What goes between one table and one owning tile, as one of its two ends knows it.
-  struct Leg {
-    int tile;  // At this end.
-    Places places;
-    int message = kLocal;
-    std::size_t offset = 0;  // In the message.
+    Places originals, repeats;  // An element that the table has again is fetched only once.
+    std::vector<bool> remote;
   };
-  static constexpr int kLocal = -1;
 
-  void send(std::span<const Leg> legs, std::span<const char* const> rows);
-  /// The packed elements for a leg. `local` is the next leg that leaves from this worker for
-  /// itself.
-  const char* receive(const Leg& leg, std::vector<Leg>::const_iterator& local,
-                      std::span<const char* const> rows);
+  void copy_repeats(int tile);
 
   std::size_t bytes_;
-  std::vector<Leg> at_tables_, at_owners_;  // Each by the table's tile, and then the owner.
-  std::optional<collectives::Exchange> exchange_;
-  std::vector<std::int64_t> sizes_;  // Of the tables.
-  std::vector<arrays::Buffer> tables_;
-  std::vector<const char*> addresses_;
+  std::vector<Table> tables_;
+  Link link_;
+  std::optional<Spread> spread_;
+  std::vector<arrays::Buffer> without_ghosts_;  // The source's tiles, if it has any.
   arrays::Buffer scratch_;
+};
+
+/// Combines tables of a reduction's states along the fixed tree. As with an operator's sums, a
+/// machine sends one state of an element for each node that its tiles make up.
+class RouteToOwners {
+ public:
+  /// No table has an element twice.
+  RouteToOwners(collectives::Team& team, const arrays::Layout& layout, std::size_t bytes,
+                const TableContents& contents);
+
+  void deliver(const reductions::Operation& operation, std::span<const arrays::Buffer> tables);
+  /// After `deliver`, the states of all `count` elements of a tile's box. They last until the next
+  /// call. Not collective.
+  const char* totals(const reductions::Operation& operation, int tile, std::int64_t count);
+
+ private:
+  void send_tables(int leg, std::span<const arrays::Buffer> tables);
+  char* combine(const reductions::Operation& operation, const Bracket& bracket, std::int64_t count);
+
+  Wiring wiring_;
+  Mail mail_;
+  arrays::Buffer row_, scratch_;
 };
 
 }  // namespace tessel::sparse
