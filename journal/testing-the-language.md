@@ -30,6 +30,9 @@ fusion. Sizes are launch parameters, so one compilation serves three shapes and 
 | A shift between the strides of a bordered array read the wrong element | 4 of 200, once the generator made such shifts | 1cf9e0a |
 | Sparse queries: a sum whose unstored terms are not zero lost them; `accumulate_run` took a strided gap's indices as consecutive; a scatter into an empty array crashed | 3 of the first 100 sparse programs | b4aaf4b |
 | A sum of products that read its matrix's border was refused | 2 of the next 200 | c45845d |
+| Fusion changed a mean's rounding, through the layouts: see [tiles-and-layouts.md](tiles-and-layouts.md) | once | 9a7d887 |
+| A subscript's division by zero was missed if an earlier subscript was beyond a constant border | 1 of 3,100 | a62162c |
+| An array computed where it is read was declared again if that part was empty | seed 1018381 | `regions/empty_part_of_a_formula.tsl` |
 
 The exact comparison is what caught the first: any tolerance would have passed it. The mend is
 `__builtin_assoc_barrier` in `kernel::multiply`; the test loops went from 8 fused instructions to none
@@ -47,27 +50,31 @@ and such sums are queries; both are slower, by how much we did not measure. Read
 product's layout could be forgotten between its feed and its result, if no array held it, which
 stopped the job. Each is now in `tests/language`.
 
-**Still open.** A region borrows its cuts from a similar region that an array has already used
-(`arrays::Registry`). Fusion may change which was used first, and then a float reduction rounds
-differently with `--no-fusion`. It was seen once, in a mean over a 9 x 9 region that no array had.
-Reruns, other process counts and recoveries keep their bits. The cure is to fix layouts in source
-order, before any pass runs.
-
-Also open: a *region* with a huge stride, as in `sum[i in 0..9 * far by far](a[i])`, still fetches
-the whole box around its indices if `a` has a border, and the job stops for lack of memory.
-
 ## Interruptions
 `tests/random/test_recovery.py` puts the same programs in a long loop, kills a worker after a
 checkpoint, and compares with an undisturbed run. It tests the compiler's choice of what is live.
 366 interrupted programs showed no difference.
 
 ## Counts
-About 12,800 programs were run while the compiler and the generators were still changing, each at three
-shapes; the goal was 20,000. After the last mend, 2,700 ran with no difference, the last 600 of them
-at d1c56b1. A program costs one or two core-seconds. With an axis of length
-zero, a run-time error that only the compiled program reports is accepted, as the manual allows.
-Another 3,100 (seeds from 500000) ran at 682609b, which makes about 15,900: still short of the goal.
-Seeds 500749 and 502621 were refused for an ambiguous index, which looks like the generator's fault.
-Seed 502572 differs, and is not mended: the compiled program misses a division by zero in a subscript
-of an empty array with a constant border, probably because an earlier subscript is already outside.
-`tests/random/compare.py FIRST END` runs more.
+About 15,900 programs ran while the compiler and the generators were first changing, each at three shapes. Then one campaign
+ran 20,000 fresh ones (seeds from 1000000), taking up the newest build and generator between batches of 500. It found one
+difference, the last in the table. Only its last few batches saw the final compiler; the first 8,500 ran before the new queries.
+With an axis of length zero, a run-time error that only the compiled program reports is accepted, as the manual allows.
+
+Most of a program's 2.8 core-seconds went to `g++ -O3`. `tests/random/compare.py FIRST END --quick` builds four in five with `-O0`,
+and costs 1.2, though every program now also runs without fusion. A campaign sees only what the generators write: this one could
+not find a wrong `A < B` of two sparse arrays until they were widened (4302a44).
+
+## Fuzzing and sanitizers
+libFuzzer ran on the parser and checker at 3b20498 for 71 CPU-minutes, about 225,000 inputs, with no crash or hang. Its limit on an
+input's time is by the clock, so pausing it gives false hangs.
+
+`scripts/sanitize` instruments the kernels too, and collects reports from every process. At 3b20498, on a machine with a load of 300
+to 900, no process reported a race, a bad address or undefined behaviour. Not every test passed, though:
+
+| | Failed |
+|---|---|
+| TSan | Two storms. A node replaces a killed zygote by forking while it has threads, and TSan kills such workers. They are now left out |
+| ASan | One storm, which did not resume after such a fork; one cut of the workers' network; one resumption, at its time limit |
+
+The first two under ASan are unexplained. That fork may be a real hazard.
