@@ -3,6 +3,7 @@
 import errno
 import signal
 from contextlib import suppress
+from subprocess import CalledProcessError
 
 from promises.machines import CLIENT, signal_process
 
@@ -220,9 +221,13 @@ class Faults:
         """For good. Only the ports on which nodes listen stay open, and the submitter's."""
         network, how = self.world.network, self.random.choice(["drop", "reject with tcp reset"])
         name = self._victim().name
-        self._strike(f"mute_workers {name} {how}")
         nodes = {machine.name: machine.node.pid for machine in self.world.machines}
-        network.mute_workers(name, nodes, f"ip saddr != {network.addresses[CLIENT]} {how}")
+        try:
+            network.mute_workers(name, nodes, f"ip saddr != {network.addresses[CLIENT]} {how}")
+            self._strike(f"mute_workers {name} {how}")
+        except CalledProcessError:  # No node listens, which is right only if the job has just ended.
+            if not self.world.wait(self.world.finished, 30):
+                raise
 
     # The submitter.
 
