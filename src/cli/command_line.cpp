@@ -10,6 +10,7 @@
 #include "base/process.h"
 #include "base/version.h"
 #include "cli/commands.h"
+#include "node/node.h"
 
 namespace tessel::cli {
 namespace {
@@ -255,6 +256,7 @@ void complain(ExitStatus status, std::string message) {
 }
 
 ExitStatus run(int count, char** words) {
+  if (count == 2 && std::string_view(words[1]) == node::kZygoteWord) node::run_as_zygote();
   if (count > 1 && std::string_view(words[1]) == "run") exit_when_interrupted();
   // hwloc's plugins find graphics cards and such, and take longer to load than all of Tessel.
   ::setenv("HWLOC_PLUGINS_PATH", "/nonexistent", /*overwrite=*/0);

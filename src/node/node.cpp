@@ -183,13 +183,15 @@ class Node {
 
 }  // namespace
 
+void run_as_zygote() { become_zygote(run_worker); }
+
 ExitStatus run(const NodeOptions& given) {
   NodeOptions options = given;
   options.scratch = std::filesystem::absolute(options.scratch);
   if (options.name.empty()) options.name = net::host_name();
   allow_many_descriptors();
   for (int ignored : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(ignored, SIG_IGN);
-  Zygote zygote(run_worker);
+  Zygote zygote(run_worker, kZygoteWord);
   const std::jthread preloader(preload_cores);
   while (true) {
     try {

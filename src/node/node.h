@@ -33,4 +33,8 @@ struct NodeOptions {
 /// Throws a UserError if the options cannot work.
 ExitStatus run(const NodeOptions& options);
 
+/// To replace a zygote that has died, a node runs its own program with this one argument.
+constexpr const char* kZygoteWord = "--as-zygote";
+[[noreturn]] void run_as_zygote();
+
 }  // namespace tessel::node

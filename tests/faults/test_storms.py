@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+from pathlib import Path
 import time
 from contextlib import suppress
 
@@ -46,3 +47,17 @@ def test_a_storm(job, seed):
         time.sleep(chance.choice([0.02, 0.1, 1]) * chance.random())
         chance.choice(faults)(job, chance)
     job.finish(may_pause=True)
+
+
+def test_a_zygote_that_is_killed_is_replaced_by_a_fresh_program(integer_job):
+    """A fork of the node, which has threads by then, could inherit a lock that nobody will release."""
+    job = integer_job.start()
+    job.wait_for("saved")
+    zygotes = lambda: {pid for pid, name in job.tessel.processes().items() if name == "tessel-zygote"}
+    first = zygotes()
+    for pid in first:
+        os.kill(pid, signal.SIGKILL)
+    job.wait_for("resumed")
+    commands = [Path(f"/proc/{pid}/cmdline").read_bytes() for pid in zygotes() - first]
+    assert commands and all(b"--as-zygote" in command for command in commands)
+    job.finish()

@@ -160,7 +160,13 @@ def test_a_copy_lasts_although_the_submitters_port_is_taken(tessel, persistent, 
             shutil.copytree(tmp_path / "job" / part, tmp_path / name / part)
     tessel.kill_all()
 
-    with socket.create_server(("127.0.0.1", int((tmp_path / "job" / "client.port").read_text()))):
+    def take_the_port():  # The killed client, or another test's job, may still have it.
+        try:
+            return socket.create_server(("127.0.0.1", int((tmp_path / "job" / "client.port").read_text())))
+        except OSError:
+            return None
+
+    with wait_until(take_the_port, "the port to be free"):
         for name in "ab":
             tessel.start("node", "--join", name, "--name", name, "--scratch", "scratch/%n", "--simulated", "--interface", "lo")
         persistent.check(tessel(*command, timeout=120))

@@ -1,5 +1,6 @@
 #include "node/spawning/zygote.h"
 
+#include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
@@ -14,9 +15,28 @@
 
 namespace tessel::node {
 
-Zygote::Zygote(Main main) : main_(std::move(main)) {
+namespace {
+
+/// Where a zygote that is run afresh finds its sockets.
+constexpr int kControl = 3, kEnds = 4;
+
+/// Between a fork and an exec, so it takes no lock.
+[[noreturn]] void run_afresh(pid_t parent, int control, int ends, const char* word) {
+  die_with(parent);
+  control = ::fcntl(control, F_DUPFD, kEnds + 1);
+  ends = ::fcntl(ends, F_DUPFD, kEnds + 1);
+  if (::dup2(control, kControl) >= 0 && ::dup2(ends, kEnds) >= 0)
+    ::execl("/proc/self/exe", "tessel", word, nullptr);
+  ::_exit(1);
+}
+
+}  // namespace
+
+void become_zygote(const Zygote::Main& main) { run_zygote(::getppid(), kControl, kEnds, main); }
+
+Zygote::Zygote(Main main, const char* word) : main_(std::move(main)), word_(word) {
   allow_many_descriptors();
-  fork_zygote();
+  fork_zygote(nullptr);
 }
 
 Zygote::~Zygote() {
@@ -24,13 +44,14 @@ Zygote::~Zygote() {
   wait_until_gone();
 }
 
-void Zygote::fork_zygote() {
+void Zygote::fork_zygote(const char* word) {
   auto [control, its_control] = net::socket_pair();
   auto [ends, its_ends] = net::socket_pair();
   const pid_t parent = ::getpid();
   std::fflush(nullptr);
   pid_ = ::fork();
   if (pid_ < 0) throw_errno("cannot start a process");
+  if (pid_ == 0 && word) run_afresh(parent, its_control.get(), its_ends.get(), word);
   if (pid_ == 0) run_zygote(parent, its_control.get(), its_ends.get(), main_);
   control_ = std::move(control);
   ends_ = std::move(ends);
@@ -50,7 +71,7 @@ std::vector<Worker> Zygote::start(net::Loop& loop, const Batch& batch, OnEnd on_
   kill_workers();
   // A dying process closes its sockets one at a time, so either may be the first to show it.
   if (std::exchange(ends_closed_, false) || net::readable(control_.get())) wait_until_gone();
-  if (pid_ < 0) fork_zygote();
+  if (pid_ < 0) fork_zygote(word_);
 
   net::write_frame(control_.get(),
                    encoding::encode(ZygoteRequest{++batch_number_, batch.count, batch.cores}),

@@ -50,7 +50,10 @@ class Zygote {
   using Main = std::function<void(WorkerStart)>;
   using OnEnd = std::function<void(const WorkerEnd&)>;
 
-  explicit Zygote(Main main);
+  /// A zygote that dies must be replaced when its starter may have threads, and a fork would
+  /// inherit their locks. So if there is a `word`, this program is run again with that as its only
+  /// argument, and must then call `become_zygote`.
+  explicit Zygote(Main main, const char* word = nullptr);
   /// Kills the workers and waits until they are gone.
   ~Zygote();
 
@@ -72,10 +75,11 @@ class Zygote {
   void wait_until_gone();
 
  private:
-  void fork_zygote();
+  void fork_zygote(const char* word);
   void read_end();
 
   Main main_;
+  const char* word_;
   pid_t pid_ = -1;
   int batch_number_ = 0;
   bool ends_closed_ = false;
@@ -84,5 +88,7 @@ class Zygote {
   OnEnd on_end_;
   net::Wait wait_;
 };
+
+[[noreturn]] void become_zygote(const Zygote::Main& main);
 
 }  // namespace tessel::node

@@ -19,6 +19,11 @@
 #include "node/spawning/cores.h"
 
 namespace tessel::node {
+
+void die_with(pid_t parent) {
+  if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) ::_exit(1);
+}
+
 namespace {
 
 using Kind = WorkerEnd::Kind;
@@ -29,10 +34,6 @@ struct Testament {
   Kind kind;
   char message[16384];
 };
-
-void die_with(pid_t parent) {
-  if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) ::_exit(1);
-}
 
 void mask_child_signals(int how, sigset_t& set) {
   sigemptyset(&set);

@@ -20,6 +20,9 @@ struct ZygoteReport {
   TESSEL_FIELDS(batch, end.index, end.pid, end.kind, end.message)
 };
 
+/// This process is killed when its parent dies, even after an exec.
+void die_with(pid_t parent);
+
 /// Serves requests from `control`, and writes a report to `ends` for each worker that ends.
 [[noreturn]] void run_zygote(pid_t parent, int control, int ends, const Zygote::Main& main);
 
