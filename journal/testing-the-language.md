@@ -65,6 +65,10 @@ Most of a program's 2.8 core-seconds went to `g++ -O3`. `tests/random/compare.py
 and costs 1.2, though every program now also runs without fusion. A campaign sees only what the generators write: this one could
 not find a wrong `A < B` of two sparse arrays until they were widened (4302a44).
 
+A wrong answer got past some 35,000 programs: for sparse arrays, `A < B` was taken to be false wherever `A` is zero, because an empty `optional`
+compares less than any number. The generator had compared sparse elements only with constants. It now compares any two values (4302a44), but only the last 2,500
+of the 20,000, and 750 sparse ones after them, were drawn so. Reading the lowering with suspicion then found two more bugs, both by programs written by hand.
+
 ## Fuzzing and sanitizers
 libFuzzer ran on the parser and checker at 3b20498 for 71 CPU-minutes, about 225,000 inputs, with no crash or hang. Its limit on an
 input's time is by the clock, so pausing it gives false hangs.
@@ -74,7 +78,9 @@ to 900, no process reported a race, a bad address or undefined behaviour. Not ev
 
 | | Failed |
 |---|---|
-| TSan | Two storms. A node replaces a killed zygote by forking while it has threads, and TSan kills such workers. They are now left out |
+| TSan | Two storms. A node replaces a killed zygote by forking while it has threads, and TSan kills such workers. |
 | ASan | One storm, which did not resume after such a fork; one cut of the workers' network; one resumption, at its time limit |
 
-The first two under ASan are unexplained. That fork may be a real hazard.
+That fork was a real hazard, since the child could inherit a lock that another thread held. A dead zygote is now replaced by running the program
+afresh (2fd360e). With that change the storms pass under TSan, and the storms and cuts under ASan; the whole suite was not run again under either.
+The failed cut had the right answer, but a process was still there 120 s after the job. Why is not known, and it has not been seen again.

@@ -1,9 +1,47 @@
 # The main job against MPI: where it stands
 
-Every figure is Tessel's time over the rival's, from runs made in turn on a 32-core AMD EPYC that other tenants share. Their
-load came and went: it made some runs several times slower, for both solvers. Runs shorter than 8,000 iterations count
-start-up for more than the real job does, which costs MPI about 0.4 s and Tessel 0.1 to 0.5 s. The commands are those of
-`versus.py`, run from a script that made each input only once.
+Every figure is Tessel's wall time over the rival's, from runs made in turn on a 32-core AMD EPYC that other tenants share, with the
+median first and the range after. Their load comes and goes, so only such ratios mean anything.
+
+## At 32 processes
+`versus.py` at 340f59f: all 8,000 iterations, a fresh seed for each of three pairs, and every answer checked. The third pair of `grid`
+without checkpoints was not run, for lack of time.
+
+| | `grid` | `rays` | `latency` | `skew` | Geometric mean |
+|---|---|---|---|---|---|
+| No checkpoints | 0.89 (0.87-0.92) | 0.73 (0.62-0.74) | 0.70 (0.62-0.70) | 0.70 (0.62-0.80) | 0.75 |
+| Checkpoints on both sides | **0.88** (0.84-0.88) | 0.74 (0.68-0.79) | 0.87 (0.84-0.87) | 0.77 (0.64-0.87) | **0.81** |
+| Tessel's seconds, without and with | 107, 136 | 49, 53 | 0.9, 3.1 | 32, 36 | |
+| With over without | **1.27** | 1.08 | 3.5 | 1.14 | |
+
+The targets were no shape above 1.0 and a mean of 0.8. Without checkpoints both are met. **With them the mean misses by 0.01**, and `grid` misses the
+aim of 1.2 over itself, where the disk sets the pace ([checkpoint-speed.md](checkpoint-speed.md)). That commit also saved all of `history` at every
+checkpoint, 3 MB where one tile would do, which matters on `latency` and was mended in da932ac.
+
+**The checker can fail a right answer.** One whole run of `skew` (seed 1, 64 tiles, against MPI on 6 processes) failed "convergence keeps pace" with 1.87
+against a limit of 1.5, in one outer iteration. There MPI differs from itself by 1.28 and Tessel from itself by 1.89, and neither is behind on the whole.
+The checker was left as it is. None of the 23 pairs above failed.
+
+## Where the gains came from
+| | |
+|---|---|
+| Two passes and two rounds an iteration, from rules that any program gets | [fusion.md](fusion.md) |
+| Reading the operator once for both products; narrow indices; values that repeat, which other data may lack | [sparse-placement.md](sparse-placement.md), [sparse-formats.md](sparse-formats.md) |
+| Rounds through shared memory, and halos sent inside them | [rounds.md](rounds.md) |
+| Saves in one pass, packed, and paced by measurement | [checkpoint-speed.md](checkpoint-speed.md) |
+| Tried for nothing: lending cores, block shapes, other leaders | [lending-cores.md](lending-cores.md), [fusion.md](fusion.md) |
+
+`grid` is limited by memory on both sides; [fusion.md](fusion.md) measures its floor. What these rules do for other programs is in
+[programs-unlike-the-main-job.md](programs-unlike-the-main-job.md). Building this one's kernels takes 2.5 s of processor time, once; recovery on `grid` takes 0.43 s.
+
+## More processes and machines
+| | `latency` | `skew` | Target |
+|---|---|---|---|
+| 1,000 processes on a busy Xeon, 400 iterations, one checked pair | 0.16 | 0.13 | 0.5 |
+| The same, solving alone | 0.28 | 0.15 | 1.0 |
+| 64 separate machines, with checkpoints, 800 iterations, three checked pairs | 0.53 (0.50-0.54) | 0.83 (0.80-0.90) | 1.0 |
+
+`rays` on those 64 machines is a loss, 1.04. [The manual](../docs/scaling.md) has the rest.
 
 ## The baseline
 `bench/BASELINE` is 27c4d37, the first commit that did the whole job with checkpoints. One pair each, 600 iterations (8,000 for
@@ -14,57 +52,3 @@ start-up for more than the real job does, which costs MPI about 0.4 s and Tessel
 | No checkpoints | 0.88 | 1.21 | 1.02 | 0.99 |
 | Checkpoints | 1.05 | 1.23 | 1.16 | 1.13 |
 
-Timed in turn against it, with checkpoints, 297cf59 took 0.73 (0.63-0.84) of its time on `grid`, 0.51 (0.43-0.66) on `rays` and
-0.41 (0.41-0.61) on `skew`, over 200 iterations. The machine was very busy then. On `latency` both took 23 s to over 60 s for 4,000
-iterations, some twenty times their usual, and neither was faster; the rival was not run in that spell.
-
-## Now, at 32 processes (682609b, a fresh seed, every answer checked against the rival's)
-| | `grid` | `rays` | `latency` | `skew` | Geometric mean |
-|---|---|---|---|---|---|
-| Checkpoints, all 8,000 iterations, machine quiet, one pair | 0.88 (124 s) | 0.68 (39 s) | 0.85 (2.4 s) | 0.72 (25 s) | 0.78 |
-| Checkpoints, 600 iterations (8,000 for `latency`), machine busy, 3 pairs | 0.97 (0.93-1.01) | 0.88 (0.72-0.90) | 0.73 (0.70-0.85) | 1.04 (0.80-1.09) | 0.90 |
-| No checkpoints, likewise | 1.01 (0.77-1.15) | 0.76 (0.70-0.97) | 1.15 (0.69-1.54) | 0.84 (0.67-1.14) | 0.93 |
-
-The `latency` figure in the first row is the quietest of the three pairs in the second. The targets were no shape above 1.0 and a mean
-of 0.8. **With checkpoints they were met in the one quiet, full-length set and missed in the short, busy ones. Without checkpoints they
-were missed**, and the full length was not run. `grid` without checkpoints is a tie in every careful measurement: 2.64 s against
-2.61 s of solving over six quiet pairs ([lending-cores.md](lending-cores.md)).
-
-Tessel with checkpoints over Tessel without, in the quietest round: `grid` 1.28, which misses the aim of 1.2; `rays` 1.12; `latency` 2.7.
-(`skew`'s run without was disturbed; an earlier commit gave 1.14.)
-
-## Where the time goes
-Shares of the mean process's solving time, from `--profile` at 119f328, without checkpoints.
-
-| | Sweeps of the grid | Products outside them | Waiting in rounds and exchanges | Histogram | Other |
-|---|---|---|---|---|---|
-| `grid` | 63% | (inside the sweeps) | 29% | 5% | 3% |
-| `rays` | 12% | 57% | 27% | under 1% | 4% |
-| `latency` | 34% | 10% | 32% | 9% | 15% |
-| `skew` | 52% | 4% | 37% | 2% | 5% |
-
-On `grid`, 64 bytes a cell over the whole iteration is 81 GB/s, two thirds of the 121 GB/s that the triad reached; ghosts, the operator
-and the histogram come on top. Its waiting is not idle capacity, since memory stays saturated meanwhile. Prefetching, block shapes and
-dynamic balancing were all tried and gave nothing ([fusion.md](fusion.md), [lending-cores.md](lending-cores.md)). What is left there is
-the padding of rows (3% of the bytes) and the histogram. The gains on `rays` and `skew` are in [sparse-placement.md](sparse-placement.md)
-and [sparse-formats.md](sparse-formats.md); part of them comes from values that repeat in this operator, which other data may lack.
-
-## The other targets (297cf59, machine busy, 3 pairs, answers not checked)
-Solving time only, since these runs were 40 to 80 iterations long (1,000 to 2,000 for `latency`). Tessel's includes writing its
-outputs and first touching its arrays, and the rival's does not. Tessel's set-up is slower: 1.5 to 3 s against 0.6 to 1.3 s on one process
-for `skew` and `rays`.
-
-| | `grid` | `rays` | `latency` | `skew` | Target |
-|---|---|---|---|---|---|
-| 1 process | 1.29 (1.09-1.39) | 0.67 (0.62-0.90) | 1.58 (1.26-1.80) | 0.88 (0.54-0.94) | 1.1: **missed** |
-| 8 processes | 1.02 (0.98-1.06) | 1.11 (1.04-1.12) | 1.19 (1.19-1.20) | 0.85 (0.83-0.95) | 1.1: **missed** |
-| PETSc over the textbook form | 2.3 (1.7-3.2) | 1.2 (0.9-2.0) | 0.9 (0.6-1.9) | 1.7 (1.1-1.8) | 3: **missed** |
-
-Those fixed costs weigh most in the last row, whose runs took about a second; it should be measured again with longer runs on a quiet machine.
-
-At 1,000 processes on the one host, 200 iterations took Tessel 14 s on `latency` and 17 s on `skew`, of which 5.5 s and 9.9 s were solving.
-The rival had not finished when it was stopped at 85 s, so the whole-command ratio is below 0.2, and the ratio of solving times is unknown.
-Those two answers were not checked. Separate machines are in [separate-machines.md](separate-machines.md). The fullest process peaked at 69 MB on `rays`
-against the rival's 72, and at 44 MB on `grid` against 46.
-
-Not measured: the slowest 1% of iterations with checkpoints on.
