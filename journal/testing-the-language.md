@@ -65,7 +65,7 @@ Most of a program's 2.8 core-seconds went to `g++ -O3`. `tests/random/compare.py
 and costs 1.2, though every program now also runs without fusion. A campaign sees only what the generators write: this one could
 not find a wrong `A < B` of two sparse arrays until they were widened (4302a44).
 
-A wrong answer got past some 35,000 programs: for sparse arrays, `A < B` was taken to be false wherever `A` is zero, because an empty `optional`
+A wrong answer got past over 30,000 programs: for sparse arrays, `A < B` was taken to be false wherever `A` is zero, because an empty `optional`
 compares less than any number. The generator had compared sparse elements only with constants. It now compares any two values (4302a44), but only the last 2,500
 of the 20,000, and 750 sparse ones after them, were drawn so. Reading the lowering with suspicion then found two more bugs, both by programs written by hand.
 
