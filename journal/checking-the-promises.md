@@ -4,7 +4,59 @@
 wrote none of Tessel listed what the documents claim, and built [a harness](../tests/promises/README.md) that knows only the public
 commands. Its checks came from the documents. The code was read later, only to aim faults and to explain findings.
 
-## The result
+## The latest result
+
+A second checker, who also wrote none of Tessel, repeated everything after the save path, the roster, the waits and the sparse exchanges had been
+rewritten. On commit `2fd360e`, with fresh seeds:
+
+| | One host | One host, 1,000 processes | Separate machines |
+|---|---|---|---|
+| Seeds | 40000 to 40359 | 41000 to 41002 | 42000 to 42035 |
+| Machines | 2 to 6 simulated | 20 simulated and 2 spares | 2 to 6 of 6 virtual ones, and a submitter |
+| Runs | 360 | 3 | 36, 8 at a time |
+| **Of those, struck** | **334** | **3** | **31**; 25 had to recover |
+| Programs | 11 | the main job | 8 |
+| Faults | 979, of 29 kinds | 6 | 14, which hit a job's machines 78 times |
+| `saved`, `resumed` | 4,993, 641 | 16, 4 | 511, 45 |
+| Events at which two copies were verified | 6,326 | 25 | 592 |
+| Most iterations lost | 50, but for finding 12 | 6 | 48 |
+| Wrong bytes or lines | none | none | none |
+| **Findings** | **Number 12, which is open**, and one error of the harness | none | none |
+
+The host's load was 500 to 1,100. The separate machines each ran a busy loop too. Their faults were power loss (on one machine, on one with a slow disk,
+on the submitter, on all six, and on all seven), a killed worker and zygote, a freeze, a one-way cut, a partition, lost, repeated and reordered packets, an erased disk,
+a disk rolled back, and a machine destroyed and replaced.
+
+Campaigns on the way there, none with a wrong byte or line:
+
+| Commit | One host: runs (struck) | 1,000 processes | Separate machines: runs (struck) | Findings |
+|---|---|---|---|---|
+| `046ce0b` to `3b20498` | 520 (505) | 1 | 78 (60) | Number 9 |
+| `266c2f2`, with the fix of 9 | 530 (513) | | | Numbers 10 and 11 |
+| `01de723` | 415 (392) | 3 | 61 (48) | The harness failed in 4 runs |
+| `330b408` | 324 (291), stopped for a newer commit | 2 | 41 (34) | Two stalls of the host, below |
+
+| | Finding | Seeds | Now |
+|---|---|---|---|
+| 9 | After a power cut on every machine and the submitter, a failure during the restart was placed at iteration 0, before the last save | 6529 | Fixed in `32d1541`: it is told when the job has started again, or pauses. In a pause it can still be placed too early. The first fix, `b6df39f`, took the iteration from a disk, and the simulator rejected it |
+| 10 | **A job paused for ever at its start** if its first machine could reach the submitter but not the others, although those were enough | 6711, 7040, 7045, 7063 | Fixed in `fb68539`: the client appoints another coordinator |
+| 11 | A machine that came 10 s late to a restart was called a pause | 7410 | Fixed in `01de723`: the wait is 13 s. We blamed a connection's timeout, but a stall of the host is as likely |
+| 12 | A finished job that was run again went back to iteration 0, although its last checkpoint was intact. Three of six machines came late, a restart waits only 3 s for more, and running a finished job implies `--accept-older`. The answer was right | 40043 | **Open**, and without a test. By the code, an explicit `--accept-older` is as hasty. `Coordinator::try_to_begin` should wait longer for absent machines before it gives up a checkpoint |
+
+The tests of 9 to 11 are in `tests/unit/simulator/{restart,arrivals}_test.cpp`.
+
+**The host stalls.** In seeds 30148 and 30187, unrelated nodes started up to a minute late and woke in the same second, which gave a pause, and a failed run
+without checkpoints. In the last campaign a bystander that only listed the network interfaces waited up to 46 s for the kernel. We take that for the cause,
+but nothing measured it during those two runs. The checks were left as they are.
+
+**The harness was wrong twice.** It failed when it cut the workers of a job that had just ended. And in seed 40144 it missed a rightful pause, which came before it
+had begun to listen; that was mended after the last campaign.
+
+**Changes to fault tests since `82c136a`** were all read. One had been loosened, and is restored: `tests/sparse/test_resuming.py` had gone from 4,000 trips
+to 2,000. The rest add cases, follow renamed code, move a test, or wait for a port that the test itself needs. The simulator's limits and seeds stand, though
+a changed protocol draws other schedules from them.
+
+## The first checker's result
 
 On commit `4496a9d`, which has the last fix: seeds 0 to 419, 32 at a time, on one 32-core host that other work kept at a load of 130 to 290.
 
@@ -23,7 +75,6 @@ Six runs had 1,000 processes on 22 machines, with two faults each, and no findin
 fix, and three on earlier commits; **none was on `4496a9d`**. They are short (210 iterations), and lost 6 iterations at most.
 
 Earlier campaigns made 1,676 small runs. In none did an output file have a wrong byte, or a printed line go missing or come twice.
-This harness has not been run on separate machines.
 
 ## What was found
 

@@ -183,11 +183,12 @@ class Weather:
 
     def _give_up_if_stuck(self):
         world = self.world
-        goal, since = world.saved() + 101, len(world.events())
+        goal, began = world.saved() + 101, time.time()
 
         def stuck():
-            return world.events()[since:] and (last := world.events()[-1])["event"] == "paused" \
-                and time.time() > last["time"] + 10
+            """The pause may have come while the disks were still being spoiled."""
+            last = world.events()[-1]
+            return last["event"] == "paused" and time.time() > max(last["time"], began) + 10
 
         if self._await(lambda: world.saved() >= goal or stuck(), "a pause or progress") and stuck():
             if stopping.stop(world, self.random):
