@@ -16,11 +16,36 @@ without checkpoints was not run, for lack of time.
 
 The targets were no shape above 1.0 and a mean of 0.8. Without checkpoints both are met. **With them the mean misses by 0.01**, and `grid` misses the
 aim of 1.2 over itself, where the disk sets the pace ([checkpoint-speed.md](checkpoint-speed.md)). That commit also saved all of `history` at every
-checkpoint, 3 MB where one tile would do, which matters on `latency` and was mended in da932ac.
+checkpoint, 3 MB where one tile would do, which matters on `latency` and was mended in da932ac. After that, three checked pairs of `latency` on a quieter host gave 0.76 (0.69-0.76) with
+checkpoints and 0.69 (0.68-0.84) without.
 
 **The checker can fail a right answer.** One whole run of `skew` (seed 1, 64 tiles, against MPI on 6 processes) failed "convergence keeps pace" with 1.87
 against a limit of 1.5, in one outer iteration. There MPI differs from itself by 1.28 and Tessel from itself by 1.89, and neither is behind on the whole.
 The checker was left as it is. None of the 23 pairs above failed.
+
+## Where the time goes
+Shares of the mean process's time with checkpoints, from one `--profile` each at 9c16463. The slowest 1% of iterations are in [checkpoint-speed.md](checkpoint-speed.md).
+
+| | Sweeps of the grid, with their products | Rounds and exchanges, mostly waiting | Saving | Histogram |
+|---|---|---|---|---|
+| `grid` | 60% | 22% | 12% | 2% |
+| `latency` | 15% | 48% | 23% | 6% |
+| `skew` | 45% | 37% | 5% | 3% |
+
+Without checkpoints `rays` spent 57% in products and 27% waiting (119f328). `grid`'s 64 bytes a cell come to 80 GB/s over the whole job without checkpoints, two thirds of the 121 GB/s
+that a triad reached on such a machine.
+
+## Fewer processes, and PETSc
+These are solving times from short runs at several commits, with answers not checked, so they are rough.
+
+| | `grid` | `rays` | `latency` | `skew` | Target |
+|---|---|---|---|---|---|
+| 1 process | **1.1-1.5** | 0.83-0.97 | **1.1-1.2** | 0.68-0.70 | 1.1: **missed** |
+| 8 processes | 0.83, one pair | 0.70-0.83 | 0.88, one pair | 0.63-0.79 | 1.1 |
+| PETSc over the textbook form, one pair | 3.4 | **2.4** | **2.7** | 3.9 | 3: **missed** |
+
+On one process the sweeps are nine tenths of the time. Prefetch distances, block sizes, the order of slabs and a fused lead were each tried, and none was worth more than the noise.
+On `rays`, PETSc took only twice the rival's time on this machine.
 
 ## Where the gains came from
 | | |
