@@ -40,7 +40,7 @@ These are solving times from short runs at several commits, with answers not che
 
 | | `grid` | `rays` | `latency` | `skew` | Target |
 |---|---|---|---|---|---|
-| 1 process | **1.1-1.5** | 0.83-0.97 | **1.1-1.2** | 0.68-0.70 | 1.1: **missed** |
+| 1 process | **1.1-1.7** | 0.83-0.97 | **1.1-1.2** | 0.68-0.70 | 1.1: **missed** |
 | 8 processes | 0.83, one pair | 0.70-0.83 | 0.88, one pair | 0.63-0.79 | 1.1 |
 | PETSc over the textbook form, one pair | 3.4 | **2.4** | **2.7** | 3.9 | 3: **missed** |
 
