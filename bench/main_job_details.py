@@ -99,7 +99,7 @@ def profile(shape):
             seconds[f"{step} {line}"] += float(total) * (1 - int(waiting) / 100)
         shares = ", ".join(f"{name} {part / seconds.total():.0%}" for name, part in seconds.most_common(7))
         end = json.loads(events.read_text().splitlines()[-1])
-        iterations = re.search(r"median iteration took (\S+ \w+), and the slowest 1% took (\S+ \w+)", table)
+        iterations = re.search(r"median\D*([\d.e+-]+ ms).*slowest 1%\D*([\d.e+-]+ ms)", table)
         print(f" {label}: solve {end['solve_s']:.2f} s, median {iterations[1]}, slowest 1% {iterations[2]},"
               f" peak {end['peak_memory_bytes'] / 1e6:.0f} MB (MPI {shape.mpi_peak_bytes / 1e6:.0f}); {shares}")  # fmt: skip
 

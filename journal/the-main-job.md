@@ -44,6 +44,9 @@ These are solving times from short runs at several commits, with answers not che
 | 8 processes | 0.83, one pair | 0.70-0.83 | 0.88, one pair | 0.63-0.79 | 1.1 |
 | PETSc over the textbook form, one pair | 3.4 | **2.4** | **2.7** | 3.9 | 3: **missed** |
 
+At 2fd360e, whole commands with answers checked gave: `latency` 0.95 (0.93-1.01) on 1 process and 1.02 (0.75-1.11) on 8; `grid` 0.96 and 1.06 on 8, over 200
+iterations; and PETSc over the textbook form 3.3 (2.7-3.9) on `latency`. There was no time to repeat the rest so.
+
 On one process the sweeps are nine tenths of the time. Prefetch distances, block sizes, the order of slabs and a fused lead were each tried, and none was worth more than the noise.
 On `rays`, PETSc took only twice the rival's time on this machine.
 
