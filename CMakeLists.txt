@@ -21,10 +21,15 @@ include(cmake/components.cmake)
 
 # In the order of a program's journey. A component may depend only on those before it.
 tessel_components(
-  base kernel types files syntax tree check interpret
-  plan job ir lower passes codegen compiler
-  transport collectives arrays reductions sparse runtime
-  net etcd checkpoint protocol simulator node launch report cli)
+  base base/kernel base/types base/job base/files
+  front/syntax front/tree front/check front/interpret
+  compiler/plan compiler/ir compiler/lower compiler/passes compiler/emit compiler
+  comm/transport comm/collectives
+  data/dense data/reductions data/sparse
+  runtime
+  cluster/net cluster/etcd cluster/checkpoint cluster/protocol cluster/simulator cluster/node
+  cluster/launch
+  tools/report tools/cli)
 
 if(TESSEL_FUZZ)
   add_subdirectory(tests/fuzz)

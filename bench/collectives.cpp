@@ -8,8 +8,8 @@
 
 #include <cstring>
 
-#include "collectives/exchange.h"
-#include "collectives/setup.h"
+#include "comm/collectives/exchange.h"
+#include "comm/collectives/setup.h"
 #include "support/workers.h"
 
 namespace {

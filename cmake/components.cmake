@@ -1,4 +1,4 @@
-# Each folder of src/ is a component: a static library, with its unit tests in tests/unit/.
+# Each folder of src/ with a CMakeLists.txt is a component: a static library, with its unit tests in tests/unit/.
 
 # A fused multiply-add rounds differently, and results may not depend on the processor.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
@@ -16,9 +16,7 @@ endif()
 
 function(tessel_components)
   foreach(name IN LISTS ARGN)
-    if(EXISTS ${PROJECT_SOURCE_DIR}/src/${name}/CMakeLists.txt)
-      add_subdirectory(src/${name})
-    endif()
+    add_subdirectory(src/${name})
   endforeach()
 endfunction()
 
@@ -27,6 +25,12 @@ endfunction()
 function(tessel_component name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  file(GLOB inner_components */CMakeLists.txt)
+  foreach(inner IN LISTS inner_components)
+    get_filename_component(folder ${inner} DIRECTORY)
+    file(GLOB_RECURSE theirs ${folder}/*.cpp)
+    list(REMOVE_ITEM sources ${theirs})
+  endforeach()
   set(scope PUBLIC)
   if(sources)
     add_library(tessel_${name} STATIC ${sources})

@@ -9,7 +9,7 @@ SLEEF's "cinz" functions promise the same bits at every vector width.
 the whole loop around it from being vectorised.
 
 **Kept:** declare the same functions with GCC's `simd` attribute, and point the vector ABI's names at
-SLEEF's vector forms with assembler aliases (`src/kernel/elementary.h`). Generated code still just
+SLEEF's vector forms with assembler aliases (`src/base/kernel/elementary.h`). Generated code still just
 calls `exp(x)`. Nanoseconds an element, one run each over 2^18 normal deviates, on a busy machine:
 
 | | scalar | x86-64-v2 | v3 | v4 |

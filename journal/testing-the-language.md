@@ -7,7 +7,7 @@ answer in dense code. Random programs found several within minutes.
 ## The interpreter
 It walks the checked tree with one `Bytes` for each value, stores every array densely, and uses only
 `identity`, `accumulate` and `finalize`, so a wrong `combine` or grouping shows as a difference. It
-shares `src/kernel` with generated code, which unit tests hold to the C++ library instead. Its one
+shares `src/base/kernel` with generated code, which unit tests hold to the C++ library instead. Its one
 economy is that a reduction's states are remembered until the statement ends; without that,
 `a - mean(a)` and every scan would be quadratic.
 

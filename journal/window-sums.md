@@ -7,7 +7,7 @@ a round to reach their owners.
 
 **Kept:** when the reduction's steps are those of a sum, its region is at most 125 indices written in
 numbers, and some subscript adds its index to the statement's, lowering writes out the terms in order
-(`src/lower/windows.cpp`). Ten passes on 2 processes, one run each on a busy machine:
+(`src/compiler/lower/windows.cpp`). Ten passes on 2 processes, one run each on a busy machine:
 
 | | As a reduction | Written out |
 |---|---|---|

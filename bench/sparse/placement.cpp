@@ -2,13 +2,13 @@
 // nonzero in row-major order, then the tile that owns each row, and each column. The EXTENTs are
 // those of the columns' region. Placement depends only on the tile count, so one process can work
 // it out.
-#include "sparse/placing/placement.h"
+#include "data/sparse/placing/placement.h"
 
 #include <cstdio>
 #include <string>
 
-#include "files/reader.h"
-#include "sparse/array_files.h"
+#include "base/files/reader.h"
+#include "data/sparse/array_files.h"
 
 using namespace tessel;
 
@@ -17,8 +17,8 @@ namespace {
 void put(std::int32_t tile) { std::fwrite(&tile, sizeof tile, 1, stdout); }
 
 /// Or -1, where every tile has a copy.
-void put_owners(const arrays::Layout& layout) {
-  const arrays::Box whole = layout.region().box();
+void put_owners(const dense::Layout& layout) {
+  const dense::Box whole = layout.region().box();
   for (std::int64_t i = 0; i < whole.size(); ++i)
     put(layout.is_replicated() ? -1 : layout.owner(whole.position_at(i)));
 }
@@ -30,14 +30,14 @@ int main(int argc, char** argv) {
   files::Shape shape = files::describe(location).shape;
   if (argc > 3) shape.resize(1);
   for (int i = 3; i < argc; ++i) shape.push_back(std::stoll(argv[i]));
-  arrays::Region region{int(shape.size())};
-  for (int d = 0; d < region.rank; ++d) region.ranges[d] = arrays::Region::of({shape[d]}).ranges[0];
+  dense::Region region{int(shape.size())};
+  for (int d = 0; d < region.rank; ++d) region.ranges[d] = dense::Region::of({shape[d]}).ranges[0];
 
   const auto memory = transport::SharedMemory::create(1);
   transport::Endpoint endpoint(memory, transport::Placement::even(1), 0);
   collectives::Team team(endpoint, std::stoi(argv[2]));
   const files::Declared declared{"A", Type::real(), shape, {1, region.rank - 1}};
-  arrays::Registry registry(team.tiles());
+  dense::Registry registry(team.tiles());
   const sparse::Placement placement = sparse::place(
       team, *sparse::read_entries(team, location, declared, region, Storage::sparse), registry);
   for (const std::uint32_t bin : placement.bins) put(bin / sparse::kBinsPerTile);

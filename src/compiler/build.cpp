@@ -54,7 +54,7 @@ fs::path cache_folder() {
 }
 
 /// The compiler is no part of the key: kernels give the same bits whichever one built them.
-std::string cache_name(const codegen::Source& source, const std::string& level) {
+std::string cache_name(const emit::Source& source, const std::string& level) {
   std::string name;
   for (std::uint64_t seed : {0, 1}) {
     Hasher hasher(seed);
@@ -116,7 +116,7 @@ std::optional<job::Executable> read_cached_plan(const fs::path& path) {
 
 /// Deals the pieces out to translation units. Each costs a compiler's start, so small programs get
 /// one.
-std::vector<std::string> split(const codegen::Source& source, std::size_t most) {
+std::vector<std::string> split(const emit::Source& source, std::size_t most) {
   constexpr std::size_t kBytesPerUnit = 6000;
   auto pieces = source.pieces;
   std::ranges::stable_sort(pieces, std::greater(), &std::string::size);
@@ -141,7 +141,7 @@ class BuildFolder {
     compiler_ = *found;
     fs::create_directory(folder_);
     fs::permissions(folder_, fs::perms::owner_all);
-    fs::create_directory(folder_ / "kernel");
+    fs::create_directories(folder_ / "base/kernel");
     for (const EmbeddedFile& header : kernel_headers())
       write_file_atomically(folder_ / header.name, header.text, Durability::cached);
   }

@@ -1,14 +1,14 @@
 #include "compiler/compiler.h"
 
-#include "lower/lower.h"
-#include "passes/passes.h"
+#include "compiler/lower/lower.h"
+#include "compiler/passes/passes.h"
 
 namespace tessel::compiler {
 
 Compiled compile(const tree::Program& checked, Options options) {
   ir::Program program = lower::lower(checked);
   passes::optimise(program, options.fuse);
-  auto [plan, source] = codegen::generate(program);
+  auto [plan, source] = emit::generate(program);
   return {std::move(program), std::move(plan), std::move(source)};
 }
 

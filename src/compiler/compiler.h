@@ -3,9 +3,9 @@
 
 #include <string>
 
-#include "codegen/generate.h"
-#include "ir/program.h"
-#include "job/job.h"
+#include "base/job/job.h"
+#include "compiler/emit/generate.h"
+#include "compiler/ir/program.h"
 
 namespace tessel::compiler {
 
@@ -17,7 +17,7 @@ struct Options {
 struct Compiled {
   ir::Program program;
   plan::Plan plan;
-  codegen::Source source;
+  emit::Source source;
 };
 
 Compiled compile(const tree::Program& program, Options options = {});

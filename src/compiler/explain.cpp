@@ -5,12 +5,12 @@
 
 #include "base/overloaded.h"
 #include "base/wording.h"
-#include "codegen/reducers.h"
 #include "compiler/compiler.h"
-#include "ir/affine.h"
-#include "ir/expressions.h"
-#include "ir/reduction_traits.h"
-#include "ir/walk.h"
+#include "compiler/emit/reducers.h"
+#include "compiler/ir/affine.h"
+#include "compiler/ir/expressions.h"
+#include "compiler/ir/reduction_traits.h"
+#include "compiler/ir/walk.h"
 
 namespace tessel::compiler {
 namespace {
@@ -154,7 +154,7 @@ class Explainer {
 
   std::string method(ReductionId id) const {
     const tree::Reduction& reduction = declaration(id);
-    if (codegen::Lanes::is_inline(program_, id)) return "in lanes, inside the loop";
+    if (emit::Lanes::is_inline(program_, id)) return "in lanes, inside the loop";
     if (has_flat_state(program_.source, reduction)) return "in lanes that keep index order";
     return sifting_test(reduction) ? "skipping vectors that fail its test"
                                    : "one element at a time";

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/errors.h"
-#include "tree/outside.h"
+#include "front/tree/outside.h"
 
 namespace tessel::runtime {
 namespace {
@@ -26,17 +26,17 @@ Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* c
       indices_(sweep.operands.size()),
       has_moved_(sweep.operands.size()),
       operands_(sweep.operands.size()) {
-  if (!arrays::checked_size(region_))
+  if (!dense::checked_size(region_))
     worker.traps.raise(
         {.code = "run",
          .message = fmt::format("the region {} has more than 2^63 indices", to_string(region_))});
   for (const Instance* array : arrays)
     shapes_.push_back({array->layout, array->declared_as, array->format.border});
 
-  arrays::Registry& registry = worker.instances.registry();
+  dense::Registry& registry = worker.instances.registry();
   layout_ = sweep.anchor ? arrays.back()->layout : registry.layout_of(region_);
   if (sweep.ordered && !layout_->is_ordered())
-    layout_ = std::make_shared<arrays::Layout>(arrays::Layout::in_order(region_, registry.tiles()));
+    layout_ = std::make_shared<dense::Layout>(dense::Layout::in_order(region_, registry.tiles()));
 
   for (std::uint32_t i = 0; i < operands_.size(); ++i)
     if (sweep.operands[i].writes) written_.push_back(i);
@@ -59,8 +59,8 @@ void Binding::update(std::span<Instance* const> arrays, std::span<const std::int
   if (is_bound_ && std::ranges::equal(values, values_)) return;
   values_.assign(values.begin(), values.end());
 
-  const arrays::Affine anchor = sweep_.anchor ? indices_of(*sweep_.anchor, region_, worker_.frame)
-                                              : arrays::Affine::indices_of(region_);
+  const dense::Affine anchor = sweep_.anchor ? indices_of(*sweep_.anchor, region_, worker_.frame)
+                                             : dense::Affine::indices_of(region_);
   const bool anchor_moved = !is_bound_ || anchor != partition_.anchor();
   find_moved_operands(anchor_moved);
   refuse_strays(arrays);
@@ -76,7 +76,7 @@ void Binding::update(std::span<Instance* const> arrays, std::span<const std::int
 void Binding::find_moved_operands(bool all) {
   moved_.clear();
   for (std::uint32_t i = 0; i < operands_.size(); ++i) {
-    const arrays::Affine indices = indices_of(sweep_.operands[i].access, region_, worker_.frame);
+    const dense::Affine indices = indices_of(sweep_.operands[i].access, region_, worker_.frame);
     has_moved_[i] = all || indices != indices_[i];
     indices_[i] = indices;
   }
@@ -101,14 +101,14 @@ void Binding::refuse_strays(std::span<Instance* const> arrays) const {
   }
   if (!first) return;
   const plan::Operand& operand = sweep_.operands[culprit];
-  const arrays::Region& region = arrays[culprit]->region;
+  const dense::Region& region = arrays[culprit]->region;
   const plan::Array& array = worker_.plan.arrays[operand.access.array];
   const std::vector<std::string> notes =
       sweep_.listed ? std::vector<std::string>() : index_note(region_, first->position);
   worker_.traps.raise(
       {.code = "run",
        .message = fmt::format("the index {} is outside {}, whose region is {}",
-                              arrays::to_string(first->index, region.rank), quoted(array),
+                              dense::to_string(first->index, region.rank), quoted(array),
                               to_string(region)),
        .labels = {{operand.span, ""}},
        .notes = notes,
@@ -119,17 +119,17 @@ void Binding::refuse_strays(std::span<Instance* const> arrays) const {
 }
 
 void Binding::share_out() {
-  const arrays::TileRun owned = arrays::own_tiles(worker_.team);
+  const dense::TileRun owned = dense::own_tiles(worker_.team);
   boxes_.clear();
   shares_.clear();
   slabs_ = elements_ = largest_block_ = 0;
   for (int i = 0; i < owned.count; ++i) {
     const int tile = owned.first + i;
-    const arrays::Box& box =
+    const dense::Box& box =
         boxes_.emplace_back(partition_.share(layout_->is_replicated() && i == 0 ? 0 : tile));
     if (box.empty()) continue;
     const Share& share =
-        shares_.emplace_back(Share{tile, arrays::Blocks(box, sweep_.ordered), slabs_});
+        shares_.emplace_back(Share{tile, dense::Blocks(box, sweep_.ordered), slabs_});
     slabs_ += share.blocks.slabs();
     elements_ += box.size();
     largest_block_ = std::max(largest_block_, share.blocks.most_elements());
@@ -192,7 +192,7 @@ void Binding::open(std::span<Instance* const> arrays) {
 
 void Binding::close(std::span<Instance* const> arrays) {
   for (std::uint32_t i : written_) {
-    arrays::Array& array = *arrays[i]->dense;
+    dense::Array& array = *arrays[i]->dense;
     if (operands_[i].fetches()) operands_[i].put_back(array);
     array.mark_partly_written();
     for (const Share& share : shares_) array.mark_tile_written(share.tile);

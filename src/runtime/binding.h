@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "arrays/blocks.h"
+#include "data/dense/blocks.h"
 #include "runtime/operand.h"
 #include "runtime/worker.h"
 
@@ -15,7 +15,7 @@ class Binding {
   /// The work of one of this worker's tiles. Only tiles that have some are listed.
   struct Share {
     int tile = 0;
-    arrays::Blocks blocks;
+    dense::Blocks blocks;
     std::int64_t first_slab = 0;  // Counting through the shares.
     kernel::View* views = nullptr;
   };
@@ -33,11 +33,11 @@ class Binding {
   /// Records what the sweep wrote.
   void close(std::span<Instance* const> arrays);
 
-  const arrays::Region& region() const { return region_; }
-  const arrays::Layout& layout() const { return *layout_; }
+  const dense::Region& region() const { return region_; }
+  const dense::Layout& layout() const { return *layout_; }
   std::span<const Share> shares() const { return shares_; }
   /// For each of this worker's tiles, also those with no work.
-  const std::vector<arrays::Box>& boxes() const { return boxes_; }
+  const std::vector<dense::Box>& boxes() const { return boxes_; }
   std::int64_t slabs() const { return slabs_; }
   std::int64_t elements() const { return elements_; }
   std::int64_t largest_block() const { return largest_block_; }
@@ -45,7 +45,7 @@ class Binding {
 
  private:
   struct Shape {
-    arrays::SharedLayout layout;
+    dense::SharedLayout layout;
     plan::ArrayId declared_as;
     Border border;
   };
@@ -62,16 +62,16 @@ class Binding {
 
   Worker& worker_;
   const plan::Sweep& sweep_;
-  arrays::Region region_;
+  dense::Region region_;
   std::vector<Shape> shapes_;
-  arrays::SharedLayout layout_;
+  dense::SharedLayout layout_;
 
   bool is_bound_ = false;
   std::vector<std::int64_t> values_;
-  std::vector<arrays::Affine> indices_;
+  std::vector<dense::Affine> indices_;
   std::vector<char> has_moved_;
-  arrays::Partition partition_;
-  std::vector<arrays::Box> boxes_;
+  dense::Partition partition_;
+  std::vector<dense::Box> boxes_;
   std::vector<Share> shares_;
   std::vector<kernel::View> views_;
   std::int64_t slabs_ = 0, elements_ = 0, largest_block_ = 0;

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "reductions/scan.h"
+#include "data/reductions/scan.h"
 #include "runtime/file_steps.h"
 #include "runtime/snapshot.h"
 #include "runtime/survey.h"
@@ -122,18 +122,18 @@ void Executor::execute(const plan::Alias& alias) {
 }
 
 void Executor::execute(const plan::Swap& swap) {
-  arrays::Array& first = instances_.for_writing(swap.first);
-  arrays::Array& second = instances_.for_writing(swap.second);
+  dense::Array& first = instances_.for_writing(swap.first);
+  dense::Array& second = instances_.for_writing(swap.second);
   if (first.can_swap_with(second)) return first.swap_values(second);
   // One name is a parameter, bound to an array that was declared with other ghosts.
-  arrays::Array spare(first.shared_layout(), {first.element_bytes()}, first.owned());
-  arrays::redistribute(worker_.team, first, spare);
-  arrays::redistribute(worker_.team, second, first);
-  arrays::redistribute(worker_.team, spare, second);
+  dense::Array spare(first.shared_layout(), {first.element_bytes()}, first.owned());
+  dense::redistribute(worker_.team, first, spare);
+  dense::redistribute(worker_.team, second, first);
+  dense::redistribute(worker_.team, spare, second);
 }
 
 void Executor::execute(const plan::Settle& settle) {
-  const arrays::Region region = worker_.frame.region(settle.region, settle.rank);
+  const dense::Region region = worker_.frame.region(settle.region, settle.rank);
   if (settle.layer_rank > 0) instances_.registry().settle_in_layers(region, settle.layer_rank);
   instances_.registry().settle(region, settle.prefer_order);
 }
@@ -199,7 +199,7 @@ void Executor::execute(const plan::Deliver& deliver) {
   for (std::size_t i = 0; i < deliveries.size(); ++i) {
     deliveries[i].target->mark_written();
     if (!std::exchange(worker_.groupings[deliver.reductions[i]], {}).replicated)
-      arrays::replicate(worker_.team, *deliveries[i].target);
+      dense::replicate(worker_.team, *deliveries[i].target);
   }
   after_combining(deliver.reductions);
 }
@@ -229,8 +229,8 @@ template <class Indirect>
 void Executor::run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from,
                             plan::ArrayId positions, plan::ArrayId to) {
   if (!kept) kept = std::make_unique<Indirect>();
-  const arrays::Array& source = instances_.for_reading(from);
-  const arrays::Array& places = instances_.for_reading(positions);
+  const dense::Array& source = instances_.for_reading(from);
+  const dense::Array& places = instances_.for_reading(positions);
   kept->run(worker_.team, source, places, instances_.for_writing(to));
   // A plan is larger than its arrays, and many steps run only once.
   if (!std::exchange(kept_[current_].has_run, true)) kept.reset();

@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "arrays/indirect.h"
+#include "data/dense/indirect.h"
 #include "runtime/meter.h"
 #include "runtime/query_steps.h"
 #include "runtime/sweeper.h"
@@ -26,8 +26,8 @@ class Executor {
     std::unique_ptr<Sweeper> sweeper;
     std::unique_ptr<Traverser> traverser;
     KeptList list;
-    std::unique_ptr<arrays::Gather> gather;
-    std::unique_ptr<arrays::Scatter> scatter;
+    std::unique_ptr<dense::Gather> gather;
+    std::unique_ptr<dense::Scatter> scatter;
     bool has_run = false;
   };
 

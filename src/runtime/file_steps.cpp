@@ -3,9 +3,9 @@
 #include <filesystem>
 
 #include "base/errors.h"
+#include "data/sparse/array_files.h"
+#include "front/tree/sparseness.h"
 #include "runtime/survey.h"
-#include "sparse/array_files.h"
-#include "tree/sparseness.h"
 
 namespace tessel::runtime {
 namespace {
@@ -26,7 +26,7 @@ files::Location input_location(Worker& worker, const plan::File& file, plan::Arr
       location = files::locate(worker.frame.format(file.path), job.input_directory);
     location.name = worker.plan.arrays[array].name;
   } else {
-    arrays::together(worker.team, [&] {
+    dense::together(worker.team, [&] {
       location = files::find_input(file.name, job.input_directory, job.bindings);
     });
   }
@@ -95,9 +95,9 @@ void run_step(Worker& worker, const plan::Measure& measure) {
 
 void read_into(Worker& worker, Instance& instance, const files::Location& location) {
   const plan::Array& array = worker.plan.arrays[instance.declared_as];
-  const files::Declared declared = describe(array, arrays::shape_of(instance.region));
+  const files::Declared declared = describe(array, dense::shape_of(instance.region));
   const bool can_be_read_again = worker.host.saves() &&
-                                 !arrays::WrittenFiles::is_version(location.path) &&
+                                 !dense::WrittenFiles::is_version(location.path) &&
                                  !may_use<plan::Write>(worker, location);
   std::optional<sparse::Sorted> entries;
   if (may_be_sparse(array, location))
@@ -129,7 +129,7 @@ void run_step(Worker& worker, const plan::Write& write) {
   const files::Location location = output_location(worker, write.file);
   Instance& instance = worker.instances[write.array];
   const files::Declared declared =
-      describe(worker.plan.arrays[write.array], arrays::shape_of(instance.region));
+      describe(worker.plan.arrays[write.array], dense::shape_of(instance.region));
   const files::DraftOptions options = note_write(worker, location);
   if (instance.is_sparse())
     sparse::write_entries(worker.files, location, declared, instance.sparse->sorted(worker.team),

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
-#include "kernel/arithmetic.h"
-#include "types/values.h"
+#include "base/kernel/arithmetic.h"
+#include "base/types/values.h"
 
 namespace tessel::runtime {
 namespace {
@@ -29,7 +29,7 @@ namespace {
 }  // namespace
 
 Frame::Frame(const plan::Plan& plan, const std::map<std::string, std::string>& parameters)
-    : memory_(std::max<std::size_t>(plan.frame_bytes, 1), arrays::Buffer::Start::zeros) {
+    : memory_(std::max<std::size_t>(plan.frame_bytes, 1), dense::Buffer::Start::zeros) {
   for (const auto& [name, text] : parameters)
     if (std::ranges::count(plan.parameters, name, &plan::Parameter::name) == 0)
       refuse_unknown(plan, name);

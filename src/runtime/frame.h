@@ -5,9 +5,9 @@
 #include <span>
 #include <string>
 
-#include "arrays/box.h"
-#include "arrays/buffer.h"
-#include "plan/plan.h"
+#include "compiler/plan/plan.h"
+#include "data/dense/box.h"
+#include "data/dense/buffer.h"
 
 namespace tessel::runtime {
 
@@ -32,14 +32,14 @@ class Frame {
     std::memcpy(at(slot), &value, sizeof value);
   }
 
-  arrays::Region region(plan::Slot slot, int rank) const {
-    return arrays::Region::at(at(slot), rank);
+  dense::Region region(plan::Slot slot, int rank) const {
+    return dense::Region::at(at(slot), rank);
   }
   std::int64_t value_of(const plan::Integer& integer) const;
   std::string format(const plan::Text& text) const;
 
  private:
-  arrays::Buffer memory_;
+  dense::Buffer memory_;
 };
 
 }  // namespace tessel::runtime

@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include "base/errors.h"
-#include "collectives/setup.h"
+#include "comm/collectives/setup.h"
+#include "data/sparse/convert.h"
 #include "runtime/memory_limit.h"
-#include "sparse/convert.h"
 
 namespace tessel::runtime {
 namespace {
@@ -77,10 +77,10 @@ Instance& Instances::operator[](plan::ArrayId id) {
   return *names_[id];
 }
 
-SharedInstance Instances::declare(plan::ArrayId id, const arrays::Region& region, Border border,
+SharedInstance Instances::declare(plan::ArrayId id, const dense::Region& region, Border border,
                                   Bytes border_value, std::optional<std::uint64_t> serial) {
   const plan::Array& array = plan_.arrays[id];
-  if (!arrays::checked_size(region))
+  if (!dense::checked_size(region))
     traps_.raise({.code = "memory",
                   .message = fmt::format("`{}` would have more than 2^63 elements", array.name),
                   .labels = {{array.span, "its region is " + to_string(region)}}});
@@ -109,12 +109,12 @@ void Instances::retire(Instance* instance) {
                           std::move(instance->halo)});
 }
 
-arrays::Array& Instances::allocate(Instance& instance) {
+dense::Array& Instances::allocate(Instance& instance) {
   check_memory(instance);
   if (!instance.layout) instance.layout = registry_.layout_of(instance.region);
-  using Start = arrays::Buffer::Start;
-  arrays::Array& dense = instance.dense.emplace(
-      instance.layout, instance.format, arrays::own_tiles(team_),
+  using Start = dense::Buffer::Start;
+  dense::Array& dense = instance.dense.emplace(
+      instance.layout, instance.format, dense::own_tiles(team_),
       instance.needs_zeros || instance.sparse ? Start::zeros : Start::anything);
   if (instance.sparse) {
     sparse::store_entries(team_, instance.sparse->sorted(team_), dense);
@@ -132,7 +132,7 @@ void Instances::make_sparse(Instance& instance, sparse::Sorted entries, bool can
   if (saves_ && !can_be_read_again) instance.sparse->keep_sorted(team_);
 }
 
-SharedInstance Instances::window(Instance& instance, const arrays::Region& part) {
+SharedInstance Instances::window(Instance& instance, const dense::Region& part) {
   constexpr std::size_t kMostWindows = 4;
   std::vector<SharedInstance>& windows = instance.windows;
   for (const SharedInstance& window : windows)
@@ -142,7 +142,7 @@ SharedInstance Instances::window(Instance& instance, const arrays::Region& part)
       .declared_as = instance.declared_as,
       .region = part,
       .format = instance.format,
-      .layout = std::make_shared<arrays::Layout>(arrays::Layout::balanced(part, team_.tiles())),
+      .layout = std::make_shared<dense::Layout>(dense::Layout::balanced(part, team_.tiles())),
       .sparse = instance.sparse});
   allocate(*window);
   return window;
@@ -183,28 +183,28 @@ Diagnostic Instances::out_of_memory() const {
   return too_large(plan_, std::move(held), "a process needed more memory than it could get");
 }
 
-arrays::Array& Instances::for_writing(Instance& instance) {
+dense::Array& Instances::for_writing(Instance& instance) {
   finish_halo(instance);
-  arrays::Array& array = dense(instance);
+  dense::Array& array = dense(instance);
   instance.sparse.reset();
   instance.windows.clear();
   return array;
 }
 
 void Instances::start_halo(Instance& instance) {
-  const arrays::Array& array = dense(instance);
+  const dense::Array& array = dense(instance);
   if (array.ghosts_are_fresh() || !instance.format.has_ghosts()) return;
   if (!instance.halo) instance.halo = halo_for(instance);
   instance.halo->start(array);
 }
 
-std::unique_ptr<arrays::Halo> Instances::halo_for(const Instance& instance) {
+std::unique_ptr<dense::Halo> Instances::halo_for(const Instance& instance) {
   const auto spare = std::ranges::find_if(spare_halos_, [&](const SpareHalo& candidate) {
     return candidate.declared_as == instance.declared_as && candidate.layout == instance.layout &&
            candidate.border == instance.format.border;
   });
-  if (spare == spare_halos_.end()) return std::make_unique<arrays::Halo>(team_, *instance.dense);
-  std::unique_ptr<arrays::Halo> halo = std::move(spare->halo);
+  if (spare == spare_halos_.end()) return std::make_unique<dense::Halo>(team_, *instance.dense);
+  std::unique_ptr<dense::Halo> halo = std::move(spare->halo);
   spare_halos_.erase(spare);
   return halo;
 }

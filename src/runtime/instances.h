@@ -6,12 +6,12 @@
 #include <optional>
 #include <vector>
 
-#include "arrays/halo.h"
-#include "arrays/registry.h"
-#include "files/location.h"
-#include "plan/plan.h"
+#include "base/files/location.h"
+#include "compiler/plan/plan.h"
+#include "data/dense/halo.h"
+#include "data/dense/registry.h"
+#include "data/sparse/array.h"
 #include "runtime/traps.h"
-#include "sparse/array.h"
 
 namespace tessel::runtime {
 
@@ -21,14 +21,14 @@ namespace tessel::runtime {
 struct Instance {
   std::uint64_t serial = 0;  // Never used again in the job.
   plan::ArrayId declared_as;
-  arrays::Region region;
-  arrays::Format format;
+  dense::Region region;
+  dense::Format format;
   bool needs_zeros = true;
   bool counts_as_sparse = false;  // By tree/sparseness.h, however it is stored.
 
-  arrays::SharedLayout layout;
-  std::optional<arrays::Array> dense;
-  std::unique_ptr<arrays::Halo> halo;
+  dense::SharedLayout layout;
+  std::optional<dense::Array> dense;
+  std::unique_ptr<dense::Halo> halo;
 
   /// While it `is_sparse`, these are its values, and `dense` is at most a copy of them.
   std::shared_ptr<sparse::Array> sparse;
@@ -62,7 +62,7 @@ class Instances {
   Instances(collectives::Team& team, const plan::Plan& plan, Traps& traps, bool saves);
   ~Instances();
 
-  arrays::Registry& registry() { return registry_; }
+  dense::Registry& registry() { return registry_; }
   /// By serial.
   const std::map<std::uint64_t, Instance*>& all() const { return all_; }
 
@@ -72,21 +72,21 @@ class Instances {
   Instance& operator[](plan::ArrayId id);
 
   /// A serial is given only when restoring.
-  SharedInstance declare(plan::ArrayId id, const arrays::Region& region, Border border,
+  SharedInstance declare(plan::ArrayId id, const dense::Region& region, Border border,
                          Bytes border_value, std::optional<std::uint64_t> serial = {});
 
   /// Its elements. Refuses the job if they do not fit in memory.
-  arrays::Array& dense(Instance& instance) {
+  dense::Array& dense(Instance& instance) {
     return instance.dense ? *instance.dense : allocate(instance);
   }
-  arrays::Array& for_reading(plan::ArrayId id) { return dense((*this)[id]); }
-  arrays::Array& for_writing(Instance& instance);
-  arrays::Array& for_writing(plan::ArrayId id) { return for_writing((*this)[id]); }
+  dense::Array& for_reading(plan::ArrayId id) { return dense((*this)[id]); }
+  dense::Array& for_writing(Instance& instance);
+  dense::Array& for_writing(plan::ArrayId id) { return for_writing((*this)[id]); }
 
   /// Gives it these values. A snapshot will store them unless they `can_be_read_again`.
   void make_sparse(Instance& instance, sparse::Sorted entries, bool can_be_read_again = false);
   /// A dense copy of a box of a sparse instance, for reading. It has no name and no snapshot.
-  SharedInstance window(Instance& instance, const arrays::Region& part);
+  SharedInstance window(Instance& instance, const dense::Region& part);
 
   /// Starts to refresh its ghosts, if it has any and they are stale.
   void start_halo(Instance& instance);
@@ -102,20 +102,20 @@ class Instances {
   /// Saves planning again for an array that is declared in a loop.
   struct SpareHalo {
     plan::ArrayId declared_as;
-    arrays::SharedLayout layout;
+    dense::SharedLayout layout;
     Border border;
-    std::unique_ptr<arrays::Halo> halo;
+    std::unique_ptr<dense::Halo> halo;
   };
 
-  arrays::Array& allocate(Instance& instance);
+  dense::Array& allocate(Instance& instance);
   void check_memory(const Instance& added);
-  std::unique_ptr<arrays::Halo> halo_for(const Instance& instance);
+  std::unique_ptr<dense::Halo> halo_for(const Instance& instance);
   void retire(Instance* instance);
 
   collectives::Team& team_;
   const plan::Plan& plan_;
   Traps& traps_;
-  arrays::Registry registry_;
+  dense::Registry registry_;
   std::map<std::uint64_t, Instance*> all_;
   bool saves_;
   std::uint64_t next_serial_ = 0;

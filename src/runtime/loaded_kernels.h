@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "base/file.h"
-#include "job/job.h"
-#include "kernel/abi.h"
-#include "plan/plan.h"
+#include "base/job/job.h"
+#include "base/kernel/abi.h"
+#include "compiler/plan/plan.h"
 
 namespace tessel::runtime {
 

@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "collectives/setup.h"
-#include "transport/message_reader.h"
+#include "comm/collectives/setup.h"
+#include "comm/transport/message_reader.h"
 
 namespace tessel::runtime {
 namespace {

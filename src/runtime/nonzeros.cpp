@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "collectives/setup.h"
-#include "tree/sparseness.h"
+#include "comm/collectives/setup.h"
+#include "front/tree/sparseness.h"
 
 namespace tessel::runtime {
 namespace {
@@ -21,13 +21,13 @@ void Nonzeros::begin(const Binding& binding) {
   shape_ = {instance.region, row_rank_of(array)};
   is_replica_ = binding.layout().is_replicated() && worker_.team.rank() != 0;
   tiles_.clear();
-  for (const arrays::Box& box : binding.boxes())
+  for (const dense::Box& box : binding.boxes())
     tiles_.push_back(
         {sparse::EntryList(size_of(array.element)), 0,
          stage_.if_few ? std::max(kAlwaysListed, box.size() / kListedShare) : box.size()});
 }
 
-void Nonzeros::add(int tile, const arrays::Box& block, const char* column) {
+void Nonzeros::add(int tile, const dense::Box& block, const char* column) {
   Tile& own = tiles_[tile];
   const std::size_t bytes = own.entries.element_bytes();
   const auto* value = reinterpret_cast<const std::byte*>(column);
@@ -37,7 +37,7 @@ void Nonzeros::add(int tile, const arrays::Box& block, const char* column) {
   const sparse::ZeroTest is_zero = sparse::zero_test(worker_.plan.arrays[stage_.array].element);
   const sparse::Coordinates coordinates(shape_);
   const int last = block.rank - 1;
-  for_each_row(block, [&](arrays::Point at) {
+  for_each_row(block, [&](dense::Point at) {
     for (; at[last] < block.high[last]; ++at[last], value += bytes)
       if (!is_zero(value, bytes) && ++own.count <= own.most_listed)
         own.entries.append(coordinates.key_of(at), value);

@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "data/sparse/entries.h"
 #include "runtime/binding.h"
-#include "sparse/entries.h"
 
 namespace tessel::runtime {
 
@@ -15,7 +15,7 @@ class Nonzeros {
 
   void begin(const Binding& binding);
   /// May run at once for different tiles, which count from this worker's first.
-  void add(int tile, const arrays::Box& block, const char* column);
+  void add(int tile, const dense::Box& block, const char* column);
   /// Collective.
   void end();
 

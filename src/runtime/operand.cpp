@@ -1,14 +1,14 @@
 #include "runtime/operand.h"
 
-#include "arrays/pick.h"
 #include "base/errors.h"
-#include "kernel/ranges.h"
+#include "base/kernel/ranges.h"
+#include "data/dense/pick.h"
 
 namespace tessel::runtime {
 
-using arrays::Affine;
-using arrays::Array;
-using arrays::Box;
+using dense::Affine;
+using dense::Array;
+using dense::Box;
 using kernel::add;
 using kernel::multiply;
 
@@ -24,11 +24,11 @@ std::int64_t round_down(std::int64_t index, const kernel::Range& range) {
 }
 
 /// Gives each of the `cells` between the indices of `region` the value of the index before it.
-void fill_between_indices(const arrays::Patch& patch, const Box& cells,
-                          const arrays::Region& region) {
+void fill_between_indices(const dense::Patch& patch, const Box& cells,
+                          const dense::Region& region) {
   const int last = cells.rank - 1;
-  for_each_row(cells, [&](arrays::Point to) {
-    arrays::Point from{};
+  for_each_row(cells, [&](dense::Point to) {
+    dense::Point from{};
     for (int a = 0; a < last; ++a) from[a] = round_down(to[a], region.ranges[a]);
     for (; to[last] < cells.high[last]; ++to[last]) {
       from[last] = round_down(to[last], region.ranges[last]);
@@ -37,7 +37,7 @@ void fill_between_indices(const arrays::Patch& patch, const Box& cells,
   });
 }
 
-bool ghosts_cover(const Box& held, const Box& needed, const arrays::Format& format) {
+bool ghosts_cover(const Box& held, const Box& needed, const dense::Format& format) {
   int faces = 0;
   for (int d = 0; d < held.rank; ++d)
     faces += needed.low[d] < held.low[d] || needed.high[d] > held.high[d];
@@ -46,7 +46,7 @@ bool ghosts_cover(const Box& held, const Box& needed, const arrays::Format& form
 
 }  // namespace
 
-Affine indices_of(const plan::Access& access, const arrays::Region& region, const Frame& frame) {
+Affine indices_of(const plan::Access& access, const dense::Region& region, const Frame& frame) {
   Affine map{region.rank, int(access.subscripts.size())};
   for (int a = 0; a < map.array_rank; ++a) {
     const plan::Subscript& subscript = access.subscripts[a];
@@ -62,16 +62,16 @@ Affine indices_of(const plan::Access& access, const arrays::Region& region, cons
 }
 
 std::optional<Stray> find_stray(const plan::Operand& operand, const Affine& indices,
-                                const arrays::Region& region, const Instance& array) {
+                                const dense::Region& region, const Instance& array) {
   const Border border = operand.writes ? Border::none : array.format.border;
-  if (border == Border::constant || (arrays::echoes(border) && !array.region.box().empty()))
+  if (border == Border::constant || (dense::echoes(border) && !array.region.box().empty()))
     return std::nullopt;
   const int last = indices.array_rank - 1;
   std::optional<Stray> first;
   const auto try_shift = [&](std::int64_t shift) {
     Affine moved = indices;
     moved.base[last] = add(moved.base[last], shift * array.region.ranges[last].stride);
-    const auto position = arrays::first_stray(moved, region.box(), array.region);
+    const auto position = dense::first_stray(moved, region.box(), array.region);
     if (position && (!first || *position < first->position)) first = {*position, moved(*position)};
   };
   try_shift(0);
@@ -140,9 +140,9 @@ bool BoundOperand::share_copies_with(BoundOperand& other) {
   if (!copies(*this) || !copies(other) || spread_ != other.spread_ ||
       cells_.slope != other.cells_.slope)
     return false;
-  arrays::Point shift{};
+  dense::Point shift{};
   for (int a = 0; a < region_.rank; ++a) {
-    const std::int64_t furthest = cells_.slope[a] == arrays::Point{} ? 0 : kFurthest;
+    const std::int64_t furthest = cells_.slope[a] == dense::Point{} ? 0 : kFurthest;
     if (__builtin_sub_overflow(other.cells_.base[a], cells_.base[a], &shift[a]) ||
         shift[a] < -furthest || shift[a] > furthest)
       return false;
@@ -175,7 +175,7 @@ void BoundOperand::bind_scattered(const Setting& setting, const Array& array) {
     share.cells = picked_.cells_for(setting.shares[i]);
     share.copied = !share.cells.empty();
     share.copy_bytes = share.cells.size() * array.element_bytes();
-    share.in_copy = arrays::Patch::packed(nullptr, share.cells, array.element_bytes());
+    share.in_copy = dense::Patch::packed(nullptr, share.cells, array.element_bytes());
     share.offset = share.in_copy.origin;
     share.step = share.in_copy.step;
     share.step[share.cells.rank - 1] = picked_.step();
@@ -185,7 +185,7 @@ void BoundOperand::bind_scattered(const Setting& setting, const Array& array) {
 
 Box BoundOperand::cells_for(const Box& share) const {
   Box cells = grown(cells_.image(share), below_, above_);
-  for (int a = 0; spread_ && arrays::echoes(border_) && a < cells.rank; ++a)
+  for (int a = 0; spread_ && dense::echoes(border_) && a < cells.rank; ++a)
     cells.low[a] = round_down(cells.low[a], region_.ranges[a]);
   return cells;
 }
@@ -194,8 +194,8 @@ Box BoundOperand::needed_for(const Box& share) const {
   Box box = cells_for(share);
   for (int a = 0; spread_ && a < box.rank; ++a) {
     const kernel::Range& range = region_.ranges[a];
-    box.low[a] = arrays::divide_up(box.low[a] - range.first, range.stride);
-    box.high[a] = arrays::divide_up(box.high[a] - range.first, range.stride);
+    box.low[a] = dense::divide_up(box.low[a] - range.first, range.stride);
+    box.high[a] = dense::divide_up(box.high[a] - range.first, range.stride);
   }
   return box;
 }
@@ -204,7 +204,7 @@ Box BoundOperand::needed_for(const Box& share) const {
 std::optional<BoundOperand::Reach> BoundOperand::reach_by_shift(const Setting& setting,
                                                                 const Affine& indices,
                                                                 const Array& array) const {
-  const arrays::Partition& partition = setting.partition;
+  const dense::Partition& partition = setting.partition;
   if (&array.layout() != &partition.layout() || indices.slope != partition.anchor().slope)
     return std::nullopt;
   const std::optional<Affine> anchor = to_positions(partition.anchor(), region_);
@@ -249,14 +249,13 @@ void BoundOperand::find_storage(Share& share, const Box& box, int tile, const Ar
   for (int a = 0; a < region_.rank; ++a)
     if (__builtin_mul_overflow(share.copy_bytes, share.cells.extent(a), &share.copy_bytes))
       throw std::bad_alloc();
-  share.in_copy = share.storage =
-      arrays::Patch::packed(nullptr, share.cells, array.element_bytes());
+  share.in_copy = share.storage = dense::Patch::packed(nullptr, share.cells, array.element_bytes());
   if (!spread_) return;
   share.in_copy.origin = std::uintptr_t(share.storage.at(region_.index_at({})));
   for (int a = 0; a < region_.rank; ++a) share.in_copy.step[a] *= region_.ranges[a].stride;
 }
 
-void BoundOperand::find_view(Share& share, const arrays::Patch& storage) const {
+void BoundOperand::find_view(Share& share, const dense::Patch& storage) const {
   share.offset = std::uintptr_t(storage.at(cells_.base));
   share.step = {};
   share.array_step = storage.step;
@@ -266,14 +265,14 @@ void BoundOperand::find_view(Share& share, const arrays::Patch& storage) const {
 }
 
 void BoundOperand::plan_fetch(const Setting& setting, const Array& array) {
-  const arrays::TileRun owned = array.owned();
-  std::vector<arrays::Transfer::Request> requests;
+  const dense::TileRun owned = array.owned();
+  std::vector<dense::Transfer::Request> requests;
   for (int i = 0; i < owned.count; ++i)
     if (shares_[i].copied) requests.push_back({owned.first + i, shares_[i].needed, i});
 
   Box held{region_.rank};
   if (!array.layout().is_replicated())
-    for (const arrays::Tile& tile : array.tiles()) held = hull(held, tile.box);
+    for (const dense::Tile& tile : array.tiles()) held = hull(held, tile.box);
   const auto concerns_this_worker = [&](const Box& share) {
     return overlap(held, source_hull(needed_for(share), region_.box(), border_));
   };
@@ -307,8 +306,8 @@ void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
     targets_[i] = share.in_copy;
     targets_[i].origin += std::uintptr_t(share.copy.data());
     if (spread_ && border_ == Border::constant)
-      fill(arrays::Patch::packed(share.copy.data(), share.cells, array.element_bytes()),
-           share.cells, array.format().border_value.data());
+      fill(dense::Patch::packed(share.copy.data(), share.cells, array.element_bytes()), share.cells,
+           array.format().border_value.data());
   }
   if (transfer_) return transfer_->start(array, targets_);
   std::vector<Box> boxes;
@@ -319,17 +318,17 @@ void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
 void BoundOperand::finish_fetch() {
   if (!transfer_ || !is_fetching_) return;
   transfer_->finish(targets_);
-  if (!spread_ || !arrays::echoes(border_)) return;
+  if (!spread_ || !dense::echoes(border_)) return;
   for (const Share& share : shares_)
     if (share.copied)
       fill_between_indices(
-          arrays::Patch::packed(share.copy.data(), share.cells, share.in_copy.element_bytes),
+          dense::Patch::packed(share.copy.data(), share.cells, share.in_copy.element_bytes),
           share.cells, region_);
 }
 
 void BoundOperand::put_back(const Array& array) const {
   for (std::size_t i = 0; i < shares_.size(); ++i) {
-    const arrays::Tile& home = array.tiles()[shares_[i].home];
+    const dense::Tile& home = array.tiles()[shares_[i].home];
     if (shares_[i].copied) copy(targets_[i], home.patch, intersection(shares_[i].needed, home.box));
   }
 }

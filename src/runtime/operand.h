@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
-#include "arrays/partition.h"
-#include "arrays/transfer.h"
+#include "data/dense/partition.h"
+#include "data/dense/transfer.h"
 #include "runtime/frame.h"
 #include "runtime/instances.h"
 #include "runtime/picked_cells.h"
@@ -12,8 +12,8 @@
 namespace tessel::runtime {
 
 /// From the positions of `region` to the indices that `access` names, given the frame's values.
-arrays::Affine indices_of(const plan::Access& access, const arrays::Region& region,
-                          const Frame& frame);
+dense::Affine indices_of(const plan::Access& access, const dense::Region& region,
+                         const Frame& frame);
 
 /// How the tiles of a sweep get at one operand: in their own storage, with its ghosts, in a copy
 /// of the box that they need, or in a copy of just the elements that they need. It suits any array
@@ -22,34 +22,34 @@ class BoundOperand {
  public:
   struct Setting {
     collectives::Team& team;
-    const arrays::Partition& partition;
-    std::span<const arrays::Box> shares;  // Of this worker's tiles.
+    const dense::Partition& partition;
+    std::span<const dense::Box> shares;  // Of this worker's tiles.
     /// The binding will not last, so it may not take time in proportion to the number of tiles.
     bool passing = false;
   };
 
   /// Decides how far the tiles must reach. `computed_ahead` says that the sweep's Lead writes this
   /// array, ghosts included.
-  void aim(const Setting& setting, const plan::Operand& operand, const arrays::Affine& indices,
-           const arrays::Array& array, bool computed_ahead);
+  void aim(const Setting& setting, const plan::Operand& operand, const dense::Affine& indices,
+           const dense::Array& array, bool computed_ahead);
   /// If both would copy nearly the same boxes of one array, as the points of a stencil do, widens
   /// this one's copies to serve the other too. Returns whether it did.
   bool share_copies_with(BoundOperand& other);
   /// Works out each tile's view, and the messages if there are any.
-  void bind(const Setting& setting, const arrays::Array& array);
+  void bind(const Setting& setting, const dense::Array& array);
 
   bool needs_ghosts() const { return reach_ == Reach::ghosts; }
   bool fetches() const { return transfer_ || reach_ == Reach::scattered; }
 
   /// Only if it fetches. `put_back` stores what was written to copies; `drop_copies` frees them.
-  void start_fetch(collectives::Team& team, const arrays::Array& array);
+  void start_fetch(collectives::Team& team, const dense::Array& array);
   void finish_fetch();
-  void put_back(const arrays::Array& array) const;
+  void put_back(const dense::Array& array) const;
   void drop_copies();
 
   /// For this worker's i-th tile. Steps are fixed by `bind`, and the origin by a fetch or a Swap.
   void set_steps(std::size_t i, kernel::View& view) const;
-  char* origin(std::size_t i, const arrays::Array& array) const {
+  char* origin(std::size_t i, const dense::Array& array) const {
     const Share& share = (lender_ ? lender_ : this)->shares_[i];
     const std::uintptr_t start =
         share.copied ? std::uintptr_t(share.copy.data()) : array.tiles()[share.home].patch.origin;
@@ -61,46 +61,45 @@ class BoundOperand {
   enum class Reach { own, ghosts, anywhere, scattered };
 
   struct Share {
-    std::size_t home = 0;   // Which of this worker's tiles of the array it uses.
-    arrays::Patch storage;  // By cells, with the tile's origin or the copy's start at address 0.
+    std::size_t home = 0;  // Which of this worker's tiles of the array it uses.
+    dense::Patch storage;  // By cells, with the tile's origin or the copy's start at address 0.
     std::uintptr_t offset = 0;
-    arrays::Point step{}, array_step{};
+    dense::Point step{}, array_step{};
 
     bool copied = false;
-    arrays::Box needed, cells;
-    arrays::Patch in_copy;  // By the array's positions, for a copy at address 0.
+    dense::Box needed, cells;
+    dense::Patch in_copy;  // By the array's positions, for a copy at address 0.
     std::size_t copy_bytes = 0;
-    arrays::Buffer copy;
+    dense::Buffer copy;
   };
 
-  arrays::Box cells_for(const arrays::Box& share) const;
-  arrays::Box needed_for(const arrays::Box& share) const;
-  std::optional<Reach> reach_by_shift(const Setting& setting, const arrays::Affine& indices,
-                                      const arrays::Array& array) const;
-  Reach reach_by_tiles(const Setting& setting, const arrays::Array& array) const;
-  bool is_scattered(const Setting& setting, const arrays::Array& array) const;
-  void bind_scattered(const Setting& setting, const arrays::Array& array);
-  void plan_fetch(const Setting& setting, const arrays::Array& array);
-  bool must_copy(int tile, const arrays::Box& needed, const arrays::Array& array) const;
-  void find_storage(Share& share, const arrays::Box& box, int tile,
-                    const arrays::Array& array) const;
-  void find_view(Share& share, const arrays::Patch& storage) const;
+  dense::Box cells_for(const dense::Box& share) const;
+  dense::Box needed_for(const dense::Box& share) const;
+  std::optional<Reach> reach_by_shift(const Setting& setting, const dense::Affine& indices,
+                                      const dense::Array& array) const;
+  Reach reach_by_tiles(const Setting& setting, const dense::Array& array) const;
+  bool is_scattered(const Setting& setting, const dense::Array& array) const;
+  void bind_scattered(const Setting& setting, const dense::Array& array);
+  void plan_fetch(const Setting& setting, const dense::Array& array);
+  bool must_copy(int tile, const dense::Box& needed, const dense::Array& array) const;
+  void find_storage(Share& share, const dense::Box& box, int tile, const dense::Array& array) const;
+  void find_view(Share& share, const dense::Patch& storage) const;
 
   // A view's cells are the array's positions. But an operand may fall between the indices
   // of a strided array; its copy is then spread out, and its cells are indices.
-  arrays::Affine cells_;
+  dense::Affine cells_;
   bool spread_ = false;
-  arrays::Region region_;
+  dense::Region region_;
   Border border_ = Border::none;
-  arrays::Point below_{}, above_{};  // The further cells read around each one.
+  dense::Point below_{}, above_{};  // The further cells read around each one.
   bool writes_ = false;
   const BoundOperand* lender_ = nullptr;  // Whose copies it uses, if not its own.
 
   Reach reach_ = Reach::own;
   PickedCells picked_;  // If it is scattered.
   std::vector<Share> shares_;
-  std::vector<arrays::Patch> targets_;
-  std::optional<arrays::Transfer> transfer_;
+  std::vector<dense::Patch> targets_;
+  std::optional<dense::Transfer> transfer_;
 
   /// The copies of a small array, such as a profile or a table, last for as long as its values do.
   struct Values {
@@ -114,9 +113,9 @@ class BoundOperand {
 
 /// The first position of `region` at which an unguarded operand names an index that has no value.
 struct Stray {
-  arrays::Point position, index;
+  dense::Point position, index;
 };
-std::optional<Stray> find_stray(const plan::Operand& operand, const arrays::Affine& indices,
-                                const arrays::Region& region, const Instance& array);
+std::optional<Stray> find_stray(const plan::Operand& operand, const dense::Affine& indices,
+                                const dense::Region& region, const Instance& array);
 
 }  // namespace tessel::runtime

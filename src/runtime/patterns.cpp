@@ -11,7 +11,7 @@ using Kind = plan::Pattern::Kind;
 using SharedArray = std::shared_ptr<sparse::Array>;
 
 /// What keeps the leaf from being listed, or null.
-const char* obstacle(Worker& worker, const plan::Access& leaf, const arrays::Region& region) {
+const char* obstacle(Worker& worker, const plan::Access& leaf, const dense::Region& region) {
   // An entry costs about as much as this many elements of a sweep. Beyond a size, though, the dense
   // copy that a sweep needs would be the greater cost.
   constexpr double kElementsPerEntry = 3, kLargeCopy = 1e9;
@@ -21,7 +21,7 @@ const char* obstacle(Worker& worker, const plan::Access& leaf, const arrays::Reg
   if (worker.plan.arrays[instance.declared_as].storage != Storage::sparse && size < kLargeCopy &&
       kElementsPerEntry * instance.sparse->nonzeros() > size)
     return "is over a third full";
-  const arrays::Format& format = instance.format;
+  const dense::Format& format = instance.format;
   const bool zero_outside =
       format.border == Border::constant && format.border_value == Bytes(format.element_bytes);
   const bool strays = !zero_outside && first_stray(indices_of(leaf, region, worker.frame),
@@ -57,7 +57,7 @@ sparse::Relation relation_of(Worker& worker, const plan::Pattern& pattern,
 }
 
 /// One of the pattern's arrays whose keys include all its entries, or null.
-SharedArray own_array(Worker& worker, const plan::Pattern& pattern, const arrays::Region& region,
+SharedArray own_array(Worker& worker, const plan::Pattern& pattern, const dense::Region& region,
                       std::optional<int> row_rank) {
   if (!can_list(worker, pattern, region)) return nullptr;
   if (pattern.kind == Kind::nonzero) {
@@ -81,7 +81,7 @@ SharedArray own_array(Worker& worker, const plan::Pattern& pattern, const arrays
 
 }  // namespace
 
-bool can_list(Worker& worker, const plan::Pattern& pattern, const arrays::Region& region) {
+bool can_list(Worker& worker, const plan::Pattern& pattern, const dense::Region& region) {
   if (pattern.kind == Kind::nonzero) return !obstacle(worker, pattern.leaf, region);
   std::size_t listable = 0;
   sparse::Dimensions bound;
@@ -96,7 +96,7 @@ bool can_list(Worker& worker, const plan::Pattern& pattern, const arrays::Region
 }
 
 std::string why_not_listed(Worker& worker, const plan::Pattern& pattern,
-                           const arrays::Region& region) {
+                           const dense::Region& region) {
   std::string why = "its region is empty, or too vast to number";
   pattern.for_each_leaf([&](const plan::Access& leaf) {
     if (const char* reason = obstacle(worker, leaf, region))
@@ -110,7 +110,7 @@ sparse::Sorted list_entries(Worker& worker, const plan::Pattern& pattern,
   return enumerate(worker.team, relation_of(worker, pattern, shape, with_values));
 }
 
-bool is_whole(Worker& worker, const plan::Access& access, const arrays::Region& region) {
+bool is_whole(Worker& worker, const plan::Access& access, const dense::Region& region) {
   if (worker.instances[access.array].region != region) return false;
   for (int a = 0; a < region.rank; ++a) {
     const plan::Subscript& subscript = access.subscripts[a];
@@ -122,7 +122,7 @@ bool is_whole(Worker& worker, const plan::Access& access, const arrays::Region& 
 }
 
 SharedArray PatternEntries::find(Worker& worker, const plan::Pattern& pattern,
-                                 const arrays::Region& region, std::optional<int> row_rank) {
+                                 const dense::Region& region, std::optional<int> row_rank) {
   if (SharedArray own = own_array(worker, pattern, region, row_rank)) return own;
   const sparse::Shape shape =
       row_rank ? sparse::Shape{region, *row_rank} : sparse::shape_for(region).value();

@@ -6,36 +6,36 @@
 #include <string>
 #include <vector>
 
+#include "data/sparse/queries/patterns.h"
 #include "runtime/worker.h"
-#include "sparse/queries/patterns.h"
 
 namespace tessel::runtime {
 
 /// Whether the pattern's entries can be found from how its arrays are stored just now.
-bool can_list(Worker& worker, const plan::Pattern& pattern, const arrays::Region& region);
+bool can_list(Worker& worker, const plan::Pattern& pattern, const dense::Region& region);
 
 /// For a person, if they cannot.
 std::string why_not_listed(Worker& worker, const plan::Pattern& pattern,
-                           const arrays::Region& region);
+                           const dense::Region& region);
 
 /// Each entry once, with the values of its array if the pattern is one leaf and they are wanted.
 sparse::Sorted list_entries(Worker& worker, const plan::Pattern& pattern,
                             const sparse::Shape& shape, bool with_values);
 
 /// Whether the access names each element of its array, at that element's own index in `region`.
-bool is_whole(Worker& worker, const plan::Access& access, const arrays::Region& region);
+bool is_whole(Worker& worker, const plan::Access& access, const dense::Region& region);
 
 /// Finds an array whose keys are a pattern's entries. That is one of the pattern's own arrays if
 /// any will do, and otherwise a listing, which is kept for as long as their keys stay the same.
 class PatternEntries {
  public:
   std::shared_ptr<sparse::Array> find(Worker& worker, const plan::Pattern& pattern,
-                                      const arrays::Region& region, std::optional<int> row_rank);
+                                      const dense::Region& region, std::optional<int> row_rank);
 
  private:
   struct Leaf {
     std::shared_ptr<sparse::Skeleton> skeleton;
-    arrays::Affine indices;
+    dense::Affine indices;
     bool operator==(const Leaf&) const = default;
   };
 

@@ -1,11 +1,11 @@
 #include "runtime/picked_cells.h"
 
-#include "kernel/arithmetic.h"
+#include "base/kernel/arithmetic.h"
 
 namespace tessel::runtime {
 
-PickedCells::PickedCells(const plan::Operand& operand, const arrays::Affine& indices,
-                         const arrays::Region& array)
+PickedCells::PickedCells(const plan::Operand& operand, const dense::Affine& indices,
+                         const dense::Region& array)
     : indices_(indices), before_(operand.before), after_(operand.after) {
   const int along = indices.sweep_rank - 1, last = array.rank - 1;
   const std::int64_t slope = indices.slope[last][along];
@@ -16,7 +16,7 @@ PickedCells::PickedCells(const plan::Operand& operand, const arrays::Affine& ind
   step_ = follows_row_ ? slope : before_ + 1 + after_;
 }
 
-arrays::Box PickedCells::cells_for(arrays::Box share) const {
+dense::Box PickedCells::cells_for(dense::Box share) const {
   if (share.empty()) return share;
   const int along = share.rank - 1;
   const std::int64_t first = step_ * share.low[along], last = step_ * (share.high[along] - 1);
@@ -25,12 +25,12 @@ arrays::Box PickedCells::cells_for(arrays::Box share) const {
   return share;
 }
 
-arrays::Point PickedCells::index_of(arrays::Point cell) const {
+dense::Point PickedCells::index_of(dense::Point cell) const {
   std::int64_t& along = cell[indices_.sweep_rank - 1];
   const std::int64_t position = follows_row_ ? 0 : (along + before_) / step_;
   const std::int64_t further = along - position * step_;
   along = position;
-  arrays::Point index = indices_(cell);
+  dense::Point index = indices_(cell);
   index[indices_.array_rank - 1] = kernel::add(index[indices_.array_rank - 1], further);
   return index;
 }

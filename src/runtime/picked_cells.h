@@ -1,7 +1,7 @@
 #pragma once
 
-#include "arrays/affine.h"
-#include "plan/sweep.h"
+#include "compiler/plan/sweep.h"
+#include "data/dense/affine.h"
 
 namespace tessel::runtime {
 
@@ -11,16 +11,16 @@ namespace tessel::runtime {
 class PickedCells {
  public:
   PickedCells() = default;
-  PickedCells(const plan::Operand& operand, const arrays::Affine& indices,
-              const arrays::Region& array);
+  PickedCells(const plan::Operand& operand, const dense::Affine& indices,
+              const dense::Region& array);
 
   /// From the cell of one position to that of the next in its row.
   std::int64_t step() const { return step_; }
-  arrays::Box cells_for(arrays::Box share) const;
-  arrays::Point index_of(arrays::Point cell) const;
+  dense::Box cells_for(dense::Box share) const;
+  dense::Point index_of(dense::Point cell) const;
 
  private:
-  arrays::Affine indices_;
+  dense::Affine indices_;
   std::int64_t before_ = 0, after_ = 0, step_ = 1;
   bool follows_row_ = false;  // Whether a row of cells is a stretch of one of the array's rows.
 };

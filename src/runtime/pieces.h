@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "plan/traversal.h"
-#include "sparse/queries/skeleton.h"
+#include "compiler/plan/traversal.h"
+#include "data/sparse/queries/skeleton.h"
 
 namespace tessel::runtime {
 

@@ -1,13 +1,13 @@
 #include "runtime/products.h"
 
 #include "base/errors.h"
-#include "sparse/convert.h"
+#include "data/sparse/convert.h"
 
 namespace tessel::runtime {
 namespace {
 
-void check_layout(const sparse::Product& product, bool of_rows, const arrays::Layout& layout) {
-  const arrays::Layout& own =
+void check_layout(const sparse::Product& product, bool of_rows, const dense::Layout& layout) {
+  const dense::Layout& own =
       *product.matrix()->link(of_rows ? sparse::Side::rows : sparse::Side::columns).layout;
   TESSEL_CHECK(&own == &layout || own == layout,
                "a sweep must meet a product on the layout of the product's own region");
@@ -67,7 +67,7 @@ const Products::SharedProduct& Products::product_for(plan::ProductId id) {
   return product;
 }
 
-sparse::Product& Products::begin_feed(plan::ProductId id, const arrays::Layout& layout,
+sparse::Product& Products::begin_feed(plan::ProductId id, const dense::Layout& layout,
                                       sparse::Last last) {
   sparse::Product& product = *(current_[id].fed = product_for(id));
   check_layout(product, plan_.products[id].transposed, layout);
@@ -92,7 +92,7 @@ void Products::multiply(plan::ProductId id) {
   product.multiply(for_each_tile_, round_trip);
 }
 
-sparse::Product& Products::begin_emit(plan::ProductId id, const arrays::Layout& layout) {
+sparse::Product& Products::begin_emit(plan::ProductId id, const dense::Layout& layout) {
   TESSEL_CHECK(current_[id].multiplied, "a product is emitted before it is multiplied");
   sparse::Product& product = *current_[id].multiplied;
   check_layout(product, !plan_.products[id].transposed, layout);

@@ -3,9 +3,9 @@
 #include <map>
 #include <memory>
 
+#include "data/sparse/products/product.h"
 #include "runtime/instances.h"
 #include "runtime/threads.h"
-#include "sparse/products/product.h"
 
 namespace tessel::runtime {
 
@@ -21,8 +21,8 @@ class Products {
   void prepare(Instance& matrix) { prepared_for(matrix); }
 
   /// Before a sweep that has such a stage. Its tiles must be those of `layout`.
-  sparse::Product& begin_feed(plan::ProductId id, const arrays::Layout& layout, sparse::Last last);
-  sparse::Product& begin_emit(plan::ProductId id, const arrays::Layout& layout);
+  sparse::Product& begin_feed(plan::ProductId id, const dense::Layout& layout, sparse::Last last);
+  sparse::Product& begin_emit(plan::ProductId id, const dense::Layout& layout);
   void multiply(plan::ProductId id);
 
   /// Of the latest operator made from each array.

@@ -2,19 +2,19 @@
 
 #include <cstring>
 
-#include "collectives/setup.h"
-#include "kernel/ranges.h"
+#include "base/kernel/ranges.h"
+#include "comm/collectives/setup.h"
+#include "data/sparse/convert.h"
+#include "data/sparse/queries/indirect.h"
+#include "data/sparse/queries/matrix_product.h"
 #include "runtime/operand.h"
 #include "runtime/patterns.h"
 #include "runtime/survey.h"
-#include "sparse/convert.h"
-#include "sparse/queries/indirect.h"
-#include "sparse/queries/matrix_product.h"
 
 namespace tessel::runtime {
 
 void run_step(Worker& worker, const plan::TestPattern& test) {
-  const arrays::Region region = worker.frame.region(test.region, test.rank);
+  const dense::Region region = worker.frame.region(test.region, test.rank);
   const bool serves =
       !region.box().empty() && sparse::shape_for(region) && can_list(worker, test.pattern, region);
   worker.frame.set(test.result, serves);
@@ -25,7 +25,7 @@ void run_step(Worker& worker, const plan::TestPattern& test) {
 }
 
 void KeptList::run(Worker& worker, const plan::ListPattern& list) {
-  const arrays::Region region = worker.frame.region(list.region, list.rank);
+  const dense::Region region = worker.frame.region(list.region, list.rank);
   std::vector<plan::ArrayId> names = list.indices;
   if (list.values) names.push_back(*list.values);
   std::vector<Leaf> leaves;
@@ -42,10 +42,10 @@ void KeptList::run(Worker& worker, const plan::ListPattern& list) {
     const sparse::Sorted entries = list_entries(
         worker, list.pattern, sparse::shape_for(region).value(), list.values.has_value());
     note_method(worker, "lists " + std::to_string(entries.count) + " entries");
-    std::vector<arrays::Array*> columns;
+    std::vector<dense::Array*> columns;
     for (plan::ArrayId id : names) {
       arrays_.push_back(
-          worker.instances.declare(id, arrays::Region::of({entries.count}), Border::none, {}));
+          worker.instances.declare(id, dense::Region::of({entries.count}), Border::none, {}));
       columns.push_back(&worker.instances.for_writing(*arrays_.back()));
     }
     tabulate(worker.team, entries, std::span(columns).first(list.indices.size()),
@@ -106,18 +106,18 @@ void run_step(Worker& worker, const plan::MarkSparse& mark) {
 void check_listed_sweep(Worker& worker, const plan::Listed& listed) {
   Trap trap = worker.traps.first_anywhere();
   if (!trap) return;
-  const arrays::Region& swept = trap.region;
+  const dense::Region& swept = trap.region;
   if (trap.moment != worker.progress.moment || swept.rank == 0) worker.traps.report(trap);
 
   std::vector<std::int64_t> index;
   for (int d = 0; d < swept.rank; ++d) {
-    const arrays::Point at{trap.details.position[d]};
+    const dense::Point at{trap.details.position[d]};
     if (d != listed.dimension) {
       index.push_back(kernel::range_index(swept.ranges[d], at[0]));
       continue;
     }
     for (plan::ArrayId id : listed.indices) {
-      const arrays::Array& indices = worker.instances.for_reading(id);
+      const dense::Array& indices = worker.instances.for_reading(id);
       const int owner = indices.layout().owner(at);
       std::int64_t own = 0;
       if (indices.owned().contains(owner))
@@ -126,7 +126,7 @@ void check_listed_sweep(Worker& worker, const plan::Listed& listed) {
     }
   }
   // The region that starts at that index.
-  trap.region = {index.size() <= arrays::kMaxRank ? int(index.size()) : 0};
+  trap.region = {index.size() <= dense::kMaxRank ? int(index.size()) : 0};
   for (int d = 0; d < trap.region.rank; ++d) {
     trap.region.ranges[d] = {index[d], 2, 1};
     trap.details.position[d] = 0;
@@ -143,8 +143,8 @@ void gather_sparse(Worker& worker, const plan::Gather& gather) {
 void scatter_sparse(Worker& worker, const plan::Scatter& scatter) {
   Instances& instances = worker.instances;
   Instance& target = instances[scatter.target];
-  const arrays::Array& values = instances.for_reading(scatter.values);
-  const arrays::Array& positions = instances.for_reading(scatter.positions);
+  const dense::Array& values = instances.for_reading(scatter.values);
+  const dense::Array& positions = instances.for_reading(scatter.positions);
   instances.make_sparse(
       target,
       sparse::scatter(worker.team, target.sparse->sorted(worker.team), values, positions,

@@ -1,7 +1,7 @@
 // The steps of queries, and gathers and scatters of arrays that are stored sparsely.
 #pragma once
 
-#include "arrays/affine.h"
+#include "data/dense/affine.h"
 #include "runtime/worker.h"
 
 namespace tessel::runtime {
@@ -14,11 +14,11 @@ class KeptList {
  private:
   struct Leaf {
     std::uint64_t version;
-    arrays::Affine indices;
+    dense::Affine indices;
     bool operator==(const Leaf&) const = default;
   };
 
-  arrays::Region region_;
+  dense::Region region_;
   std::vector<Leaf> leaves_;
   std::vector<SharedInstance> arrays_;
 };

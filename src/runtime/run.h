@@ -1,8 +1,8 @@
 #pragma once
 
-#include "job/host.h"
-#include "job/job.h"
-#include "transport/endpoint.h"
+#include "base/job/host.h"
+#include "base/job/job.h"
+#include "comm/transport/endpoint.h"
 
 namespace tessel::runtime {
 

@@ -4,7 +4,7 @@
 
 #include "base/encoding.h"
 #include "base/errors.h"
-#include "collectives/setup.h"
+#include "comm/collectives/setup.h"
 #include "runtime/file_steps.h"
 
 namespace tessel::runtime {
@@ -27,10 +27,10 @@ struct Header {
 };
 
 struct SavedLayout {
-  Plain<arrays::Region> region;
+  Plain<dense::Region> region;
   bool in_order = false;
   int model = -1;
-  std::optional<std::vector<Plain<arrays::Layout::Cut>>> offered;
+  std::optional<std::vector<Plain<dense::Layout::Cut>>> offered;
   bool replicated = false;
   TESSEL_FIELDS(region, in_order, model, offered, replicated)
 };
@@ -40,7 +40,7 @@ struct SavedInstance {
 
   std::uint64_t serial = 0;
   std::uint32_t declared_as = 0;
-  Plain<arrays::Region> region;
+  Plain<dense::Region> region;
   Border border = Border::none;
   Bytes border_value;
   bool counts_as_sparse = false;
@@ -65,7 +65,7 @@ struct Control {
   std::vector<SavedInstance> instances;
   Names names;
   std::vector<SavedCaller> stack;
-  arrays::WrittenFiles written;
+  dense::WrittenFiles written;
   TESSEL_FIELDS(progress, instances, names, stack, written)
 };
 
@@ -117,22 +117,22 @@ std::string encode_control(Worker& worker, std::vector<SavedInstance> instances)
   return encoding::encode(control);
 }
 
-std::string encode_layouts(const arrays::Registry& registry) {
+std::string encode_layouts(const dense::Registry& registry) {
   std::vector<SavedLayout> layouts;
   for (const auto& [region, in_order, model, offered] : registry.entries()) {
     SavedLayout& saved = layouts.emplace_back(SavedLayout{{region}, in_order, model});
     if (!offered) continue;
     saved.offered.emplace();
     saved.replicated = offered->is_replicated();
-    for (const arrays::Layout::Cut& cut : offered->cuts()) saved.offered->push_back({cut});
+    for (const dense::Layout::Cut& cut : offered->cuts()) saved.offered->push_back({cut});
   }
   return encoding::encode(layouts);
 }
 
 void add_tiles(job::Snapshot& snapshot, const Instance& instance) {
-  const arrays::Array& array = *instance.dense;
+  const dense::Array& array = *instance.dense;
   for (job::Snapshot::Image& image : snapshot.images) {
-    const arrays::Tile& tile = array.tile(image.tile);
+    const dense::Tile& tile = array.tile(image.tile);
     const std::uint64_t bytes = array.layout().box(image.tile).size() * array.element_bytes();
     if (tile.version == 0 || bytes == 0) continue;
     image.pieces.push_back(
@@ -167,33 +167,33 @@ Value decode(std::span<const std::byte> bytes) {
   return std::move(*value);
 }
 
-void restore_layouts(arrays::Registry& registry, const std::vector<SavedLayout>& layouts) {
-  std::vector<arrays::Registry::Entry> entries;
+void restore_layouts(dense::Registry& registry, const std::vector<SavedLayout>& layouts) {
+  std::vector<dense::Registry::Entry> entries;
   for (const SavedLayout& saved : layouts) {
     entries.push_back({saved.region.value, saved.in_order, saved.model});
     if (!saved.offered) continue;
-    std::vector<arrays::Layout::Cut> cuts;
+    std::vector<dense::Layout::Cut> cuts;
     for (const auto& cut : *saved.offered) cuts.push_back(cut.value);
-    auto layout = arrays::Layout::from_cuts(saved.region.value, cuts, saved.replicated);
+    auto layout = dense::Layout::from_cuts(saved.region.value, cuts, saved.replicated);
     TESSEL_CHECK(layout.tiles() == registry.tiles(), "a checkpoint has another number of tiles");
-    entries.back().offered = std::make_shared<arrays::Layout>(std::move(layout));
+    entries.back().offered = std::make_shared<dense::Layout>(std::move(layout));
   }
   registry.restore(std::move(entries));
 }
 
 void restore_tiles(Worker& worker, Instance& instance, std::span<const job::SavedImage> images) {
-  arrays::Array& array = worker.instances.for_writing(instance);
+  dense::Array& array = worker.instances.for_writing(instance);
   array.mark_partly_written();
   for (const job::SavedImage& image : images) {
     const std::span<const std::byte> bytes = find_piece(image, kFirstArrayKey + instance.serial);
     if (bytes.empty()) continue;
-    const arrays::Tile& tile = array.tile(image.tile);
+    const dense::Tile& tile = array.tile(image.tile);
     TESSEL_CHECK(bytes.size() == tile.box.size() * array.element_bytes(),
                  "a saved tile has the wrong size");
     unpack(bytes.data(), tile.patch, tile.box);
     array.mark_tile_written(image.tile);
   }
-  arrays::replicate(worker.team, array);
+  dense::replicate(worker.team, array);
 }
 
 void restore_entries(Worker& worker, Instance& instance, std::span<const job::SavedImage> images) {
@@ -236,7 +236,7 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
 
   const std::vector<SavedInstance> instances = describe_instances(worker, iteration);
   if (worker.team.rank() == 0) {
-    const arrays::Registry& registry = worker.instances.registry();
+    const dense::Registry& registry = worker.instances.registry();
     std::vector<job::Snapshot::Piece>& pieces = snapshot.images.front().pieces;
     pieces.push_back(piece_of(kControlKey, now, encode_control(worker, instances)));
     pieces.push_back(piece_of(kFrameKey, now, {worker.frame.data(), worker.frame.bytes().size()}));

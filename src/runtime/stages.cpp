@@ -8,7 +8,7 @@
 namespace tessel::runtime {
 namespace {
 
-using arrays::Box;
+using dense::Box;
 
 /// Less work than this is done before other threads have woken.
 constexpr std::int64_t kLeastForThreads = 8192;

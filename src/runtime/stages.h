@@ -57,7 +57,7 @@ class Stages {
   kernel::BlockKernel lead_ = nullptr;
   bool in_any_order_ = false;
   std::size_t slab_state_bytes_ = 0;
-  arrays::Buffer slab_states_;
+  dense::Buffer slab_states_;
   std::size_t workspaces_used_ = 1;
 };
 

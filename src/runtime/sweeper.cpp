@@ -60,7 +60,7 @@ Instance& Sweeper::dense_part(Instance& sparse, std::size_t access) {
   const plan::Operand operand =
       access < sweep_.operands.size() ? sweep_.operands[access] : plan::Operand{*sweep_.anchor};
   if (!operand.anywhere.empty()) return sparse;
-  const arrays::Region region = worker_.frame.region(sweep_.region, sweep_.rank);
+  const dense::Region region = worker_.frame.region(sweep_.region, sweep_.rank);
   const auto part = window_for(sparse.region, indices_of(operand.access, region, worker_.frame),
                                region.box(), operand.before, operand.after, worker_.team.tiles());
   if (!part || sweep_.lead) return sparse;

@@ -7,15 +7,15 @@
 #include <tuple>
 
 #include "base/errors.h"
-#include "collectives/setup.h"
-#include "types/values.h"
+#include "base/types/values.h"
+#include "comm/collectives/setup.h"
 
 namespace tessel::runtime {
 namespace {
 
-arrays::Point position_of(const Trap& trap) {
-  arrays::Point position{};
-  std::copy_n(trap.details.position, arrays::kMaxRank, position.begin());
+dense::Point position_of(const Trap& trap) {
+  dense::Point position{};
+  std::copy_n(trap.details.position, dense::kMaxRank, position.begin());
   return position;
 }
 
@@ -42,10 +42,10 @@ Diagnostic describe(const plan::Plan& plan, const Trap& trap) {
 
 }  // namespace
 
-std::vector<std::string> index_note(const arrays::Region& region, const arrays::Point& position) {
+std::vector<std::string> index_note(const dense::Region& region, const dense::Point& position) {
   const kernel::Range& first = region.ranges[0];
   if (region.rank == 0 || (region.rank == 1 && first.first == 0 && first.count == 1)) return {};
-  return {"at index " + arrays::to_string(region.index_at(position), region.rank)};
+  return {"at index " + dense::to_string(region.index_at(position), region.rank)};
 }
 
 void Trap::keep_first(const Trap& other) {

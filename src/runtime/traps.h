@@ -3,9 +3,9 @@
 #include <limits>
 #include <optional>
 
-#include "arrays/box.h"
-#include "collectives/team.h"
-#include "plan/plan.h"
+#include "comm/collectives/team.h"
+#include "compiler/plan/plan.h"
+#include "data/dense/box.h"
 
 namespace tessel::runtime {
 
@@ -16,7 +16,7 @@ struct Trap {
   std::int64_t moment = kNever;  // How many steps had been run.
   std::int64_t stage = 0;
   kernel::Trap details{};
-  arrays::Region region;  // Of the sweep; of rank 0 if the trap has no index.
+  dense::Region region;  // Of the sweep; of rank 0 if the trap has no index.
 
   explicit operator bool() const { return moment != kNever; }
   /// Becomes `other` if that comes first: by moment, then stage, then index.
@@ -25,7 +25,7 @@ struct Trap {
 
 /// The note that says at which index of a sweep something failed. There is none for 0..1, which is
 /// the region of a statement on a single element.
-std::vector<std::string> index_note(const arrays::Region& region, const arrays::Point& position);
+std::vector<std::string> index_note(const dense::Region& region, const dense::Point& position);
 
 /// Makes all workers report the same first trap, before anything that follows it has an effect.
 ///

@@ -4,16 +4,16 @@
 #include <atomic>
 #include <bit>
 
-#include "arrays/transfer.h"
-#include "collectives/setup.h"
+#include "comm/collectives/setup.h"
+#include "data/dense/transfer.h"
+#include "data/sparse/queries/indirect.h"
 #include "runtime/operand.h"
 #include "runtime/survey.h"
-#include "sparse/queries/indirect.h"
 
 namespace tessel::runtime {
 namespace {
 
-using arrays::Point;
+using dense::Point;
 using Lookup = plan::Traversal::Lookup;
 
 sparse::Sorted keys_of(const sparse::Sorted& entries) {
@@ -28,7 +28,7 @@ Traverser::Traverser(Worker& worker, const plan::Traversal& step)
     : worker_(worker), step_(step), kernel_(worker.kernels.traversal_kernel(step.kernel)) {}
 
 void Traverser::run() {
-  const arrays::Region region = worker_.frame.region(step_.region, step_.rank);
+  const dense::Region region = worker_.frame.region(step_.region, step_.rank);
   std::optional<int> row_rank;
   if (!step_.reduction)
     row_rank =
@@ -103,7 +103,7 @@ void Traverser::for_each_position(const Table& table, int tile, auto visit) cons
   if (size_of_table(table, tile) == 0) return;
   if (step_.lookup_for(table) == Lookup::only_slot) return visit_slot({});
   if (const auto* slots = slots_of(table)) {
-    const arrays::Box box = sparse::box_along(entries_->shape, table.dimensions);
+    const dense::Box box = sparse::box_along(entries_->shape, table.dimensions);
     for (std::int64_t position : (*slots)[tile].positions) visit_slot(box.position_at(position));
     return;
   }
@@ -114,7 +114,7 @@ void Traverser::for_each_position(const Table& table, int tile, auto visit) cons
 
 /// Forgets the table if its subscripts have changed.
 void Traverser::aim(const Table& table, auto& kept, const Instance& array) const {
-  const arrays::Affine positions =
+  const dense::Affine positions =
       to_positions(indices_of(*table.access, region_, worker_.frame), array.region).value();
   if (positions == kept.positions) return;
   kept = {};
@@ -122,7 +122,7 @@ void Traverser::aim(const Table& table, auto& kept, const Instance& array) const
 }
 
 sparse::TableContents Traverser::contents_of(const Table& table,
-                                             const arrays::Affine& positions) const {
+                                             const dense::Affine& positions) const {
   return [&, this](int tile, const auto& add) {
     for_each_position(table, tile, [&](const Point& position) { add(positions(position)); });
   };
@@ -150,7 +150,7 @@ void Traverser::fill(const Table& table, KeptTable& kept) {
   kept.version = source.version();
 }
 
-void Traverser::start_fetching(const Table& table, KeptTable& kept, const arrays::Array& source) {
+void Traverser::start_fetching(const Table& table, KeptTable& kept, const dense::Array& source) {
   if (kept.layout != source.shared_layout()) {
     kept.layout = source.shared_layout();
     kept.route = std::make_unique<sparse::RouteToTables>(
@@ -289,7 +289,7 @@ void Traverser::reduce_along(plan::ReductionId id) {
   const reductions::Operation operation = worker_.operation(id);
   const std::size_t bytes = operation.state_bytes();
   Instance& instance = worker_.instances[step_.result.access->array];
-  arrays::Array& target = worker_.instances.for_writing(instance);
+  dense::Array& target = worker_.instances.for_writing(instance);
   aim(step_.result, result_, instance);
   if (result_.layout != target.shared_layout()) {
     result_.layout = target.shared_layout();
@@ -306,16 +306,16 @@ void Traverser::reduce_along(plan::ReductionId id) {
   });
 
   result_.route->deliver(operation, result_.buffers);
-  for (int t = 0; const arrays::Tile& tile : target.tiles()) {
-    arrays::Buffer packed;
+  for (int t = 0; const dense::Tile& tile : target.tiles()) {
+    dense::Buffer packed;
     if (target.format().has_ghosts()) packed.reserve(tile.box.size() * target.element_bytes());
     char* const results = packed.data() ? packed.data() : tile.patch.at(tile.box.low);
     operation.finalize(result_.route->totals(operation, t++, tile.box.size()), results,
                        tile.box.size());
-    if (packed.data()) arrays::unpack(results, tile.patch, tile.box);
+    if (packed.data()) dense::unpack(results, tile.patch, tile.box);
   }
   target.mark_written();
-  arrays::replicate(worker_.team, target);
+  dense::replicate(worker_.team, target);
   worker_.team.count_round();
 }
 

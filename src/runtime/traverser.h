@@ -4,10 +4,10 @@
 #include <optional>
 #include <vector>
 
+#include "data/sparse/queries/route.h"
 #include "runtime/patterns.h"
 #include "runtime/pieces.h"
 #include "runtime/worker.h"
-#include "sparse/queries/route.h"
 
 namespace tessel::runtime {
 
@@ -24,10 +24,10 @@ class Traverser {
 
   template <class Route>
   struct Kept {
-    arrays::Affine positions;  // In the array, of the region's positions.
-    arrays::SharedLayout layout;
+    dense::Affine positions;  // In the array, of the region's positions.
+    dense::SharedLayout layout;
     std::unique_ptr<Route> route;
-    std::vector<arrays::Buffer> buffers;  // By tile, unless the elements lie elsewhere.
+    std::vector<dense::Buffer> buffers;  // By tile, unless the elements lie elsewhere.
   };
   struct KeptTable : Kept<sparse::RouteToTables> {
     std::optional<std::uint64_t> version;  // Of the array whose elements it holds.
@@ -45,10 +45,10 @@ class Traverser {
   std::size_t element_bytes(const Table& table) const;
   void for_each_position(const Table& table, int tile, auto visit) const;
   void aim(const Table& table, auto& kept, const Instance& array) const;
-  sparse::TableContents contents_of(const Table& table, const arrays::Affine& positions) const;
+  sparse::TableContents contents_of(const Table& table, const dense::Affine& positions) const;
 
   void fill(const Table& table, KeptTable& kept);
-  void start_fetching(const Table& table, KeptTable& kept, const arrays::Array& source);
+  void start_fetching(const Table& table, KeptTable& kept, const dense::Array& source);
   void fill_indices(const Table& table, KeptTable& kept) const;
   void fill_from_sparse(const Table& table, KeptTable& kept, sparse::Array& source) const;
 
@@ -68,7 +68,7 @@ class Traverser {
   PatternEntries pattern_;
 
   // Of the current run.
-  arrays::Region region_;
+  dense::Region region_;
   std::shared_ptr<sparse::Array> array_;
   const sparse::Sorted* entries_ = nullptr;
   std::shared_ptr<sparse::Skeleton> skeleton_;

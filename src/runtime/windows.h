@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "arrays/affine.h"
+#include "data/dense/affine.h"
 
 namespace tessel::runtime {
 
@@ -11,8 +11,8 @@ namespace tessel::runtime {
 /// Returns the part of `array` that holds the `indices` of the positions `swept`, or nothing if a
 /// dense copy of the whole would do as well. A dimension that is overrun stays whole, for the sake
 /// of the border.
-std::optional<arrays::Region> window_for(const arrays::Region& array, const arrays::Affine& indices,
-                                         const arrays::Box& swept, std::int64_t before,
-                                         std::int64_t after, int tiles);
+std::optional<dense::Region> window_for(const dense::Region& array, const dense::Affine& indices,
+                                        const dense::Box& swept, std::int64_t before,
+                                        std::int64_t after, int tiles);
 
 }  // namespace tessel::runtime

@@ -4,12 +4,12 @@
 #include <memory>
 #include <vector>
 
-#include "arrays/array_files.h"
-#include "arrays/written_files.h"
-#include "collectives/team.h"
-#include "job/host.h"
-#include "reductions/keyed.h"
-#include "reductions/whole.h"
+#include "base/job/host.h"
+#include "comm/collectives/team.h"
+#include "data/dense/array_files.h"
+#include "data/dense/written_files.h"
+#include "data/reductions/keyed.h"
+#include "data/reductions/whole.h"
 #include "runtime/frame.h"
 #include "runtime/instances.h"
 #include "runtime/loaded_kernels.h"
@@ -22,9 +22,9 @@ namespace tessel::runtime {
 /// What a thread needs to run kernels. All sweeps use the same, so it stays in cache.
 struct alignas(64) Workspace {
   kernel::Context context{};
-  kernel::Trap trap{};    // Where kernels write.
-  Trap first_trap;        // The first that this thread has found in the current sweep.
-  arrays::Buffer memory;  // Columns and lanes.
+  kernel::Trap trap{};   // Where kernels write.
+  Trap first_trap;       // The first that this thread has found in the current sweep.
+  dense::Buffer memory;  // Columns and lanes.
   std::vector<char*> columns, lanes;
   std::vector<const char*> inputs;
 };
@@ -64,7 +64,7 @@ struct Worker {
   const plan::Plan plan;
   collectives::Team team;
   const LoadedKernels kernels;
-  arrays::ArrayFiles files;
+  dense::ArrayFiles files;
   Traps traps;
   Threads threads;
   std::vector<Workspace> workspaces;  // By thread.
@@ -74,7 +74,7 @@ struct Worker {
   Frame frame;
   Instances instances;
   std::vector<Caller> stack;
-  arrays::WrittenFiles written;
+  dense::WrittenFiles written;
 
   Products products;
   /// For a survey: why each array that might be sparse is so, or is not.

@@ -17,7 +17,7 @@ def test_both_editors_know_the_same_words_and_all_that_are_reserved():
     in_vim = {word for line in re.findall(r"syntax keyword \w+ (.*)", VIM) for word in line.split()}
     lists = (re.fullmatch(r"\\b\(([\w|]+)\)\\b", rule.get("match", "")) for rule in GRAMMAR["patterns"])
     assert in_vim == {word for words in lists if words for word in words[1].split("|")}
-    reserved = re.search(r"kKeywords = \{(.*?)\}", (ROOT / "src/syntax/lexer.cpp").read_text(), re.DOTALL)[1]
+    reserved = re.search(r"kKeywords = \{(.*?)\}", (ROOT / "src/front/syntax/lexer.cpp").read_text(), re.DOTALL)[1]
     assert set(re.findall(r"\w+", reserved)) <= in_vim
 
 

@@ -73,9 +73,9 @@ def build_with(directory, name, text):
     compiler, *flags = shlex.split(next(one for one in commands if one["file"].endswith(f"protocol/{name}"))["command"])
     flags = [flag for flag in flags[: flags.index("-o")] if flag != "-Werror"]
     (directory / name).write_text(text)
-    main = BUILD / "src/simulator/CMakeFiles/tessel-simulator.dir/main.cpp.o"
-    components = "simulator", "protocol", "checkpoint", "collectives", "base"
-    libraries = [BUILD / "src" / one / f"libtessel_{one}.a" for one in components]
+    main = BUILD / "src/cluster/simulator/CMakeFiles/tessel-simulator.dir/main.cpp.o"
+    components = "cluster/simulator", "cluster/protocol", "cluster/checkpoint", "comm/collectives", "base"
+    libraries = [BUILD / "src" / one / f"libtessel_{one.split('/')[-1]}.a" for one in components]
     words = [compiler, *flags, "-O1", directory / name, main, *libraries, "-lfmt", "-lxxhash"]
     subprocess.run([*words, "-o", directory / "planted"], check=True, cwd=BUILD)
     return directory / "planted"
@@ -84,7 +84,7 @@ def build_with(directory, name, text):
 @pytest.mark.parametrize("bug", PLANTED)
 def test_a_planted_bug_is_caught(tmp_path, bug):
     name, right, wrong, complaint = PLANTED[bug]
-    text = (ROOT / "src" / "protocol" / name).read_text()
+    text = (ROOT / "src/cluster/protocol" / name).read_text()
     assert text.count(right) == 1
     planted = build_with(tmp_path, name, text.replace(right, wrong))
     assert any(complaint in simulate(planted, first, 500).stdout for first in range(0, 10_000, 500))

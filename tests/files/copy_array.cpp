@@ -8,8 +8,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
-#include "files/reader.h"
-#include "files/writer.h"
+#include "base/files/reader.h"
+#include "base/files/writer.h"
 
 namespace tessel::files {
 namespace {

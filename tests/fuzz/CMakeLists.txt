@@ -5,9 +5,9 @@
 
 # workers_fuzz takes only these files of `reductions` and `sparse`: Clang 14 cannot compile them all.
 set(formats reductions/piece.cpp sparse/entries.cpp sparse/large_vector.cpp sparse/ship.cpp)
-list(TRANSFORM formats PREPEND ${PROJECT_SOURCE_DIR}/src/)
+list(TRANSFORM formats PREPEND ${PROJECT_SOURCE_DIR}/src/data/)
 add_library(tessel_workers STATIC ${formats})
-target_link_libraries(tessel_workers PUBLIC tessel_arrays)
+target_link_libraries(tessel_workers PUBLIC tessel_dense)
 
 file(GLOB sources CONFIGURE_DEPENDS *_fuzz.cpp)
 foreach(source IN LISTS sources)

@@ -3,8 +3,8 @@
 #include <random>
 
 #include "base/errors.h"
-#include "check/check.h"
-#include "syntax/lexer.h"
+#include "front/check/check.h"
+#include "front/syntax/lexer.h"
 #include "tree_contract.h"
 
 namespace {

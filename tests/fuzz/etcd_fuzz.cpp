@@ -1,5 +1,5 @@
 // Whatever etcd's gateway replies, reading it gives a value or throws Unavailable.
-#include "etcd/gateway_json.h"
+#include "cluster/etcd/gateway_json.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   using namespace tessel::etcd;

@@ -4,9 +4,9 @@
 #include <sys/socket.h>
 
 #include "base/hash.h"
-#include "checkpoint/bulk.h"
-#include "net/frames.h"
-#include "protocol/messages.h"
+#include "cluster/checkpoint/bulk.h"
+#include "cluster/net/frames.h"
+#include "cluster/protocol/messages.h"
 
 namespace {
 

@@ -2,7 +2,7 @@
 // summary, the heading of a streamed output, and the port of an address.
 #include "base/encoding.h"
 #include "base/errors.h"
-#include "node/delivery.h"
+#include "cluster/node/delivery.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   using namespace tessel;

@@ -7,8 +7,8 @@
 
 #include "base/errors.h"
 #include "base/overloaded.h"
-#include "tree/program.h"
-#include "tree/walk.h"
+#include "front/tree/program.h"
+#include "front/tree/walk.h"
 
 namespace tessel::tree {
 

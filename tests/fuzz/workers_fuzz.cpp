@@ -5,10 +5,10 @@
 #include <cstdlib>
 
 #include "base/errors.h"
-#include "collectives/framing.h"
-#include "reductions/piece.h"
-#include "sparse/ship.h"
-#include "sparse/shipment.h"
+#include "comm/collectives/framing.h"
+#include "data/reductions/piece.h"
+#include "data/sparse/ship.h"
+#include "data/sparse/shipment.h"
 
 namespace {
 

@@ -23,7 +23,7 @@ def test_example_prints_what_it_says(tessel, program, how):
 
 
 def test_every_function_and_reduction_is_listed():
-    builtins = "".join(path.read_text() for path in (ROOT / "src" / "check").glob("*_builtins.cpp"))
+    builtins = "".join(path.read_text() for path in (ROOT / "src/front/check").glob("*_builtins.cpp"))
     names = set(re.findall(r'rules\["(\w+)"\]', builtins))
     for group in re.findall(r"name :\s+{(.*?)}", builtins, re.S):
         names |= set(re.findall(r"\w+", group))

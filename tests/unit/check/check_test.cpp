@@ -1,12 +1,12 @@
 // What the compiler's speed relies on, which no program's output can show.
-#include "check/check.h"
+#include "front/check/check.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "../../fuzz/tree_contract.h"
 #include "base/errors.h"
-#include "tree/walk.h"
+#include "front/tree/walk.h"
 
 namespace tessel::check {
 namespace {

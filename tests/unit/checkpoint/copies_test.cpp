@@ -5,12 +5,12 @@
 #include <deque>
 #include <random>
 
-#include "checkpoint/archive.h"
-#include "checkpoint/planner.h"
-#include "checkpoint/stager.h"
-#include "checkpoint/store.h"
-#include "checkpoint/verify.h"
-#include "checkpoint/write_queue.h"
+#include "cluster/checkpoint/archive.h"
+#include "cluster/checkpoint/planner.h"
+#include "cluster/checkpoint/stager.h"
+#include "cluster/checkpoint/store.h"
+#include "cluster/checkpoint/verify.h"
+#include "cluster/checkpoint/write_queue.h"
 #include "temporary_directory.h"
 
 namespace tessel::checkpoint {

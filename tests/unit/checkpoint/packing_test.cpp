@@ -1,4 +1,4 @@
-#include "checkpoint/packing.h"
+#include "cluster/checkpoint/packing.h"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 #include <cstring>
 #include <random>
 
-#include "checkpoint/streamer.h"
+#include "cluster/checkpoint/streamer.h"
 
 namespace tessel::checkpoint {
 namespace {

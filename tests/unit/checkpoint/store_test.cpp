@@ -1,4 +1,4 @@
-#include "checkpoint/store.h"
+#include "cluster/checkpoint/store.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "cli/forecast.h"
+#include "tools/cli/forecast.h"
 
 #include <gtest/gtest.h>
 
-#include "check/check.h"
+#include "front/check/check.h"
 
 namespace tessel::cli {
 namespace {

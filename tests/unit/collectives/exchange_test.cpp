@@ -1,11 +1,11 @@
-#include "collectives/exchange.h"
+#include "comm/collectives/exchange.h"
 
 #include <gtest/gtest.h>
 
 #include <thread>
 
-#include "collectives/all_to_all.h"
-#include "collectives/setup.h"
+#include "comm/collectives/all_to_all.h"
+#include "comm/collectives/setup.h"
 #include "crews.h"
 #include "support/checksums.h"
 

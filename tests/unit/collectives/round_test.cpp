@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "base/errors.h"
-#include "collectives/setup.h"
-#include "collectives/tree.h"
+#include "comm/collectives/setup.h"
+#include "comm/collectives/tree.h"
 #include "crews.h"
 #include "support/checksums.h"
 

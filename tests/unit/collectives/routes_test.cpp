@@ -1,4 +1,4 @@
-#include "collectives/routes.h"
+#include "comm/collectives/routes.h"
 
 #include <gtest/gtest.h>
 

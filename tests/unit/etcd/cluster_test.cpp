@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "etcd/member.h"
+#include "cluster/etcd/member.h"
 #include "temporary_directory.h"
 
 namespace tessel::etcd {

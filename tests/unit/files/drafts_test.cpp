@@ -7,8 +7,8 @@
 #include <csignal>
 
 #include "base/errors.h"
-#include "files/reader.h"
-#include "files/writer.h"
+#include "base/files/reader.h"
+#include "base/files/writer.h"
 #include "temporary_directory.h"
 
 namespace tessel::files {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/errors.h"
-#include "files/reader.h"
-#include "files/writer.h"
+#include "base/files/reader.h"
+#include "base/files/writer.h"
 #include "temporary_directory.h"
 
 namespace tessel::files {

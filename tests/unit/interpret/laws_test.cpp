@@ -1,9 +1,9 @@
-#include "interpret/laws.h"
+#include "front/interpret/laws.h"
 
 #include <gmock/gmock.h>
 
 #include "base/errors.h"
-#include "check/check.h"
+#include "front/check/check.h"
 
 namespace tessel::interpret {
 namespace {

@@ -1,4 +1,4 @@
-#include "kernel/builtins.h"
+#include "base/kernel/builtins.h"
 
 #include <gtest/gtest.h>
 

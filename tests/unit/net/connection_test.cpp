@@ -1,4 +1,4 @@
-#include "net/connection.h"
+#include "cluster/net/connection.h"
 
 #include <gmock/gmock.h>
 #include <sys/socket.h>
@@ -6,10 +6,10 @@
 #include <random>
 
 #include "base/errors.h"
-#include "net/background.h"
-#include "net/frames.h"
-#include "net/listener.h"
-#include "net/sockets.h"
+#include "cluster/net/background.h"
+#include "cluster/net/frames.h"
+#include "cluster/net/listener.h"
+#include "cluster/net/sockets.h"
 #include "temporary_directory.h"
 
 namespace tessel::net {

@@ -1,4 +1,4 @@
-#include "node/workers/keepsakes.h"
+#include "cluster/node/workers/keepsakes.h"
 
 #include <gtest/gtest.h>
 

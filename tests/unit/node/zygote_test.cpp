@@ -1,4 +1,4 @@
-#include "node/spawning/zygote.h"
+#include "cluster/node/spawning/zygote.h"
 
 #include <gtest/gtest.h>
 
@@ -7,8 +7,8 @@
 
 #include "base/errors.h"
 #include "base/processor.h"
-#include "net/frames.h"
-#include "node/spawning/cores.h"
+#include "cluster/net/frames.h"
+#include "cluster/node/spawning/cores.h"
 
 namespace tessel::node {
 namespace {

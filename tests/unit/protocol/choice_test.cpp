@@ -1,4 +1,4 @@
-#include "protocol/choice.h"
+#include "cluster/protocol/choice.h"
 
 #include <gmock/gmock.h>
 

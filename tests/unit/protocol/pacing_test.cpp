@@ -1,4 +1,4 @@
-#include "protocol/pacing.h"
+#include "cluster/protocol/pacing.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/suspects.h"
+#include "cluster/protocol/suspects.h"
 
 #include <gmock/gmock.h>
 

@@ -4,7 +4,7 @@
 #include <cstring>
 #include <ostream>
 
-#include "reductions/operation.h"
+#include "data/reductions/operation.h"
 #include "support/checksums.h"
 
 namespace tessel::testing {

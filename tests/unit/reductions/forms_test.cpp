@@ -4,25 +4,25 @@
 #include <map>
 #include <memory>
 
-#include "arrays/blocks.h"
-#include "arrays/transfer.h"
-#include "collectives/setup.h"
+#include "comm/collectives/setup.h"
+#include "data/dense/blocks.h"
+#include "data/dense/transfer.h"
+#include "data/reductions/keyed.h"
+#include "data/reductions/scan.h"
+#include "data/reductions/whole.h"
 #include "digest.h"
-#include "reductions/keyed.h"
-#include "reductions/scan.h"
-#include "reductions/whole.h"
 #include "support/workers.h"
 
 namespace tessel::reductions {
 namespace {
 
 using namespace tessel::testing;
-using arrays::Array;
-using arrays::Box;
-using arrays::Layout;
-using arrays::Point;
-using arrays::Region;
 using collectives::Team;
+using dense::Array;
+using dense::Box;
+using dense::Layout;
+using dense::Point;
+using dense::Region;
 
 std::uint64_t value_at(std::int64_t offset) { return scramble(offset); }
 bool is_kept(std::int64_t offset, bool masked) { return !masked || scramble(~offset) % 3 != 0; }
@@ -42,7 +42,7 @@ Layout ragged(const Region& region, int tiles) {
 }
 
 using MakeLayout = Layout (*)(const Region&, int);
-arrays::SharedLayout lay_out(Team& team, MakeLayout make, const Region& region) {
+dense::SharedLayout lay_out(Team& team, MakeLayout make, const Region& region) {
   return std::make_shared<Layout>(make(region, team.tiles()));
 }
 
@@ -66,7 +66,7 @@ void expect_same_bits_everywhere(const std::function<std::uint64_t(Team&)>& body
 std::uint64_t check(const Array& target, const std::function<Digest(std::int64_t)>& expected) {
   std::uint64_t hash = 0;
   int wrong = 0;
-  for (const arrays::Tile& tile : target.tiles()) {
+  for (const dense::Tile& tile : target.tiles()) {
     for_each_position(tile.box, [&](const Point& position) {
       const std::int64_t key = target.region().box().offset_of(position);
       const Digest& result = *reinterpret_cast<Digest*>(tile.patch.at(position));
@@ -82,7 +82,7 @@ std::uint64_t check(const Array& target, const std::function<Digest(std::int64_t
 void sweep(Team& team, const Layout& layout, const std::vector<Box>& boxes, bool masked,
            auto visit) {
   for (std::size_t i = 0; i < boxes.size(); ++i) {
-    const arrays::Blocks blocks(boxes[i], /*ordered=*/true);
+    const dense::Blocks blocks(boxes[i], /*ordered=*/true);
     for (std::int64_t b = 0; b < blocks.count(); ++b) {
       std::vector<std::uint64_t> values;
       std::vector<char> mask;
@@ -154,8 +154,7 @@ std::uint64_t group(Team& team, const std::vector<Grouping>& groupings) {
   for (const Grouping& grouping : groupings) {
     reductions.emplace_back(team, operation);
     targets.emplace_back(lay_out(team, grouping.target_layout, grouping.target),
-                         arrays::Format{sizeof(Digest), {grouping.ghosts}},
-                         arrays::own_tiles(team));
+                         dense::Format{sizeof(Digest), {grouping.ghosts}}, dense::own_tiles(team));
   }
   for (int use = 0; use < 2; ++use) {
     std::vector<Keyed::Delivery> deliveries;
@@ -178,7 +177,7 @@ std::uint64_t group(Team& team, const std::vector<Grouping>& groupings) {
   std::uint64_t hash = 0;
   for (std::size_t i = 0; i < groupings.size(); ++i) {
     const Grouping& grouping = groupings[i];
-    if (grouping.source_layout != Layout::replicated) arrays::replicate(team, targets[i]);
+    if (grouping.source_layout != Layout::replicated) dense::replicate(team, targets[i]);
     std::vector<Digest> expected(grouping.target.size());
     for (std::int64_t offset = 0; offset < grouping.source.size(); ++offset)
       if (is_kept(offset, grouping.masked)) expected[grouping.key_of(offset)].add(value_at(offset));
@@ -249,12 +248,12 @@ TEST(Keyed, ReducesAlongDimensionsInOrder) {
 
 std::uint64_t scan_grid(Team& team, const Region& region, MakeLayout make,
                         std::vector<int> dimensions, bool masked) {
-  const arrays::SharedLayout layout = lay_out(team, make, region);
-  const arrays::TileRun owned = arrays::own_tiles(team);
+  const dense::SharedLayout layout = lay_out(team, make, region);
+  const dense::TileRun owned = dense::own_tiles(team);
   const Box all = region.box();
   Array values(layout, {8, {1}}, owned), mask(layout, {1}, owned),
       target(layout, {sizeof(Digest)}, owned);
-  for (const arrays::Tile& tile : values.tiles()) {
+  for (const dense::Tile& tile : values.tiles()) {
     for_each_position(tile.box, [&](const Point& position) {
       *reinterpret_cast<std::uint64_t*>(tile.patch.at(position)) =
           value_at(all.offset_of(position));

@@ -8,10 +8,10 @@
 #include <filesystem>
 #include <numeric>
 
-#include "arrays/transfer.h"
-#include "collectives/setup.h"
-#include "reductions/keyed.h"
-#include "reductions/whole.h"
+#include "comm/collectives/setup.h"
+#include "data/dense/transfer.h"
+#include "data/reductions/keyed.h"
+#include "data/reductions/whole.h"
 #include "support/workers.h"
 
 namespace tessel::reductions {
@@ -64,11 +64,11 @@ int64_t count_keys(Team& team, int64_t touched) {
   const plan::Reduction plan{
       .state_bytes = 8, .result_bytes = 8, .exact = touched == 1, .result_is_state = true};
   const Context context{};
-  const auto layout = std::make_shared<arrays::Layout>(
-      arrays::Layout::balanced(arrays::Region::of({kBuckets}), team.tiles()));
-  arrays::Array target(layout, {8}, arrays::own_tiles(team));
+  const auto layout = std::make_shared<dense::Layout>(
+      dense::Layout::balanced(dense::Region::of({kBuckets}), team.tiles()));
+  dense::Array target(layout, {8}, dense::own_tiles(team));
   Keyed keyed(team, {&plan, &kCount, &context});
-  keyed.begin(layout, {{arrays::Region::of({touched}).box()}});
+  keyed.begin(layout, {{dense::Region::of({touched}).box()}});
   std::vector<int64_t> keys(std::min<int64_t>(touched, 2048));
   for (int64_t done = 0; done < touched; done += keys.size()) {
     std::iota(keys.begin(), keys.end(), done);
@@ -76,7 +76,7 @@ int64_t count_keys(Team& team, int64_t touched) {
   }
   const Keyed::Delivery delivery{&keyed, &target};
   Keyed::deliver(team, {&delivery, 1});
-  const arrays::Tile& tile = target.tiles().front();
+  const dense::Tile& tile = target.tiles().front();
   int wrong = 0;
   for (int64_t key = tile.box.low[0]; key < tile.box.high[0]; ++key)
     wrong += *counts(tile.patch.at({key})) != (key < touched ? team.size() : 0);

@@ -2,14 +2,14 @@
 
 #include <gtest/gtest.h>
 
-#include "../arrays/samples.h"
+#include "../dense/samples.h"
 #include "support/workers.h"
 
 namespace tessel::runtime {
 namespace {
 
-using namespace arrays;
-using namespace arrays::samples;
+using namespace dense;
+using namespace dense::samples;
 
 /// What a numbered array gives at an index, if anything.
 std::optional<std::int64_t> value_at(const Array& array, std::int64_t start, Point index) {

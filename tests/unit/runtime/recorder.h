@@ -10,8 +10,8 @@
 
 #include "base/errors.h"
 #include "base/file.h"
-#include "collectives/tiles.h"
-#include "job/host.h"
+#include "base/job/host.h"
+#include "comm/collectives/tiles.h"
 
 namespace tessel::runtime {
 

@@ -3,9 +3,9 @@
 #include <numeric>
 #include <set>
 
-#include "check/check.h"
+#include "base/files/writer.h"
 #include "compiler/compiler.h"
-#include "files/writer.h"
+#include "front/check/check.h"
 #include "recorder.h"
 #include "runtime/run.h"
 #include "support/workers.h"

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "simulator/cluster.h"
+#include "cluster/simulator/cluster.h"
 
 namespace tessel::simulator {
 namespace {

@@ -3,7 +3,7 @@
 #include <regex>
 #include <sstream>
 
-#include "simulator/cluster.h"
+#include "cluster/simulator/cluster.h"
 
 namespace tessel::simulator {
 namespace {

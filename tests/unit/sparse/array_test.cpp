@@ -1,11 +1,11 @@
-#include "sparse/array.h"
+#include "data/sparse/array.h"
 
 #include <gtest/gtest.h>
 
-#include "arrays/transfer.h"
-#include "collectives/setup.h"
+#include "comm/collectives/setup.h"
+#include "data/dense/transfer.h"
+#include "data/sparse/convert.h"
 #include "matrices.h"
-#include "sparse/convert.h"
 #include "support/workers.h"
 
 namespace tessel::sparse {
@@ -49,7 +49,7 @@ TEST(SparseArray, IsTheSameAfterBeingAnOperatorADenseArrayOrAnImage) {
   testing::run_workers({.workers = 3, .tiles = 5}, [](Team& team) {
     for (const Matrix& matrix : assorted_matrices()) {
       SCOPED_TRACE(matrix.name);
-      arrays::Registry registry(team.tiles());
+      dense::Registry registry(team.tiles());
       Array array(matrix.distribute(team));
       const std::vector<Held> expected = all_of(team, array.sorted(team));
       array.as_operator(team, registry);
@@ -62,8 +62,8 @@ TEST(SparseArray, IsTheSameAfterBeingAnOperatorADenseArrayOrAnImage) {
       EXPECT_TRUE(all_of(team, sorted) == expected);
 
       if (matrix.shape.size() > 2e7) continue;
-      arrays::Array dense(registry.layout_of(matrix.shape.region), {sizeof(double)},
-                          arrays::own_tiles(team));
+      dense::Array dense(registry.layout_of(matrix.shape.region), {sizeof(double)},
+                         dense::own_tiles(team));
       store_entries(team, sorted, dense);
       EXPECT_TRUE(all_of(team, entries_of(team, dense, matrix.shape.row_rank, Type::real(),
                                           Zeros::drop)) == expected);
@@ -75,11 +75,11 @@ TEST(SparseArray, GivesADenseWindowOnAVastRegion) {
   testing::run_workers({.workers = 2}, [](Team& team) {
     constexpr std::int64_t kFar = 3'000'000'000;
     const Matrix matrix{"",
-                        {arrays::Region::of({kFar, kFar})},
+                        {dense::Region::of({kFar, kFar})},
                         {{{kFar - 2, kFar - 1}, 7}, {{kFar - 2, 0}, 1}, {{4, kFar - 1}, 2}}};
-    const arrays::Region corner{2, {{{kFar - 3, 3, 1}, {kFar - 2, 2, 1}}}};
-    arrays::Registry registry(team.tiles());
-    arrays::Array window(registry.layout_of(corner), {sizeof(double)}, arrays::own_tiles(team));
+    const dense::Region corner{2, {{{kFar - 3, 3, 1}, {kFar - 2, 2, 1}}}};
+    dense::Registry registry(team.tiles());
+    dense::Array window(registry.layout_of(corner), {sizeof(double)}, dense::own_tiles(team));
     store_entries(team, matrix.distribute(team), window);
     const std::vector<Held> found =
         all_of(team, entries_of(team, window, 1, Type::real(), Zeros::drop));

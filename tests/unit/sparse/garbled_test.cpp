@@ -3,12 +3,12 @@
 #include <gtest/gtest.h>
 
 #include "base/errors.h"
-#include "collectives/exchange.h"
-#include "collectives/framing.h"
-#include "collectives/setup.h"
-#include "reductions/piece.h"
-#include "sparse/ship.h"
-#include "sparse/shipment.h"
+#include "comm/collectives/exchange.h"
+#include "comm/collectives/framing.h"
+#include "comm/collectives/setup.h"
+#include "data/reductions/piece.h"
+#include "data/sparse/ship.h"
+#include "data/sparse/shipment.h"
 #include "support/workers.h"
 
 namespace tessel::sparse {

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "sparse/filing/panels.h"
+#include "data/sparse/filing/panels.h"
 
 namespace tessel::sparse {
 namespace {

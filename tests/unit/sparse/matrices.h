@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "sparse/sorted.h"
+#include "data/sparse/sorted.h"
 
 namespace tessel::sparse {
 
@@ -60,8 +60,8 @@ inline Matrix scattered(std::string name, Shape shape, int count) {
 
 /// Half of the entries are in row 5, or in column 5.
 inline Matrix lopsided(bool heavy_row, std::int64_t length, std::int64_t other, int count) {
-  const Shape shape{heavy_row ? arrays::Region::of({other, length})
-                              : arrays::Region::of({length, other})};
+  const Shape shape{heavy_row ? dense::Region::of({other, length})
+                              : dense::Region::of({length, other})};
   return random_matrix(heavy_row ? "heavy row" : "heavy column", shape, count,
                        [&](auto& random, int i) {
                          const std::int64_t line = i % 2 ? 5 : random() % other,
@@ -78,7 +78,7 @@ inline Matrix with_repeats(Matrix matrix) {
 }
 
 inline std::vector<Matrix> assorted_matrices() {
-  using arrays::Region;
+  using dense::Region;
   return {
       {"no entries", {Region::of({5, 7})}},
       {"no rows", {Region::of({0, 7})}},

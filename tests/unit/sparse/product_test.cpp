@@ -1,4 +1,4 @@
-#include "sparse/products/product.h"
+#include "data/sparse/products/product.h"
 
 #include <gtest/gtest.h>
 
@@ -6,9 +6,9 @@
 #include <numeric>
 #include <thread>
 
-#include "arrays/transfer.h"
 #include "base/hash.h"
-#include "collectives/setup.h"
+#include "comm/collectives/setup.h"
+#include "data/dense/transfer.h"
 #include "matrices.h"
 #include "support/workers.h"
 
@@ -24,9 +24,9 @@ void in_turn(int count, const std::function<void(int)>& work) {
 
 /// Calls `visit(tile, block, positions)` for this worker's blocks of one side.
 void for_each_block(const Link& link, bool backwards, auto visit) {
-  const arrays::Box whole = link.layout->region().box();
+  const dense::Box whole = link.layout->region().box();
   for (int tile = 0; tile < std::ssize(link.owners); ++tile) {
-    const arrays::Blocks& blocks = link.owners[tile].blocks;
+    const dense::Blocks& blocks = link.owners[tile].blocks;
     for (std::int64_t i = 0; i < blocks.count(); ++i) {
       const std::int64_t block = backwards ? blocks.count() - 1 - i : i;
       std::vector<std::int64_t> positions;
@@ -44,7 +44,7 @@ std::vector<Real> multiply(Team& team, Product& product, bool transposed,
                            Product::RoundTrip round_trip = {}) {
   const Link& from = product.matrix()->link(transposed ? Side::rows : Side::columns);
   const Link& to = product.matrix()->link(transposed ? Side::columns : Side::rows);
-  std::vector<Real> column(arrays::Blocks::kMostElements), y(to.layout->region().size());
+  std::vector<Real> column(dense::Blocks::kMostElements), y(to.layout->region().size());
   product.begin_feed();
   for_each_block(from, backwards, [&](int tile, std::int64_t block, const auto& positions) {
     std::ranges::transform(positions, column.begin(), [&](std::int64_t at) { return x[at]; });
@@ -83,7 +83,7 @@ void expect_product(const Matrix& matrix, bool transposed, const std::vector<Rea
 /// Checks A x and A^T W A x, with and without a round trip. Returns a hash of both.
 template <class Real>
 std::uint64_t check_products(Team& team, const Matrix& matrix, std::optional<Policy> policy,
-                             arrays::Registry& registry) {
+                             dense::Registry& registry) {
   const auto prepared =
       std::make_shared<Operator>(team, matrix.distribute<Real>(team), registry, policy);
   Product forward(team, prepared, false), back(team, prepared, true);
@@ -95,10 +95,10 @@ std::uint64_t check_products(Team& team, const Matrix& matrix, std::optional<Pol
   expect_product(matrix, false, x, u);
   expect_product(matrix, true, weighted, q);
 
-  arrays::Array weights(prepared->link(Side::rows).layout, {sizeof(Real)}, arrays::own_tiles(team));
-  const arrays::Box rows = weights.region().box();
-  for (const arrays::Tile& tile : weights.tiles())
-    arrays::copy(arrays::Patch::packed(w.data(), rows, sizeof(Real)), tile.patch, tile.box);
+  dense::Array weights(prepared->link(Side::rows).layout, {sizeof(Real)}, dense::own_tiles(team));
+  const dense::Box rows = weights.region().box();
+  for (const dense::Tile& tile : weights.tiles())
+    dense::copy(dense::Patch::packed(w.data(), rows, sizeof(Real)), tile.patch, tile.box);
   weights.mark_written();
   EXPECT_TRUE(multiply(team, forward, false, x, true, {&back, &weights}) == u);
   EXPECT_TRUE(multiply(team, back, true, weighted, true) == q);
@@ -121,7 +121,7 @@ std::uint64_t hash_of_products(const Crew& crew, const Matrix& matrix,
                                std::optional<Policy> policy) {
   const testing::Shared<std::uint64_t> hash;
   testing::run_workers(crew, [&](Team& team) {
-    arrays::Registry registry(team.tiles());
+    dense::Registry registry(team.tiles());
     hash[0] = check_products<Real>(team, matrix, policy, registry);
     // As after a resume, when the layouts are there already.
     EXPECT_EQ(check_products<Real>(team, matrix, policy, registry), hash[0]);
@@ -136,7 +136,7 @@ std::int64_t values_needed(Team& team, const Sorted& matrix, const Placement& pl
   for (const EntryList& list : matrix.tiles)
     list.for_each([&](Key key, const std::byte*) {
       const int tile = int(*bin++ / kBinsPerTile);
-      const auto owns = [&](const arrays::Layout& layout, std::int64_t position) {
+      const auto owns = [&](const dense::Layout& layout, std::int64_t position) {
         return layout.box(tile).contains(layout.region().box().position_at(position));
       };
       if (!owns(*placement.rows, key.row)) needs.push_back({0, key.row, tile});
@@ -173,13 +173,13 @@ TEST(Product, GivesTheSameBitsThroughRelays) {
 }
 
 TEST(Product, TakesMoreLegsRatherThanAMessageForEveryWorker) {
-  const Matrix matrix = scattered("", {arrays::Region::of({20000, 20000})}, 100000);
+  const Matrix matrix = scattered("", {dense::Region::of({20000, 20000})}, 100000);
   const std::uint64_t expected = hash_of_products<double>({.workers = 2, .tiles = 130}, matrix, {});
   for (const int machines : {1, 2, 67}) {
     const Crew crew{.workers = 130, .machines = machines};
     EXPECT_EQ(hash_of_products<double>(crew, matrix, {}), expected);
     testing::run_workers(crew, [&](Team& team) {
-      arrays::Registry registry(team.tiles());
+      dense::Registry registry(team.tiles());
       const Operator prepared(team, matrix.distribute(team), registry, Policy::with_rows);
       std::size_t messages = 0;
       for (const Wiring::Leg& leg : prepared.link(Side::columns).copies->legs)
@@ -193,8 +193,8 @@ TEST(Product, TakesMoreLegsRatherThanAMessageForEveryWorker) {
 std::array<std::int64_t, 2> values_between_machines(const Crew& crew) {
   const testing::Shared<std::array<std::int64_t, 2>> result;
   testing::run_workers(crew, [&](Team& team) {
-    const auto layout = std::make_shared<arrays::Layout>(
-        arrays::Layout::balanced(arrays::Region::of({8000}), team.tiles()));
+    const auto layout = std::make_shared<dense::Layout>(
+        dense::Layout::balanced(dense::Region::of({8000}), team.tiles()));
     std::vector<std::int64_t> all(8000);
     std::iota(all.begin(), all.end(), 0);
     const Link link(team, layout, std::vector(team.own_tiles().size(), TravelOrder(*layout, all)));
@@ -228,11 +228,11 @@ TEST(Link, SendsOneSumForEachNodeOfTheFixedTreeOnAMachine) {
 
 TEST(Product, WorksOnItsInteriorWhileItsMessagesAreLate) {
   const Matrix matrix =
-      random_matrix("", {arrays::Region::of({30000, 30000})}, 90000, [](auto&, int i) {
+      random_matrix("", {dense::Region::of({30000, 30000})}, 90000, [](auto&, int i) {
         return Key{i / 3, (i / 3 + i % 3 * 7) % 30000};
       });
   testing::run_workers({.workers = 2, .machines = 2}, [&](Team& team) {
-    arrays::Registry registry(team.tiles());
+    dense::Registry registry(team.tiles());
     const auto prepared =
         std::make_shared<Operator>(team, matrix.distribute(team), registry, Policy::with_rows);
     EXPECT_FALSE(prepared->shards()[0].interior.empty());
@@ -250,11 +250,11 @@ TEST(Product, WorksOnItsInteriorWhileItsMessagesAreLate) {
 
 TEST(Product, KeepsIndicesNarrowForLongLinesAcrossALongVector) {
   const Matrix matrix =
-      random_matrix("", {arrays::Region::of({100000, 100000})}, 600000, [](auto& random, int i) {
+      random_matrix("", {dense::Region::of({100000, 100000})}, 600000, [](auto& random, int i) {
         return Key{i % 2500, std::int64_t(random() % 100000)};
       });
   testing::run_workers({.workers = 1}, [&](Team& team) {
-    arrays::Registry registry(team.tiles());
+    dense::Registry registry(team.tiles());
     check_products<double>(team, matrix, Policy::with_rows, registry);
     const Operator prepared(team, matrix.distribute(team), registry, Policy::with_rows);
     for (const Panel& panel : prepared.shards()[0].home) EXPECT_FALSE(panel.wide);
@@ -271,15 +271,15 @@ TEST(Product, WorksInSinglePrecisionAndWithMoreTilesThanRows) {
 TEST(Product, CanBeEmittedByTheSweepThatFeedsItAgain) {
   testing::run_workers({.workers = 2}, [](Team& team) {
     const Matrix matrix =
-        random_matrix("", {arrays::Region::of({9000, 9000})}, 18000, [](auto&, int i) {
+        random_matrix("", {dense::Region::of({9000, 9000})}, 18000, [](auto&, int i) {
           return Key{i / 2, (i / 2 + i % 2 * 8997) % 9000};
         });
     for (const bool transposed : {false, true}) {
-      arrays::Registry registry(team.tiles());
+      dense::Registry registry(team.tiles());
       Product product(team, std::make_shared<Operator>(team, matrix.distribute(team), registry),
                       transposed);
       const std::vector<double> y = multiply(team, product, transposed, wave<double>(9000));
-      std::vector<double> column(arrays::Blocks::kMostElements);
+      std::vector<double> column(dense::Blocks::kMostElements);
       product.begin_feed(Last::still_wanted);
       for_each_block(
           product.matrix()->link(Side::rows), false, [&](int tile, auto block, auto& positions) {
@@ -293,8 +293,8 @@ TEST(Product, CanBeEmittedByTheSweepThatFeedsItAgain) {
 
 TEST(Product, LeavesOutZerosEvenAgainstNaN) {
   testing::run_workers({.workers = 2}, [](Team& team) {
-    const Matrix matrix{"", {arrays::Region::of({2, 3})}, {{{0, 0}, 2}, {{0, 1}, 0}, {{1, 2}, 3}}};
-    arrays::Registry registry(team.tiles());
+    const Matrix matrix{"", {dense::Region::of({2, 3})}, {{{0, 0}, 2}, {{0, 1}, 0}, {{1, 2}, 3}}};
+    dense::Registry registry(team.tiles());
     Product product(team, std::make_shared<Operator>(team, matrix.distribute(team), registry),
                     false);
     EXPECT_EQ(multiply<double>(team, product, false, {1, NAN, 1}), (std::vector{2.0, 3.0}));
@@ -305,7 +305,7 @@ TEST(Placement, CutsARowOrColumnThatHasHalfOfAllNonzeros) {
   for (const bool heavy_row : {true, false})
     for (const int tiles : {16, 1000})
       testing::run_workers({.workers = 4, .tiles = tiles}, [&](Team& team) {
-        arrays::Registry registry(tiles);
+        dense::Registry registry(tiles);
         const Operator prepared(team, lopsided(heavy_row, 500000, 200000, 1000000).distribute(team),
                                 registry);
         EXPECT_LE(prepared.imbalance(), 1.25) << prepared.describe();
@@ -316,14 +316,14 @@ TEST(Product, SendsOnlyWhatThePlacementNeeds) {
   testing::run_workers({.workers = 6}, [](Team& team) {
     for (const Matrix& matrix : assorted_matrices())
       for (const Policy policy : {Policy::with_rows, Policy::with_columns, Policy::clustered}) {
-        arrays::Registry registry(team.tiles());
+        dense::Registry registry(team.tiles());
         const Sorted sorted = matrix.distribute(team);
         const Placement placement = place(team, sorted, registry, policy);
         if (placement.rows->is_replicated() || placement.columns->is_replicated()) continue;
         Product product(team, std::make_shared<Operator>(team, sorted, registry, policy), false);
         const std::int64_t before = team.endpoint().counters().sent_bytes;
         product.begin_feed();
-        const std::vector<double> zeros(arrays::Blocks::kMostElements);
+        const std::vector<double> zeros(dense::Blocks::kMostElements);
         for_each_block(product.matrix()->link(Side::columns), false,
                        [&](int tile, auto block, auto&) {
                          product.feed(tile, block, reinterpret_cast<const char*>(zeros.data()));
@@ -339,8 +339,8 @@ TEST(Product, SendsOnlyWhatThePlacementNeeds) {
 
 TEST(Placement, StoresNothingForEmptyRows) {
   testing::run_workers({.workers = 2, .tiles = 4}, [](Team& team) {
-    const Matrix matrix = scattered("", {arrays::Region::of({3'000'000, 5'000'000})}, 200'000);
-    arrays::Registry registry(team.tiles());
+    const Matrix matrix = scattered("", {dense::Region::of({3'000'000, 5'000'000})}, 200'000);
+    dense::Registry registry(team.tiles());
     const Operator::Counts counts = Operator(team, matrix.distribute(team), registry).counts();
     EXPECT_LE(counts.formats.bytes, 13 * counts.formats.nonzeros() + 8 * counts.formats.lines);
     EXPECT_LE(counts.remote_slots, counts.formats.nonzeros());

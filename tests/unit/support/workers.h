@@ -18,7 +18,7 @@
 #include <thread>
 #include <vector>
 
-#include "collectives/team.h"
+#include "comm/collectives/team.h"
 
 namespace tessel::testing {
 

@@ -1,4 +1,4 @@
-#include "syntax/parse.h"
+#include "front/syntax/parse.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "transport/endpoint.h"
+#include "comm/transport/endpoint.h"
 
 #include <gtest/gtest.h>
 

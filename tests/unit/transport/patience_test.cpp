@@ -1,8 +1,8 @@
-#include "transport/patience.h"
+#include "comm/transport/patience.h"
 
 #include <gtest/gtest.h>
 
-#include "transport/pin.h"
+#include "comm/transport/pin.h"
 
 namespace tessel::transport {
 namespace {

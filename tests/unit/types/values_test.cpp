@@ -1,4 +1,4 @@
-#include "types/values.h"
+#include "base/types/values.h"
 
 #include <gmock/gmock.h>
 

@@ -1,3 +1,0 @@
-tessel_component(arrays tessel_types tessel_files tessel_collectives tessel_job)
-find_package(tsl-robin-map REQUIRED)
-target_link_libraries(tessel_arrays PRIVATE tsl::robin_map)

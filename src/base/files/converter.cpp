@@ -1,0 +1,158 @@
+// A conversion is allowed value by value: int64 indices that fit are good i32s, and 0.5 is a good
+// f32, but 0.1 stored as a float64 is not.
+#include <fmt/format.h>
+#include <segyio/segy.h>
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "base/files/elements.h"
+#include "base/types/values.h"
+
+namespace tessel::files {
+namespace {
+
+using Kind = Number::Kind;
+
+/// Holds every stored real number exactly, 64-bit integers included.
+using Wide = long double;
+static_assert(std::numeric_limits<Wide>::digits >= 64);
+
+Wide from_half(std::uint16_t bits) {
+  const int exponent = bits >> 10 & 31, fraction = bits & 1023;
+  const float size = exponent == 31  ? (fraction ? NAN : INFINITY)
+                     : exponent == 0 ? std::ldexp(float(fraction), -24)
+                                     : std::ldexp(float(fraction + 1024), exponent - 25);
+  return bits >> 15 ? -size : size;
+}
+
+Wide load_real(Number number, const std::byte* stored) {
+  alignas(Wide) std::byte bytes[16] = {};
+  const bool reverse = number.big_endian != (number.kind == Kind::ibm_real);  // segyio wants big.
+  for (int i = 0; i < number.bytes; ++i) bytes[i] = stored[reverse ? number.bytes - 1 - i : i];
+  const int spare_bits = 64 - 8 * number.bytes;
+  switch (number.kind) {
+    case Kind::boolean:
+      return bytes[0] != std::byte{};
+    case Kind::integer:
+      return from_bytes<std::int64_t>(bytes) << spare_bits >> spare_bits;
+    case Kind::natural:
+      return from_bytes<std::uint64_t>(bytes);
+    case Kind::ibm_real:
+      segy_to_native(SEGY_IBM_FLOAT_4_BYTE, 1, bytes);
+      return from_bytes<float>(bytes);
+    default:
+      if (number.bytes == 2) return from_half(from_bytes<std::uint16_t>(bytes));
+      if (number.bytes == 4) return from_bytes<float>(bytes);
+      return number.bytes == 8 ? from_bytes<double>(bytes) : from_bytes<Wide>(bytes);
+  }
+}
+
+template <class T>
+bool store_exactly(Wide value, std::byte* out) {
+  using Limits = std::numeric_limits<T>;
+  const bool is_special = !Limits::is_integer && !std::isfinite(value);
+  if (!is_special && !(value >= Limits::lowest() && value <= Limits::max())) return false;
+  const T narrow = static_cast<T>(value);
+  std::memcpy(out, &narrow, sizeof narrow);
+  return is_special || narrow == value;
+}
+
+bool store_real(Number number, Wide value, std::byte* out) {
+  const bool narrow = number.bytes == 4;
+  if (number.kind == Kind::boolean) return store_exactly<bool>(value, out);
+  if (number.kind == Kind::integer)
+    return narrow ? store_exactly<std::int32_t>(value, out)
+                  : store_exactly<std::int64_t>(value, out);
+  return narrow ? store_exactly<float>(value, out) : store_exactly<double>(value, out);
+}
+
+Number part_of(Number number) {
+  if (number.kind != Kind::complex) return number;
+  return {Kind::real, number.bytes / 2, number.big_endian};
+}
+
+void convert_number(Number from, const std::byte* in, Number to, std::byte* out) {
+  const Number from_part = part_of(from), to_part = part_of(to);
+  const Wide real = load_real(from_part, in);
+  const Wide imaginary = from == from_part ? 0 : load_real(from_part, in + from_part.bytes);
+  if (store_real(to_part, real, out) &&
+      (to == to_part ? imaginary == 0 : store_real(to_part, imaginary, out + to_part.bytes)))
+    return;
+  const std::string value = from.kind == Kind::complex
+                                ? fmt::format("{}{:+}j", double(real), double(imaginary))
+                            : from.kind == Kind::real ? fmt::format("{}", double(real))
+                                                      : fmt::format("{:.20g}", real);
+  throw Malformed(fmt::format(
+      "expected values that {0} holds exactly, but found the {1} value {2}. Declare a type that "
+      "holds it, or convert the file first, as with NumPy's astype('{0}')",
+      to_string(to), to_string(from), value));
+}
+
+template <class From, class To>
+void widen(const std::byte* in, std::int64_t in_step, std::byte* out, std::int64_t out_step,
+           std::int64_t count) {
+  for (std::int64_t i = 0; i < count; ++i) {
+    const To value = from_bytes<From>(in + i * in_step);
+    std::memcpy(out + i * out_step, &value, sizeof value);
+  }
+}
+
+/// The loop for a common conversion that cannot fail, or null.
+auto fast_loop(Number from, Number to) -> decltype(&widen<float, float>) {
+  if (from.big_endian || from.kind != to.kind) return nullptr;
+  if (from == to && from.bytes == 4) return widen<std::uint32_t, std::uint32_t>;
+  if (from == to && from.bytes == 8) return widen<std::uint64_t, std::uint64_t>;
+  if (from.bytes != 4 || to.bytes != 8) return nullptr;
+  return from.kind == Kind::real ? widen<float, double> : widen<std::int32_t, std::int64_t>;
+}
+
+std::string describe(const Element& element) {
+  if (!element.is_record()) return to_string(element.fields[0].number) + " values";
+  std::vector<std::string> names;
+  for (const auto& field : element.fields) names.push_back(field.name);
+  return fmt::format("records with the fields ({})", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+Converter::Converter(const Element& from, const Type& to)
+    : from_bytes_(from.bytes), to_bytes_(size_of(to)) {
+  const Element wanted = element_of(to);
+  const bool in_order = to.field_names.empty() && from.is_record() == wanted.is_record() &&
+                        from.fields.size() == wanted.fields.size();
+  for (std::size_t i = 0; i < wanted.fields.size(); ++i) {
+    const auto match =
+        in_order ? from.fields.begin() + i
+                 : std::ranges::find(from.fields, wanted.fields[i].name, &Element::Field::name);
+    if (match == from.fields.end())
+      throw Malformed(fmt::format("expected {}, but found {}", describe(wanted), describe(from)));
+    pairs_.emplace_back(*match, wanted.fields[i]);
+  }
+  // A stored bool may be any byte, and padding may be anything.
+  copies_ = to.is_number() && from.bytes == wanted.bytes &&
+            pairs_[0].first.number == pairs_[0].second.number;
+}
+
+void Converter::convert(const std::byte* from, std::int64_t from_step, std::byte* to,
+                        std::int64_t to_step, std::int64_t count) const {
+  if (copies_ && from_step == to_step && std::size_t(to_step) == to_bytes_) {
+    std::copy_n(from, count * to_step, to);
+    return;
+  }
+  if (pairs_.size() > 1)  // There may be padding.
+    for (std::int64_t i = 0; i < count; ++i) std::memset(to + i * to_step, 0, to_bytes_);
+  for (const auto& [source, target] : pairs_) {
+    const std::byte* in = from + source.offset;
+    std::byte* out = to + target.offset;
+    if (const auto loop = fast_loop(source.number, target.number)) {
+      loop(in, from_step, out, to_step, count);
+      continue;
+    }
+    for (std::int64_t i = 0; i < count; ++i)
+      convert_number(source.number, in + i * from_step, target.number, out + i * to_step);
+  }
+}
+
+}  // namespace tessel::files

@@ -1,0 +1,17 @@
+// HDF5 datasets, and so NetCDF-4 variables. Types follow h5py's conventions. The library trusts
+// what a file says, so it only ever sees one inside a Quarantine.
+#pragma once
+
+#include "base/files/source.h"
+
+namespace tessel::files {
+
+/// A NetCDF variable is unpacked (see netcdf.h), unless integers are wanted.
+std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wanted);
+
+/// Makes the empty file `draft` a copy of the output, if that exists, and gives it a dataset of
+/// zeros for the array. Returns the offset at which its packed elements lie, in row-major order.
+/// So the serial library is enough for any number of processes to write at once.
+std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array);
+
+}  // namespace tessel::files

@@ -1,0 +1,127 @@
+#include "base/files/hdf5_dataset.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/files/source.h"
+
+namespace tessel::files {
+namespace {
+
+using Kind = Number::Kind;
+
+Element element_of_native(hid_t type);
+
+Element compound_element(hid_t type) {
+  const auto& h5 = hdf5();
+  Element record{.bytes = h5.H5Tget_size(type)};
+  for (int i = 0; i < h5.H5Tget_nmembers(type); ++i) {
+    const std::unique_ptr<char, decltype(h5.H5free_memory)> name(h5.H5Tget_member_name(type, i),
+                                                                 h5.H5free_memory);
+    record.add(name ? name.get() : "", element_of_native(Hdf5Id(h5.H5Tget_member_type(type, i))),
+               h5.H5Tget_member_offset(type, i));
+  }
+  const auto& parts = record.fields;
+  const bool is_complex = parts.size() == 2 && parts[0].name == "r" && parts[1].name == "i" &&
+                          parts[0].number == Number{Kind::real, int(record.bytes / 2)} &&
+                          parts[1].number == parts[0].number;
+  return is_complex ? Element::of({Kind::complex, int(record.bytes)}) : record;
+}
+
+Element array_element(hid_t type) {
+  hsize_t extents[H5S_MAX_RANK];
+  Element item = element_of_native(Hdf5Id(hdf5().H5Tget_super(type)));
+  for (int d = hdf5().H5Tget_array_dims2(type, extents); d-- > 0;) {
+    Element row{.bytes = extents[d] * item.bytes};
+    for (hsize_t i = 0; i < extents[d]; ++i) row.add(fmt::format("[{}]", i), item, i * item.bytes);
+    item = std::move(row);
+  }
+  return item;
+}
+
+/// What is not a number, such as text, has a size but no fields.
+Element element_of_native(hid_t type) {
+  const auto& h5 = hdf5();
+  const int bytes = int(h5.H5Tget_size(type));
+  switch (h5.H5Tget_class(type)) {
+    case H5T_INTEGER:
+      return Element::of({h5.H5Tget_sign(type) ? Kind::integer : Kind::natural, bytes});
+    case H5T_FLOAT:
+      return Element::of({Kind::real, bytes});
+    case H5T_ENUM:
+      return element_of_native(Hdf5Id(h5.H5Tget_super(type)));
+    case H5T_COMPOUND:
+      return compound_element(type);
+    case H5T_ARRAY:
+      return array_element(type);
+    default:
+      return {.bytes = std::size_t(bytes)};
+  }
+}
+
+std::vector<std::string> datasets_in(hid_t file) {
+  std::vector<std::string> names;
+  const auto note = [](hid_t group, const char* name, const H5L_info_t*, void* found) {
+    const hid_t object = hdf5().H5Oopen(group, name, H5P_DEFAULT);
+    if (object >= 0 && hdf5().H5Iget_type(Hdf5Id(object)) == H5I_DATASET)
+      static_cast<std::vector<std::string>*>(found)->push_back(name);
+    return herr_t{0};
+  };
+  hdf5_check(hdf5().H5Lvisit(file, H5_INDEX_NAME, H5_ITER_INC, note, &names), "a sound HDF5 file");
+  return names;
+}
+
+/// Whether it only labels a dimension of other datasets, as NetCDF's coordinates do.
+bool is_scale(hid_t file, const std::string& name) {
+  return hdf5().H5Aexists_by_name(file, name.c_str(), "REFERENCE_LIST", H5P_DEFAULT) > 0;
+}
+
+Hdf5Id open_dataset(hid_t file, const Location& location) {
+  const std::string& wanted = location.dataset.empty() ? location.name : location.dataset;
+  const hid_t direct = hdf5().H5Dopen2(file, wanted.c_str(), H5P_DEFAULT);
+  if (direct >= 0) return Hdf5Id(direct);
+  std::vector<std::string> names = datasets_in(file);
+  if (location.dataset.empty())
+    std::erase_if(names, [&](const std::string& name) { return is_scale(file, name); });
+  return Hdf5Id(hdf5().H5Dopen2(file, choose_dataset(location, names).c_str(), H5P_DEFAULT));
+}
+
+}  // namespace
+
+Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack)
+    : file_(hdf5().H5Fopen(location.path.c_str(), kHdf5ReadOnly, hdf5_file_access()),
+            "a whole HDF5 or NetCDF-4 file"),
+      dataset_(open_dataset(file_, location)),
+      space_(hdf5().H5Dget_space(dataset_)),
+      type_(hdf5().H5Tget_native_type(Hdf5Id(hdf5().H5Dget_type(dataset_)), H5T_DIR_ASCEND)) {
+  if (hdf5().H5Sget_simple_extent_type(space_) == H5S_NULL)
+    throw Malformed("expected an array, but found a dataset with no shape");
+  hsize_t extents[H5S_MAX_RANK];
+  const auto rank = hdf5().H5Sget_simple_extent_dims(space_, extents, nullptr);
+  shape_.assign(extents, extents + hdf5_check(rank, "a shape"));
+  if (std::ranges::any_of(shape_, [](std::int64_t extent) { return extent < 0; }))
+    throw Malformed("expected a shape, but found an extent of 2^63 or more");
+  element_ = element_of_native(type_);
+  if (unpack && !element_.is_record()) packing_ = packing_of(dataset_, element_.fields[0].number);
+  if (packing_) element_ = Element::of({Kind::real, sizeof(double)});
+}
+
+std::string Hdf5Dataset::read(const Box& box) const {
+  const auto& h5 = hdf5();
+  const std::vector<hsize_t> begin(box.begin.begin(), box.begin.end());
+  const std::vector<hsize_t> count(box.count.begin(), box.count.end());
+  if (!shape_.empty())
+    h5.H5Sselect_hyperslab(space_, H5S_SELECT_SET, begin.data(), nullptr, count.data(), nullptr);
+  const Hdf5Id packed(h5.H5Screate_simple(int(count.size()), count.data(), nullptr));
+  std::string bytes(volume(box.count) * element_.bytes, '\0');
+  const hid_t type = packing_ ? *h5.H5T_IEEE_F64LE_g : hid_t{type_};
+  hdf5_check(h5.H5Dread(dataset_, type, packed, space_, H5P_DEFAULT, bytes.data()),
+             "readable data");
+  if (packing_)
+    for (double& value : std::span(reinterpret_cast<double*>(bytes.data()), volume(box.count)))
+      value = packing_->unpack(value);
+  return bytes;
+}
+
+}  // namespace tessel::files

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/files/elements.h"
+#include "base/files/hdf5_library.h"
+#include "base/files/location.h"
+#include "base/files/netcdf.h"
+#include "base/files/shapes.h"
+
+namespace tessel::files {
+
+/// A dataset that is open for reading. It calls the library, so it belongs in a Quarantine.
+class Hdf5Dataset {
+ public:
+  /// With `unpack`, numbers are read as a NetCDF variable's attributes say.
+  Hdf5Dataset(const Location& location, bool unpack);
+
+  const Shape& shape() const { return shape_; }
+  const Element& element() const { return element_; }
+
+  /// The elements of a box, packed in row-major order.
+  std::string read(const Box& box) const;
+
+ private:
+  Hdf5Id file_, dataset_, space_, type_;
+  Shape shape_;
+  Element element_;
+  std::optional<Packing> packing_;
+};
+
+}  // namespace tessel::files

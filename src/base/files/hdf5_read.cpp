@@ -1,0 +1,89 @@
+// The reading half of hdf5.h: asks a quarantined process for boxes of a dataset.
+#include <algorithm>
+
+#include "base/encoding.h"
+#include "base/files/hdf5.h"
+#include "base/files/hdf5_dataset.h"
+#include "base/files/quarantine.h"
+#include "base/files/strided.h"
+
+namespace tessel::files {
+namespace {
+
+struct Header {
+  Shape shape;
+  Element element;
+  TESSEL_FIELDS(shape, element)
+};
+
+/// Answers the first request with a Header, and each later one, a Box, with its elements.
+Quarantine::Server dataset_server(const Location& location, bool unpack) {
+  return [=, dataset = std::shared_ptr<Hdf5Dataset>()](std::string_view request) mutable {
+    if (dataset) return dataset->read(encoding::decode<Box>(request).value());
+    dataset = std::make_shared<Hdf5Dataset>(location, unpack);
+    return encoding::encode(Header{dataset->shape(), dataset->element()});
+  };
+}
+
+class Hdf5Source : public DenseSource {
+ public:
+  Hdf5Source(const Location& location, bool unpack)
+      : library_(kHdf5Name, dataset_server(location, unpack)) {
+    Header header = encoding::decode<Header>(library_.ask("")).value();
+    shape = std::move(header.shape);
+    element = std::move(header.element);
+    for (const Element::Field& field : element.fields)
+      if (field.offset > element.bytes ||
+          std::size_t(field.number.bytes) > element.bytes - field.offset)
+        throw Malformed("expected a sound type, but found a field that lies outside its record");
+  }
+
+  void read_box(const View& view, const Box& box, const Converter& converter, std::byte* out,
+                const Shape& out_strides) override {
+    const Box cover = covering(view, box);
+    const auto cut = std::ranges::find_if(box.count, [](std::int64_t count) { return count > 1; });
+    if (volume(cover.count) > kBufferBytes / std::int64_t(element.bytes) &&
+        cut != box.count.end()) {
+      const std::size_t d = cut - box.count.begin();
+      Box half = box;
+      half.count[d] /= 2;
+      read_box(view, half, converter, out, out_strides);
+      out += half.count[d] * out_strides[d];
+      half.begin[d] += half.count[d];
+      half.count[d] = box.count[d] - half.count[d];
+      return read_box(view, half, converter, out, out_strides);
+    }
+    const auto stored = std::as_bytes(std::span(library_.ask(encoding::encode(cover))));
+    Shape strides = row_major_strides(cover.count);
+    for (std::int64_t& stride : strides) stride *= element.bytes;
+    convert_box(converter, box.count, stored.data(), view.strides(strides), out, out_strides);
+  }
+
+ private:
+  static constexpr std::int64_t kBufferBytes = 8 << 20;
+
+  /// The smallest box of the file that holds a box of the view.
+  Box covering(const View& view, const Box& box) const {
+    const Shape strides = view.strides(Shape(shape.size(), 1));
+    Box cover{Shape(shape.size(), 0), Shape(shape.size(), 1)};
+    for (std::size_t file = 0, d = 0; file < shape.size(); ++file) {
+      for (int i = 0; i < view.splits[file]; ++i, ++d) {
+        cover.begin[file] += box.begin[d] * strides[d];
+        cover.count[file] += (box.count[d] - 1) * strides[d];
+      }
+    }
+    return cover;
+  }
+
+  Quarantine library_;
+};
+
+}  // namespace
+
+std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wanted) {
+  hdf5();  // Loaded once, and not by each child.
+  const bool wants_stored = wanted.is_integer() || wanted == Type::boolean();
+  return std::make_unique<Hdf5Source>(location, is_netcdf(location) && !wants_stored);
+}
+
+}  // namespace tessel::files

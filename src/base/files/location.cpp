@@ -1,0 +1,115 @@
+#include "base/files/location.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/errors.h"
+
+namespace tessel::files {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::pair<std::string_view, Format> kEndings[] = {
+    {".npy", Format::npy},  {".npz", Format::npz},   {".mtx", Format::matrix_market},
+    {".h5", Format::hdf5},  {".hdf5", Format::hdf5}, {".nc", Format::hdf5},
+    {".nc4", Format::hdf5}, {".sgy", Format::segy},  {".segy", Format::segy}};
+
+std::string known_endings() {
+  std::vector<std::string_view> endings;
+  for (const auto& [ending, format] : kEndings) endings.push_back(ending);
+  return fmt::format("{}", fmt::join(endings, " "));
+}
+
+std::string with_case(std::string text, int (*change)(int)) {
+  for (char& letter : text) letter = char(change(static_cast<unsigned char>(letter)));
+  return text;
+}
+
+std::optional<Format> format_by_ending(const std::string& path) {
+  const std::string lower = with_case(path, std::tolower);
+  for (const auto& [ending, format] : kEndings)
+    if (lower.ends_with(ending)) return format;
+  return std::nullopt;
+}
+
+/// Tries each ending, because listing a large shared directory from every process is slow.
+std::vector<std::string> files_named(const fs::path& stem) {
+  std::vector<std::string> found;
+  for (const auto& [ending, format] : kEndings) {
+    for (const auto change : {::tolower, ::toupper}) {
+      const std::string path = stem.string() + with_case(std::string(ending), change);
+      std::error_code ignored;
+      if (!fs::exists(path, ignored)) continue;
+      found.push_back(path);
+      break;
+    }
+  }
+  return found;
+}
+
+Location named(Location location, const std::string& name) {
+  location.name = name;
+  return location;
+}
+
+}  // namespace
+
+Location locate(const std::string& text, const std::string& directory) {
+  Location location{.path = text};
+  for (auto colon = text.find(':'); colon != text.npos; colon = text.find(':', colon + 1)) {
+    if (!format_by_ending(text.substr(0, colon))) continue;
+    location = {.path = text.substr(0, colon), .dataset = text.substr(colon + 1)};
+    break;
+  }
+  location.path = (fs::path(directory) / location.path).string();
+  return location;
+}
+
+Location find_input(const std::string& name, const std::string& directory, const Bindings& bound) {
+  if (bound.contains(name)) return named(locate(bound.at(name)), name);
+  const fs::path stem = fs::path(directory) / name;
+  const std::vector<std::string> found = files_named(stem);
+  if (found.size() == 1) return {.path = found[0], .name = name};
+  if (!found.empty())
+    throw UserError(
+        fmt::format("the input `{0}` could be {1}. Remove one, or choose with --bind {0}=PATH",
+                    name, fmt::join(found, " or ")));
+  std::error_code ignored;
+  const bool has_directory = directory.empty() || fs::is_directory(directory, ignored);
+  throw UserError(fmt::format(
+      "the input `{0}` is missing: expected {1}.* with one of the endings {2}, but found no such "
+      "{3}. Name its directory with --input DIR, or the file with --bind {0}=PATH",
+      name, stem.string(), known_endings(), has_directory ? "file" : "directory"));
+}
+
+Location place_output(const std::string& name, const std::string& directory,
+                      const Bindings& bound) {
+  if (bound.contains(name)) return named(locate(bound.at(name)), name);
+  return {.path = (fs::path(directory) / (name + ".npy")).string(), .name = name};
+}
+
+Format format_of(const Location& location) {
+  if (const auto format = format_by_ending(location.path)) return *format;
+  const bool is_text = location.path.ends_with(".csv") || location.path.ends_with(".txt");
+  throw UserError(fmt::format(
+      "{}: expected a name that ends in one of {}, which tells the format{}", location.path,
+      known_endings(), is_text ? ". NumPy's `loadtxt` and `savetxt` convert tables of text" : ""));
+}
+
+bool has_known_ending(const std::string& path) { return format_by_ending(path).has_value(); }
+
+bool is_netcdf(const Location& location) {
+  const std::string lower = with_case(location.path, std::tolower);
+  return lower.ends_with(".nc") || lower.ends_with(".nc4");
+}
+
+std::string to_string(const Location& location) {
+  return location.dataset.empty() ? location.path : location.path + ":" + location.dataset;
+}
+
+}  // namespace tessel::files

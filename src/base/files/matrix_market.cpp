@@ -1,0 +1,272 @@
+#include "base/files/matrix_market.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <optional>
+
+#include "base/files/entry_batch.h"
+
+namespace tessel::files {
+namespace {
+
+/// Reads lines from some offset on, through a buffer.
+class Lines {
+ public:
+  Lines(Contents& contents, std::int64_t offset) : contents_(contents), offset_(offset) {}
+
+  /// Where the next line starts.
+  std::int64_t offset() const { return offset_; }
+
+  /// Valid until the next call. Empty at the end of the file.
+  std::string_view next() {
+    if (rest_.find('\n') == rest_.npos) refill();
+    const std::string_view line = rest_.substr(0, std::min(rest_.size() - 1, rest_.find('\n')) + 1);
+    rest_.remove_prefix(line.size());
+    offset_ += line.size();
+    return line;
+  }
+
+  /// The next line that starts before `end`, and is neither blank nor a comment.
+  std::optional<std::string_view> next_data(std::int64_t end) {
+    while (offset_ < end) {
+      const std::string_view line = next();
+      const std::size_t start = line.find_first_not_of(" \t\r\n");
+      if (start != line.npos && line[start] != '%') return line;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  static constexpr std::int64_t kBufferBytes = 256 << 10;
+
+  void refill() {
+    buffer_.resize(std::min(kBufferBytes, contents_.size() - offset_));
+    contents_.read_at(offset_, std::as_writable_bytes(std::span(buffer_)));
+    rest_ = buffer_;
+    if (std::ssize(rest_) == kBufferBytes && rest_.find('\n') == rest_.npos)
+      throw Malformed(fmt::format("expected a line of text at byte {}, but found no end", offset_));
+  }
+
+  Contents& contents_;
+  std::int64_t offset_;
+  std::string buffer_;
+  std::string_view rest_;
+};
+
+class Words {
+ public:
+  explicit Words(std::string_view line) : line_(line), rest_(line) {}
+
+  std::string_view next() {
+    const auto is_space = [](char c) { return c == ' ' || c == '\t' || c == '\r' || c == '\n'; };
+    const auto begin = std::ranges::find_if_not(rest_, is_space);
+    const auto end = std::find_if(begin, rest_.end(), is_space);
+    rest_ = {end, rest_.end()};
+    return {begin, end};
+  }
+
+  template <class T>
+  T number(std::string_view expected) {
+    std::string_view word = next();
+    if (word.starts_with('+')) word.remove_prefix(1);
+    T value{};
+    const auto [end, error] = std::from_chars(word.begin(), word.end(), value);
+    if (error != std::errc() || end != word.end()) fail(expected);
+    return value;
+  }
+
+  std::int64_t integer(std::string_view what, std::int64_t low, std::int64_t high) {
+    const auto value = number<std::int64_t>(what);
+    if (value < low || value > high) fail(fmt::format("{} in the range {} to {}", what, low, high));
+    return value;
+  }
+
+  /// The position of the next word among `choices`, whatever its case.
+  int choice(std::initializer_list<std::string_view> choices) {
+    std::string word(next());
+    for (char& letter : word) letter = char(std::tolower(static_cast<unsigned char>(letter)));
+    const auto found = std::ranges::find(choices, word);
+    if (found == choices.end()) fail(fmt::format("{}", fmt::join(choices, " or ")));
+    return int(found - choices.begin());
+  }
+
+  [[noreturn]] void fail(std::string_view expected) const {
+    std::string shown(line_.substr(0, std::min<std::size_t>(80, line_.find_first_of("\r\n"))));
+    std::ranges::replace_if(
+        shown, [](char c) { return c < ' ' || c > '~'; }, '?');
+    throw Malformed(fmt::format("expected {}, but found the line \"{}\"", expected, shown));
+  }
+
+ private:
+  std::string_view line_, rest_;
+};
+
+class MatrixMarket : public SparseSource {
+ public:
+  explicit MatrixMarket(std::unique_ptr<Contents> contents) : contents_(std::move(contents)) {
+    Lines lines(*contents_, 0);
+    read_banner(Words(lines.next()));
+    read_sizes(Words(lines.next_data(contents_->size()).value_or("")));
+    start_ = lines.offset();
+    if (lines_ > contents_->size()) wrong_count(count_lines(contents_->size()));
+    entries = symmetry_ == Symmetry::general ? lines_ : 2 * lines_;
+  }
+
+  void read_entries(Share share, const Type& type, const EntryVisitor& visit) override {
+    const std::int64_t text = contents_->size() - start_;
+    const std::int64_t begin = start_ + share.begin(text), end = start_ + share.end(text);
+    // Counting lines is many times faster than parsing them, so one share can count them all.
+    if (share.index == 0)
+      if (const auto found = count_lines(contents_->size()); found != lines_) wrong_count(found);
+
+    Lines lines(*contents_, begin - 1);
+    lines.next();  // The rest of a line that belongs to the share before.
+    Place place = is_array_ ? array_place(count_lines(begin)) : Place{};
+    const Converter converter(element, type);
+    EntryBatch batch(type);
+    const auto add = [&](std::int64_t row, std::int64_t column, const Value& value) {
+      std::byte converted[16];
+      converter.convert(reinterpret_cast<const std::byte*>(&value), converted, 1);
+      batch.add(row, column, converted);
+      if (batch.full()) batch.flush(visit);
+    };
+    while (const auto line = lines.next_data(end)) {
+      Words words(*line);
+      const auto [row, column] = next_place(words, place);
+      const Value value = read_value(words);
+      add(row, column, value);
+      if (symmetry_ != Symmetry::general && row != column) add(column, row, mirrored(value));
+    }
+    batch.flush(visit);
+  }
+
+ private:
+  enum class Field { real, integer, complex, pattern };
+  enum class Symmetry { general, symmetric, skew, hermitian };
+  struct Place {
+    std::int64_t row = 0, column = 0;
+  };
+  union Value {
+    double parts[2];
+    std::int64_t integer;
+  };
+
+  void read_banner(Words words) {
+    if (!words.next().ends_with("%MatrixMarket")) words.fail("a %%MatrixMarket banner");
+    words.choice({"matrix"});
+    is_array_ = words.choice({"coordinate", "array"});
+    field_ = Field(words.choice({"real", "integer", "complex", "pattern", "unsigned-integer"}));
+    if (field_ > Field::pattern) field_ = Field::integer;
+    symmetry_ = Symmetry(words.choice({"general", "symmetric", "skew-symmetric", "hermitian"}));
+    element = Element::of(field_ == Field::integer   ? Number{Number::Kind::integer, 8}
+                          : field_ == Field::complex ? Number{Number::Kind::complex, 16}
+                                                     : Number{Number::Kind::real, 8});
+  }
+
+  void read_sizes(Words words) {
+    const std::int64_t most = is_array_ ? INT32_MAX : INT64_MAX;
+    shape = {words.integer("a count of rows", 0, most),
+             words.integer("a count of columns", 0, most)};
+    if (symmetry_ != Symmetry::general && shape[0] != shape[1]) words.fail("a square matrix");
+    lines_ = !is_array_                       ? words.integer("a count of entries", 0, most)
+             : symmetry_ == Symmetry::general ? shape[0] * shape[1]
+                                              : shape[0] * (shape[0] + 1 - 2 * first_row(0)) / 2;
+  }
+
+  [[noreturn]] void wrong_count(std::int64_t found) const {
+    throw Malformed(fmt::format("{}expected {} entries, as its header says, but found {}",
+                                found < lines_ ? "it is truncated: " : "", lines_, found));
+  }
+
+  std::int64_t count_lines(std::int64_t end) const {
+    std::int64_t count = 0;
+    for (Lines lines(*contents_, start_); lines.next_data(end);) ++count;
+    return count;
+  }
+
+  /// An array goes down each column in turn, leaving out what symmetry gives.
+  std::int64_t first_row(std::int64_t column) const {
+    return symmetry_ == Symmetry::general ? 0 : column + (symmetry_ == Symmetry::skew);
+  }
+
+  Place array_place(std::int64_t line) const {
+    if (line >= lines_) return {shape[0], shape[1]};
+    std::int64_t column = 0;
+    for (; line >= shape[0] - first_row(column); ++column) line -= shape[0] - first_row(column);
+    return {first_row(column) + line, column};
+  }
+
+  Place next_place(Words& words, Place& next) const {
+    if (!is_array_)
+      return {words.integer("a row index", 1, shape[0]) - 1,
+              words.integer("a column index", 1, shape[1]) - 1};
+    const Place place = next;
+    if (place.row >= shape[0] || place.column >= shape[1]) words.fail("no more entries");
+    if (++next.row == shape[0]) next = {first_row(place.column + 1), place.column + 1};
+    return place;
+  }
+
+  Value read_value(Words& words) const {
+    Value value{.parts = {1, 0}};
+    if (field_ == Field::integer) value.integer = words.number<std::int64_t>("an integer value");
+    if (field_ == Field::real || field_ == Field::complex)
+      value.parts[0] = words.number<double>("a value");
+    if (field_ == Field::complex) value.parts[1] = words.number<double>("an imaginary part");
+    if (!words.next().empty()) words.fail("nothing after an entry");
+    return value;
+  }
+
+  Value mirrored(Value value) const {
+    if (symmetry_ == Symmetry::symmetric) return value;
+    const bool negates = symmetry_ == Symmetry::skew;
+    if (field_ == Field::integer)
+      return {.integer = negates ? std::int64_t(-std::uint64_t(value.integer)) : value.integer};
+    return {.parts = {negates ? -value.parts[0] : value.parts[0], -value.parts[1]}};
+  }
+
+  std::unique_ptr<Contents> contents_;
+  bool is_array_ = false;
+  Field field_ = Field::real;
+  Symmetry symmetry_ = Symmetry::general;
+  std::int64_t lines_ = 0, start_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<SparseSource> open_matrix_market(std::unique_ptr<Contents> contents) {
+  return std::make_unique<MatrixMarket>(std::move(contents));
+}
+
+std::string matrix_market_header(const Declared& array, std::int64_t entries) {
+  const Type& type = array.element;
+  return fmt::format("%%MatrixMarket matrix coordinate {} general\n{} {} {}\n",
+                     type.is_complex() ? "complex"
+                     : type.is_float() ? "real"
+                                       : "integer",
+                     array.rows(), array.columns(), entries);
+}
+
+std::string matrix_market_lines(const Type& element, const Entries& entries) {
+  const bool is_whole = !element.is_float() && !element.is_complex();
+  const Converter widen(element_of(element), {is_whole ? Type::Kind::i64 : Type::Kind::c128});
+  std::string text;
+  const auto out = std::back_inserter(text);
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    fmt::format_to(out, "{} {} ", entries.rows[i] + 1, entries.columns[i] + 1);
+    std::int64_t integer;
+    double parts[2];
+    widen.convert(entries.values + i * widen.from_bytes(),
+                  static_cast<std::byte*>(is_whole ? static_cast<void*>(&integer) : parts), 1);
+    if (is_whole)
+      fmt::format_to(out, "{}\n", integer);
+    else if (element.is_float())
+      fmt::format_to(out, "{}\n", parts[0]);
+    else
+      fmt::format_to(out, "{} {}\n", parts[0], parts[1]);
+  }
+  return text;
+}
+
+}  // namespace tessel::files

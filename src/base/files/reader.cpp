@@ -1,0 +1,268 @@
+#include "base/files/reader.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <complex>
+#include <numeric>
+
+#include "base/errors.h"
+#include "base/files/hdf5.h"
+#include "base/files/matching.h"
+#include "base/files/matrix_market.h"
+#include "base/files/npy.h"
+#include "base/files/npz.h"
+#include "base/files/segy.h"
+#include "base/files/zip_archive.h"
+#include "base/hash.h"
+
+namespace tessel::files {
+namespace {
+
+/// Runs `action`, and makes a whole message of whatever it finds wrong with the file.
+template <class Action>
+auto naming(const Location& location, const Declared& array, Action action) {
+  try {
+    return action();
+  } catch (const Malformed& problem) {
+    std::string what = problem.what();  // It may quote damaged bytes.
+    std::ranges::replace_if(
+        what, [](unsigned char letter) { return letter < ' '; }, '?');
+    const std::string& name = location.name.empty() ? array.name : location.name;
+    throw UserError(fmt::format("cannot read {}{}: {}", name.empty() ? "" : "`" + name + "` from ",
+                                to_string(location), what));
+  }
+}
+
+FileDescriptor open_input(const std::string& path) {
+  // Without O_NONBLOCK, opening a pipe would wait for ever.
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), path);
+  if (!file && (errno == ENOENT || errno == ENOTDIR))
+    throw Malformed("expected a file, but found none");
+  if (!file && errno == EACCES) throw Malformed("permission to read it was denied");
+  struct stat status;
+  if (!file || fstat(file.get(), &status) < 0) throw_errno("cannot open " + path);
+  if (!S_ISREG(status.st_mode))
+    throw Malformed("expected a regular file, but found a directory, pipe or device");
+  return file;
+}
+
+bool is_netcdf_3(const FileDescriptor& file) {
+  std::string magic(std::min<std::int64_t>(file.size(), 3), ' ');
+  file.read_at(0, std::as_writable_bytes(std::span(magic)));
+  return magic == "CDF";
+}
+
+std::unique_ptr<Source> open_source(const Location& location, const Declared& array) {
+  const Format format = format_of(location);
+  if (!location.dataset.empty() && format != Format::npz && format != Format::hdf5)
+    throw Malformed("only HDF5 and .npz files hold arrays by name");
+  FileDescriptor file = open_input(location.path);
+  switch (format) {
+    case Format::npy:
+      return open_npy(contents_of(std::move(file)));
+    case Format::npz:
+      return open_npz(std::move(file), location);
+    case Format::matrix_market:
+      return open_matrix_market(contents_of(std::move(file)));
+    case Format::hdf5:
+      if (is_netcdf_3(file))
+        throw Malformed("expected NetCDF-4, but found NetCDF-3. `nccopy -k nc4` converts it");
+      return open_hdf5(location, array.element);
+    case Format::segy:
+      return open_segy(std::move(file), array.shape.size());
+  }
+  TESSEL_UNREACHABLE("unknown format");
+}
+
+template <class T>
+void add_to(std::byte* sum, const std::byte* value) {
+  *reinterpret_cast<T*>(sum) += *reinterpret_cast<const T*>(value);
+}
+
+auto adder(const Type& type) -> void (*)(std::byte*, const std::byte*) {
+  switch (type.kind) {
+    case Type::Kind::boolean:
+      return [](std::byte* sum, const std::byte* value) { *sum |= *value; };
+    case Type::Kind::i32:
+      return add_to<std::uint32_t>;
+    case Type::Kind::i64:
+      return add_to<std::uint64_t>;
+    case Type::Kind::f32:
+      return add_to<float>;
+    case Type::Kind::f64:
+      return add_to<double>;
+    case Type::Kind::c64:
+      return add_to<std::complex<float>>;
+    default:
+      return add_to<std::complex<double>>;
+  }
+}
+
+void clear_box(std::span<const std::int64_t> count, const std::int64_t* strides, std::size_t bytes,
+               std::byte* out) {
+  if (count.empty() || (count.size() == 1 && std::size_t(strides[0]) == bytes)) {
+    std::memset(out, 0, volume(count) * bytes);
+    return;
+  }
+  for (std::int64_t i = 0; i < count[0]; ++i)
+    clear_box(count.subspan(1), strides + 1, bytes, out + i * strides[0]);
+}
+
+/// Where an entry lies in a box's memory, if it is in the box.
+std::optional<std::int64_t> offset_in(const Declared& array, const Box& box, const Shape& strides,
+                                      std::int64_t row, std::int64_t column) {
+  std::int64_t offset = 0;
+  for (int d = int(array.shape.size()); d-- > 0;) {
+    std::int64_t& flat = d < array.row_rank() ? row : column;
+    const std::int64_t position = flat % array.shape[d] - box.begin[d];
+    if (position < 0 || position >= box.count[d]) return std::nullopt;
+    offset += position * strides[d];
+    flat /= array.shape[d];
+  }
+  return offset;
+}
+
+}  // namespace
+
+/// The file, and how it answers to the declaration.
+struct Reader::Opened {
+  Opened(const Location& where, const Declared& array)
+      : location(where),
+        source(open_source(location, array)),
+        sparse(dynamic_cast<SparseSource*>(source.get())),
+        match(match_source(*source, array)),
+        converter(source->element, match.item) {}
+
+  /// A file of one row may stand for a vector, whose entries make one column.
+  EntryVisitor upright(const EntryVisitor& visit) const {
+    if (!match.transposed) return visit;
+    return [&visit](const Entries& row) { visit({row.columns, row.rows, row.values}); };
+  }
+
+  void read_dense_box(Box box, std::byte* out, Shape strides) {
+    const Shape inner(match.view.shape.begin() + box.count.size(), match.view.shape.end());
+    if (volume(inner) == 0) return;
+    box.begin.resize(match.view.shape.size(), 0);
+    box.count.insert(box.count.end(), inner.begin(), inner.end());
+    for (const std::int64_t stride : row_major_strides(inner))
+      strides.push_back(stride * converter.to_bytes());
+    static_cast<DenseSource&>(*source).read_box(match.view, box, converter, out, strides);
+  }
+
+  void read_sparse_box(const Declared& array, const Box& box, std::byte* out,
+                       const Shape& strides) {
+    const std::size_t bytes = size_of(array.element);
+    clear_box(box.count, strides.data(), bytes, out);
+    const auto add = adder(array.element);
+    const EntryVisitor visit = [&](const Entries& entries) {
+      for (std::size_t i = 0; i < entries.size(); ++i)
+        if (const auto at = offset_in(array, box, strides, entries.rows[i], entries.columns[i]))
+          add(out + *at, entries.values + i * bytes);
+    };
+    if (match.transposed) return sparse->read_entries({}, array.element, upright(visit));
+    std::int64_t first = 0, last = 0;
+    for (int d = 0; d < array.row_rank(); ++d) {
+      first = first * array.shape[d] + box.begin[d];
+      last = last * array.shape[d] + box.begin[d] + box.count[d] - 1;
+    }
+    sparse->read_rows(first, last + 1, array.element, visit);
+  }
+
+  Location location;
+  std::unique_ptr<Source> source;
+  SparseSource* sparse;
+  Match match;
+  Converter converter;
+};
+
+Reader::Reader(const Location& location, Declared array) : array_(std::move(array)) {
+  opened_ = naming(location, array_, [&] { return std::make_unique<Opened>(location, array_); });
+}
+Reader::Reader(Reader&&) noexcept = default;
+Reader::~Reader() = default;
+
+std::optional<std::int64_t> Reader::listed_entries() const {
+  return opened_->sparse ? std::optional(opened_->sparse->entries) : std::nullopt;
+}
+
+void Reader::read_box(const Box& box, std::byte* out, const Shape& strides) {
+  if (volume(box.count) == 0) return;
+  for (std::size_t d = 0; d < array_.shape.size(); ++d)
+    TESSEL_CHECK(box.begin[d] >= 0 && box.begin[d] + box.count[d] <= array_.shape[d],
+                 "a box to be read reaches outside its array");
+  Shape byte_strides = strides.empty() ? row_major_strides(box.count) : strides;
+  for (std::int64_t& stride : byte_strides) stride *= size_of(array_.element);
+  naming(opened_->location, array_, [&] {
+    if (opened_->sparse)
+      opened_->read_sparse_box(array_, box, out, byte_strides);
+    else
+      opened_->read_dense_box(box, out, byte_strides);
+  });
+}
+
+void Reader::read_run(std::int64_t first, std::int64_t count, std::byte* out) {
+  for (const Box& box : boxes_of_run(array_.shape, first, count)) {
+    read_box(box, out);
+    out += volume(box.count) * size_of(array_.element);
+  }
+}
+
+void Reader::read_entries(Share share, const EntryVisitor& visit) {
+  if (opened_->sparse)
+    return naming(opened_->location, array_, [&] {
+      opened_->sparse->read_entries(share, array_.element, opened_->upright(visit));
+    });
+  // Large, because in a column-major file a short run is scattered all over it.
+  const std::int64_t step = std::max<std::int64_t>(1, (4 << 20) / size_of(array_.element));
+  const std::int64_t end = share.end(volume(array_.shape));
+  Bytes elements;
+  for (std::int64_t first = share.begin(volume(array_.shape)); first < end; first += step) {
+    const std::int64_t count = std::min(step, end - first);
+    elements.resize(count * size_of(array_.element));
+    read_run(first, count, elements.data());
+    visit_nonzeros(array_, first, count, elements.data(), visit);
+  }
+}
+
+std::int64_t measure(const Location& location, const Declared& array, int dimension) {
+  return naming(location, array,
+                [&] { return measure_source(*open_source(location, array), array, dimension); });
+}
+
+Description describe(const Location& location) {
+  return naming(location, {}, [&] {
+    const auto source = open_source(location, {.shape = Shape(3)});  // SEG-Y as a cube, if it is.
+    return Description{source->shape, source->element};
+  });
+}
+
+std::uint32_t checksum_share(const Location& location, Share share) {
+  if (format_of(location) != Format::npz) return 0;
+  return naming(location, {},
+                [&] { return ZipArchive(open_input(location.path)).checksum_share(share); });
+}
+
+void expect_intact(const Location& location, std::uint32_t all_shares) {
+  naming(location, {}, [&] {
+    if (all_shares) throw Malformed("expected bytes that match its checksums, but found damage");
+  });
+}
+
+std::uint64_t hash_share(const std::string& path, Share share) {
+  constexpr std::int64_t kChunkBytes = 256 << 10;
+  const auto file = naming({path}, {}, [&] { return open_input(path); });
+  const std::int64_t size = file.size(), chunks = size / kChunkBytes + 1;
+  std::uint64_t sum = 0;
+  Bytes chunk;
+  for (std::int64_t i = share.begin(chunks); i < share.end(chunks); ++i) {
+    chunk.resize(std::min(kChunkBytes, size - i * kChunkBytes));
+    file.read_at(i * kChunkBytes, chunk);
+    sum += hash_bytes(chunk, i);
+  }
+  return sum;
+}
+
+}  // namespace tessel::files

@@ -1,0 +1,32 @@
+// SEG-Y, through segyio. A file is traces x samples, or a cube if its trace headers make one.
+#pragma once
+
+#include "base/files/source.h"
+
+namespace tessel::files {
+
+/// Gives the file `rank` dimensions if it can: (samples) for a single trace, (traces, samples), or
+/// as segyio.tools.cube does, (lines, traces in a line, samples) with offsets before the samples.
+std::unique_ptr<DenseSource> open_segy(FileDescriptor file, std::size_t rank);
+
+/// Writes floats as IEEE float32, rounding if need be, and integers as int32.
+class SegyWriter {
+ public:
+  /// Throws Malformed if the format cannot hold the array.
+  explicit SegyWriter(const Declared& array);
+
+  /// Gives an empty file its size, and its text and binary headers.
+  void start(const std::string& path) const;
+  void write_trace_headers(const FileDescriptor& file, Share share) const;
+  void write_run(const FileDescriptor& file, std::int64_t first, std::int64_t count,
+                 const std::byte* elements) const;
+
+ private:
+  std::int64_t trace_offset(std::int64_t trace) const;
+
+  const Declared& array_;
+  int format_;
+  std::int64_t samples_, traces_;
+};
+
+}  // namespace tessel::files

@@ -1,0 +1,55 @@
+#include "base/files/source.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tessel::files {
+namespace {
+
+class FileContents : public Contents {
+ public:
+  explicit FileContents(FileDescriptor file) : file_(std::move(file)), size_(file_.size()) {}
+  std::int64_t size() const override { return size_; }
+  void read_at(std::int64_t offset, std::span<std::byte> into) override {
+    file_.read_at(offset, into);
+  }
+
+ private:
+  FileDescriptor file_;
+  std::int64_t size_;
+};
+
+}  // namespace
+
+std::unique_ptr<Contents> contents_of(FileDescriptor file) {
+  return std::make_unique<FileContents>(std::move(file));
+}
+
+std::string choose_dataset(const Location& location, const std::vector<std::string>& names) {
+  std::string wanted = location.dataset.empty() ? location.name : location.dataset;
+  wanted.erase(0, wanted.find_first_not_of('/'));
+  if (std::ranges::count(names, wanted)) return wanted;
+  if (location.dataset.empty() && names.size() == 1) return names[0];
+  if (names.empty()) throw Malformed("expected an array, but found none");
+  const auto shown = std::span(names).first(std::min<std::size_t>(names.size(), 20));
+  throw Malformed(fmt::format("expected {}, but found {}{}. Choose one, as in {}:{}",
+                              wanted.empty() ? "one array" : "an array called " + wanted,
+                              fmt::join(shown, ", "), shown.size() < names.size() ? "..." : "",
+                              location.path, names[0]));
+}
+
+Shape View::strides(const Shape& file_strides) const {
+  Shape result(shape.size());
+  std::size_t d = shape.size();
+  for (std::size_t file_dimension = splits.size(); file_dimension-- > 0;) {
+    std::int64_t stride = file_strides[file_dimension];
+    for (int i = 0; i < splits[file_dimension]; ++i) {
+      result[--d] = stride;
+      stride *= shape[d];
+    }
+  }
+  return result;
+}
+
+}  // namespace tessel::files

@@ -1,0 +1,68 @@
+// What a format must provide for reading. Reader does the rest: matching shapes to a declaration,
+// and giving boxes of a sparse file or entries of a dense one. All of this throws Malformed.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/file.h"
+#include "base/files/elements.h"
+#include "base/files/location.h"
+#include "base/files/shapes.h"
+
+namespace tessel::files {
+
+/// An open file whose header has been read.
+class Source {
+ public:
+  virtual ~Source() = default;
+  Shape shape;
+  Element element;
+};
+
+/// A dense file's shape, with each dimension split row-major into one or more of the program's.
+struct View {
+  Shape shape;
+  std::vector<int> splits;  // For each dimension of the file, how many of `shape` it makes.
+
+  /// The view's strides, given those of the file's dimensions.
+  Shape strides(const Shape& file_strides) const;
+};
+
+class DenseSource : public Source {
+ public:
+  /// Fills `out`, whose strides are in bytes, with a box of the view. The box is not empty.
+  virtual void read_box(const View& view, const Box& box, const Converter& converter,
+                        std::byte* out, const Shape& out_strides) = 0;
+};
+
+/// A list of a matrix's entries.
+class SparseSource : public Source {
+ public:
+  virtual void read_entries(Share share, const Type& type, const EntryVisitor& visit) = 0;
+
+  /// Visits at least the entries of the rows begin <= i < end.
+  virtual void read_rows(std::int64_t, std::int64_t, const Type& type, const EntryVisitor& visit) {
+    read_entries({}, type, visit);
+  }
+
+  std::int64_t entries = 0;  // No more than this are visited.
+};
+
+/// Bytes that can be read anywhere: a file, or a member of an archive.
+class Contents {
+ public:
+  virtual ~Contents() = default;
+  virtual std::int64_t size() const = 0;
+  /// The range is within `size`.
+  virtual void read_at(std::int64_t offset, std::span<std::byte> into) = 0;
+  /// False if reading means decompressing all that comes before.
+  virtual bool seeks_cheaply() const { return true; }
+};
+
+std::unique_ptr<Contents> contents_of(FileDescriptor file);
+
+/// Which of the arrays in a file the location means.
+std::string choose_dataset(const Location& location, const std::vector<std::string>& names);
+
+}  // namespace tessel::files

@@ -1,0 +1,159 @@
+#include "base/files/writer.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/files/entry_list.h"
+#include "base/files/hdf5.h"
+#include "base/files/npy.h"
+#include "base/files/segy.h"
+#include "base/files/temporary.h"
+
+namespace tessel::files {
+namespace {
+
+template <class Action>
+void naming(const Location& location, Action action) {
+  try {
+    action();
+  } catch (const Malformed& problem) {
+    throw UserError(fmt::format("cannot write {}: {}", to_string(location), problem.what()));
+  }
+}
+
+/// Returns where the elements start.
+std::int64_t start_file(const Temporary& draft, const Location& location, const Declared& array,
+                        const DraftOptions& options) {
+  const Format format = format_of(location);
+  if (lists_entries(format)) {
+    EntryList(array, options.entries).start(draft.file());
+    return 0;
+  }
+  const auto item_bytes = std::int64_t(packed_bytes(element_of(array.element)));
+  const std::int64_t bytes = volume(Shape{volume(array.shape), item_bytes});
+  if (bytes >> 60)
+    throw Malformed(fmt::format("the shape {} is too large for a dense file. Write .npz or .mtx",
+                                to_string(array.shape)));
+  if (format == Format::hdf5) {
+    Location earlier = location;
+    if (!options.earlier_contents.empty()) earlier.path = options.earlier_contents;
+    return start_hdf5(draft.path(), earlier, array);
+  }
+  if (format == Format::segy) {
+    SegyWriter(array).start(draft.path());
+    return 0;
+  }
+  const std::string header = npy_header(array.element, array.shape);
+  draft.file().write(header);
+  draft.file().resize(header.size() + bytes);
+  return header.size();
+}
+
+}  // namespace
+
+Draft::Draft(Location location, Declared array, DraftOptions options)
+    : location_(std::move(location)), array_(std::move(array)), second_name_(options.second_name) {
+  naming(location_, [&] {
+    const bool is_hdf5 = format_of(location_) == Format::hdf5;
+    if (!location_.dataset.empty() && !is_hdf5)
+      throw Malformed("only an HDF5 file can be given a dataset's name");
+    Temporary::remove_earlier(location_.path);
+    // The HDF5 library opens only files that have names.
+    file_ = std::make_unique<Temporary>(location_.path, options.one_machine && !is_hdf5);
+    file_->path().copy(address_.path, sizeof address_.path - 1);
+    address_.entries = options.entries;
+    address_.data_offset = start_file(*file_, location_, array_, options);
+  });
+  if (options.dense) fallocate(file_->file().get(), 0, 0, file_->file().size());  // Only a hint.
+}
+
+Draft::~Draft() = default;
+
+void Draft::publish(Durability durability) {
+  const Format format = format_of(location_);
+  if (!lists_entries(format)) return file_->publish(durability, second_name_);
+  const EntryList list(array_, address_.entries);
+  Temporary finished(location_.path, /*anonymous=*/false);
+  if (format == Format::npz)
+    list.copy_to_npz(file_->path(), finished.path());
+  else
+    list.copy_to_matrix_market(file_->file(), finished.file());
+  FileDescriptor::open(file_->path(), O_RDONLY);  // Fails if a later draft has removed this one.
+  finished.publish(durability, second_name_);
+}
+
+Writer::Writer(const Location& location, Declared array, const DraftAddress& draft, Share share)
+    : location_(location),
+      format_(format_of(location)),
+      array_(std::move(array)),
+      share_(share),
+      file_(FileDescriptor::open(draft.path, O_WRONLY).release(), location.path),
+      data_offset_(draft.data_offset),
+      entries_(draft.entries),
+      element_(element_of(array_.element)) {}
+
+void Writer::write_run(std::int64_t first, std::int64_t count, const std::byte* elements) {
+  TESSEL_CHECK(!lists_entries(format_), "a run was written to a list of entries");
+  const std::size_t item_bytes = packed_bytes(element_);
+  // Each piece is still in cache, from the search for NaNs, when the kernel copies it.
+  const std::int64_t step = std::max<std::int64_t>(1, (1 << 20) / element_.bytes);
+  for (std::int64_t done = 0; done < count; done += step) {
+    const std::int64_t length = std::min(step, count - done), position = first + done;
+    const std::byte* packed = pack(element_, elements + done * element_.bytes, length, buffer_);
+    if (format_ == Format::segy)
+      naming(location_, [&] { SegyWriter(array_).write_run(file_, position, length, packed); });
+    else
+      file_.write_at(data_offset_ + position * item_bytes, {packed, length * item_bytes});
+  }
+}
+
+void Writer::write_entries(std::int64_t first, const Entries& entries) {
+  if (lists_entries(format_)) {
+    const std::byte* values = pack(element_, entries.values, entries.size(), buffer_);
+    return EntryList(array_, entries_).write(file_, first, {entries.rows, entries.columns, values});
+  }
+  const std::int64_t columns = array_.columns();
+  const auto position = [&](std::size_t i) {
+    return entries.rows[i] * columns + entries.columns[i];
+  };
+  for (std::size_t begin = 0, end = 1; begin < entries.size(); begin = end++) {
+    while (end < entries.size() && position(end) == position(end - 1) + 1) ++end;
+    write_run(position(begin), end - begin, entries.values + begin * element_.bytes);
+  }
+}
+
+void Writer::finish(Durability durability) {
+  if (format_ == Format::segy) SegyWriter(array_).write_trace_headers(file_, share_);
+  if (durability == Durability::synced) file_.sync();
+  // A network file system sends what it has cached, and reports errors, when a file is closed.
+  if (::close(file_.release()) < 0) throw_errno("cannot write " + location_.path);
+}
+
+void write_array(const Location& location, const Declared& array, const std::byte* elements,
+                 Durability durability) {
+  const std::int64_t count = volume(array.shape);
+  const bool is_list = lists_entries(format_of(location));
+  DraftOptions options{.one_machine = true};
+  if (is_list)
+    visit_nonzeros(array, 0, count, elements,
+                   [&](const Entries& entries) { options.entries += entries.size(); });
+  Draft draft(location, array, options);
+  Writer writer(location, array, draft.address());
+  if (is_list) {
+    std::int64_t written = 0;
+    visit_nonzeros(array, 0, count, elements, [&](const Entries& entries) {
+      writer.write_entries(written, entries);
+      written += entries.size();
+    });
+  } else {
+    writer.write_run(0, count, elements);
+  }
+  writer.finish(Durability::cached);
+  draft.publish(durability);
+}
+
+}  // namespace tessel::files

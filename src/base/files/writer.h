@@ -1,0 +1,97 @@
+// Writes an array so that its file appears whole or not at all. One process makes a Draft, any
+// number fill their parts of it through Writers, and when all have finished the first publishes it.
+//
+// The bytes depend only on the array (NaNs are made canonical, and nothing is dated), so writing
+// it again after a recovery changes nothing.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/file.h"
+#include "base/files/elements.h"
+#include "base/files/location.h"
+#include "base/files/shapes.h"
+
+namespace tessel::files {
+
+class Temporary;
+
+/// What a Writer needs to know of a Draft: plain bytes, to send to other processes.
+struct DraftAddress {
+  char path[4096] = {};
+  std::int64_t data_offset = 0, entries = 0;
+};
+
+struct DraftOptions {
+  /// How many entries will be written, if the format lists entries.
+  std::int64_t entries = 0;
+  /// Every Writer is on this machine. The draft then needs no name, so no crash can leave it
+  /// behind.
+  bool one_machine = false;
+  /// Every element will be written. Allocating the file's blocks all at once is then faster.
+  bool dense = false;
+  /// If given, the finished file has this path too, and has it first.
+  std::string second_name;
+  /// If given, an HDF5 output keeps this file's other contents, not those of the file it replaces.
+  std::string earlier_contents;
+};
+
+/// A hidden file beside the output, at first all zeros. Unless it is published, it is removed.
+///
+/// No two drafts share a name, and each removes the earlier drafts of its output. So a worker that
+/// wakes after it was replaced can neither write into its successor's draft nor publish its own.
+class Draft {
+ public:
+  /// Makes the output's directory if need be. Throws a UserError if the output cannot be there, or
+  /// if the format cannot hold such an array.
+  Draft(Location location, Declared array, DraftOptions options = {});
+  Draft(const Draft&) = delete;
+  ~Draft();
+
+  const DraftAddress& address() const { return address_; }
+
+  /// Gives the file its real name. Every Writer has finished, with at least this durability.
+  void publish(Durability durability);
+
+ private:
+  Location location_;
+  Declared array_;
+  std::string second_name_;
+  std::unique_ptr<Temporary> file_;
+  DraftAddress address_;
+};
+
+class Writer {
+ public:
+  /// `share` is this writer's place among all the draft's writers, each of which must finish.
+  Writer(const Location& location, Declared array, const DraftAddress& draft, Share share = {});
+
+  /// Writes `count` elements from the row-major position `first` on, in about one system call.
+  /// Not for formats that list entries.
+  void write_run(std::int64_t first, std::int64_t count, const std::byte* elements);
+
+  /// Writes entries, none of which anybody writes twice. If the format lists entries, they take the
+  /// places from `first` on in the list; otherwise `first` is ignored.
+  void write_entries(std::int64_t first, const Entries& entries);
+
+  /// Once this returns, what was written is visible to the draft's maker.
+  void finish(Durability durability);
+
+ private:
+  Location location_;
+  Format format_;
+  Declared array_;
+  Share share_;
+  FileDescriptor file_;
+  std::int64_t data_offset_, entries_;
+  Element element_;
+  Bytes buffer_;
+};
+
+/// Does all of that for an array that one process holds, packed in row-major order.
+void write_array(const Location& location, const Declared& array, const std::byte* elements,
+                 Durability durability = Durability::cached);
+
+}  // namespace tessel::files

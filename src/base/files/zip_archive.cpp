@@ -1,0 +1,159 @@
+#include "base/files/zip_archive.h"
+
+#include <fmt/core.h>
+#include <libdeflate.h>
+#include <zip.h>
+#include <zlib.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "base/errors.h"
+
+namespace tessel::files {
+namespace {
+
+std::string zip_message(int code) {
+  zip_error_t error;
+  zip_error_init_with_code(&error, code);
+  std::string message = zip_error_strerror(&error);
+  zip_error_fini(&error);
+  return message;
+}
+
+class MemberContents : public Contents {
+ public:
+  MemberContents(std::shared_ptr<zip> archive, const zip_stat_t& status)
+      : archive_(std::move(archive)), status_(status) {
+    rewind();
+  }
+
+  std::int64_t size() const override { return status_.size; }
+  std::uint32_t checksum() const { return status_.crc; }
+  bool seeks_cheaply() const override { return status_.comp_method == ZIP_CM_STORE; }
+
+  void read_at(std::int64_t offset, std::span<std::byte> into) override {
+    if (offset != position_) seek(offset);
+    read(into);
+    std::byte beyond;  // libzip tests the checksum when it is asked for more than there is.
+    if (position_ == size() && zip_fread(file_.get(), &beyond, 1) != 0) fail();
+  }
+
+ private:
+  [[noreturn]] void fail() const {
+    zip_error_t* error = file_ ? zip_file_get_error(file_.get()) : zip_get_error(archive_.get());
+    throw Malformed(fmt::format(
+        "expected {} bytes in its member {}, but found damage: {}", size(), status_.name,
+        zip_error_code_zip(error) ? zip_error_strerror(error) : "bad size"));
+  }
+
+  void rewind() {
+    file_.reset(zip_fopen_index(archive_.get(), status_.index, 0));
+    if (!file_) fail();
+    position_ = 0;
+  }
+
+  void seek(std::int64_t offset) {
+    if (offset < position_ && !seeks_cheaply()) rewind();
+    if (seeks_cheaply()) {
+      if (zip_fseek(file_.get(), position_ = offset, SEEK_SET) != 0) fail();
+      return;
+    }
+    Bytes skipped(std::min<std::int64_t>(offset - position_, 256 << 10));
+    while (position_ < offset)
+      read(std::span(skipped).first(std::min<std::int64_t>(offset - position_, skipped.size())));
+  }
+
+  void read(std::span<std::byte> into) {
+    while (!into.empty()) {
+      const zip_int64_t count = zip_fread(file_.get(), into.data(), into.size());
+      if (count <= 0) fail();
+      position_ += count;
+      into = into.subspan(count);
+    }
+  }
+
+  std::shared_ptr<zip> archive_;
+  zip_stat_t status_;
+  std::unique_ptr<zip_file_t, decltype(&zip_fclose)> file_{nullptr, zip_fclose};
+  std::int64_t position_ = 0;
+};
+
+bool add_member(zip* archive, const Member& member, const std::string& stretches_of) {
+  zip_source_t* source =
+      member.text.empty()
+          ? zip_source_file(archive, stretches_of.c_str(), member.offset, member.bytes)
+          : zip_source_buffer(archive, member.text.data(), member.text.size(), 0);
+  const zip_int64_t index = source ? zip_file_add(archive, member.name.c_str(), source, 0) : -1;
+  if (index < 0) {
+    zip_source_free(source);
+    return false;
+  }
+  std::tm start_of_1980{.tm_hour = 12, .tm_mday = 1, .tm_year = 80, .tm_isdst = -1};
+  return zip_set_file_compression(archive, index, ZIP_CM_STORE, 0) == 0 &&
+         zip_file_set_mtime(archive, index, std::mktime(&start_of_1980), 0) == 0 &&
+         zip_file_set_external_attributes(archive, index, 0, ZIP_OPSYS_UNIX, 0100644u << 16) == 0;
+}
+
+}  // namespace
+
+ZipArchive::ZipArchive(FileDescriptor file) {
+  int code = 0;
+  zip* opened = zip_fdopen(file.get(), 0, &code);
+  if (!opened)
+    throw Malformed(
+        fmt::format("expected a whole .npz archive, but found {} bytes that are truncated or "
+                    "something else ({})",
+                    file.size(), zip_message(code)));
+  file.release();  // libzip has closed it.
+  zip_.reset(opened, zip_discard);
+}
+
+std::vector<std::string> ZipArchive::members() const {
+  std::vector<std::string> names;
+  for (zip_int64_t i = 0; i < zip_get_num_entries(zip_.get(), 0); ++i)
+    if (const char* name = zip_get_name(zip_.get(), i, 0)) names.push_back(name);
+  return names;
+}
+
+std::unique_ptr<Contents> ZipArchive::open(const std::string& member) const {
+  zip_stat_t status;
+  if (zip_stat(zip_.get(), member.c_str(), 0, &status) != 0)
+    throw Malformed(fmt::format("expected a member {}, but found none", member));
+  if (status.size >> 62) throw Malformed(fmt::format("the size of {} is damaged", member));
+  return std::make_unique<MemberContents>(zip_, status);
+}
+
+/// A CRC is linear: that of a whole is the exclusive or of its parts', each followed by zeros.
+std::uint32_t ZipArchive::checksum_share(Share share) const {
+  std::uint32_t difference = 0;
+  Bytes piece;
+  for (const std::string& name : members()) {
+    const auto member = open(name);
+    if (!member->seeks_cheaply()) continue;
+    const std::int64_t size = member->size(), end = share.end(size);
+    std::uint32_t part = 0;
+    for (std::int64_t at = share.begin(size); at < end; at += piece.size()) {
+      piece.resize(std::min<std::int64_t>(end - at, 256 << 10));
+      member->read_at(at, piece);
+      part = libdeflate_crc32(part, piece.data(), piece.size());  // Several times zlib's speed.
+    }
+    difference ^= crc32_combine(part, 0, size - end);
+    if (share.index == 0) difference ^= static_cast<const MemberContents&>(*member).checksum();
+  }
+  return difference;
+}
+
+void write_archive(const std::string& path, const std::vector<Member>& members,
+                   const std::string& stretches_of) {
+  int code = 0;
+  zip* archive = zip_open(path.c_str(), ZIP_CREATE | ZIP_TRUNCATE, &code);
+  if (!archive) throw WorldError(fmt::format("cannot write {}: {}", path, zip_message(code)));
+  const auto add = [&](const Member& member) { return add_member(archive, member, stretches_of); };
+  if (std::ranges::all_of(members, add) && zip_close(archive) == 0) return;
+  const WorldError error(fmt::format("cannot write {}: {}", path, zip_strerror(archive)));
+  zip_discard(archive);
+  throw error;
+}
+
+}  // namespace tessel::files

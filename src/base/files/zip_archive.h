@@ -1,0 +1,41 @@
+// Zip archives, through libzip.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/files/source.h"
+
+struct zip;
+
+namespace tessel::files {
+
+class ZipArchive {
+ public:
+  /// Throws Malformed if the file is not a whole archive.
+  explicit ZipArchive(FileDescriptor file);
+
+  std::vector<std::string> members() const;
+
+  /// The member keeps the archive open. A compressed one's checksum is tested by whoever reads its
+  /// last byte.
+  std::unique_ptr<Contents> open(const std::string& member) const;
+
+  /// As files::checksum_share.
+  std::uint32_t checksum_share(Share share) const;
+
+ private:
+  std::shared_ptr<zip> zip_;
+};
+
+/// A member to be written: `text`, or if that is empty, a stretch of some file.
+struct Member {
+  std::string name, text;
+  std::int64_t offset = 0, bytes = 0;
+};
+
+/// Writes an uncompressed archive with no dates in it.
+void write_archive(const std::string& path, const std::vector<Member>& members,
+                   const std::string& stretches_of);
+
+}  // namespace tessel::files

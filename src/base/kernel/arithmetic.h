@@ -1,0 +1,183 @@
+// Builtins whose results are exact or correctly rounded.
+//
+// Which NaN an operation gives depends on how the C++ compiler orders its operands, so no builtin
+// lets a program see a NaN's sign or payload.
+#pragma once
+
+#include "base/kernel/scalar.h"
+
+namespace tessel::kernel {
+
+/// On a tie, or if either is NaN, these give `x`. So `least = min(least, y)` passes over NaNs.
+template <Real T>
+inline T min(T x, T y) {
+  return y < x ? y : x;
+}
+template <Real T>
+inline T max(T x, T y) {
+  return x < y ? y : x;
+}
+template <Real T>
+inline T clamp(T x, T low, T high) {
+  return min(max(x, low), high);
+}
+
+inline float abs(float x) { return __builtin_fabsf(x); }
+inline double abs(double x) { return __builtin_fabs(x); }
+template <Integer T>
+inline T abs(T x) {
+  return x < 0 ? negate(x) : x;
+}
+
+/// -1 or 1; a zero or a NaN gives itself.
+template <Real T>
+inline T sign(T x) {
+  return x > 0 ? T(1) : x < 0 ? T(-1) : x;
+}
+
+/// A NaN counts as positive.
+inline float copysign(float x, float y) { return __builtin_copysignf(x, y == y ? y : 1.0f); }
+inline double copysign(double x, double y) { return __builtin_copysign(x, y == y ? y : 1.0); }
+
+inline float floor(float x) { return __builtin_floorf(x); }
+inline double floor(double x) { return __builtin_floor(x); }
+inline float ceil(float x) { return __builtin_ceilf(x); }
+inline double ceil(double x) { return __builtin_ceil(x); }
+inline float trunc(float x) { return __builtin_truncf(x); }
+inline double trunc(double x) { return __builtin_trunc(x); }
+/// Halves go to the even neighbour, as in NumPy.
+inline float round(float x) { return __builtin_nearbyintf(x); }
+inline double round(double x) { return __builtin_nearbyint(x); }
+inline float sqrt(float x) { return __builtin_sqrtf(x); }
+inline double sqrt(double x) { return __builtin_sqrt(x); }
+
+/// Has the divisor's sign. A divisor of zero gives 0.
+template <Integer T>
+inline T remainder(T x, T y) {
+  if (__builtin_constant_p(y) && y > 0 && (y & (y - 1)) == 0) return x & (y - 1);  // Vectorises.
+  if (y == 0 || y == -1) return 0;
+  const T rest = x % y;
+  return rest + (((rest != 0) & ((rest ^ y) < 0)) ? y : 0);
+}
+/// Has the divisor's sign. A divisor of zero gives NaN.
+template <Float T>
+inline T remainder(T x, T y) {
+  const T rest = T(__builtin_fmod(x, y));
+  if (rest == 0) return copysign(T(0), y);
+  return (rest < 0) != (y < 0) ? rest + y : rest;
+}
+
+/// By repeated squaring, so `x^2` is exactly `x * x`. A negative power is the reciprocal of the
+/// positive one; of an integer other than 1 or -1 it is 0.
+template <Number T, Integer Exponent>
+inline T power(T x, Exponent exponent) {
+  // Written out, so that the commonest powers are no loop for the vectoriser to see through.
+  if (exponent == 2) return multiply(x, x);
+  if (exponent == 3) return multiply(multiply(x, x), x);
+  if (exponent == 4) return multiply(multiply(x, x), multiply(x, x));
+  if constexpr (Integer<T>)
+    if (exponent < 0 && x != 1 && x != -1) return 0;
+  const T one = convert<T>(1);
+  T result = one;
+  for (uint64_t rest = uint64_t(abs(int64_t(exponent))); rest != 0; rest >>= 1) {
+    if (rest & 1) result = multiply(result, x);
+    x = multiply(x, x);
+  }
+  return exponent < 0 ? divide(one, result) : result;
+}
+
+template <Real T>
+inline bool is_nan(T x) {
+  return x != x;
+}
+template <Real T>
+inline bool is_inf(T x) {
+  return __builtin_fabs(double(x)) == __builtin_inf();
+}
+template <Real T>
+inline bool is_finite(T x) {
+  return __builtin_fabs(double(x)) < __builtin_inf();
+}
+
+template <Integer T>
+inline T bit_and(T x, T y) {
+  return x & y;
+}
+template <Integer T>
+inline T bit_or(T x, T y) {
+  return x | y;
+}
+template <Integer T>
+inline T bit_xor(T x, T y) {
+  return x ^ y;
+}
+template <Integer T>
+inline T bit_not(T x) {
+  return ~x;
+}
+template <Integer T>
+inline T bit_count(T x) {
+  return __builtin_popcountll(detail::to_unsigned(x));
+}
+
+// A count that is negative, or at least the width, shifts every bit out.
+template <Integer T, Integer Count>
+inline T shift_left(T x, Count count) {
+  const bool inside = detail::to_unsigned(count) < detail::kBits<T>;
+  return inside ? T(detail::to_unsigned(x) << count) : 0;
+}
+template <Integer T, Integer Count>
+inline T shift_right(T x, Count count) {
+  const bool inside = detail::to_unsigned(count) < detail::kBits<T>;
+  return x >> (inside ? count : detail::kBits<T> - 1);
+}
+template <Integer T, Integer Count>
+inline T shift_right_logical(T x, Count count) {
+  const bool inside = detail::to_unsigned(count) < detail::kBits<T>;
+  return inside ? T(detail::to_unsigned(x) >> count) : 0;
+}
+
+template <Float T>
+inline Complex<T> complex(T re, T im) {
+  return {re, im};
+}
+template <Float T>
+inline T real(Complex<T> z) {
+  return z.re;
+}
+template <Float T>
+inline T imag(Complex<T> z) {
+  return z.im;
+}
+template <Float T>
+inline Complex<T> conj(Complex<T> z) {
+  return {z.re, -z.im};
+}
+template <Float T>
+inline bool is_nan(Complex<T> z) {
+  return is_nan(z.re) || is_nan(z.im);
+}
+template <Float T>
+inline bool is_inf(Complex<T> z) {
+  return is_inf(z.re) || is_inf(z.im);
+}
+template <Float T>
+inline bool is_finite(Complex<T> z) {
+  return is_finite(z.re) && is_finite(z.im);
+}
+
+// So that generic code, such as an inner product, serves real numbers too.
+template <Real T>
+inline T real(T x) {
+  return x;
+}
+template <Real T>
+inline T imag(T) {
+  return 0;
+}
+template <Real T>
+inline T conj(T x) {
+  return x;
+}
+
+}  // namespace tessel::kernel

@@ -1,0 +1,230 @@
+// All that generated code needs. A program's kernels include only this and tables.h.
+#pragma once
+
+#include "base/kernel/builtins.h"
+#include "base/kernel/scalar.h"
+#include "base/kernel/subscripts.h"
+
+namespace tessel::kernel {
+
+struct String {
+  char text[512];
+  bool operator==(const String& other) const { return __builtin_strcmp(text, other.text) == 0; }
+};
+
+template <class T>
+inline T& at(const char* memory, int64_t offset = 0) {
+  return *(T*)(memory + offset);
+}
+
+/// Lets a function return a value of megabytes straight to where it belongs.
+struct Place {
+  char* address;
+};
+
+template <class T, int64_t N>
+inline void fill_into(Small<T, N>& small, const T value) {
+  for (int64_t i = 0; i < N; ++i) small.at[i] = value;
+}
+
+template <class S, class T>
+inline S fill(const T& value) {
+  S small;
+  fill_into(small, value);
+  return small;
+}
+
+inline Range axis(Range range, int) { return range; }
+template <int N>
+inline Range axis(const Region<N>& region, int dimension) {
+  return region.axes[dimension];
+}
+
+template <class R, class... Factors>
+inline R product(const Factors&... factors) {
+  R region;
+  char* next = (char*)&region;
+  ((__builtin_memcpy(next, &factors, sizeof factors), next += sizeof factors), ...);
+  return region;
+}
+
+/// Asks for what a stream will read a few microseconds from now. The hardware alone falls behind.
+template <int kElements, class T>
+inline void prefetch_ahead(const T* first) {
+  constexpr int kBytesAhead = 2048, kLine = 64;
+  if constexpr (sizeof(T) <= kLine)
+    for (int offset = 0; offset < kElements * int(sizeof(T)); offset += kLine)
+      __builtin_prefetch((const char*)first + kBytesAhead + offset);
+}
+
+/// From one operand's element to another's, at the block's first position.
+template <class T, int Rank>
+inline int64_t bytes_apart(const Block& block, int to, int from) {
+  const View &far = block.operands[to], &near = block.operands[from];
+  int64_t elements = 0;
+  for (int d = 0; d < Rank; ++d) elements += block.low[d] * (far.step[d] - near.step[d]);
+  return int64_t(far.origin) - int64_t(near.origin) + elements * int64_t(sizeof(T));
+}
+
+/// Whether that distance differs between the block's rows, which run along dimension `Last`.
+template <int Last>
+inline bool drifts(const Block& block, int one, int other) {
+  bool found = false;
+  for (int d = 0; d < Last; ++d)
+    found |= block.operands[one].step[d] != block.operands[other].step[d] &&
+             block.high[d] - block.low[d] > 1;
+  return found;
+}
+
+/// Runs a kernel that has no columns on each row of the block in turn.
+[[gnu::cold, gnu::noinline]] static void row_by_row(BlockKernel kernel, const Context* context,
+                                                    const Block& block, int last) {
+  Block row = block;
+  for (int d = 0; d >= 0;) {
+    for (d = 0; d < last; ++d) row.high[d] = row.low[d] + 1;
+    kernel(context, &row);
+    for (d = last - 1; d >= 0 && ++row.low[d] == block.high[d]; --d) row.low[d] = block.low[d];
+  }
+}
+
+using LaneWords = int64_t __attribute__((vector_size(8 * kLanes), aligned(8), may_alias));
+
+inline bool any_lane(const int64_t (&flags)[kLanes]) {
+#ifdef __AVX512F__
+  using Native = long long __attribute__((vector_size(64), aligned(8), may_alias));
+  return __builtin_ia32_ptestmq512(*(const Native*)flags, *(const Native*)flags, 0xff);
+#elif defined(__AVX2__)
+  using Native = long long __attribute__((vector_size(32), aligned(8), may_alias));
+  const Native any = *(const Native*)flags | *(const Native*)(flags + 4);
+  return !__builtin_ia32_ptestz256(any, any);
+#else
+  int64_t any = 0;
+  for (const int64_t flag : flags) any |= flag;
+  return any;
+#endif
+}
+
+/// tile[j][l] = from[l * share + j]: the next few elements of each lane's share of a column.
+template <class T>
+[[gnu::always_inline]] inline void deal(T (&tile)[kLanes][kLanes], const T* from, int64_t share) {
+#ifdef __AVX512F__
+  if constexpr (sizeof(T) == 8) {
+    static_assert(kLanes == 8);
+    LaneWords rows[kLanes], next[kLanes];
+    for (int l = 0; l < kLanes; ++l) rows[l] = *(const LaneWords*)(from + l * share);
+    // Three perfect shuffles make a transpose.
+    for (int pass = 0; pass < 3; ++pass) {
+      for (int l = 0; l < 4; ++l) {
+        next[2 * l] = __builtin_shufflevector(rows[l], rows[l + 4], 0, 8, 1, 9, 2, 10, 3, 11);
+        next[2 * l + 1] = __builtin_shufflevector(rows[l], rows[l + 4], 4, 12, 5, 13, 6, 14, 7, 15);
+      }
+      for (int l = 0; l < kLanes; ++l) rows[l] = next[l];
+    }
+    for (int j = 0; j < kLanes; ++j) *(LaneWords*)tile[j] = rows[j];
+    return;
+  }
+#elif defined(__AVX2__)
+  if constexpr (sizeof(T) == 8) {
+    using Four = int64_t __attribute__((vector_size(32), aligned(8), may_alias));
+    for (int l = 0; l < kLanes; l += 4) {
+      for (int j = 0; j < kLanes; j += 2) {
+        using Two = int64_t __attribute__((vector_size(16), aligned(8), may_alias));
+        const auto pair = [&](int lane) { return *(const Two*)(from + (l + lane) * share + j); };
+        const Four even = __builtin_shufflevector(pair(0), pair(2), 0, 1, 2, 3);
+        const Four odd = __builtin_shufflevector(pair(1), pair(3), 0, 1, 2, 3);
+        *(Four*)&tile[j][l] = __builtin_shufflevector(even, odd, 0, 4, 2, 6);
+        *(Four*)&tile[j + 1][l] = __builtin_shufflevector(even, odd, 1, 5, 3, 7);
+      }
+    }
+    return;
+  }
+#endif
+  for (int j = 0; j < kLanes; ++j)
+    for (int l = 0; l < kLanes; ++l) tile[j][l] = from[l * share + j];
+}
+
+/// Covers 0..count with calls of `work<width>(first)`, each as wide as still fits.
+template <int kWidth = kLanes, class Work>
+inline void in_groups(int64_t count, const Work& work, int64_t first = 0) {
+  for (; first + kWidth <= count; first += kWidth) work.template operator()<kWidth>(first);
+  if constexpr (kWidth > 1) in_groups<kWidth / 2>(count, work, first);
+}
+
+template <class T>
+inline int64_t word_of(const T value) {
+  int64_t word = 0;
+  __builtin_memcpy(&word, &value, sizeof value);
+  return word;
+}
+
+/// Makes checks, and records the first that fails. Its branches keep a loop from vectorising.
+struct Careful {
+  const Context* context;
+  int64_t position[kMaxRank] = {};
+  int depth = 0;
+
+  void move_to(int dimension, int64_t to) { position[dimension] = to; }
+  bool failed() const { return context->trap->check != 0; }
+  void require(bool holds, int64_t check, int64_t value, int64_t low, int64_t high) {
+    if (__builtin_expect(holds, true) || failed()) return;
+    Trap& trap = *context->trap = {check, value, low, high, {}};
+    for (int d = 0; d < kMaxRank; ++d) trap.position[d] = position[d];
+  }
+};
+
+/// Only notes that some check failed. The block is then run again, carefully.
+struct Hopeful {
+  const Context* context;
+  int64_t failures = 0;
+  int depth = 0;
+
+  void move_to(int, int64_t) {}
+  bool failed() const { return failures != 0; }
+  void require(bool holds, int64_t, int64_t, int64_t, int64_t) { failures |= !holds; }
+};
+
+/// Also gives up on rare values that are slow to handle. So it may have gone wrong where nothing
+/// fails, and suits only a block that the second run overwrites entirely.
+struct Hasty : Hopeful {};
+
+template <class To, class Checker, class From>
+inline To float_to_integer(Checker&, From x) {
+  return convert<To>(x);
+}
+
+/// Saturating takes three times the instructions. And AVX2 converts no vector to 64-bit integers,
+/// but a small whole number plus 1.5 * 2^52 has it in its low bits.
+template <class To, class From>
+inline To float_to_integer(Hasty& checker, From x) {
+  constexpr double kShift = 0x1.8p52, kLimit = sizeof(To) == 8 ? 0x1p51 : 0x1p31;
+  checker.failures |= !(abs(double(x)) < kLimit);
+  return To(word_of(__builtin_trunc(double(x)) + kShift) - uint64_t(word_of(kShift)));
+}
+
+/// Counts a call of a recursive function for as long as it lasts.
+template <class Checker>
+struct Nested {
+  Nested(Checker& checker, int64_t check) : depth(++checker.depth) {
+    checker.require(depth <= kDeepestCalls, check, 0, 0, 0);
+  }
+  ~Nested() { --depth; }
+  int& depth;
+};
+
+template <class Checker, class T>
+inline T nonzero(Checker& checker, int64_t check, T x) {
+  checker.require(x != 0, check, 0, 0, 0);
+  return x;
+}
+
+template <class Checker>
+inline int64_t within(Checker& checker, int64_t check, int64_t x, int64_t low, int64_t high) {
+  // With two comparisons, GCC 12 does not vectorise the loop around this.
+  const bool holds = uint64_t(x) - uint64_t(low) < uint64_t(max(low, high)) - uint64_t(low);
+  checker.require(holds, check, x, low, high);
+  return holds ? x : low;
+}
+
+}  // namespace tessel::kernel
+
+inline void* operator new(decltype(sizeof 0), tessel::kernel::Place place) { return place.address; }

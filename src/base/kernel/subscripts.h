@@ -1,0 +1,43 @@
+// Builtins that only the compiler writes: for subscripts, borders and sparse zeros.
+#pragma once
+
+#include "base/kernel/ranges.h"
+
+namespace tessel::kernel {
+
+/// Gives `value`, once a check has been evaluated.
+template <class Check, class Value>
+inline Value after(const Check&, const Value& value) {
+  return value;
+}
+
+/// A zero that is marked as sparse gives zero, whatever it multiplies.
+template <Number T>
+inline T multiply_sparse(T x, T y, bool x_is_sparse, bool y_is_sparse) {
+  const T product = multiply(x, y);
+  return (x_is_sparse & (x == T{})) | (y_is_sparse & (y == T{})) ? T{} : product;
+}
+
+// Each takes any index to one of the range's, if it has any. One between strides rounds down.
+
+inline int64_t with_position(Range range, int64_t index, int64_t position) {
+  return range.count == 0 ? index : range_index(range, position);
+}
+
+inline int64_t clamp_index(Range range, int64_t index) {
+  const int64_t position = range_position(range, index);
+  return with_position(range, index, max(min(position, range.count - 1), int64_t(0)));
+}
+
+inline int64_t wrap_index(Range range, int64_t index) {
+  const int64_t position = range_position(range, index);
+  return with_position(range, index, remainder(position, range.count));
+}
+
+inline int64_t reflect_index(Range range, int64_t index) {
+  const int64_t position = range_position(range, index);
+  const int64_t turn = remainder(position, 2 * range.count);
+  return with_position(range, index, min(turn, 2 * range.count - 1 - turn));
+}
+
+}  // namespace tessel::kernel

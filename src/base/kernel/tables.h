@@ -1,0 +1,60 @@
+// Reading an array at computed subscripts, from a part of it that a tile holds whole.
+#pragma once
+
+#include "base/kernel/generated.h"
+
+namespace tessel::kernel {
+
+template <class T>
+struct Table {
+  const T* first;
+  const int64_t* steps;  // For each of the array's dimensions.
+};
+template <class T>
+inline Table<T> table(const T* first, const View& view) {
+  return {first, view.array_step};
+}
+
+/// There is an offset from `first` for each of the array's dimensions.
+template <class T, class... Offsets>
+inline T look_up(Table<T> table, Offsets... offsets) {
+  constexpr int kLast = sizeof...(offsets) - 1;
+  int64_t distance = 0;
+  int d = 0;
+  ((distance += offsets * (d == kLast ? 1 : table.steps[d]), ++d), ...);
+  return table.first[distance];
+}
+
+/// Whether a tile of `sweep` can afford all of `array` that it might read: the whole of the
+/// `anywhere` dimensions, for each of its indices in the `followed` dimensions. Both are sets of
+/// bits. It only estimates the tile, which is safe since either answer gives the same values.
+template <class Sweep, class Array>
+inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, const Array& array,
+                        int64_t anywhere) {
+  constexpr int kRank = sizeof sweep / sizeof(Range);
+  constexpr double kAlwaysAffordable = 16384, kMostWaste = 2, kLastIsCutLate = 8;
+  double extents[kRank];
+  for (int d = 0; d < kRank; ++d) extents[d] = axis(sweep, d).count;
+  for (int64_t cut = 1; cut < tiles; cut *= 2) {
+    int longest = kRank - 1;
+    for (int d = 0; d < kRank - 1; ++d)
+      if (extents[d] >= 2 &&
+          extents[d] * (longest == kRank - 1 ? kLastIsCutLate : 1) > extents[longest])
+        longest = d;
+    extents[longest] /= 2;
+  }
+  double tile = 1, held = 1, all = 1;
+  for (int d = 0; d < kRank; ++d) {
+    tile *= extents[d];
+    held *= followed >> d & 1 ? extents[d] : 1;
+  }
+  for (int d = 0; d < int(sizeof array / sizeof(Range)); ++d) {
+    all *= axis(array, d).count;
+    held *= anywhere >> d & 1 ? axis(array, d).count : 1;
+  }
+  const double affordable = max(kAlwaysAffordable, kMostWaste * tile);
+  // A sparse array becomes dense for this, so the whole of it must be affordable too.
+  return all > 0 && held <= affordable && all <= affordable * tiles;
+}
+
+}  // namespace tessel::kernel

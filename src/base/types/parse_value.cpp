@@ -1,0 +1,145 @@
+// A launch parameter's text to its value. See values.h.
+#include <fmt/format.h>
+
+#include <cmath>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/kernel/ranges.h"
+#include "base/scanner.h"
+#include "base/types/values.h"
+
+namespace tessel {
+namespace {
+
+using Kind = Type::Kind;
+
+/// Each `read` takes a value from the front of the text, and says whether there was one.
+class Reader : public Scanner {
+ public:
+  explicit Reader(std::string_view text) : Scanner{text} {}
+
+  bool read(const Type& type, std::byte* out) {
+    switch (type.kind) {
+      case Kind::boolean:
+        return read_as<bool>(out);
+      case Kind::i32:
+        return read_as<std::int32_t>(out);
+      case Kind::i64:
+        return read_as<std::int64_t>(out);
+      case Kind::f32:
+        return read_as<float>(out);
+      case Kind::f64:
+        return read_as<double>(out);
+      case Kind::c64:
+        return read_as<kernel::c64>(out);
+      case Kind::c128:
+        return read_as<kernel::c128>(out);
+      case Kind::tuple:
+        return read_list(type.fields.size(), [&](std::size_t i) {
+          return read(type.fields[i], out + offset_of(type, i));
+        });
+      case Kind::small:
+        return read_list(type.length, [&](std::size_t i) {
+          return read(type.fields[0], out + i * size_of(type.fields[0]));
+        });
+      case Kind::region:
+        return read_list(type.length, [&](std::size_t i) {
+          return read_as<kernel::Range>(out + i * sizeof(kernel::Range));
+        });
+      case Kind::string:
+        return false;
+    }
+    TESSEL_UNREACHABLE("unknown kind of type");
+  }
+
+ private:
+  template <class T>
+  bool read_as(std::byte* out) {
+    T value{};
+    if (!read(value)) return false;
+    std::memcpy(out, &value, sizeof value);
+    return true;
+  }
+
+  template <class ReadItem>
+  bool read_list(std::size_t count, ReadItem read_item) {
+    const std::string_view close = take("(") ? ")" : take("[") ? "]" : "";
+    for (std::size_t i = 0; i < count; ++i)
+      if ((i > 0 && !take(",")) || !read_item(i)) return false;
+    return take(close);
+  }
+
+  bool read(bool& value) {
+    value = take("true") || take("True") || take("1");
+    return value || take("false") || take("False") || take("0");
+  }
+
+  template <kernel::Float T>
+  bool read(T& value) {
+    return take_number(value);
+  }
+
+  template <kernel::Integer T>
+  bool read(T& value) {
+    Reader as_float = *this;
+    double whole = 0;
+    const bool is_float = as_float.take_number(whole);
+    if (take_number(value) && rest.size() == as_float.rest.size()) return true;
+    *this = as_float;
+    value = kernel::convert<T>(whole);
+    return is_float && double(value) == whole && std::abs(whole) < 0x1p53;
+  }
+
+  template <class T>
+  bool read(kernel::Complex<T>& value) {
+    if (!read(value.re)) return false;
+    if (take("i") || take("j")) {
+      std::swap(value.re, value.im);
+      return true;
+    }
+    const bool negative = take("-");
+    if (!negative && !take("+")) return true;
+    if (!read(value.im)) return false;
+    if (negative) value.im = -value.im;
+    return take("i") || take("j");
+  }
+
+  bool read(kernel::Range& range) {
+    std::int64_t low = 0, high = 0, step = 1;
+    if (!take_number(low) || !take("..") || !take_number(high)) return false;
+    if (take("by") && !(take_number(step) && step > 0)) return false;
+    range = kernel::range_by(kernel::range_make(low, high), step);
+    return true;
+  }
+};
+
+std::string expectation(const Type& type) {
+  if (type.kind == Kind::boolean) return "true or false";
+  if (type.is_integer()) return fmt::format("a whole number of {} bits", 8 * size_of(type));
+  if (type.is_float()) return "a number such as 0.5 or 1e-6";
+  if (type.is_complex()) return "a number such as 1.5-2i";
+  if (type.kind == Kind::region) return "a range for each dimension, as in [0..8, 0..6 by 2]";
+  return fmt::format("{} values in brackets, with commas between them",
+                     type.kind == Kind::small ? std::size_t(type.length) : type.fields.size());
+}
+
+}  // namespace
+
+Bytes parse_value(std::string_view name, const Type& type, std::string_view text) {
+  Bytes value(size_of(type));
+  if (type.kind == Kind::string) {
+    if (text.size() >= value.size())
+      throw UserError(fmt::format("the parameter `{}` has {} bytes, but a string holds at most {}",
+                                  name, text.size(), value.size() - 1));
+    text.copy(reinterpret_cast<char*>(value.data()), text.size());
+    return value;
+  }
+  Reader reader(text);
+  if (!reader.read(type, value.data()) || !reader.at_end())
+    throw UserError(fmt::format("the parameter `{}` is of type `{}`, but was set to `{}`; give {}",
+                                name, to_string(type), text, expectation(type)));
+  return value;
+}
+
+}  // namespace tessel

@@ -1,0 +1,85 @@
+#include "base/types/type.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/kernel/abi.h"
+#include "base/rounding.h"
+
+namespace tessel {
+namespace {
+
+using Kind = Type::Kind;
+
+std::size_t end_of_fields(const Type& tuple, std::size_t count) {
+  std::size_t end = 0;
+  for (std::size_t i = 0; i < count; ++i)
+    end = round_up(end, align_of(tuple.fields[i])) + size_of(tuple.fields[i]);
+  return end;
+}
+
+}  // namespace
+
+std::size_t size_of(const Type& type) {
+  switch (type.kind) {
+    case Kind::boolean:
+      return 1;
+    case Kind::i32:
+    case Kind::f32:
+      return 4;
+    case Kind::i64:
+    case Kind::f64:
+    case Kind::c64:
+      return 8;
+    case Kind::c128:
+      return 16;
+    case Kind::tuple:  // As in C++, even an empty one takes a byte.
+      return std::max<std::size_t>(
+          1, round_up(end_of_fields(type, type.fields.size()), align_of(type)));
+    case Kind::small:
+      return type.length * size_of(type.fields[0]);
+    case Kind::region:
+      return type.length * sizeof(kernel::Range);
+    case Kind::string:
+      return Type::kStringBytes;
+  }
+  TESSEL_UNREACHABLE("unknown kind of type");
+}
+
+std::size_t align_of(const Type& type) {
+  if (type.is_complex()) return size_of(type) / 2;
+  if (type.is_number()) return size_of(type);
+  std::size_t align = type.kind == Kind::region ? alignof(kernel::Range) : 1;
+  for (const Type& field : type.fields) align = std::max(align, align_of(field));
+  return align;
+}
+
+std::size_t offset_of(const Type& tuple, std::size_t field) {
+  return round_up(end_of_fields(tuple, field), align_of(tuple.fields[field]));
+}
+
+std::string to_string(const Type& type) {
+  static const char* const kScalars[] = {"bool", "i32", "int", "f32", "f64", "c64", "c128"};
+  switch (type.kind) {
+    case Kind::tuple: {
+      if (!type.name.empty()) return type.name;
+      std::vector<std::string> fields;
+      for (std::size_t i = 0; i < type.fields.size(); ++i)
+        fields.push_back((type.field_names.empty() ? "" : type.field_names[i] + ": ") +
+                         to_string(type.fields[i]));
+      return fmt::format("({})", fmt::join(fields, ", "));
+    }
+    case Kind::small:
+      return fmt::format("{}[{}]", to_string(type.fields[0]), type.length);
+    case Kind::region:
+      return fmt::format("region({})", type.length);
+    case Kind::string:
+      return "string";
+    default:
+      return kScalars[static_cast<int>(type.kind)];
+  }
+}
+
+}  // namespace tessel

@@ -1,0 +1,88 @@
+#include "cluster/checkpoint/archive.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cinttypes>
+#include <cstdio>
+
+#include "base/errors.h"
+
+namespace tessel::checkpoint {
+namespace {
+
+void write_compactly(CopyReader& from, Manifest manifest, const FileDescriptor& to,
+                     const std::function<void()>& after_each_part) {
+  std::vector<std::byte> buffer(kMaxPartBytes);
+  std::uint64_t end = Root::kEnd;
+  for (Part& part : manifest.parts) {
+    if (!from.read_part(part, buffer)) {
+      throw WorldError(fmt::format("this machine's copy of tile {} is damaged", part.tile));
+    }
+    part.offset = end;
+    to.write_at(end, std::span(buffer).first(part.bytes));
+    end += part.bytes;
+    after_each_part();
+  }
+  std::string encoded = encode(manifest);
+  Root root = Root::of(manifest, encoded, end);
+  to.write_at(end, std::as_bytes(std::span(encoded)));
+  to.write_at(0, std::as_bytes(std::span(&root, 1)));
+  to.sync();
+}
+
+}  // namespace
+
+std::filesystem::path Archive::directory_of(const CheckpointId& checkpoint) const {
+  return directory_ / fmt::format("iteration-{}.epoch-{}-{:08x}", checkpoint.iteration,
+                                  checkpoint.epoch.number, checkpoint.epoch.tag);
+}
+
+std::vector<CheckpointId> Archive::checkpoints() const {
+  std::vector<CheckpointId> found;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory_, error), end; !error && entry != end;
+       entry.increment(error)) {
+    CheckpointId id;
+    std::sscanf(entry->path().filename().c_str(), "iteration-%" SCNd64 ".epoch-%u-%x",
+                &id.iteration, &id.epoch.number, &id.epoch.tag);
+    if (directory_of(id) == entry->path()) found.push_back(id);
+  }
+  return found;
+}
+
+CheckpointId Archive::latest() const {
+  CheckpointId latest;
+  for (const CheckpointId& checkpoint : checkpoints()) {
+    if (checkpoint.iteration <= latest.iteration) continue;
+    std::vector<TileRun> runs;
+    for (const CopyName& name : copies_in(directory_of(checkpoint))) runs.push_back(name.tiles);
+    if (!first_gap(std::move(runs), tiles_)) latest = checkpoint;
+  }
+  return latest;
+}
+
+void Archive::add(const CheckpointId& checkpoint, const std::filesystem::path& file,
+                  const std::function<void()>& after_each_part) const {
+  std::unique_ptr<CopyReader> reader = read_copy(file);
+  std::optional<Manifest> manifest = reader->manifest(checkpoint);
+  if (!manifest) throw WorldError(file.string() + " is damaged");
+  std::error_code ignored;
+  if (manifest->tiles.begin == 0) {
+    CheckpointId kept = latest();
+    for (const CheckpointId& old : checkpoints()) {
+      if (old < checkpoint && old != kept) std::filesystem::remove_all(directory_of(old), ignored);
+    }
+  }
+
+  std::filesystem::path folder = directory_of(checkpoint), path = folder / file.filename();
+  std::filesystem::create_directories(folder, ignored);
+  std::string draft = path.string() + "." + unique_suffix();
+  write_compactly(*reader, *manifest, FileDescriptor::open(draft, O_WRONLY | O_CREAT, 0600),
+                  after_each_part);
+  if (std::rename(draft.c_str(), path.c_str()) != 0) throw_errno("cannot make " + path.string());
+  for (const auto& directory : {folder, directory_, directory_ / ".."}) sync_directory(directory);
+}
+
+}  // namespace tessel::checkpoint

@@ -1,0 +1,99 @@
+// A copy is one file with one machine's share of the tiles, for one epoch:
+//
+//   root 0 | root 1 | parts and manifests, wherever there was room
+//
+// It holds the last saved checkpoint and the one being written, which overwrites only what the
+// saved one does not use. Both holders get the same bytes at the same offsets. Nothing orders the
+// writes of a checkpoint, because no record names it until all are synced.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+
+#include "base/file.h"
+#include "cluster/checkpoint/manifest.h"
+
+namespace tessel::checkpoint {
+
+struct CopyName {
+  Epoch epoch;
+  TileRun tiles;
+
+  std::string file_name() const;
+  auto operator<=>(const CopyName&) const = default;
+};
+
+/// In order. A directory that cannot be read has none.
+std::vector<CopyName> copies_in(const std::filesystem::path& directory);
+
+/// Reads a copy, here or on another machine.
+class CopyReader {
+ public:
+  virtual ~CopyReader() = default;
+
+  /// False if the copy has no such bytes. Throws a WorldError if it is out of reach just now.
+  virtual bool read(std::uint64_t offset, std::span<std::byte> into) = 0;
+
+  /// Those that are intact.
+  std::vector<Root> roots();
+  std::optional<Manifest> manifest(const Root& root);
+  std::optional<Manifest> manifest(const CheckpointId& checkpoint);
+  /// False unless the checksum is right.
+  bool read_part(const Part& part, std::span<std::byte> into);
+};
+
+/// A file that is missing, or gives errors, reads as a copy without bytes.
+std::unique_ptr<CopyReader> read_copy(const std::filesystem::path& file);
+
+/// Whole pages for one stretch of a copy.
+struct Write {
+  /// Lets a receiver check the stretch `offset` bytes into the write.
+  struct Check {
+    std::uint64_t offset = 0, bytes = 0, hash = 0;
+  };
+  static constexpr std::uint64_t kMaxBytes = 4 << 20;
+
+  std::int64_t iteration = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t count = 0;  // On one of a checkpoint's writes, how many there are. Otherwise 0.
+  std::span<const std::byte> bytes;
+  std::vector<Check> checks;
+  std::shared_ptr<const void> owner;  // Of `bytes`.
+  bool staged = false;  // It is a worker's memory, unchanged until the checkpoint is saved.
+
+  std::uint64_t end() const { return offset + bytes.size(); }
+};
+
+/// Tells when all the writes of one checkpoint after another have come, in whatever order.
+class WriteCount {
+ public:
+  /// True if that was a checkpoint's last.
+  bool add(const Write& write);
+
+ private:
+  std::uint64_t seen_ = 0, expected_ = 0;
+};
+
+/// Takes a copy's writes from several threads, in any order, one checkpoint after another.
+class CopyWriter {
+ public:
+  explicit CopyWriter(std::filesystem::path file) : path_(std::move(file)) {}
+
+  /// The writes are adjacent, and in order. True if they were the last of a checkpoint's, and all
+  /// are now synced. Throws a WorldError if the disk is full or fails.
+  bool write(std::span<const Write> run);
+
+ private:
+  void make_room(std::uint64_t end);
+  void sync();
+
+  std::filesystem::path path_;
+  std::mutex mutex_;
+  FileDescriptor file_;
+  std::uint64_t size_ = 0;
+  WriteCount count_;
+  bool name_is_synced_ = false;
+};
+
+}  // namespace tessel::checkpoint

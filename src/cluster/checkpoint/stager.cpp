@@ -1,0 +1,189 @@
+#include "cluster/checkpoint/stager.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "cluster/checkpoint/streamer.h"
+
+namespace tessel::checkpoint {
+namespace {
+
+/// The origins of one load, each opened at most once.
+class Origins {
+ public:
+  Origins(const CheckpointId& checkpoint, const std::vector<Origin>& origins)
+      : checkpoint_(checkpoint), origins_(origins), opened_(origins.size()) {}
+
+  /// Calls `attempt(reader, parts)` for one copy of `tile` after another, until it returns true.
+  template <class Attempt>
+  void try_each(int tile, Attempt attempt) {
+    std::string trouble;
+    for (std::size_t i = 0; i < origins_.size(); ++i) {
+      if (!origins_[i].tiles.contains(tile)) continue;
+      Opened& copy = opened_[i];
+      try {
+        if (!std::exchange(copy.tried, true)) {
+          copy.reader = origins_[i].open();
+          copy.manifest = copy.reader->manifest(checkpoint_);
+        }
+        if (copy.manifest && attempt(*copy.reader, copy.manifest->parts_of(tile))) return;
+      } catch (const WorldError& error) {
+        copy.manifest.reset();
+        copy.trouble = error.what();
+      }
+      if (!copy.trouble.empty()) trouble = copy.trouble;
+    }
+    if (!trouble.empty()) throw WorldError(fmt::format("cannot load tile {}: {}", tile, trouble));
+    throw Damaged(fmt::format("every copy of tile {} of iteration {} is damaged", tile,
+                              checkpoint_.iteration));
+  }
+
+ private:
+  struct Opened {
+    bool tried = false;
+    std::unique_ptr<CopyReader> reader;
+    std::optional<Manifest> manifest;
+    std::string trouble;
+  };
+  CheckpointId checkpoint_;
+  const std::vector<Origin>& origins_;
+  std::vector<Opened> opened_;
+};
+
+/// Returns the piece's parts. `memory` has room for `packing::bound` of it, from `offset` on.
+std::vector<Part> copy_piece(int tile, const job::Snapshot::Piece& piece,
+                             std::span<std::byte> memory, std::uint64_t offset) {
+  const bool packs = piece.for_each_run && piece.bytes >= kPageBytes;
+  Streamer::Result stored{piece.bytes};
+  if (packs) {
+    Streamer streamer(&memory[offset]);
+    piece.for_each_run([&](std::span<const std::byte> run) { streamer.add(run); });
+    stored = streamer.finish();
+  } else if (piece.bytes > 0) {
+    piece.copy_to(memory.subspan(offset, piece.bytes));
+  }
+
+  std::vector<Part> parts;
+  for (std::uint64_t at = 0; at == 0 || at < stored.bytes; at += kMaxPartBytes) {
+    Part& part = parts.emplace_back(Part{tile, std::uint32_t(parts.size()), piece.key, offset + at,
+                                         std::min(kMaxPartBytes, stored.bytes - at)});
+    part.hash =
+        packs ? stored.hashes[part.index] : hash_bytes(memory.subspan(part.offset, part.bytes));
+    part.unpacked_bytes = packs ? piece.bytes : 0;
+  }
+  return parts;
+}
+
+}  // namespace
+
+void Stager::reserve(std::uint64_t bytes) {
+  constexpr std::uint64_t kWorthAHugePage = 128 << 10;
+  if (bytes <= memory_.bytes().size()) return;
+  memory_ = Pages(file_, offset_, bytes);
+  if (bytes >= kWorthAHugePage) memory_.make_huge();
+}
+
+const Stager::Known* Stager::unchanged(int tile, const job::Snapshot::Piece& piece) const {
+  // A copy that rots on its disk is replaced in the end, even if it never changes.
+  constexpr std::uint64_t kRenewalPeriod = 32;
+  // A small piece would pin a page that it hardly uses.
+  if (piece.bytes < kPageBytes || parcels_ % kRenewalPeriod == 0) return nullptr;
+  const auto found = known_.find({tile, piece.key});
+  if (found == known_.end()) return nullptr;
+  const Known& known = found->second;
+  return known.version == piece.version && known.bytes == piece.bytes ? &known : nullptr;
+}
+
+Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
+  ++parcels_;
+  unpacked_.clear();
+  std::uint64_t most_bytes = 0;
+  for (const job::Snapshot::Image& image : snapshot.images) {
+    for (const job::Snapshot::Piece& piece : image.pieces) {
+      if (!unchanged(image.tile, piece)) most_bytes += Shelf::room_for(packing::bound(piece.bytes));
+    }
+  }
+  reserve(whole_pages(most_bytes));
+
+  Parcel parcel{iteration};
+  Shelf shelf;
+  decltype(known_) now_known;
+  for (const job::Snapshot::Image& image : snapshot.images) {
+    for (const job::Snapshot::Piece& piece : image.pieces) {
+      const Known* same = unchanged(image.tile, piece);
+      std::vector<Part> parts = same ? same->parts
+                                     : copy_piece(image.tile, piece, memory_.bytes(),
+                                                  shelf.next(packing::bound(piece.bytes)));
+      for (Part& part : parts) {
+        if (!same) shelf.add(part);
+        parcel.parts.push_back(part);
+        part.offset = Part::kKept;
+      }
+      const bool is_new =
+          now_known
+              .insert({{image.tile, piece.key}, {piece.version, piece.bytes, std::move(parts)}})
+              .second;
+      TESSEL_CHECK(is_new, "the pieces of an image have different keys");
+    }
+  }
+  known_ = std::move(now_known);
+  parcel.bytes = shelf.bytes();
+  return parcel;
+}
+
+Parcel Stager::load(const CheckpointId& checkpoint, TileRun tiles,
+                    const std::vector<Origin>& origins) {
+  Origins copies(checkpoint, origins);
+  Parcel parcel{checkpoint.iteration};
+  for (int tile = tiles.begin; tile < tiles.end; ++tile) {
+    copies.try_each(tile, [&](CopyReader&, std::span<const Part> parts) {
+      parcel.parts.insert(parcel.parts.end(), parts.begin(), parts.end());
+      return true;
+    });
+  }
+  Shelf shelf;
+  for (Part& part : parcel.parts) {
+    part.offset = shelf.next(part.bytes);  // Only a piece's last part ends within a page.
+    shelf.add(part);
+  }
+  parcel.bytes = shelf.bytes();
+  reserve(parcel.bytes);
+
+  std::size_t place = 0;  // Among the parts of its tile.
+  for (std::size_t i = 0; i < parcel.parts.size(); ++i, ++place) {
+    const Part& part = parcel.parts[i];
+    if (i > 0 && parcel.parts[i - 1].tile != part.tile) place = 0;
+    copies.try_each(part.tile, [&](CopyReader& reader, std::span<const Part> theirs) {
+      return place < theirs.size() && theirs[place].hash == part.hash &&
+             theirs[place].bytes == part.bytes &&
+             reader.read_part(theirs[place], memory_.bytes().subspan(part.offset));
+    });
+  }
+  return parcel;
+}
+
+std::span<const std::byte> Stager::unpack(std::span<const std::byte> packed, std::uint64_t bytes) {
+  const std::span into(unpacked_.emplace_back(new std::byte[bytes]).get(), bytes);
+  const bool fits = packing::unpack(packed, into);
+  TESSEL_CHECK(fits, "a verified piece cannot be unpacked");
+  return into;
+}
+
+std::vector<job::SavedImage> Stager::images(const Parcel& loaded, TileRun tiles) {
+  std::vector<job::SavedImage> images;
+  for (int tile = tiles.begin; tile < tiles.end; ++tile) images.push_back({tile});
+  for (std::size_t i = 0; i < loaded.parts.size(); ++i) {
+    const Part& part = loaded.parts[i];
+    auto& pieces = images[part.tile - tiles.begin].pieces;
+    if (part.index == 0) pieces.push_back({part.key, memory_.bytes().subspan(part.offset, 0)});
+    std::span<const std::byte>& bytes = pieces.back().bytes;
+    bytes = {bytes.data(), bytes.size() + part.bytes};
+    const bool is_last = i + 1 == loaded.parts.size() || loaded.parts[i + 1].index == 0;
+    if (is_last && part.unpacked_bytes > 0) bytes = unpack(bytes, part.unpacked_bytes);
+  }
+  return images;
+}
+
+}  // namespace tessel::checkpoint

@@ -1,0 +1,48 @@
+// A machine's store for one job, SCRATCH/job-NAME:
+//
+//   pledge.0, pledge.1   its name, its promise and its record; written up to thrice an epoch
+//   commit.0, commit.1   the checkpoint that the record names now; written at each save
+//   epoch-*.copy         see copy.h
+#pragma once
+
+#include <filesystem>
+
+#include "base/file.h"
+#include "cluster/checkpoint/copy.h"
+#include "cluster/checkpoint/slot_pair.h"
+
+namespace tessel::checkpoint {
+
+/// For one thread at a time. Writes are synced when they return, or throw a WorldError.
+class Store {
+ public:
+  /// Reads what is there, and changes nothing. A store without an intact pledge is a new one.
+  explicit Store(std::filesystem::path directory);
+
+  static std::filesystem::path directory_of(const std::filesystem::path& scratch,
+                                            const std::string& job_name);
+  /// Makes the directory, and keeps other nodes out of it for as long as the result is open.
+  /// Throws a UserError if that cannot be done.
+  [[nodiscard]] static FileDescriptor occupy(const std::filesystem::path& directory);
+
+  const std::filesystem::path& directory() const { return directory_; }
+  /// As it was found.
+  const Pledge& pledge() const { return pledge_; }
+  std::vector<Holding> holdings() const;
+
+  void write(const Pledge& pledge);
+  void commit(const CheckpointId& checkpoint);
+
+ private:
+  std::filesystem::path directory_;
+  SlotPair pledges_, commits_;
+  Pledge pledge_;
+};
+
+/// Removes the copies of epochs before `current`, but for those of `kept`. Any thread may call it.
+void prune(const std::filesystem::path& directory, Epoch kept, Epoch current);
+
+/// Whether a power cut would lose all that is in `directory`.
+bool is_only_memory(const std::filesystem::path& directory);
+
+}  // namespace tessel::checkpoint

@@ -1,0 +1,67 @@
+#include "cluster/checkpoint/streamer.h"
+
+#include <algorithm>
+#include <atomic>
+#include <cstring>
+#include <utility>
+
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
+namespace tessel::checkpoint {
+namespace {
+
+void copy_past_caches(std::byte* to, const std::byte* from, std::size_t bytes) {
+#ifdef __SSE2__
+  for (std::size_t at = 0; at < bytes; at += sizeof(__m128i)) {
+    _mm_stream_si128(reinterpret_cast<__m128i*>(to + at),
+                     _mm_load_si128(reinterpret_cast<const __m128i*>(from + at)));
+  }
+#else
+  std::memcpy(to, from, bytes);
+#endif
+}
+
+}  // namespace
+
+void Streamer::add(std::span<const std::byte> bytes) {
+  while (!bytes.empty()) {
+    std::size_t taken = std::min(bytes.size() / block_.size() * block_.size(), kStepBytes);
+    if (in_block_ == 0 && taken > 0) {
+      pack(bytes.first(taken));
+    } else {
+      taken = std::min(bytes.size(), block_.size() - in_block_);
+      std::memcpy(block_.data() + in_block_, bytes.data(), taken);
+      in_block_ = (in_block_ + taken) % block_.size();
+      if (in_block_ == 0) pack(block_);
+    }
+    bytes = bytes.subspan(taken);
+  }
+}
+
+void Streamer::pack(std::span<const std::byte> blocks) {
+  in_packed_ = packing::pack(blocks, packed_.data() + in_packed_) - packed_.data();
+  if (in_packed_ >= kDrainBytes) drain(kDrainBytes);
+}
+
+void Streamer::drain(std::size_t bytes) {
+  static_assert(kMaxPartBytes % kDrainBytes == 0);
+  copy_past_caches(into_ + result_.bytes, packed_.data(), bytes);
+  hasher_.add(std::span(packed_).first(bytes));
+  std::memmove(packed_.data(), packed_.data() + bytes, in_packed_ -= bytes);
+  if ((result_.bytes += bytes) % kMaxPartBytes == 0) {
+    result_.hashes.push_back(std::exchange(hasher_, Hasher()).value());
+  }
+}
+
+Streamer::Result Streamer::finish() {
+  std::memcpy(packed_.data() + in_packed_, block_.data(), in_block_);
+  in_packed_ += in_block_;
+  while (in_packed_ > 0) drain(std::min(in_packed_, kDrainBytes));
+  if (result_.bytes % kMaxPartBytes != 0) result_.hashes.push_back(hasher_.value());
+  std::atomic_thread_fence(std::memory_order_seq_cst);  // Such stores are not ordered otherwise.
+  return std::move(result_);
+}
+
+}  // namespace tessel::checkpoint

@@ -1,0 +1,89 @@
+#include "cluster/checkpoint/verify.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/errors.h"
+#include "cluster/checkpoint/store.h"
+
+namespace tessel::checkpoint {
+namespace {
+
+struct Findings {
+  std::set<int> intact, damaged;
+};
+using AllFindings = std::map<CheckpointId, Findings>;
+
+void check_copy(CopyReader& reader, const CopyName& name, AllFindings& found) {
+  std::vector<std::byte> buffer(kMaxPartBytes);
+  std::vector<Root> roots = reader.roots();
+  // The later one first, because a running job overwrites it last.
+  std::ranges::sort(roots, std::greater{}, &Root::checkpoint);
+  for (const Root& root : roots) {
+    std::optional<Manifest> manifest = reader.manifest(root);
+    Findings& findings = found[root.checkpoint];
+    for (int tile = name.tiles.begin; tile < name.tiles.end; ++tile) {
+      auto is_intact = [&](const Part& part) { return reader.read_part(part, buffer); };
+      bool intact = manifest && std::ranges::all_of(manifest->parts_of(tile), is_intact);
+      (intact ? findings.intact : findings.damaged).insert(tile);
+    }
+  }
+}
+
+nlohmann::json describe(const std::string& job, const Record& record) {
+  return {{"job", job},
+          {"epoch", record.epoch.number},
+          {"iteration", record.checkpoint.iteration},
+          {"voters", record.councils.empty() ? 0 : record.councils.back().size()}};
+}
+
+void verify_store(const std::filesystem::path& directory, nlohmann::json& result) {
+  constexpr int kAttempts = 20;
+  std::optional<Record> record;
+  AllFindings found;
+  for (int attempt = 0; attempt < kAttempts; ++attempt) {
+    record = Store(directory).pledge().record;
+    found.clear();
+    for (const CopyName& name : copies_in(directory)) {
+      check_copy(*read_copy(directory / name.file_name()), name, found);
+    }
+    // If the record has moved on, what seems damaged may just have been overwritten.
+    std::optional<Record> later = Store(directory).pledge().record;
+    if (!record || !later || later->order() == record->order()) break;
+  }
+
+  std::string job = directory.filename().string().substr(std::size("job-") - 1);
+  if (record) result["records"].push_back(describe(job, *record));
+  for (const auto& [checkpoint, findings] : found) {
+    result["checkpoints"].push_back({{"job", job},
+                                     {"epoch", checkpoint.epoch.number},
+                                     {"iteration", checkpoint.iteration},
+                                     {"recorded", record && record->checkpoint == checkpoint},
+                                     {"tiles", findings.intact},
+                                     {"damaged", findings.damaged}});
+  }
+}
+
+}  // namespace
+
+nlohmann::json verify(const std::filesystem::path& scratch) {
+  std::error_code error;
+  std::filesystem::directory_iterator entries(scratch, error);
+  if (error) {
+    throw UserError(
+        fmt::format("cannot read the scratch directory {}: {}", scratch.string(), error.message()));
+  }
+  std::set<std::filesystem::path> stores;
+  for (const auto& entry : entries) {
+    if (entry.path().filename().string().starts_with("job-")) stores.insert(entry.path());
+  }
+  nlohmann::json result{{"checkpoints", nlohmann::json::array()},
+                        {"records", nlohmann::json::array()}};
+  for (const auto& store : stores) verify_store(store, result);
+  return result;
+}
+
+}  // namespace tessel::checkpoint

@@ -1,0 +1,27 @@
+// What happens to a job, as the JSON objects that `--events` writes.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "cluster/launch/request.h"
+#include "cluster/protocol/reports.h"
+
+namespace tessel::launch {
+
+using Json = nlohmann::ordered_json;
+
+Json to_event(const protocol::Event& event, int tiles);
+Json notice_event(const std::string& text);
+Json finished_event(const job::Summary& summary, std::chrono::duration<double> total);
+Json ended_event(const Ending& ending);
+
+/// Without its summary.
+Ending ending_of(const Json& ended);
+
+/// Notices and endings are for Tessel's own clients, and stay in the job's directory.
+bool is_public(const Json& event);
+
+/// On one line that ends in a newline, whatever bytes its strings hold.
+std::string to_line(const Json& value);
+
+}  // namespace tessel::launch

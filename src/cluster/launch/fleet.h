@@ -1,0 +1,39 @@
+#pragma once
+
+#include <list>
+
+#include "cluster/launch/launchers.h"
+#include "cluster/net/loop.h"
+
+namespace tessel::launch {
+
+/// The running commands that started a job's nodes. They outlive this process.
+class Fleet {
+ public:
+  /// `last_words` is the end of what the command wrote.
+  using OnExit =
+      std::function<void(const std::string& name, ProcessEnd end, const std::string& last_words)>;
+
+  Fleet(net::Loop& loop, std::filesystem::path logs, OnExit on_exit);
+
+  void start(std::vector<NodeCommand> commands);
+  bool empty() const { return running_.empty(); }
+  bool has(const std::string& name) const;
+  /// Signals each command's process group.
+  void signal(int number);
+
+ private:
+  struct Running {
+    explicit Running(const NodeCommand& started);
+    std::string name, log;
+    Process process;
+  };
+  void reap();
+
+  std::filesystem::path logs_;
+  OnExit on_exit_;
+  std::list<Running> running_;
+  net::Wait child_ended_;
+};
+
+}  // namespace tessel::launch

@@ -1,0 +1,111 @@
+#include "cluster/launch/identity.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/hash.h"
+#include "base/version.h"
+
+namespace tessel::launch {
+namespace {
+
+std::string hexadecimal(std::uint64_t hash) { return fmt::format("{:016x}", hash); }
+
+std::vector<std::string> changed_parameters(const Json& before, const Json& now) {
+  std::set<std::string> names;
+  for (const Json* side : {&before, &now}) {
+    for (const auto& entry : side->items()) names.insert(entry.key());
+  }
+  std::vector<std::string> changes;
+  for (const std::string& name : names) {
+    const std::string was = before.value(name, "not set"), is = now.value(name, "not set");
+    if (was != is) {
+      changes.push_back(fmt::format("the parameter `{}` was {} and is now {}", name, was, is));
+    }
+  }
+  return changes;
+}
+
+std::vector<std::string> changes(const Json& before, const Json& now) {
+  const auto differs = [&](const char* key) { return before.value(key, Json()) != now.at(key); };
+  std::vector<std::string> found = changed_parameters(before.at("parameters"), now["parameters"]);
+  const auto compare = [&](const char* key, const char* what) {
+    if (!differs(key)) return;
+    found.push_back(fmt::format("{} was {} and is now {}", what, before.value(key, Json()).dump(),
+                                now[key].dump()));
+  };
+  if (differs("program_hash")) {
+    found.push_back(fmt::format("the program {} has changed, or a file that it imports has",
+                                now["program"].get<std::string>()));
+  }
+  compare("version", "the version of Tessel");
+  compare("input", "the directory of inputs (--input)");
+  compare("bindings", "the list of bound files (--bind)");
+  compare("tiles", "the number of tiles (--tiles)");
+  compare("checkpoints", "whether it has checkpoints");
+  if (found.empty() && differs("plan_hash")) {
+    found.push_back("the program is compiled with other options, such as --no-fusion");
+  }
+  return found;
+}
+
+void require_same_job(const Request& request, const Json& earlier) {
+  const std::string directory = request.job_directory;
+  if (const auto found = changes(earlier, describe(request)); !found.empty()) {
+    throw Refusal(fmt::format(
+        "refusing to resume the job in {}, because it would not be the same job:\n  - {}\n"
+        "Undo that to resume it, or choose another --job directory to start afresh.",
+        directory, fmt::join(found, "\n  - ")));
+  }
+  const int before = earlier.at("processes");
+  if (before != request.job.processes && !request.allow_resize) {
+    throw Refusal(fmt::format(
+        "refusing to resume the job in {} on {} processes, because it ran on {}. Use -n {}, or add "
+        "--allow-resize, which gives the same results.",
+        directory, request.job.processes, before, before));
+  }
+}
+
+}  // namespace
+
+Json describe(const Request& request) {
+  const job::Job& job = request.job;
+  // Read back, so that text which is not UTF-8 compares equal to its stored form.
+  return Json::parse(to_line({{"program", request.program},
+                              {"program_hash", hexadecimal(request.program_hash)},
+                              {"plan_hash", hexadecimal(hash_text(job.executable.plan))},
+                              {"version", version()},
+                              {"parameters", job.parameters},
+                              {"processes", job.processes},
+                              {"tiles", job.tiles},
+                              {"threads", job.threads},
+                              {"machines", request.machines.count},
+                              {"spares", request.machines.spares},
+                              {"checkpoints", request.saves()},
+                              {"input", job.input_directory},
+                              {"output", job.output_directory},
+                              {"bindings", job.bindings}}));
+}
+
+void settle(Request& request, const std::optional<Json>& earlier) {
+  job::Job& job = request.job;
+  const int machines = request.machines.count;
+  if (job.processes == 0 && earlier) job.processes = earlier->at("processes");
+  if (job.processes == 0) job.processes = std::max(machines, request.default_processes);
+  if (job.tiles == 0) job.tiles = earlier ? earlier->at("tiles").get<int>() : job.processes;
+  if (earlier) require_same_job(request, *earlier);
+
+  if (job.tiles < job.processes) {
+    throw UserError(fmt::format(
+        "{} processes cannot share {} tiles, since each needs one; {}", job.processes, job.tiles,
+        earlier ? "a job keeps its tiles, so start with more --tiles if it may have to grow"
+                : "raise --tiles or lower -n"));
+  }
+  if (job.processes < machines) {
+    throw UserError(fmt::format("{} machines need at least -n {}, so that each has a process",
+                                machines, machines));
+  }
+}
+
+}  // namespace tessel::launch

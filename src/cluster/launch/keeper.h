@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/file.h"
+#include "cluster/launch/request.h"
+
+namespace tessel::launch {
+
+/// Forks the keeper of a job on several machines: the process that starts its nodes, hands them the
+/// job, and writes its log and events. It has no terminal, so killing or hanging up on `tessel run`
+/// only detaches. The job does not need it either, and keeps its lines for the next one.
+///
+/// The keeper takes over `lock`. Returns, once it has written state.json, a socket that is closed
+/// when it has gone.
+FileDescriptor start_keeper(const Request& request, FileDescriptor lock);
+
+}  // namespace tessel::launch

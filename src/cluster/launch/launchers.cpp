@@ -1,0 +1,128 @@
+#include "cluster/launch/launchers.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/file.h"
+
+namespace tessel::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using Words = std::vector<std::string>;
+
+std::string for_shell(const std::string& word) {
+  constexpr char kPlain[] =
+      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789%+,-./:=_";
+  if (!word.empty() && word.find_first_not_of(kPlain) == std::string::npos) return word;
+  std::string text = "'";
+  for (const char letter : word) text += letter == '\'' ? "'\\''" : std::string(1, letter);
+  return text + "'";
+}
+
+std::string shell_line(Words words) {
+  for (std::string& word : words) word = for_shell(word);
+  return fmt::format("{}", fmt::join(words, " "));
+}
+
+/// All of a node's options but `--join`.
+Words node_options(const Request& request, const std::string& name) {
+  const Machines& machines = request.machines;
+  Words words;
+  const auto add = [&](const char* option, const std::string& value) {
+    if (!value.empty()) words.insert(words.end(), {option, value});
+  };
+  // Simulated machines are on this host, where the job's directory is as good a disk as any.
+  const fs::path scratch = machines.scratch.empty() && machines.simulated
+                               ? request.job_directory / "scratch"
+                               : fs::path(machines.scratch);
+  add("--scratch", machines.simulated ? scratch / "%n" : scratch);
+  add("--name", name);
+  add("--interface", machines.interface);
+  add("--ports", machines.ports);
+  add("--patience", std::to_string(std::max<std::int64_t>(request.pause_limit.count(), 60)));
+  if (machines.simulated) words.push_back("--simulated");
+  if (machines.allow_memory_scratch) words.push_back("--allow-memory-scratch");
+  return words;
+}
+
+Words node_words(const Request& request, const std::string& name) {
+  Words words = {own_program(), "node", "--join", request.job_directory};
+  std::ranges::copy(node_options(request, name), std::back_inserter(words));
+  return words;
+}
+
+/// A script that joins the job from a host that may not share its directory. It travels on standard
+/// input, because other users can read a command line.
+std::string remote_script(const Request& request, const std::string& name) {
+  const fs::path& directory = request.job_directory;
+  std::string script = fmt::format(
+      "job={}\nif [ \"$(cat \"$job/keys/job.pem\" 2>/dev/null)\" != \"$(printf %s {})\" ]; then\n"
+      "job=$(mktemp -d) && mkdir -m 700 \"$job/keys\" \"$job/addresses\" || exit 1\n"
+      "trap 'rm -rf \"$job\"' EXIT\n",
+      for_shell(directory), for_shell(read_file(directory / "keys" / "job.pem")));
+  std::vector<fs::path> files = {"addresses/client"};
+  for (const auto& key : fs::directory_iterator(directory / "keys")) {
+    files.push_back("keys" / key.path().filename());
+  }
+  for (const fs::path& file : files) {
+    script += fmt::format("printf %s {} > \"$job\"/{}\n", for_shell(read_file(directory / file)),
+                          for_shell(file));
+  }
+  return script + fmt::format("fi\n{} node --join \"$job\" {} < /dev/null\n",
+                              for_shell(own_program()), shell_line(node_options(request, name)));
+}
+
+NodeCommand ssh_command(const Request& request, std::size_t index) {
+  const Machines& machines = request.machines;
+  const std::string& host = machines.hosts[index];
+  std::string name = host.substr(host.find('@') + 1);
+  if (std::ranges::count(machines.hosts, host) > 1) name += fmt::format("-{}", index);
+  const std::string line = fmt::format("exec {} -T -o BatchMode=yes -o ConnectTimeout=20 -- {} sh",
+                                       machines.ssh_command, for_shell(host));
+  return {name, {.words = {"sh", "-c", line}, .input = remote_script(request, name)}};
+}
+
+NodeCommand srun_command(const Request& request) {
+  const int nodes = request.machines.count + request.machines.spares;
+  Words words = {"srun", fmt::format("--nodes={}", nodes), fmt::format("--ntasks={}", nodes),
+                 "--ntasks-per-node=1",
+                 // The node shares out the machine's cores itself.
+                 "--whole", "--overlap", "--cpu-bind=none", "--mpi=none", "--export=ALL",
+                 // Tessel, not Slurm, decides what a lost machine means.
+                 "--no-kill", "--kill-on-bad-exit=0", "--wait=0"};
+  std::ranges::copy(node_words(request, ""), std::back_inserter(words));
+  return {"srun", {.words = words}};
+}
+
+}  // namespace
+
+std::vector<NodeCommand> node_commands(const Request& request) {
+  const Machines& machines = request.machines;
+  std::vector<NodeCommand> commands;
+  if (machines.launcher == Launcher::slurm) commands.push_back(srun_command(request));
+  for (int index = 0; index < machines.count + machines.spares; ++index) {
+    if (machines.launcher == Launcher::ssh) commands.push_back(ssh_command(request, index));
+    if (machines.launcher == Launcher::simulated) {
+      const std::string name = fmt::format("machine{}", index);
+      commands.push_back({name, {.words = node_words(request, name)}});
+    }
+  }
+  return commands;
+}
+
+std::string join_command(const Request& request) {
+  return shell_line({"tessel", "node", "--join", request.job_directory, "--scratch", "DIR"});
+}
+
+std::optional<Allocation> slurm_allocation() {
+  const char* machines = std::getenv("SLURM_JOB_NUM_NODES");
+  if (!std::getenv("SLURM_JOB_ID") || !machines) return std::nullopt;
+  // Such as "32(x7),16". The first will do for a default.
+  const char* cores = std::getenv("SLURM_JOB_CPUS_PER_NODE");
+  return Allocation{std::atoi(machines), std::max(1, cores ? std::atoi(cores) : 1)};
+}
+
+}  // namespace tessel::launch

@@ -1,0 +1,28 @@
+// The commands that start a job's nodes. To add a launcher, add a case here and an option in cli.
+#pragma once
+
+#include "base/process.h"
+#include "cluster/launch/request.h"
+
+namespace tessel::launch {
+
+/// A command that lasts as long as the node or nodes that it starts.
+struct NodeCommand {
+  std::string name;  // For messages, and for its log.
+  Command command;
+};
+
+/// Call it once the job's directory has its keys and the client's address.
+std::vector<NodeCommand> node_commands(const Request& request);
+
+/// What a user would type on each machine.
+std::string join_command(const Request& request);
+
+struct Allocation {
+  int machines = 0, cores_each = 1;
+};
+
+/// The Slurm allocation that this process is in, if any.
+std::optional<Allocation> slurm_allocation();
+
+}  // namespace tessel::launch

@@ -1,0 +1,81 @@
+// What `tessel run` keeps in a job's directory, beside the files of node/job_directory.h:
+//
+//   job.json       what the job is, so that a changed one is refused
+//   keys/version   the build of Tessel that every node must be
+//   program.tsl    a copy of the program, for the report
+//   log            every printed line, once
+//   log.length     how many of its lines, and bytes, are synced
+//   events.jsonl   the events of all runs
+//   state.json     how far the latest run has come
+//   summary.json   the figures of a finished job
+//   *.port         see reception.h
+//   nodes/         what the nodes and their launchers wrote to standard error
+//   lock           see below
+//   order.*        an order for the keeper, from any machine that shares the directory
+//
+// One process at a time, the **keeper**, writes these. Any number of **viewers** read them.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/file.h"
+#include "cluster/launch/events.h"
+
+namespace tessel::launch {
+
+struct RunState {
+  /// "starting" or "running", and at last "finished", "stopped", "paused" or "failed".
+  std::string state = "starting";
+  bool ended = false;
+  std::string reason;
+  std::int64_t iteration = 0, saved = 0;
+  std::int64_t first_event = 0;  // Where this run starts in events.jsonl.
+  std::string events;            // The other file that the keeper writes them to.
+  std::string host;
+  int pid = 0;
+  std::vector<int> workers;  // Their process ids, in a local run.
+};
+
+enum class Order {
+  leave,  // No node is left, and another keeper wants to start them.
+  stop,
+  revive,  // Start again any machine that a paused job has lost.
+};
+
+class Ledger {
+ public:
+  explicit Ledger(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  const std::filesystem::path& directory() const { return directory_; }
+  std::filesystem::path log() const { return directory_ / "log"; }
+  std::filesystem::path log_length() const { return directory_ / "log.length"; }
+  std::filesystem::path events() const { return directory_ / "events.jsonl"; }
+  std::filesystem::path node_logs() const { return directory_ / "nodes"; }
+
+  std::optional<Json> description() const;
+  void describe(const Json& description) const;
+  /// Makes the description and the keys survive a power cut. No checkpoint may be saved before.
+  void sync() const;
+  std::optional<RunState> state() const;
+  void set_state(const RunState& state) const;
+  std::optional<job::Summary> summary() const;
+  void set_summary(const job::Summary& summary) const;
+
+  /// Forgets the job, and what its runs printed and did.
+  void clear() const;
+
+  /// A lock lasts while any process has its descriptor. It is empty if there is a keeper already.
+  FileDescriptor lock_as_keeper() const;
+  FileDescriptor lock_as_viewer() const;
+  bool has_keeper() const;
+  bool has_viewers() const;
+
+  void give(Order order) const;
+  std::optional<Order> take_order() const;
+
+ private:
+  std::filesystem::path directory_;
+};
+
+}  // namespace tessel::launch

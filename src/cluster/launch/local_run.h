@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cluster/launch/request.h"
+
+namespace tessel::launch {
+
+/// Runs a job on this machine, with no node, no etcd and no open port. The workers die with this
+/// process, and all are gone when it returns.
+Ending run_locally(const Request& request);
+
+}  // namespace tessel::launch

@@ -1,0 +1,74 @@
+#include "cluster/launch/reception.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "cluster/node/job_directory.h"
+
+namespace tessel::launch {
+
+namespace fs = std::filesystem;
+
+namespace {
+
+/// The first of a range if possible, since nodes leave those alone.
+std::uint16_t new_port(const std::string& host, net::PortRange allowed) {
+  for (std::uint16_t port = allowed.first; port < ports_for_nodes(allowed).first; ++port) {
+    if (net::is_free({host, port})) return port;
+  }
+  return net::free_port(host, allowed);
+}
+
+/// Every other port from `first`, since the next may be for another purpose. Free ones come first.
+std::vector<std::uint16_t> ports_from(int first, const std::string& host, net::PortRange allowed) {
+  constexpr int kCount = 4;
+  const int last = std::min<int>(first + 2 * (kCount - 1), allowed.first ? allowed.last : 65535);
+  std::vector<std::uint16_t> ports;
+  for (int port = first; port <= last; port += 2) ports.push_back(port);
+  std::ranges::stable_partition(ports, [&](auto port) { return net::is_free({host, port}); });
+  return ports;
+}
+
+}  // namespace
+
+net::PortRange ports_for_nodes(net::PortRange allowed) {
+  constexpr int kKept = 2, kTooFew = 8;
+  if (allowed.last - allowed.first >= kTooFew) allowed.first += kKept;
+  return allowed;
+}
+
+std::vector<std::uint16_t> lasting_ports(const Request& request, const std::string& purpose) {
+  const std::string host = net::own_host(request.machines.interface);
+  const net::PortRange allowed = net::PortRange::parse(request.machines.ports);
+  const fs::path file = request.job_directory / (purpose + ".port");
+  std::uint16_t port = 0;
+  std::ifstream(file) >> port;
+  const bool is_allowed = allowed.first == 0 || (allowed.first <= port && port <= allowed.last);
+  if (port != 0 && is_allowed) {
+    std::vector<std::uint16_t> ports = ports_from(port, host, allowed);
+    if (net::is_free({host, ports.front()})) return ports;
+  }
+  port = new_port(host, allowed);
+  write_file_atomically(file, std::to_string(port));
+  return ports_from(port, host, allowed);
+}
+
+Reception::Reception(const Request& request) {
+  if (request.machines.launcher == Launcher::simulated) return;
+  const node::JobDirectory directory(request.job_directory);
+  const std::string host = net::own_host(request.machines.interface);
+  const std::vector<std::uint16_t> ports = lasting_ports(request, "output");
+  receiver_.emplace(directory.security(), host, net::PortRange{ports.front(), ports.front()});
+  for (std::uint16_t port : ports) submitter_.addresses.push_back(net::Address{host, port}.text());
+  submitter_.sign = request.job.output_directory + "/.tessel-" + directory.job_name();
+  std::error_code ignored;  // A program that writes nothing needs no directory to write in.
+  fs::create_directories(request.job.output_directory, ignored);
+  std::ofstream{submitter_.sign};
+}
+
+Reception::~Reception() {
+  std::error_code ignored;
+  if (!submitter_.sign.empty()) fs::remove(submitter_.sign, ignored);
+}
+
+}  // namespace tessel::launch

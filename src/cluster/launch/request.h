@@ -1,0 +1,69 @@
+// What the user asks of `tessel run`, and what comes of it.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/errors.h"
+#include "base/job/job.h"
+
+namespace tessel::launch {
+
+/// Who starts the nodes.
+enum class Launcher {
+  none,       // There are none: the job runs on this machine.
+  simulated,  // Tessel, all on this host.
+  ssh,
+  slurm,
+  user,  // Anyone, with `tessel node --join`.
+};
+
+struct Machines {
+  Launcher launcher = Launcher::none;
+  int count = 1, spares = 0;       // The spares are not part of the count.
+  std::vector<std::string> hosts;  // For ssh, the spares too.
+  std::string ssh_command = "ssh";
+
+  // Passed on to each node.
+  std::string scratch, interface, ports;
+  bool simulated = false, allow_memory_scratch = false;
+};
+
+struct Request {
+  job::Job job;  // Its paths are absolute. Zero processes or tiles leave the choice to `settle`.
+  std::string program, program_text;
+  std::uint64_t program_hash = 0;        // Of its text and its imports'.
+  std::int64_t expected_iterations = 0;  // At most, or 0 if that cannot be told beforehand.
+  Machines machines;
+  int default_processes = 0;  // If it is not one for each machine.
+
+  std::filesystem::path job_directory, events;  // Either may be empty.
+  std::optional<bool> checkpoints;
+  std::chrono::seconds pause_limit{600};
+  bool allow_resize = false, accept_older = false;
+  std::string archive;
+  std::chrono::seconds archive_period{600};
+  std::vector<std::string> etcd_urls;
+
+  bool quiet = false;
+  std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();
+
+  bool saves() const { return machines.count + machines.spares > 1 && checkpoints != false; }
+};
+
+struct Ending {
+  ExitStatus status = ExitStatus::done;
+  std::string message;   // A whole explanation, unless it is done.
+  bool stopped = false;  // On request.
+  job::Summary summary;  // If it is done.
+};
+
+/// The job cannot be run as asked, though nothing is wrong with it. The exit status is `try_later`.
+struct Refusal : WorldError {
+  using WorldError::WorldError;
+};
+
+}  // namespace tessel::launch

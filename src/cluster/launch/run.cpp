@@ -1,0 +1,208 @@
+#include "cluster/launch/run.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/files/location.h"
+#include "base/version.h"
+#include "cluster/launch/identity.h"
+#include "cluster/launch/keeper.h"
+#include "cluster/launch/local_run.h"
+#include "cluster/launch/status.h"
+#include "cluster/launch/viewer.h"
+#include "cluster/node/job_directory.h"
+
+namespace tessel::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+void make_directory(const fs::path& directory) {
+  std::error_code error;
+  fs::create_directories(directory, error);
+  if (error) {
+    throw UserError(
+        fmt::format("cannot make the job's directory {}: {}", directory.string(), error.message()));
+  }
+}
+
+void check_attachment(Request& request, const Json& running) {
+  settle(request, running);
+  if (running.at("processes") == request.job.processes) return;
+  throw Refusal(
+      fmt::format("the job is running on {} processes; to resize it, first: tessel stop {}",
+                  running.at("processes").dump(), request.job_directory.string()));
+}
+
+/// New keys make a new job, which takes nothing on any machine's disk for its own.
+void forget(const Ledger& ledger) {
+  ledger.clear();
+  for (const char* name : {"keys", "addresses", "witness", "ended"}) {
+    fs::remove_all(ledger.directory() / name);
+  }
+}
+
+void make_keys(const Request& request) {
+  const fs::path keys = request.job_directory / "keys";
+  net::make_keys(keys);
+  write_file_atomically(keys / "version", version(), Durability::cached);
+  const auto named_by = [](const char* variable) {
+    const char* path = std::getenv(variable);
+    return path ? path : "";
+  };
+  const net::Credentials site{named_by("ETCDCTL_CACERT"), named_by("ETCDCTL_CERT"),
+                              named_by("ETCDCTL_KEY")};
+  node::JobDirectory(request.job_directory)
+      .set_site_credentials(request.etcd_urls.empty() ? std::nullopt : std::optional(site));
+}
+
+/// Whether the job has finished and left no checkpoint to repeat its end from. The default scratch
+/// is cleared, and so are the versions of its own files that a checkpoint would read.
+bool is_spent(const Request& request, const Ledger& ledger) {
+  const auto state = ledger.state();
+  const auto summary = ledger.summary();
+  if (!request.saves() || !state || state->state != "finished" || !summary) return false;
+  const Machines& machines = request.machines;
+  const bool cleared = machines.scratch.empty() && !machines.simulated;
+  return cleared || !summary->leftovers.empty();
+}
+
+bool names_an_array(const fs::path& path) {
+  try {
+    files::format_of({path});
+    return true;
+  } catch (const UserError&) {
+    return false;
+  }
+}
+
+/// Whether a finished job's outputs are where they are wanted, and no input is newer.
+bool outputs_stand(const Request& request, const Ledger& ledger, const Json& earlier) {
+  const job::Job& job = request.job;
+  const job::Summary summary = ledger.summary().value();
+  std::error_code ignored;
+  std::vector<fs::path> inputs;
+  for (const auto& [name, path] : job.bindings) inputs.push_back(path);
+  for (const auto& entry : fs::directory_iterator(job.input_directory, ignored)) {
+    if (entry.is_regular_file(ignored) && names_an_array(entry.path()))
+      inputs.push_back(entry.path());
+  }
+  const auto finished = fs::last_write_time(ledger.directory() / "summary.json");
+  return earlier.value("output", "") == job.output_directory &&
+         std::ranges::all_of(summary.outputs, [](auto& path) { return fs::exists(path); }) &&
+         std::ranges::none_of(
+             inputs, [&](auto& path) { return fs::last_write_time(path, ignored) > finished; });
+}
+
+/// Shows a spent job's log if its results stand, for a user who was detached when it finished.
+/// Otherwise the job runs again, and finds that it must do so from the start.
+std::optional<Ending> recall(Request& request, const Ledger& ledger) {
+  const std::optional<Json> earlier = ledger.description();
+  if (!earlier || !is_spent(request, ledger)) return std::nullopt;
+  settle(request, earlier);
+  Display display(request);
+  if (!outputs_stand(request, ledger, *earlier)) {
+    display.say("the job finished earlier, but its files have changed, so it runs from the start");
+    return std::nullopt;
+  }
+  display.print(read_file(ledger.log()));
+  display.say(fmt::format("the job finished earlier; remove {} to run it afresh",
+                          ledger.directory().string()));
+  return Ending{.summary = ledger.summary().value()};
+}
+
+/// A job without checkpoints has nothing to resume, so its directory may be used for any other.
+void prepare(Request& request, const Ledger& ledger) {
+  std::optional<Json> earlier = ledger.description();
+  const auto live = earlier ? live_status(ledger) : std::nullopt;
+  if (live && live->state != "waiting") {
+    check_attachment(request, *earlier);
+  } else {
+    if (earlier && !earlier->value("checkpoints", false)) earlier.reset();
+    settle(request, earlier);
+  }
+  // Nodes that are already waiting must keep their keys. Without checkpoints they have no records.
+  if (!earlier && ledger.description()) {
+    if (live) {
+      ledger.clear();
+    } else {
+      forget(ledger);
+    }
+  }
+  // Whatever is left of a finished job will do, since running it again cannot lose anything.
+  if (const auto state = ledger.state()) request.accept_older |= state->state == "finished";
+  ledger.take_order();
+  if (request.machines.launcher != Launcher::none) make_keys(request);
+  ledger.describe(describe(request));
+  write_file_atomically(ledger.directory() / "program.tsl", request.program_text,
+                        Durability::cached);
+}
+
+/// Returns the keeper's lock, or nothing if there is a keeper at work.
+FileDescriptor lock_unless_running(const Ledger& ledger) {
+  for (bool asked_to_leave = false;; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+    if (FileDescriptor lock = ledger.lock_as_keeper()) return lock;
+    const auto state = ledger.state();
+    if (!state || state->ended || asked_to_leave) continue;
+    if (state->state == "starting" || !state->workers.empty() || live_status(ledger)) return {};
+    ledger.give(Order::leave);
+    asked_to_leave = true;
+  }
+}
+
+Ending run_in_directory(Request& request) {
+  constexpr int kMostKeepers = 10;
+  make_directory(request.job_directory);
+  const Ledger ledger(request.job_directory);
+  std::optional<Viewer> viewer;
+  for (int keepers = 0; keepers < kMostKeepers; ++keepers) {
+    FileDescriptor lock = lock_unless_running(ledger), keeper;
+    if (lock && viewer && request.machines.launcher == Launcher::none) {
+      return {ExitStatus::try_later,
+              "the command that ran the job was killed, and the job with it"};
+    }
+    if (const auto ending = lock && !viewer ? recall(request, ledger) : std::nullopt)
+      return *ending;
+    if (lock) {
+      prepare(request, ledger);
+    } else {
+      check_attachment(request, ledger.description().value());
+    }
+    if (lock && request.machines.launcher == Launcher::none) return run_locally(request);
+    if (!lock) ledger.give(Order::revive);
+    if (!viewer) viewer.emplace(request);
+    if (lock) keeper = start_keeper(request, std::move(lock));
+    if (const auto ending = viewer->follow(keeper.get())) return *ending;
+  }
+  throw WorldError(fmt::format("the process that keeps the job's records keeps dying; see {}",
+                               (ledger.node_logs() / "keeper.log").string()));
+}
+
+/// The directory is where other machines are likely to see it, and is kept only if it is of use.
+Ending run_in_new_directory(Request& request) {
+  const fs::path place = request.machines.launcher == Launcher::simulated
+                             ? fs::path(request.job.output_directory)
+                             : fs::current_path();
+  request.job_directory = place / ("tessel-job-" + unique_suffix().substr(0, 8));
+  Ending ending = run_in_directory(request);
+  if (ending.status == ExitStatus::try_later || ending.status == ExitStatus::bug) {
+    ending.message += fmt::format("\nTo resume, add: --job {}", request.job_directory.string());
+  } else {
+    std::error_code ignored;
+    fs::remove_all(request.job_directory, ignored);
+  }
+  return ending;
+}
+
+}  // namespace
+
+Ending run(Request request) {
+  if (!request.job_directory.empty()) return run_in_directory(request);
+  settle(request, std::nullopt);
+  return request.machines.launcher == Launcher::none ? run_locally(request)
+                                                     : run_in_new_directory(request);
+}
+
+}  // namespace tessel::launch

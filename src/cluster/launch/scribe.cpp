@@ -1,0 +1,133 @@
+#include "cluster/launch/scribe.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "cluster/net/address.h"
+
+namespace tessel::launch {
+namespace {
+
+constexpr std::chrono::milliseconds kStatePeriod{200};
+
+const char* last_state(const Ending& ending, bool saves) {
+  if (ending.status == ExitStatus::done) return "finished";
+  if (ending.stopped) return "stopped";
+  return ending.status == ExitStatus::try_later && saves ? "paused" : "failed";
+}
+
+}  // namespace
+
+Scribe::Scribe(const Request& request) : request_(request), public_events_(request.events) {
+  if (!request.job_directory.empty()) open_ledger();
+}
+
+void Scribe::open_ledger() {
+  ledger_.emplace(request_.job_directory);
+  all_events_ = Appender(ledger_->events());
+  if (all_events_.file().size() > 0) all_events_.append("\n");  // Ends any line that was torn.
+
+  // Lines past the synced length may be torn, and the job still has them.
+  log_ = Appender(ledger_->log());
+  std::ifstream(ledger_->log_length()) >> written_.lines >> written_.bytes;
+  if (log_.file().size() > written_.bytes) log_.file().resize(written_.bytes);
+  written_.bytes = log_.file().size();
+  received_ = written_;
+
+  const RunState earlier = ledger_->state().value_or(RunState{});
+  state_ = {.iteration = earlier.saved,
+            .saved = earlier.saved,
+            .first_event = all_events_.file().size(),
+            .events = request_.events,
+            .host = net::host_name(),
+            .pid = ::getpid()};
+  ledger_->set_state(state_);
+}
+
+void Scribe::event(const Json& event) {
+  const std::string line = to_line(event);
+  if (is_public(event)) public_events_.append(line);
+  all_events_.append(line);
+  if (event["event"] == "saved") progress(state_.iteration, event["iteration"]);
+}
+
+void Scribe::lines(const std::vector<std::string>& lines) {
+  std::string text;
+  for (const std::string& line : lines) text.append(line).push_back('\n');
+  received_.lines += lines.size();
+  received_.bytes += text.size();
+  if (log_.append(text)) written_ = received_;
+}
+
+void Scribe::progress(std::int64_t iteration, std::int64_t saved) {
+  const bool was_starting = std::exchange(state_.state, "running") == "starting";
+  state_.saved = std::max(state_.saved, saved);
+  state_.iteration = std::max(iteration, state_.saved);
+  if (was_starting || std::chrono::steady_clock::now() - state_written_ >= kStatePeriod) {
+    write_state();
+  }
+}
+
+void Scribe::workers(std::vector<int> pids) {
+  state_.workers = std::move(pids);
+  state_.state = "running";
+  write_state();
+}
+
+std::vector<Json> Scribe::end(const Ending& ending) {
+  std::vector<Json> events;
+  // Nobody will print these lines again, so a power cut must not take them.
+  lines({});
+  if (request_.saves() && received_.lines > 0 &&
+      !(sync_log(written_) && written_.lines == received_.lines) &&
+      ending.status == ExitStatus::done) {
+    return end({ExitStatus::try_later,
+                "the job has finished, but its log cannot be written; free some space in its "
+                "directory and run the same command again"});
+  }
+  if (ending.status == ExitStatus::done) {
+    if (ledger_) ledger_->set_summary(ending.summary);
+    state_.iteration = ending.summary.iterations;
+    events.push_back(
+        finished_event(ending.summary, std::chrono::steady_clock::now() - request_.start));
+  }
+  events.push_back(ended_event(ending));
+  state_.state = last_state(ending, request_.saves());
+  state_.ended = true;
+  state_.reason = ending.message;
+  state_.workers.clear();
+  write_state();
+  for (const Json& last : events) event(last);
+  for (const std::string& path : ending.summary.leftovers) ::unlink(path.c_str());
+  return events;
+}
+
+bool Scribe::sync_log(Length length) {
+  const std::scoped_lock lock(syncing_);
+  if (length.lines <= synced_lines_) return true;
+  try {
+    log_.file().sync();
+    write_file_atomically(ledger_->log_length(),
+                          fmt::format("{} {}\n", length.lines, length.bytes));
+    synced_lines_ = length.lines;
+    return true;
+  } catch (const WorldError&) {
+    return false;
+  }
+}
+
+void Scribe::write_state() {
+  state_written_ = std::chrono::steady_clock::now();
+  public_events_.append();
+  all_events_.append();
+  lines({});
+  try {
+    if (ledger_) ledger_->set_state(state_);
+  } catch (const WorldError&) {
+    // A full disk is no reason to end a job. This is written again soon.
+  }
+}
+
+}  // namespace tessel::launch

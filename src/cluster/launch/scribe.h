@@ -1,0 +1,47 @@
+#pragma once
+
+#include <mutex>
+
+#include "cluster/launch/appender.h"
+#include "cluster/launch/ledger.h"
+
+namespace tessel::launch {
+
+/// Writes down what a run does: in the `--events` file, and in the job's directory if it has one.
+/// Whoever makes one holds the keeper's lock.
+class Scribe {
+ public:
+  explicit Scribe(const Request& request);
+
+  void event(const Json& event);
+  void lines(const std::vector<std::string>& lines);
+  void progress(std::int64_t iteration, std::int64_t saved);
+  void workers(std::vector<int> pids);
+  /// Returns the last events, which it has written.
+  std::vector<Json> end(const Ending& ending);
+
+  /// How much of the log has been written.
+  struct Length {
+    std::int64_t lines = 0, bytes = 0;
+  };
+  Length log_length() const { return written_; }
+  /// Makes that much survive a power cut, or says that it could not. Any thread may call this.
+  bool sync_log(Length length);
+
+  const RunState& state() const { return state_; }
+
+ private:
+  void open_ledger();
+  void write_state();
+
+  const Request& request_;
+  std::optional<Ledger> ledger_;
+  Appender public_events_, all_events_{""}, log_{""};
+  Length received_, written_;
+  std::mutex syncing_;
+  std::int64_t synced_lines_ = 0;
+  RunState state_;
+  std::chrono::steady_clock::time_point state_written_;
+};
+
+}  // namespace tessel::launch

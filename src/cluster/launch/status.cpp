@@ -1,0 +1,104 @@
+#include "cluster/launch/status.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cluster/node/client.h"
+
+namespace tessel::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool has_had_nodes(const fs::path& directory) { return fs::exists(directory / "addresses"); }
+
+Ledger open_ledger(const fs::path& directory) {
+  Ledger ledger(directory);
+  if (ledger.description() || has_had_nodes(directory)) return ledger;
+  throw UserError(fmt::format("there is no job in {}; give the directory that was named by --job",
+                              directory.string()));
+}
+
+protocol::Status recorded_status(const Ledger& ledger) {
+  const RunState run = ledger.state().value_or(RunState{});
+  protocol::Status status{run.state, run.reason, run.iteration, run.saved};
+  if (run.ended) return status;
+  if (!ledger.has_keeper()) {
+    status.state = "stopped";
+  } else if (!run.workers.empty()) {
+    auto& machine = status.machines.emplace_back(
+        protocol::Status::Machine{.name = run.host, .pid = run.pid, .coordinator = true});
+    for (const int pid : run.workers) machine.workers.push_back({int(machine.workers.size()), pid});
+  } else if (run.state != "starting") {
+    status.state = "paused";
+    status.reason = "no machine answers";
+  }
+  return status;
+}
+
+Json machine_json(const protocol::Status::Machine& machine) {
+  Json workers = Json::array();
+  for (const auto& [rank, pid] : machine.workers) workers.push_back({{"rank", rank}, {"pid", pid}});
+  return {{"name", machine.name},       {"pid", machine.pid},
+          {"scratch", machine.scratch}, {"coordinator", machine.coordinator},
+          {"workers", workers},         {"address", machine.address},
+          {"etcd", machine.etcd}};
+}
+
+}  // namespace
+
+std::optional<protocol::Status> live_status(const Ledger& ledger) {
+  if (!has_had_nodes(ledger.directory())) return std::nullopt;
+  auto status = node::ask_status(ledger.directory());
+  for (int tries = 0; status && status->state == "ending" && tries < 300; ++tries) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    status = node::ask_status(ledger.directory());
+  }
+  return status;
+}
+
+Json status_of(const fs::path& job_directory) {
+  const Ledger ledger = open_ledger(job_directory);
+  const auto live = has_had_nodes(job_directory) ? node::ask_status(job_directory) : std::nullopt;
+  const protocol::Status status = live ? *live : recorded_status(ledger);
+  Json machines = Json::array();
+  for (const auto& machine : status.machines) machines.push_back(machine_json(machine));
+  return {{"state", status.state},
+          {"reason", status.reason},
+          {"iteration", status.iteration},
+          {"saved", status.saved},
+          {"machines", machines}};
+}
+
+std::string status_text(const Json& status) {
+  const std::int64_t saved = status["saved"];
+  std::string text = fmt::format(
+      "{} at iteration {}; {}\n", status.value("state", ""), status["iteration"].dump(),
+      saved > 0 ? fmt::format("iteration {} is saved", saved) : "no iteration is saved");
+  if (status["reason"] != "") text += status.value("reason", "") + "\n";
+  for (const Json& machine : status["machines"]) {
+    const std::size_t workers = machine["workers"].size();
+    text += fmt::format(
+        "  {:<16} pid {:<8} {:<12} {:<12} {}\n", machine.value("name", ""), machine["pid"].dump(),
+        workers ? fmt::format("{} worker{}", workers, workers > 1 ? "s" : "") : "idle",
+        machine["coordinator"] ? "coordinator" : "", machine.value("scratch", ""));
+  }
+  return text;
+}
+
+std::string stop(const fs::path& job_directory) {
+  const Ledger ledger = open_ledger(job_directory);
+  const bool stopped = has_had_nodes(job_directory) && node::stop_job(job_directory);
+  if (!stopped && !ledger.has_keeper()) return "the job is not running";
+  if (!stopped) ledger.give(Order::stop);
+  for (int tries = 0; ledger.has_keeper(); ++tries) {
+    if (tries == 3000) throw WorldError("the job has not stopped yet; see `tessel status`");
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  const RunState run = ledger.state().value_or(RunState{});
+  if (run.state == "finished") return "the job has finished";
+  return run.ended ? run.reason : "stopped; the same `tessel run` resumes the job";
+}
+
+}  // namespace tessel::launch

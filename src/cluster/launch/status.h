@@ -1,0 +1,20 @@
+// `tessel status` and `tessel stop`. A directory that is not a job's is a UserError.
+#pragma once
+
+#include "cluster/launch/ledger.h"
+
+namespace tessel::launch {
+
+/// Nothing if no node is alive. Those of a job that is just ending are waited for.
+std::optional<protocol::Status> live_status(const Ledger& ledger);
+
+/// What the job's coordinator says, or if nothing is running, how the last run ended.
+Json status_of(const std::filesystem::path& job_directory);
+
+/// The same for a person.
+std::string status_text(const Json& status);
+
+/// Stops the job so that it can resume, waits until it has, and says what happened.
+std::string stop(const std::filesystem::path& job_directory);
+
+}  // namespace tessel::launch

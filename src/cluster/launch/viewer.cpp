@@ -1,0 +1,96 @@
+#include "cluster/launch/viewer.h"
+
+#include <fcntl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <sstream>
+
+#include "cluster/net/frames.h"
+
+namespace tessel::launch {
+namespace {
+
+constexpr int kPollMs = 100;
+std::atomic<int> warnings = 0, interrupts = 0;
+
+/// The whole lines that a file has beyond `offset`, which is moved past them. It is opened afresh,
+/// because only that makes NFS look for news.
+std::string new_lines(const std::filesystem::path& path, std::int64_t& offset) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path);
+  if (!file || ::lseek(file.get(), offset, SEEK_SET) < 0) return "";
+  std::string text = file.read_to_end();
+  text.resize(text.rfind('\n') + 1);
+  offset += text.size();
+  return text;
+}
+
+}  // namespace
+
+Viewer::Viewer(const Request& request)
+    : request_(request),
+      ledger_(request.job_directory),
+      lock_(ledger_.lock_as_viewer()),
+      display_(request) {
+  std::signal(SIGINT, [](int) { ++interrupts; });
+  std::signal(SIGUSR1, [](int) { ++warnings; });
+}
+
+// The job has ended or been left, and the command is about to say which.
+Viewer::~Viewer() {
+  for (const int number : {SIGINT, SIGUSR1}) std::signal(number, SIG_IGN);
+}
+
+std::optional<Ending> Viewer::follow(int keeper) {
+  const RunState first = ledger_.state().value_or(RunState{});
+  events_ = Appender(first.events == request_.events ? "" : request_.events);
+  events_read_ = first.first_event;
+  if (keeper < 0) {
+    display_.say("attached to the running job");
+    read_events(/*catching_up=*/true);
+  }
+  for (bool kept = true; kept;) {
+    pass_on_signals();
+    const bool gone = net::readable(keeper, kPollMs);
+    kept = keeper < 0 ? ledger_.has_keeper() && !ending_ : !gone;
+    read_events(/*catching_up=*/false);
+    const auto state = ledger_.state();
+    if (state && !state->ended) display_.progress(state->iteration, state->saved);
+  }
+  if (keeper >= 0) ::wait(nullptr);
+  if (ending_ && ending_->status == ExitStatus::done) {
+    ending_->summary = ledger_.summary().value_or(job::Summary{});
+  }
+  return ending_;
+}
+
+void Viewer::read_log() { display_.print(new_lines(ledger_.log(), log_read_)); }
+
+void Viewer::read_events(bool catching_up) {
+  std::istringstream lines(ending_ ? "" : new_lines(ledger_.events(), events_read_));
+  read_log();  // Afterwards, so that it has every line that came before the end.
+  for (std::string line; !ending_ && std::getline(lines, line);) {
+    const Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (!event.contains("event")) continue;  // Torn by a power cut.
+    const std::string name = event["event"];
+    if (name == "ended") ending_ = ending_of(event);
+    if (catching_up && name != "started" && name != "finished") continue;
+    if (is_public(event)) events_.append(line + "\n");
+    display_.event(event);
+  }
+}
+
+void Viewer::pass_on_signals() {
+  const int signals = interrupts + warnings;
+  if (std::exchange(signals_seen_, signals) == signals) return;
+  ledger_.give(Order::stop);
+  if (interrupts > 1) {
+    throw WorldError("detached while the job is stopping; `tessel status` tells how far it is");
+  }
+  display_.say(request_.saves() ? "saving and stopping; press Ctrl-C again not to wait for that"
+                                : "stopping");
+}
+
+}  // namespace tessel::launch

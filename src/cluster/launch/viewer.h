@@ -1,0 +1,35 @@
+#pragma once
+
+#include "cluster/launch/appender.h"
+#include "cluster/launch/display.h"
+#include "cluster/launch/ledger.h"
+
+namespace tessel::launch {
+
+/// Shows a job by reading what its keeper writes, from any machine that shares its directory.
+/// The log is shown from its first line. While this lives, SIGINT and SIGUSR1 stop the job.
+class Viewer {
+ public:
+  explicit Viewer(const Request& request);
+  ~Viewer();
+
+  /// Until the keeper has gone. Returns nothing if it went without ending the run; this may then be
+  /// called again for the next. `keeper` is the socket of `start_keeper`, or -1.
+  std::optional<Ending> follow(int keeper);
+
+ private:
+  void read_log();
+  void read_events(bool catching_up);
+  void pass_on_signals();
+
+  const Request& request_;
+  Ledger ledger_;
+  FileDescriptor lock_;
+  Display display_;
+  Appender events_{""};  // Unless the keeper writes to the same file.
+  std::int64_t log_read_ = 0, events_read_ = 0;
+  int signals_seen_ = 0;
+  std::optional<Ending> ending_;
+};
+
+}  // namespace tessel::launch

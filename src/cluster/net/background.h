@@ -1,0 +1,34 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "cluster/net/loop.h"
+
+namespace tessel::net {
+
+/// A thread for work that blocks, such as a disk's or etcd's, so that a loop never does.
+class Background {
+ public:
+  explicit Background(Loop& loop);
+  /// Waits for the task in hand and drops the rest. No callback is called afterwards.
+  ~Background();
+
+  /// Runs tasks one at a time, in order. The callback that a task returns, if any, is then called
+  /// on the loop. An exception that a task lets out is thrown from the loop's `run`.
+  void run(std::function<Callback()> task);
+
+ private:
+  void work(std::stop_token stop);
+
+  Loop& loop_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>(true);
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::deque<std::function<Callback()>> tasks_;
+  std::jthread thread_;
+};
+
+}  // namespace tessel::net

@@ -1,0 +1,62 @@
+// Connections that carry frames: a length of four bytes, least first, and then that many bytes.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+
+#include "base/file.h"
+#include "cluster/net/address.h"
+#include "cluster/net/keys.h"
+#include "cluster/net/loop.h"
+
+struct ssl_ctx_st;
+
+namespace tessel::net {
+
+/// A longer frame ends the connection, so send bulk data in parts.
+inline constexpr std::size_t kMaxFrameBytes = 64 << 20;
+
+/// TLS 1.3 in which each end must show a certificate from the job's authority. Copies are cheap,
+/// and loops on different threads may share one.
+class Security {
+ public:
+  explicit Security(const Credentials& credentials);
+  ssl_ctx_st* context() const { return context_.get(); }
+
+ private:
+  std::shared_ptr<ssl_ctx_st> context_;
+};
+
+/// Callbacks come only from the loop, never from inside a call to the connection, and never after
+/// it is destroyed. Any of them may destroy it. Destroying it drops what is still queued.
+class Connection {
+ public:
+  struct Handlers {
+    std::function<void(std::string frame)> on_frame;
+    /// Once, after the last frame, also if the connection never came about.
+    std::function<void(const std::string& why)> on_close;
+    /// The peer has proved itself. Frames may be sent before that; they wait.
+    Callback on_open;
+    /// All that was queued has gone to the kernel.
+    Callback on_drained;
+  };
+
+  virtual ~Connection() = default;
+
+  /// Call this before returning to the loop.
+  virtual void handle(Handlers handlers) = 0;
+
+  /// Queues a frame. It never blocks or throws, and does nothing once the connection has closed.
+  virtual void send(std::string frame) = 0;
+  virtual std::size_t queued_bytes() const = 0;
+};
+
+/// Starts to connect. If the peer has not proved itself within `patience`, the connection closes.
+std::unique_ptr<Connection> connect(Loop& loop, const Security& security, const Address& address,
+                                    Clock::duration patience = std::chrono::seconds(10));
+
+/// Frames without TLS, over one end of a socket pair that is shared with a child process.
+std::unique_ptr<Connection> adopt(Loop& loop, FileDescriptor socket);
+
+}  // namespace tessel::net

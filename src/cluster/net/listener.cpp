@@ -1,0 +1,49 @@
+#include "cluster/net/listener.h"
+
+#include "base/errors.h"
+#include "cluster/net/sockets.h"
+#include "cluster/net/stream.h"
+
+namespace tessel::net {
+namespace {
+
+constexpr std::size_t kMostUnproved = 400;
+constexpr std::chrono::seconds kTimeToProve{20};
+
+}  // namespace
+
+Listener::Listener(Loop& loop, Security security, const std::string& host, PortRange ports,
+                   OnConnection on_connection)
+    : loop_(loop),
+      security_(std::move(security)),
+      on_connection_(std::move(on_connection)),
+      socket_(listen_on(host, ports)),
+      wait_(loop.while_readable(socket_.get(), [this] { accept(); })) {
+  address_ = {host, port_of(socket_)};
+}
+
+void Listener::accept() {
+  FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  const bool crowded = socket ? unproved_.size() >= kMostUnproved : errno == EMFILE;
+  if (crowded && !unproved_.empty()) unproved_.pop_front();
+  if (!socket) return;
+  tune_for_control(socket);
+  try {
+    unproved_.push_back(make_connection(
+        loop_, secure_stream(std::move(socket), security_, Role::server), kTimeToProve));
+  } catch (const WorldError&) {
+    return;  // Out of descriptors. A peer that matters tries again.
+  }
+
+  const auto place = std::prev(unproved_.end());
+  const auto hand_over = [this, place] {
+    std::unique_ptr<Connection> connection = std::move(*place);
+    unproved_.erase(place);
+    connection->handle({});
+    on_connection_(std::move(connection));
+  };
+  (*place)->handle({.on_close = [this, place](const std::string&) { unproved_.erase(place); },
+                    .on_open = hand_over});
+}
+
+}  // namespace tessel::net

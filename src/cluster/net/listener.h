@@ -1,0 +1,33 @@
+#pragma once
+
+#include <list>
+
+#include "cluster/net/connection.h"
+
+namespace tessel::net {
+
+/// Accepts connections, and hands over only those whose peer has proved itself. Strangers get a
+/// bounded share of time and descriptors.
+class Listener {
+ public:
+  using OnConnection = std::function<void(std::unique_ptr<Connection>)>;
+
+  /// Listens on `host` alone. Throws a WorldError if no port of the range is free.
+  Listener(Loop& loop, Security security, const std::string& host, PortRange ports,
+           OnConnection on_connection);
+
+  const Address& address() const { return address_; }
+
+ private:
+  void accept();
+
+  Loop& loop_;
+  Security security_;
+  OnConnection on_connection_;
+  Address address_;
+  FileDescriptor socket_;
+  std::list<std::unique_ptr<Connection>> unproved_;  // The oldest first.
+  Wait wait_;
+};
+
+}  // namespace tessel::net

@@ -1,0 +1,111 @@
+#include "cluster/net/loop.h"
+
+#include <fcntl.h>
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/post.hpp>
+#include <asio/signal_set.hpp>
+#include <asio/steady_timer.hpp>
+
+#include "base/errors.h"
+
+namespace tessel::net {
+namespace {
+
+/// An Asio object, and what to call each time that it is ready.
+template <class Source>
+struct Waiter {
+  Waiter(Source source, Callback callback)
+      : source(std::move(source)), callback(std::move(callback)) {}
+
+  Source source;
+  Callback callback;
+};
+
+/// `arm(source, handler)` starts one wait. A handler that was already queued when its Wait was
+/// destroyed still runs, so it holds the waiter only weakly.
+template <class Source, class Arm>
+void repeat(const std::shared_ptr<Waiter<Source>>& waiter, Arm arm) {
+  arm(waiter->source, [weak = std::weak_ptr(waiter), arm](std::error_code error, auto...) {
+    const auto waiter = weak.lock();
+    if (!waiter || error == asio::error::make_error_code(asio::error::operation_aborted)) return;
+    struct Again {  // Also after an exception, since the loop may be run again.
+      ~Again() {
+        if (waiter.use_count() > 1) repeat(waiter, arm);
+      }
+      const std::shared_ptr<Waiter<Source>>& waiter;
+      Arm arm;
+    } again{waiter, arm};
+    waiter->callback();
+  });
+}
+
+template <class Source, class Arm>
+Wait start_repeating(Source source, Callback callback, Arm arm) {
+  auto waiter = std::make_shared<Waiter<Source>>(std::move(source), std::move(callback));
+  repeat(waiter, arm);
+  return waiter;
+}
+
+// Asio closes what it watches and can watch a descriptor only once, so it gets a copy.
+Wait watch(asio::io_context& context, int fd, asio::posix::descriptor_base::wait_type what,
+           Callback callback) {
+  const int copy = ::fcntl(fd, F_DUPFD_CLOEXEC, 0);
+  if (copy < 0) throw_errno("cannot watch a descriptor");
+  return start_repeating(asio::posix::stream_descriptor(context, copy), std::move(callback),
+                         [what](auto& source, auto handler) { source.async_wait(what, handler); });
+}
+
+}  // namespace
+
+struct Loop::State {
+  asio::io_context context;
+  asio::executor_work_guard<asio::io_context::executor_type> busy{context.get_executor()};
+};
+
+Loop::Loop() : state_(std::make_unique<State>()) {}
+Loop::~Loop() = default;
+
+void Loop::run() {
+  state_->context.run();
+  state_->context.restart();
+}
+
+void Loop::stop() { state_->context.stop(); }
+
+void Loop::post(Callback callback) { asio::post(state_->context, std::move(callback)); }
+
+Wait Loop::after(Clock::duration delay, Callback callback) {
+  auto waiter = std::make_shared<Waiter<asio::steady_timer>>(
+      asio::steady_timer(state_->context, delay), std::move(callback));
+  waiter->source.async_wait([weak = std::weak_ptr(waiter)](std::error_code) {
+    if (const auto waiter = weak.lock()) waiter->callback();
+  });
+  return waiter;
+}
+
+Wait Loop::every(Clock::duration period, Callback callback) {
+  return start_repeating(asio::steady_timer(state_->context), std::move(callback),
+                         [period](auto& timer, auto handler) {
+                           timer.expires_after(period);
+                           timer.async_wait(handler);
+                         });
+}
+
+Wait Loop::on_signal(int number, Callback callback) {
+  return start_repeating(std::make_unique<asio::signal_set>(state_->context, number),
+                         std::move(callback),
+                         [](auto& signals, auto handler) { signals->async_wait(handler); });
+}
+
+Wait Loop::while_readable(int fd, Callback callback) {
+  return watch(state_->context, fd, asio::posix::descriptor_base::wait_read, std::move(callback));
+}
+
+Wait Loop::while_writable(int fd, Callback callback) {
+  return watch(state_->context, fd, asio::posix::descriptor_base::wait_write, std::move(callback));
+}
+
+}  // namespace tessel::net

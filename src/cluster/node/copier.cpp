@@ -1,0 +1,162 @@
+#include "cluster/node/copier.h"
+
+#include <sys/socket.h>
+
+#include <list>
+#include <thread>
+
+#include "base/errors.h"
+#include "cluster/checkpoint/planner.h"
+#include "cluster/checkpoint/write_queue.h"
+
+namespace tessel::node {
+namespace {
+
+namespace bulk = checkpoint::bulk;
+using checkpoint::Write;
+using Kind = protocol::Fault::Kind;
+
+struct Copy {
+  Copy(const std::filesystem::path& store, checkpoint::CopyName name)
+      : name(name), writer(store / name.file_name()) {}
+  checkpoint::CopyName name;
+  checkpoint::WriteQueue queue;
+  checkpoint::CopyWriter writer;
+};
+
+}  // namespace
+
+class Copier::Shared : public std::enable_shared_from_this<Shared> {
+ public:
+  Shared(net::Loop& loop, Setting setting, Handlers handlers)
+      : setting_(std::move(setting)),
+        handlers_(std::move(handlers)),
+        own_(setting_.store, setting_.own),
+        guarded_(setting_.store, setting_.guarded),
+        loop_(&loop) {}
+
+  void serve(std::shared_ptr<Board> board, const protocol::Dock& partner) {
+    board_ = std::move(board);
+    planner_.emplace(own_.name, board_->workers());
+    staging_.resize(board_->workers());
+    start_writers(own_);
+    for (int lane = 0; lane < board_->lanes(); ++lane) {
+      start_thread([=, this, &socket = sockets_.emplace_back(bulk::make_socket())] {
+        bulk::call(socket, partner, bulk::Purpose::deliver, own_.name);
+        send_parcels(lane, socket);
+      });
+    }
+  }
+
+  void receive(const checkpoint::CopyName& copy, FileDescriptor connection) {
+    if (copy != guarded_.name) return;
+    if (!std::exchange(receiving_, true)) start_writers(guarded_);
+    start_thread([this, &socket = sockets_.emplace_back(std::move(connection))] {
+      while (true) guarded_.queue.push(bulk::receive_write(socket, landing_));
+    });
+  }
+
+  void close() {
+    {
+      std::lock_guard lock(mutex_);
+      loop_ = nullptr;
+    }
+    if (board_) board_->close_lanes();
+    own_.queue.close();
+    guarded_.queue.close();
+    for (const FileDescriptor& socket : sockets_) ::shutdown(socket.get(), SHUT_RDWR);
+  }
+
+ private:
+  void start_thread(std::function<void()> work, Kind failure = Kind::trouble) {
+    std::thread([this, self = shared_from_this(), work = std::move(work), failure] {
+      try {
+        work();
+      } catch (const WorldError& error) {
+        tell([this, failure, text = std::string(error.what())] {
+          handlers_.on_failure(failure, text);
+        });
+      }
+    }).detach();
+  }
+
+  void send_parcels(int lane, const FileDescriptor& socket) {
+    bulk::Sender sender(socket);
+    while (const std::optional<int> worker = board_->await_parcel(lane)) {
+      const std::vector<Write> writes = plan(*worker, board_->take_parcel(*worker));
+      for (const Write& write : writes) own_.queue.push(write);
+      for (const Write& write : writes) {
+        sender.send(write);
+        Activity::Scope progress(*setting_.activity);
+      }
+    }
+  }
+
+  std::vector<Write> plan(int worker, const Staged& staged) {
+    std::shared_ptr<checkpoint::Pages>& memory = staging_[worker];
+    if (!memory || memory->bytes().size() < staged.parcel.bytes) {
+      memory = std::make_shared<checkpoint::Pages>(
+          board_->descriptor(), Board::staging_offset(worker), staged.parcel.bytes);
+    }
+    std::lock_guard lock(planning_);
+    if (worker == 0) pace_ = staged.pace;
+    return planner_->add(staged.parcel, memory->bytes(), memory);
+  }
+
+  void start_writers(Copy& copy) {
+    constexpr int kWriters = 3;  // So that the disk has its next request at hand.
+    for (int i = 0; i < kWriters; ++i) start_thread([this, &copy] { store(copy); }, Kind::disk);
+  }
+
+  void store(Copy& copy) {
+    while (true) {
+      const std::vector<Write> run = copy.queue.pop();
+      if (run.empty()) return;
+      Activity::Scope busy(*setting_.activity);
+      if (!copy.writer.write(run)) continue;
+      std::lock_guard lock(planning_);
+      tell([this, &copy, at = run.front().iteration, pace = pace_] {
+        handlers_.on_synced(copy.name.tiles, at, pace);
+      });
+    }
+  }
+
+  void tell(net::Callback news) {
+    std::lock_guard lock(mutex_);
+    if (!loop_) return;
+    loop_->post([self = shared_from_this(), news = std::move(news)] {
+      if (self->loop_) news();
+    });
+  }
+
+  const Setting setting_;
+  const Handlers handlers_;
+  checkpoint::Landing landing_;
+  Copy own_, guarded_;
+
+  std::shared_ptr<Board> board_;
+  std::vector<std::shared_ptr<checkpoint::Pages>> staging_;  // By worker; only its lane uses each.
+  std::mutex planning_;
+  std::optional<checkpoint::Planner> planner_;
+  protocol::Pace pace_;
+
+  std::list<FileDescriptor> sockets_;  // Changed only on the loop.
+  bool receiving_ = false;
+  std::mutex mutex_;
+  net::Loop* loop_;  // Null once closed.
+};
+
+Copier::Copier(net::Loop& loop, Setting setting, Handlers handlers)
+    : shared_(std::make_shared<Shared>(loop, std::move(setting), std::move(handlers))) {}
+
+Copier::~Copier() { shared_->close(); }
+
+void Copier::serve(std::shared_ptr<Board> board, const protocol::Dock& partner) {
+  shared_->serve(std::move(board), partner);
+}
+
+void Copier::receive(const checkpoint::CopyName& copy, FileDescriptor socket) {
+  shared_->receive(copy, std::move(socket));
+}
+
+}  // namespace tessel::node

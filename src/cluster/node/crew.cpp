@@ -1,0 +1,238 @@
+#include "cluster/node/crew.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/encoding.h"
+#include "base/hash.h"
+#include "base/overloaded.h"
+#include "cluster/node/drafts.h"
+#include "cluster/protocol/timing.h"
+#include "comm/transport/shared_memory.h"
+
+namespace tessel::node {
+
+using Kind = protocol::Fault::Kind;
+
+void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) {
+  shift_.emplace(Shift{roster, seat, job});
+  if (!job.saves) return;
+  shift_->copier = std::make_unique<Copier>(
+      loop_,
+      Copier::Setting{.store = setting_.store,
+                      .own = {roster.epoch, roster.tiles_of(seat)},
+                      .guarded = {roster.epoch, roster.guarded_by(seat)},
+                      .activity = setting_.activity},
+      Copier::Handlers{
+          .on_synced = std::bind_front(&protocol::Member::copy_synced, member_),
+          .on_failure = [this](Kind kind, std::string text) { fail(kind, std::move(text)); }});
+}
+
+void Crew::take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket) {
+  if (shift_ && shift_->copier) shift_->copier->receive(copy, std::move(socket));
+}
+
+void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {
+  try {
+    start_workers(from, begin);
+    const protocol::Roster& roster = shift_->roster;
+    const protocol::Dock& partner = roster.seats.at(roster.partner_of(shift_->seat)).dock;
+    if (shift_->copier) shift_->copier->serve(shift_->board, partner);
+  } catch (const WorldError& error) {
+    shift_->start_failure =
+        loop_.after({}, [this, text = std::string(error.what())] { fail(Kind::trouble, text); });
+  }
+}
+
+WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
+                            const protocol::Begin& begin) const {
+  const protocol::Roster& roster = shift_->roster;
+  WorkerOrder order{
+      .job = shift_->job.payload,
+      .job_name = setting_.job_name,
+      .draft_mark = draft_mark_,
+      .rows = roster.rows,
+      .first_rank = ranks().begin,
+      .workers = ranks().size(),
+      .interface = setting_.interface,
+      .first_port = setting_.options.ports.first,
+      .last_port = setting_.options.ports.last,
+      .secret = hash_text(roster.seats.at(0).dock.token,
+                          std::uint64_t{roster.epoch.number} << 32 | roster.epoch.tag),
+      .saves = shift_->job.saves,
+      .accept_older = begin.accept_older,
+      .from = from,
+      .store = setting_.store,
+      .archive = shift_->job.archive};
+  order.keys = setting_.options.job_directory / "keys";
+  checkpoint::TileRun own = roster.tiles_of(shift_->seat);
+  for (const protocol::Source& source : begin.sources) {
+    bool is_own = source.peer == roster.seats.at(shift_->seat).peer;
+    if (source.tiles.overlaps(own) && !is_own) order.sources.push_back(source);
+  }
+  return order;
+}
+
+void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {
+  const protocol::JobTerms& job = shift_->job;
+  const int count = ranks().size();
+  const bool simulated = setting_.options.simulated;
+  shift_->cores =
+      claim_cores({count, job.threads, simulated ? job.processes : 0, simulated ? rank_of(0) : 0});
+  shift_->board = std::make_shared<Board>(count, job.processes, !shift_->cores.cores.empty());
+  Board& board = *shift_->board;
+  board.post_gate(begin.gate);
+  for (int index = 0; index < count; ++index) board.vitals(index).iteration = from.iteration;
+
+  auto memory =
+      transport::SharedMemory::create(count, (simulated ? job.processes : count) * job.threads);
+  std::vector<Worker> workers = zygote_.start(loop_,
+                                              {.count = count,
+                                               .order = encode(order_for(from, begin)),
+                                               .shared = {board.descriptor(), memory.descriptor()},
+                                               .cores = shift_->cores.cores},
+                                              [this](const WorkerEnd& end) { ended(end); });
+  for (int index = 0; index < count; ++index) {
+    auto channel = net::adopt(loop_, std::move(workers[index].channel));
+    channel->handle(
+        {.on_frame = [this,
+                      index](std::string frame) { hear(index, decode_worker_message(frame)); },
+         .on_close = [](const std::string&) {}});
+    shift_->children.push_back({workers[index].pid, std::move(channel)});
+  }
+}
+
+void Crew::hear(int index, WorkerMessage message) {
+  match(
+      message,
+      [&](says::Listening& listening) {
+        auto& all = shift_->listening;
+        all.push_back({rank_of(index), shift_->children[index].pid, std::move(listening.address)});
+        if (all.size() == shift_->children.size()) member_->workers_listening(std::move(all));
+      },
+      [&](says::Seeking& seeking) { member_->locate(seeking.rank); },
+      [&](says::Running&) {
+        if (++shift_->running == shift_->children.size()) member_->workers_running();
+      },
+      [&](says::Line& line) { take_line(std::move(line)); },
+      [&](says::Finished& finished) {
+        flush_lines();
+        member_->finished(std::move(finished.summary));
+      },
+      [&](says::Failed& failed) { fail(failed.kind, std::move(failed.text)); });
+}
+
+void Crew::release(const protocol::Gate& gate) {
+  if (shift_->board) shift_->board->post_gate(gate);
+}
+
+/// Lines go on in batches, at the latest with the next tick.
+void Crew::take_line(says::Line line) {
+  constexpr std::size_t kBatchLines = 256, kLongLine = 4096;
+  protocol::Lines& batch = shift_->lines;
+  if (line.number != batch.first + std::ssize(batch.lines)) flush_lines();
+  if (batch.lines.empty()) batch.first = line.number;
+  batch.lines.push_back(std::move(line.text));
+  if (batch.lines.size() == kBatchLines || batch.lines.back().size() > kLongLine) flush_lines();
+}
+
+void Crew::flush_lines() {
+  if (!shift_->lines.lines.empty()) member_->printed(std::exchange(shift_->lines, {}));
+}
+
+void Crew::introduce(const protocol::Listing& listing) {
+  if (!shift_->board) return;
+  shift_->board->post_addresses(shift_->roster.ranks_of(listing.number).begin, listing.addresses);
+}
+
+void Crew::forget_lines(std::int64_t logged) {
+  if (shift_->board) shift_->board->post_logged_lines(logged);
+}
+
+void Crew::close() {
+  zygote_.kill_workers();
+  shift_.reset();
+}
+
+void Crew::disband(const protocol::JobTerms& job) {
+  close();
+  zygote_.wait_until_gone();
+  if (const auto decoded = encoding::decode<job::Job>(job.payload)) {
+    remove_drafts(*decoded, draft_mark_);
+  }
+}
+
+void Crew::ended(const WorkerEnd& end) {
+  using End = WorkerEnd::Kind;
+  if (end.kind == End::mistake) return fail(Kind::mistake, end.message);
+  Kind kind = end.kind == End::killed    ? Kind::killed
+              : end.kind == End::trouble ? Kind::trouble
+                                         : Kind::bug;
+  fail(kind, fmt::format("worker {} (process {}){} {}", rank_of(end.index), end.pid,
+                         kind == Kind::killed    ? ""
+                         : kind == Kind::trouble ? " failed:"
+                                                 : " crashed:",
+                         end.message));
+}
+
+void Crew::fail(Kind kind, std::string text) {
+  flush_lines();
+  member_->failed(kind, std::move(text));
+}
+
+void Crew::tick() {
+  if (!shift_) return;
+  flush_lines();
+  for (int index = 0; index < std::ssize(shift_->children); ++index) {
+    Child& child = shift_->children[index];
+    std::int64_t heartbeats = shift_->board->vitals(index).heartbeats;
+    child.silence =
+        std::exchange(child.heartbeats, heartbeats) == heartbeats ? child.silence + 1 : 0;
+    if (child.silence < protocol::ticks::silence) continue;
+    return fail(Kind::killed,
+                fmt::format("worker {} (process {}) is frozen", rank_of(index), child.pid));
+  }
+  watch_disk();
+}
+
+void Crew::watch_disk() {
+  constexpr int kPatienceSeconds = 120;
+  const Activity& activity = *setting_.activity;
+  std::uint64_t ended = activity.ended;
+  bool stuck = std::exchange(operations_at_tick_, ended) == ended && activity.begun > ended;
+  disk_silence_ = stuck ? disk_silence_ + 1 : 0;
+  if (disk_silence_ < kPatienceSeconds * protocol::ticks::second) return;
+  disk_silence_ = 0;
+  fail(Kind::disk, fmt::format("the disk of {} has not answered for {} s", setting_.store.string(),
+                               kPatienceSeconds));
+}
+
+std::int64_t Crew::iteration() {
+  std::optional<std::int64_t> least;
+  for (int index = 0; index < std::ssize(shift_->children); ++index) {
+    std::int64_t reached = shift_->board->vitals(index).iteration;
+    least = std::min(least.value_or(reached), reached);
+  }
+  return least.value_or(0);
+}
+
+bool Crew::was_idle() {
+  const Activity& activity = *setting_.activity;
+  bool idle = std::exchange(operations_at_pulse_, activity.ended) == activity.begun;
+  for (int index = 0; index < std::ssize(shift_->children); ++index) {
+    idle = idle && shift_->board->vitals(index).is_waiting();
+  }
+  return idle;
+}
+
+std::vector<int> Crew::awaited_ranks() {
+  std::vector<int> ranks;
+  for (int index = 0; index < std::ssize(shift_->children); ++index) {
+    const Board::Vitals& vitals = shift_->board->vitals(index);
+    if (int rank = vitals.awaited_rank; rank >= 0 && vitals.is_waiting()) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+}  // namespace tessel::node

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/net/connection.h"
+#include "cluster/node/copier.h"
+#include "cluster/node/node.h"
+#include "cluster/node/spawning/cores.h"
+#include "cluster/node/spawning/zygote.h"
+#include "cluster/node/workers/board.h"
+#include "cluster/node/workers/worker_messages.h"
+#include "cluster/protocol/member.h"
+
+namespace tessel::node {
+
+/// A node's real workers: starts and watches them, and has their parcels copied.
+class Crew final : public protocol::Crew {
+ public:
+  struct Setting {
+    NodeOptions options;
+    std::string job_name, interface;
+    std::filesystem::path store;
+    std::shared_ptr<Activity> activity;
+  };
+
+  Crew(net::Loop& loop, Zygote& zygote, Setting setting)
+      : loop_(loop), zygote_(zygote), setting_(std::move(setting)) {}
+  ~Crew() override { close(); }
+
+  void report_to(protocol::Member& member) { member_ = &member; }
+  /// To be called every `protocol::kTickLength`.
+  void tick();
+  void take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket);
+  /// For when the job is over. Workers that were frozen may have woken and begun an output since
+  /// the client cleared such files away, so this kills them and does it again.
+  void disband(const protocol::JobTerms& job);
+
+  void open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) override;
+  void start(const checkpoint::CheckpointId& from, const protocol::Begin& begin) override;
+  void introduce(const protocol::Listing& listing) override;
+  void release(const protocol::Gate& gate) override;
+  void forget_lines(std::int64_t logged) override;
+  void close() override;
+  std::int64_t iteration() override;
+  bool was_idle() override;
+  std::vector<int> awaited_ranks() override;
+
+ private:
+  struct Child {
+    pid_t pid = 0;
+    std::unique_ptr<net::Connection> channel;
+    std::int64_t heartbeats = 0;
+    int silence = 0;
+  };
+  /// All that lasts for one epoch.
+  struct Shift {
+    const protocol::Roster& roster;
+    int seat;
+    const protocol::JobTerms& job;
+    CoreClaim cores;
+    std::unique_ptr<Copier> copier;
+    std::shared_ptr<Board> board;
+    std::vector<Child> children;
+    std::vector<protocol::WorkerContact> listening;
+    std::size_t running = 0;
+    protocol::Lines lines;
+    net::Wait start_failure;
+  };
+
+  WorkerOrder order_for(const checkpoint::CheckpointId& from, const protocol::Begin& begin) const;
+  void start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin);
+  void hear(int index, WorkerMessage message);
+  void take_line(says::Line line);
+  void flush_lines();
+  void ended(const WorkerEnd& end);
+  void fail(protocol::Fault::Kind kind, std::string text);
+  void watch_disk();
+  collectives::Run ranks() const { return shift_->roster.ranks_of(shift_->seat); }
+  int rank_of(int index) const { return ranks().begin + index; }
+
+  net::Loop& loop_;
+  Zygote& zygote_;
+  Setting setting_;
+  std::string draft_mark_ = setting_.job_name + unique_suffix();
+  protocol::Member* member_ = nullptr;
+  std::optional<Shift> shift_;
+  std::uint64_t operations_at_pulse_ = 0, operations_at_tick_ = 0;
+  int disk_silence_ = 0;
+};
+
+}  // namespace tessel::node

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "cluster/checkpoint/archive.h"
+#include "cluster/checkpoint/store.h"
+#include "cluster/net/background.h"
+#include "cluster/node/activity.h"
+#include "cluster/protocol/world.h"
+
+namespace tessel::node {
+
+/// A node's real store, kept off its loop.
+class Disk final : public protocol::Disk {
+ public:
+  Disk(net::Loop& loop, checkpoint::Store& store, std::shared_ptr<Activity> activity)
+      : store_(store), activity_(std::move(activity)), writer_(loop), sweeper_(loop) {}
+
+  void write_pledge(const checkpoint::Pledge& pledge, OnWritten then) override;
+  void write_commit(const checkpoint::CheckpointId& checkpoint, OnWritten then) override;
+  void archive(const protocol::JobTerms& job, const checkpoint::CheckpointId& checkpoint,
+               checkpoint::TileRun tiles, OnWritten then) override;
+  void prune(checkpoint::Epoch kept, checkpoint::Epoch current) override;
+
+ private:
+  void run(std::function<void(Written&)> write, OnWritten then);
+
+  checkpoint::Store& store_;
+  std::shared_ptr<Activity> activity_;
+  net::Background writer_;
+  net::Background sweeper_;  // Removing a large file is slow, and no save should wait for it.
+};
+
+}  // namespace tessel::node

@@ -1,0 +1,60 @@
+#include "cluster/node/dock.h"
+
+#include <fcntl.h>
+#include <openssl/crypto.h>
+#include <sys/socket.h>
+
+#include <thread>
+
+#include "base/errors.h"
+#include "cluster/net/sockets.h"
+
+namespace tessel::node {
+
+Dock::Dock(net::Loop& loop, const std::string& host, net::PortRange ports,
+           std::filesystem::path store, OnDelivery on_delivery)
+    : loop_(loop),
+      store_(std::move(store)),
+      on_delivery_(std::move(on_delivery)),
+      socket_(net::listen_on(host, ports)),
+      contact_{net::Address{host, net::port_of(socket_)}.text(), unique_suffix() + unique_suffix()},
+      wait_(loop.while_readable(socket_.get(), [this] { accept(); })) {}
+
+void Dock::accept() {
+  constexpr std::size_t kMostUnproved = 512;
+  FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  if (!socket) return;
+  if (callers_.size() == kMostUnproved) callers_.pop_front();
+  auto caller = callers_.insert(callers_.end(), {std::move(socket)});
+  caller->wait = loop_.while_readable(caller->socket.get(), [this, caller] { hear(caller); });
+}
+
+void Dock::hear(std::list<Caller>::iterator caller) {
+  auto rest = std::as_writable_bytes(std::span(&caller->hello, 1)).subspan(caller->heard);
+  ssize_t got = ::recv(caller->socket.get(), rest.data(), rest.size(), MSG_DONTWAIT);
+  if (got < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (got > 0 && (caller->heard += got) < sizeof caller->hello) return;
+
+  caller->wait.reset();
+  const auto& token = caller->hello.token;
+  if (got > 0 && CRYPTO_memcmp(token.data(), contact_.token.data(), token.size()) == 0) {
+    admit(caller->hello, std::move(caller->socket));
+  }
+  callers_.erase(caller);
+}
+
+void Dock::admit(const checkpoint::bulk::Hello& hello, FileDescriptor socket) {
+  net::tune(socket);
+  ::fcntl(socket.get(), F_SETFL, 0);  // The loop has made it non-blocking.
+  if (hello.purpose == checkpoint::bulk::Purpose::deliver)
+    return on_delivery_(hello.copy, std::move(socket));
+  std::thread([socket = std::move(socket), file = store_ / hello.copy.file_name()] {
+    try {
+      checkpoint::bulk::serve(socket, *checkpoint::read_copy(file));
+    } catch (const WorldError&) {
+      // The worker has what it came for, or will say that it has not.
+    }
+  }).detach();
+}
+
+}  // namespace tessel::node

@@ -1,0 +1,119 @@
+// `ask_status` and `stop_job`: short visits to a job, which need no port of their own.
+#include <limits>
+#include <set>
+
+#include "base/overloaded.h"
+#include "cluster/node/client.h"
+#include "cluster/node/mesh.h"
+
+namespace tessel::node {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Peer;
+
+class Inquiry {
+ public:
+  explicit Inquiry(const std::filesystem::path& job_directory)
+      : directory_(job_directory),
+        mesh_(loop_, directory_, "", {},
+              {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
+               .on_lost = [this](auto& peer) { settle(peer); }}) {}
+
+  /// Asks a few addresses at a time, until one is the coordinator of a running job or all have
+  /// answered. Once some coordinator has answered, the rest get only a moment more.
+  std::optional<protocol::Status> ask(net::Clock::duration patience) {
+    unasked_ = directory_.addresses(std::numeric_limits<std::size_t>::max());
+    if (unasked_.empty()) return std::nullopt;
+    deadline_ = loop_.after(patience, [this] { loop_.stop(); });
+    net::Wait more = loop_.every(200ms, [this] { ask_more(awaited_.size() + kBatch); });
+    ask_more(kBatch);
+    loop_.run();
+    if (!status_ && node_answered_)
+      return protocol::Status{.state = has_job_ ? "recovering" : "waiting"};
+    return status_;
+  }
+
+  bool stop() {
+    for (int attempt = 0; coordinator_.empty(); ++attempt) {
+      if (attempt == 10 || !ask(3s)) return false;
+      if (coordinator_.empty()) std::this_thread::sleep_for(1s);
+      asked_.clear();
+      node_answered_ = false;
+    }
+    stopping_ = true;
+    deadline_.reset();
+    mesh_.send(coordinator_, protocol::Stop{});
+    loop_.run();
+    return stopped_;
+  }
+
+ private:
+  static constexpr std::size_t kBatch = 8;
+
+  void ask_more(std::size_t at_once) {
+    while (awaited_.size() < at_once && !unasked_.empty()) {
+      Peer peer = std::move(unasked_.front());
+      unasked_.erase(unasked_.begin());
+      if (!asked_.insert(peer).second) continue;
+      awaited_.insert(peer);
+      mesh_.send(peer, protocol::Ask{});
+    }
+  }
+
+  void hear(const Peer& from, protocol::Message message) {
+    match(
+        message,
+        [&](protocol::Status& status) {
+          if (stopping_ || (status_ && status_->machines.size() >= status.machines.size())) return;
+          coordinator_ = from;
+          status_ = std::move(status);
+          deadline_ =
+              loop_.after(status_->state == "running" ? 0ms : 200ms, [this] { loop_.stop(); });
+        },
+        [&](protocol::Elsewhere& hint) {
+          node_answered_ |= !hint.from_client;
+          has_job_ |= !hint.from_client && hint.has_job;
+          if (!hint.coordinator.empty()) unasked_.insert(unasked_.begin(), hint.coordinator);
+        },
+        [&](protocol::End&) {
+          stopped_ = true;
+          loop_.stop();
+        },
+        [](auto&) {});
+    if (!stopping_) settle(from);
+  }
+
+  void settle(const Peer& peer) {
+    if (stopping_) {
+      if (peer != coordinator_) return;
+      stopped_ |= directory_.end_mark() != end_mark_;
+      return loop_.stop();
+    }
+    awaited_.erase(peer);
+    ask_more(kBatch);
+    if (awaited_.empty()) loop_.stop();
+  }
+
+  JobDirectory directory_;
+  std::string end_mark_ = directory_.end_mark();
+  net::Loop loop_;
+  Mesh mesh_;
+  std::vector<Peer> unasked_;
+  std::set<Peer> asked_, awaited_;
+  net::Wait deadline_;
+  std::optional<protocol::Status> status_;
+  Peer coordinator_;
+  bool node_answered_ = false, has_job_ = false, stopping_ = false, stopped_ = false;
+};
+
+}  // namespace
+
+std::optional<protocol::Status> ask_status(const std::filesystem::path& job_directory,
+                                           net::Clock::duration patience) {
+  return Inquiry(job_directory).ask(patience);
+}
+
+bool stop_job(const std::filesystem::path& job_directory) { return Inquiry(job_directory).stop(); }
+
+}  // namespace tessel::node

@@ -1,0 +1,70 @@
+// What nodes and clients use of a job's directory:
+//
+//   keys/            from net::make_keys, before any node starts
+//   addresses/NAME   where each node and the client listen, and where a later client may
+//   witness          the latest iteration and epoch of which a client heard that they were saved
+//   ended            changes whenever the job ends, so that nodes which missed the end leave too
+//
+// A node needs only a copy of keys/ and addresses/, taken once the Client has been made.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/errors.h"
+#include "base/file.h"
+#include "cluster/net/connection.h"
+#include "cluster/net/keys.h"
+#include "cluster/protocol/reports.h"
+
+namespace tessel::node {
+
+/// The directory has been given to another job since it was first read.
+struct KeysReplaced : WorldError {
+  KeysReplaced() : WorldError("the job's keys have been replaced by another job's") {}
+};
+
+/// Loads the keys of the job that has this name. Throws `KeysReplaced` if they are another's.
+net::Security security_of(const std::filesystem::path& keys, const std::string& job_name);
+
+class JobDirectory {
+ public:
+  static constexpr char kClientName[] = "client";
+
+  /// Throws a UserError if it has no usable keys.
+  explicit JobDirectory(std::filesystem::path path);
+
+  std::filesystem::path keys() const { return path_ / "keys"; }
+  const net::Credentials& credentials() const { return credentials_; }
+  net::Security security() const { return security_of(keys(), job_name_); }
+  /// Those for a site's own etcd, if the job uses one, and otherwise the job's.
+  net::Credentials etcd_credentials() const;
+  /// Copies a site's credentials in among the keys, where nodes find them. Any path may be empty.
+  void set_site_credentials(const std::optional<net::Credentials>& site) const;
+  /// Differs from job to job, because their keys do.
+  const std::string& job_name() const { return job_name_; }
+
+  /// These two do nothing if the directory cannot be written.
+  void publish(const std::string& name, const std::string& address) const;
+  void withdraw(const std::string& name, const std::string& address) const;
+  /// The client's address, and up to `limit` others drawn at random.
+  std::vector<std::string> addresses(std::size_t limit) const;
+
+  protocol::Witness witnessed() const;
+  /// Not synced: after a power cut it may be too low, which is safe.
+  void witness(const protocol::Witness& saved);
+
+  std::string end_mark() const;
+  void mark_end() const;
+
+ private:
+  std::filesystem::path path_;
+  net::Credentials credentials_;
+  std::string job_name_;
+  FileDescriptor witness_;
+};
+
+}  // namespace tessel::node

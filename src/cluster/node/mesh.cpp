@@ -1,0 +1,109 @@
+#include "cluster/node/mesh.h"
+
+#include <algorithm>
+
+namespace tessel::node {
+namespace {
+
+constexpr std::size_t kAddressesPerLook = 8;
+
+}  // namespace
+
+Mesh::Mesh(net::Loop& loop, const JobDirectory& directory, const std::string& host,
+           net::PortRange ports, Handlers handlers, const std::string& nonce)
+    : loop_(loop),
+      directory_(directory),
+      handlers_(std::move(handlers)),
+      security_(directory.security()),
+      addresses_(directory.addresses(kAddressesPerLook)),
+      looker_(loop) {
+  if (!host.empty()) {
+    listener_.emplace(loop, security_, host, ports, [this](auto made) { accept(std::move(made)); });
+  }
+  self_ = listener_ ? peer(listener_->address(), nonce) : "/" + nonce;
+}
+
+void Mesh::send(const protocol::Peer& to, protocol::Message message) {
+  if (to == self_) {
+    return later([this, message = std::move(message)]() mutable {
+      handlers_.on_message(self_, std::move(message));
+    });
+  }
+  if (!links_.contains(to)) dial(to);
+  auto links = links_.find(to);
+  if (links == links_.end()) return later([this, to] { lose(to); });
+  links->second.front()->send(protocol::encode(message));
+}
+
+std::vector<protocol::Peer> Mesh::look_up() {
+  if (!std::exchange(looking_, true)) {
+    looker_.run([this]() -> net::Callback {
+      return [this, found = directory_.addresses(kAddressesPerLook)] {
+        addresses_ = found;
+        looking_ = false;
+      };
+    });
+  }
+  std::erase(addresses_, self_);
+  return addresses_;
+}
+
+bool Mesh::flushed() const {
+  return std::ranges::all_of(links_,
+                             [](auto& entry) { return entry.second.front()->queued_bytes() == 0; });
+}
+
+void Mesh::dial(const protocol::Peer& peer) {
+  std::string address = peer.substr(0, peer.find('/'));
+  if (address.empty()) return;
+  try {
+    auto connection = net::connect(loop_, security_, net::Address::parse(address));
+    connection->send(self_ + "\n" + peer);
+    listen_to(*connection, peer);
+    links_[peer].push_back(std::move(connection));
+  } catch (const std::runtime_error&) {
+    // A garbled address, or no descriptor to spare: either way the peer is out of reach.
+  }
+}
+
+void Mesh::accept(std::unique_ptr<net::Connection> connection) {
+  auto stranger = ungreeted_.insert(ungreeted_.end(), std::move(connection));
+  (*stranger)->handle({.on_frame = [=, this](std::string frame) { greeted(stranger, frame); },
+                       .on_close = [=, this](const std::string&) { ungreeted_.erase(stranger); }});
+}
+
+void Mesh::greeted(Links::iterator stranger, const std::string& greeting) {
+  std::unique_ptr<net::Connection> connection = std::move(*stranger);
+  ungreeted_.erase(stranger);
+  protocol::Peer peer = greeting.substr(0, greeting.find('\n'));
+  if (greeting != peer + "\n" + self_ || peer == self_) return;
+  // A peer calls again only if it has lost a connection, and perhaps messages with it.
+  if (called_in_.contains(peer)) lose(peer);
+  called_in_.insert(peer);
+  listen_to(*connection, peer);
+  links_[peer].push_back(std::move(connection));
+}
+
+void Mesh::listen_to(net::Connection& connection, const protocol::Peer& peer) {
+  connection.handle({.on_frame =
+                         [this, peer](std::string frame) {
+                           std::optional<protocol::Message> message = protocol::decode(frame);
+                           if (!message) return lose(peer);
+                           handlers_.on_message(protocol::Peer(peer), std::move(*message));
+                         },
+                     .on_close = [this, peer](const std::string&) { lose(peer); }});
+}
+
+void Mesh::lose(protocol::Peer peer) {
+  links_.erase(peer);
+  called_in_.erase(peer);
+  handlers_.on_lost(peer);
+}
+
+void Mesh::later(net::Callback callback) {
+  loop_.post([alive = std::weak_ptr(alive_), callback = std::move(callback)] {
+    if (!alive.expired()) callback();
+  });
+}
+
+}  // namespace tessel::node

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+
+#include "cluster/net/background.h"
+#include "cluster/net/listener.h"
+#include "cluster/node/job_directory.h"
+#include "cluster/protocol/world.h"
+
+namespace tessel::node {
+
+/// Carries the protocol's messages over the job's authenticated connections, made as needed.
+///
+/// A peer is named "HOST:PORT/NONCE". A connection's first frame names both of its ends, so that
+/// a process which has taken over the port of a dead one is not taken for it.
+class Mesh final : public protocol::Post {
+ public:
+  struct Handlers {
+    std::function<void(const protocol::Peer& from, protocol::Message)> on_message;
+    /// Messages to or from the peer may have been lost.
+    std::function<void(const protocol::Peer&)> on_lost;
+  };
+
+  /// With an empty `host` it does not listen, so it hears only from those whom it has called.
+  Mesh(net::Loop& loop, const JobDirectory& directory, const std::string& host,
+       net::PortRange ports, Handlers handlers, const std::string& nonce = unique_suffix());
+
+  static protocol::Peer peer(const net::Address& address, const std::string& nonce) {
+    return address.text() + "/" + nonce;
+  }
+  const protocol::Peer& self() const { return self_; }
+
+  void send(const protocol::Peer& to, protocol::Message message) override;
+  /// Answers from the last look, so that a slow shared file system never holds up the loop.
+  std::vector<protocol::Peer> look_up() override;
+
+  /// Whether all that was sent has left this process.
+  bool flushed() const;
+
+ private:
+  using Links = std::list<std::unique_ptr<net::Connection>>;
+
+  void accept(std::unique_ptr<net::Connection> connection);
+  void greeted(Links::iterator stranger, const std::string& greeting);
+  void dial(const protocol::Peer& peer);
+  void listen_to(net::Connection& connection, const protocol::Peer& peer);
+  void lose(protocol::Peer peer);
+  void later(net::Callback callback);
+
+  net::Loop& loop_;
+  const JobDirectory& directory_;
+  Handlers handlers_;
+  net::Security security_;
+  std::optional<net::Listener> listener_;
+  protocol::Peer self_;
+  Links ungreeted_;
+  std::map<protocol::Peer, Links> links_;  // Two if both ends called at once. The first sends.
+  std::set<protocol::Peer> called_in_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  std::vector<protocol::Peer> addresses_;
+  bool looking_ = false;
+  net::Background looker_;
+};
+
+}  // namespace tessel::node

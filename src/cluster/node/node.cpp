@@ -1,0 +1,205 @@
+#include "cluster/node/node.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <random>
+
+#include "base/hash.h"
+#include "base/process.h"
+#include "cluster/node/crew.h"
+#include "cluster/node/disk.h"
+#include "cluster/node/dock.h"
+#include "cluster/node/etcd_host.h"
+#include "cluster/node/mesh.h"
+#include "cluster/node/workers/worker.h"
+#include "cluster/protocol/machine.h"
+#include "cluster/protocol/timing.h"
+
+namespace tessel::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// What the user must be told about this scratch directory, if it can be used at all.
+std::string judge_scratch(const NodeOptions& options) {
+  if (!checkpoint::is_only_memory(options.scratch)) return {};
+  if (options.allow_memory_scratch) {
+    return "some machines keep their checkpoints only in memory, so a power cut would lose them";
+  }
+  throw UserError(fmt::format(
+      "the scratch directory {} is only memory, so a power cut would lose its checkpoints; give "
+      "--scratch a directory on a disk, or accept that with --allow-memory-scratch",
+      options.scratch.string()));
+}
+
+/// Joins the protocol to real sockets, disks and workers.
+class Node {
+ public:
+  Node(const NodeOptions& options, Zygote& zygote)
+      : options_(options),
+        directory_(options.job_directory),
+        end_mark_(directory_.end_mark()),
+        lock_(checkpoint::Store::occupy(store_path())),
+        caveat_(judge_scratch(options)),
+        store_(store_path()),
+        host_(net::own_host(options.interface)),
+        mesh_(loop_, directory_, host_, options.ports,
+              {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
+               .on_lost =
+                   [this](auto& peer) {
+                     machine_.lost(peer);
+                     leave_if_ended();
+                   }}),
+        disk_(loop_, store_, activity_),
+        crew_(loop_, zygote,
+              {options, directory_.job_name(), net::interface_of(host_), store_.directory(),
+               activity_}),
+        dock_(loop_, host_, options.ports, store_.directory(),
+              [this](auto& copy, auto socket) { crew_.take_delivery(copy, std::move(socket)); }),
+        etcd_(loop_, directory_, store_.directory() / "etcd", host_, options.ports),
+        machine_({mesh_, disk_, crew_, etcd_}, profile(), store_.pledge(), std::random_device()(),
+                 options.patience.count()),
+        mark_reader_(loop_) {
+    crew_.report_to(machine_.member());
+  }
+
+  ExitStatus run() {
+    waits_.push_back(loop_.on_signal(SIGTERM, [this] { leave(ExitStatus::try_later); }));
+    waits_.push_back(loop_.on_signal(SIGINT, [this] { leave(ExitStatus::try_later); }));
+    waits_.push_back(loop_.on_signal(SIGUSR1, [this] { machine_.stop_job(); }));
+    waits_.push_back(loop_.every(protocol::kTickLength, [this] { tick(); }));
+    directory_.publish(address_name(), mesh_.self());
+    tick();
+    loop_.run();
+    crew_.close();
+    directory_.withdraw(address_name(), mesh_.self());
+    const auto& outcome = machine_.ended();
+    const auto& job = machine_.member().job();
+    if (job && (outcome || status_ == ExitStatus::done)) crew_.disband(*job);
+    if (options_.tidy && outcome && outcome->status == ExitStatus::done && outcome->heard) {
+      std::error_code ignored;
+      std::filesystem::remove_all(store_.directory(), ignored);
+    }
+    return *status_;
+  }
+
+ private:
+  std::filesystem::path store_path() const {
+    return checkpoint::Store::directory_of(options_.scratch, directory_.job_name());
+  }
+
+  std::string address_name() const {
+    std::string name = options_.name;
+    std::ranges::replace(name, '/', '-');
+    return fmt::format("{}.{:04x}", name, hash_text(options_.scratch.string()) & 0xffff);
+  }
+
+  protocol::Profile profile() const {
+    return {
+        .peer = mesh_.self(),
+        .name = options_.name,
+        .scratch = options_.scratch,
+        .kernel = options_.simulated ? mesh_.self() : read_file("/proc/sys/kernel/random/boot_id"),
+        .pid = ::getpid(),
+        .slots = options_.slots,
+        .dock = dock_.contact(),
+        .caveat = caveat_};
+  }
+
+  void hear(const protocol::Peer& from, protocol::Message message) {
+    if (status_) return;
+    // Whoever runs the job again must not take a node of the last run for a live one.
+    if (std::holds_alternative<protocol::Ask>(message)) check_end_mark(directory_.end_mark());
+    if (status_) return;
+    machine_.receive(from, std::move(message));
+    leave_if_ended();
+  }
+
+  void tick() {
+    if (status_) return;
+    crew_.tick();
+    machine_.tick();
+    leave_if_ended();
+    if (++ticks_ % protocol::ticks::second != 0 || std::exchange(reading_mark_, true)) return;
+    mark_reader_.run([this]() -> net::Callback {
+      return [this, mark = directory_.end_mark()] {
+        reading_mark_ = false;
+        check_end_mark(mark);
+      };
+    });
+  }
+
+  void check_end_mark(const std::string& mark) {
+    if (!mark.empty() && mark != end_mark_) leave(ExitStatus::done);
+  }
+
+  void leave_if_ended() {
+    const std::optional<protocol::Outcome>& outcome = machine_.ended();
+    if (!outcome || status_) return;
+    // A coordinator that gave up in a pause may have been the minority of a job that runs on.
+    bool final = outcome->status != ExitStatus::try_later || outcome->stopped;
+    if (final && machine_.coordinates() && directory_.end_mark() == end_mark_)
+      directory_.mark_end();
+    if (!outcome->message.empty()) fmt::print(stderr, "{}\n", outcome->message);
+    leave(outcome->status);
+  }
+
+  /// Gives the last messages a moment to get out.
+  void leave(ExitStatus status) {
+    if (status_) return;
+    status_ = status;
+    machine_.member().leave();
+    waits_.push_back(loop_.every(1ms, [this, end = net::Clock::now() + 300ms] {
+      if (mesh_.flushed() || net::Clock::now() > end) loop_.stop();
+    }));
+  }
+
+  const NodeOptions& options_;
+  JobDirectory directory_;
+  std::string end_mark_;
+  FileDescriptor lock_;
+  std::string caveat_;
+  checkpoint::Store store_;
+  std::string host_;
+  std::shared_ptr<Activity> activity_ = std::make_shared<Activity>();
+
+  net::Loop loop_;
+  Mesh mesh_;
+  Disk disk_;
+  Crew crew_;
+  Dock dock_;
+  EtcdHost etcd_;
+  protocol::Machine machine_;
+
+  net::Background mark_reader_;
+  bool reading_mark_ = false;
+  std::int64_t ticks_ = 0;
+  std::optional<ExitStatus> status_;
+  std::vector<net::Wait> waits_;
+};
+
+}  // namespace
+
+void run_as_zygote() { become_zygote(run_worker); }
+
+ExitStatus run(const NodeOptions& given) {
+  NodeOptions options = given;
+  options.scratch = std::filesystem::absolute(options.scratch);
+  if (options.name.empty()) options.name = net::host_name();
+  allow_many_descriptors();
+  for (int ignored : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(ignored, SIG_IGN);
+  Zygote zygote(run_worker, kZygoteWord);
+  const std::jthread preloader(preload_cores);
+  while (true) {
+    try {
+      return Node(options, zygote).run();
+    } catch (const KeysReplaced&) {
+      // It has opened the old job's store, and must not bring that to the new one.
+    }
+  }
+}
+
+}  // namespace tessel::node

@@ -1,0 +1,40 @@
+// `tessel node`: one machine's part in a job.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+
+#include "base/errors.h"
+#include "cluster/net/address.h"
+
+namespace tessel::node {
+
+struct NodeOptions {
+  std::filesystem::path job_directory;  // See job_directory.h.
+  std::filesystem::path scratch;        // Made if need be. Several jobs may share one.
+  std::string name;                     // For messages. By default the host's name.
+  std::string interface;                // As for net::own_host.
+  net::PortRange ports;
+  /// How many workers it may run, if that is more than its even share of the job's.
+  int slots = 0;
+  /// It counts as a machine of its own, although other nodes share its kernel.
+  bool simulated = false;
+  /// Accepts scratch that is only memory, which a power cut would lose.
+  bool allow_memory_scratch = false;
+  /// Removes its store once the job is done and a client knows that.
+  bool tidy = false;
+  /// It gives up after so long without hearing of the job.
+  std::chrono::seconds patience{600};
+};
+
+/// Runs until the job has ended, or SIGTERM or SIGINT arrives. SIGUSR1 asks the job to save and
+/// stop. Call it on the main thread before any other thread has started, because it forks.
+/// Throws a UserError if the options cannot work.
+ExitStatus run(const NodeOptions& options);
+
+/// To replace a zygote that has died, a node runs its own program with this one argument.
+constexpr const char* kZygoteWord = "--as-zygote";
+[[noreturn]] void run_as_zygote();
+
+}  // namespace tessel::node

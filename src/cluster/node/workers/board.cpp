@@ -1,0 +1,165 @@
+#include "cluster/node/workers/board.h"
+
+#include <linux/futex.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "base/encoding.h"
+#include "base/errors.h"
+
+namespace tessel::node {
+namespace {
+
+constexpr std::uint64_t kRegionBytes = std::uint64_t{1} << 42;
+constexpr std::uint64_t kAddressesOffset = kRegionBytes;
+
+std::int64_t now_ns() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
+
+std::uint64_t parcel_offset(int worker) { return Board::staging_offset(worker) + kRegionBytes / 2; }
+
+void ring(std::atomic<std::uint32_t>& bell) {
+  ++bell;
+  ::syscall(SYS_futex, &bell, FUTEX_WAKE, INT_MAX);
+}
+
+FileDescriptor make_file(int workers) {
+  FileDescriptor file(::memfd_create("tessel-board", MFD_CLOEXEC), "the workers' shared memory");
+  if (!file) throw_errno("cannot make shared memory");
+  file.resize(Board::staging_offset(workers));
+  return file;
+}
+
+}  // namespace
+
+struct alignas(64) Board::Notices {
+  std::atomic<std::int64_t> saved, next_save, gate_ns, logged_lines;
+  std::atomic<std::uint32_t> posts;
+  std::atomic<bool> pinned, lanes_closed;
+};
+
+/// Where a rank's address is in the file. The offset is 0 until it is there.
+struct Board::Entry {
+  std::atomic<std::uint64_t> offset, bytes;
+};
+
+void Board::Vitals::note_waiting(int rank) {
+  last_waiting_ns = now_ns();
+  awaited_rank = rank;
+}
+
+void Board::Vitals::note_connecting(int rank) {
+  last_waiting_ns = rank < 0 ? 0 : INT64_MAX;
+  awaited_rank = rank;
+}
+
+bool Board::Vitals::is_waiting() const { return now_ns() - last_waiting_ns < 300'000'000; }
+
+Board::Board(int workers, int ranks, bool pinned) : Board(make_file(workers), workers, ranks) {
+  notices().pinned = pinned;
+}
+
+Board::Board(FileDescriptor file, int workers, int ranks)
+    : file_(std::move(file)),
+      workers_(workers),
+      memory_(file_.get(), 0, sizeof(Notices) + workers * sizeof(Vitals) + ranks * sizeof(Entry)),
+      addresses_end_(kAddressesOffset) {}
+
+Board::Entry& Board::entry(int rank) const {
+  return reinterpret_cast<Entry*>(&vitals(workers_))[rank];
+}
+
+Board::Notices& Board::notices() const {
+  return *reinterpret_cast<Notices*>(memory_.bytes().data());
+}
+
+bool Board::pinned() const { return notices().pinned; }
+
+Board::Vitals& Board::vitals(int worker) const {
+  return reinterpret_cast<Vitals*>(&notices() + 1)[worker];
+}
+
+std::uint64_t Board::staging_offset(int worker) { return (2 + worker) * kRegionBytes; }
+
+// Whoever sees the new `saved`, and so may go further, also sees where to take the next snapshot.
+void Board::post_gate(const protocol::Gate& gate) {
+  notices().gate_ns = now_ns();
+  notices().next_save = gate.next_save;
+  notices().saved = gate.saved;
+  wake_workers();
+}
+
+protocol::Gate Board::gate() const { return {notices().saved, notices().next_save}; }
+
+std::chrono::steady_clock::time_point Board::gate_posted() const {
+  return std::chrono::steady_clock::time_point(std::chrono::nanoseconds(notices().gate_ns));
+}
+
+int Board::lanes() const { return pinned() ? workers_ : std::min(workers_, 16); }
+
+void Board::post_parcel(int worker, const Staged& staged) {
+  const std::string encoded = encoding::encode(staged);
+  file_.write_at(parcel_offset(worker), std::as_bytes(std::span(encoded)));
+  vitals(worker).parcel_bytes = encoded.size();
+  ring(vitals(worker % lanes()).bell);
+}
+
+std::optional<int> Board::await_parcel(int lane) const {
+  while (true) {
+    const std::uint32_t rings = vitals(lane).bell;
+    if (notices().lanes_closed) return std::nullopt;
+    for (int worker = lane; worker < workers_; worker += lanes()) {
+      if (vitals(worker).parcel_bytes > 0) return worker;
+    }
+    ::syscall(SYS_futex, &vitals(lane).bell, FUTEX_WAIT, rings, nullptr);
+  }
+}
+
+Staged Board::take_parcel(int worker) {
+  std::string encoded(vitals(worker).parcel_bytes.exchange(0), '\0');
+  file_.read_at(parcel_offset(worker), std::as_writable_bytes(std::span(encoded)));
+  return encoding::decode<Staged>(encoded).value();
+}
+
+void Board::close_lanes() {
+  notices().lanes_closed = true;
+  for (int lane = 0; lane < lanes(); ++lane) ring(vitals(lane).bell);
+}
+
+void Board::post_logged_lines(std::int64_t count) { notices().logged_lines = count; }
+
+std::int64_t Board::logged_lines() const { return notices().logged_lines; }
+
+void Board::post_addresses(int first_rank, const std::vector<std::string>& addresses) {
+  std::string text;
+  for (const std::string& address : addresses) text += address;
+  file_.write_at(addresses_end_, std::as_bytes(std::span(text)));
+  for (std::size_t i = 0; i < addresses.size(); ++i) {
+    Entry& entry = this->entry(first_rank + i);
+    entry.bytes = addresses[i].size();
+    entry.offset = std::exchange(addresses_end_, addresses_end_ + addresses[i].size());
+  }
+  wake_workers();
+}
+
+std::optional<std::string> Board::address_of(int rank) const {
+  const std::uint64_t offset = entry(rank).offset;
+  if (offset == 0) return std::nullopt;
+  std::string address(entry(rank).bytes, '\0');
+  file_.read_at(offset, std::as_writable_bytes(std::span(address)));
+  return address;
+}
+
+std::uint32_t Board::posts() const { return notices().posts; }
+
+void Board::wait(std::uint32_t posts, std::chrono::microseconds patience) const {
+  timespec limit{patience.count() / 1'000'000, patience.count() % 1'000'000 * 1000};
+  ::syscall(SYS_futex, &notices().posts, FUTEX_WAIT, posts, &limit);
+}
+
+void Board::wake_workers() { ring(notices().posts); }
+
+}  // namespace tessel::node

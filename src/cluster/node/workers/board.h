@@ -1,0 +1,90 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "cluster/checkpoint/manifest.h"
+#include "cluster/checkpoint/pages.h"
+#include "cluster/protocol/pacing.h"
+
+namespace tessel::node {
+
+/// What a worker hands over at a snapshot.
+struct Staged {
+  checkpoint::Parcel parcel;
+  protocol::Pace pace;
+  TESSEL_FIELDS(parcel, pace)
+};
+
+/// The memory that a node shares with its workers for one epoch. It is a sparse memory file, with
+/// one region for the notices below, one for the addresses of other ranks, and one for each worker
+/// to stage its checkpoints in. A worker's iteration costs it one store and two loads here.
+class Board {
+ public:
+  /// Written by one worker, and read by the node.
+  struct alignas(64) Vitals {
+    std::atomic<std::int64_t> iteration, heartbeats;
+    std::atomic<std::int64_t> last_waiting_ns;  // When it last found itself in a long wait.
+    std::atomic<int> awaited_rank;
+    std::atomic<std::uint64_t> parcel_bytes;  // Of the encoded `Staged`, until that is taken.
+    std::atomic<std::uint32_t> bell;          // Of the lane with this worker's number.
+
+    void note_waiting(int rank = -1);
+    /// It counts as waiting until this is called with -1.
+    void note_connecting(int rank);
+    bool is_waiting() const;
+  };
+
+  /// For the node. `workers` are its own, and `ranks` those of the whole job. `pinned` says that
+  /// each worker has cores to itself.
+  Board(int workers, int ranks, bool pinned);
+  /// For a worker.
+  Board(FileDescriptor file, int workers, int ranks);
+
+  int workers() const { return workers_; }
+  bool pinned() const;
+  int descriptor() const { return file_.get(); }
+  Vitals& vitals(int worker) const;
+  static std::uint64_t staging_offset(int worker);
+
+  void post_gate(const protocol::Gate& gate);
+  protocol::Gate gate() const;
+  std::chrono::steady_clock::time_point gate_posted() const;
+
+  /// Worker w's parcels are served by the node's lane w modulo this; see copier.h.
+  int lanes() const;
+  void post_parcel(int worker, const Staged& staged);
+  /// Waits for a worker of this lane to post one. Nothing after `close_lanes`.
+  std::optional<int> await_parcel(int lane) const;
+  Staged take_parcel(int worker);
+  void close_lanes();
+
+  void post_logged_lines(std::int64_t count);
+  std::int64_t logged_lines() const;
+
+  void post_addresses(int first_rank, const std::vector<std::string>& addresses);
+  /// Nothing until it has been posted.
+  std::optional<std::string> address_of(int rank) const;
+
+  /// To wait for a post: read `posts`, test, and then `wait` with what was read.
+  std::uint32_t posts() const;
+  void wait(std::uint32_t posts, std::chrono::microseconds patience) const;
+
+ private:
+  struct Notices;
+  struct Entry;
+  Notices& notices() const;
+  Entry& entry(int rank) const;
+  void wake_workers();
+
+  FileDescriptor file_;
+  int workers_;
+  checkpoint::Pages memory_;
+  std::uint64_t addresses_end_;
+};
+
+}  // namespace tessel::node

@@ -1,0 +1,77 @@
+#include "cluster/node/workers/keepsakes.h"
+
+#include <cstring>
+
+#include "base/encoding.h"
+
+namespace tessel::node {
+namespace {
+
+constexpr std::uint64_t kInputsKey = ~std::uint64_t{0} << 32;  // The keys of batches follow it.
+constexpr std::size_t kSealedBytes = 16 << 10;
+
+job::Snapshot::Piece piece_of(std::uint64_t key, std::uint64_t version, const std::string& bytes) {
+  return {key, version, bytes.size(), [&bytes](std::span<std::byte> into) {
+            std::memcpy(into.data(), bytes.data(), bytes.size());
+          }};
+}
+
+template <class T>
+T decode(std::span<const std::byte> bytes) {
+  return encoding::decode<T>({reinterpret_cast<const char*>(bytes.data()), bytes.size()}).value();
+}
+
+}  // namespace
+
+bool Keepsakes::note_input(const std::string& name, std::uint64_t hash) {
+  auto before = restored_inputs_.find(name);
+  if (before != restored_inputs_.end() && before->second != hash) return false;
+  inputs_[name] = hash;
+  return true;
+}
+
+void Keepsakes::note_line(const says::Line& line) {
+  if (batches_.empty() || !batches_.back().encoded.empty()) {
+    batches_.push_back({kInputsKey + ++batches_made_});
+  }
+  batches_.back().lines.push_back(line);
+  batches_.back().end = line.number + 1;
+}
+
+void Keepsakes::add_to(job::Snapshot::Image& image, std::int64_t logged_lines) {
+  ++version_;
+  encoded_inputs_ = encoding::encode(inputs_);
+  image.pieces.push_back(piece_of(kInputsKey, version_, encoded_inputs_));
+
+  while (!batches_.empty() && batches_.front().end <= logged_lines) batches_.pop_front();
+  for (Batch& batch : batches_) {
+    if (batch.encoded.empty()) {
+      std::erase_if(batch.lines, [&](auto& line) { return line.number < logged_lines; });
+      encoded_tail_ = encoding::encode(batch.lines);
+      if (encoded_tail_.size() >= kSealedBytes) {
+        batch.encoded = std::move(encoded_tail_);
+        batch.lines = {};
+      }
+    }
+    image.pieces.push_back(batch.encoded.empty() ? piece_of(batch.key, version_, encoded_tail_)
+                                                 : piece_of(batch.key, 0, batch.encoded));
+  }
+}
+
+std::vector<says::Line> Keepsakes::take_from(job::SavedImage& image) {
+  std::vector<says::Line> lines;
+  // A loaded image has its pieces in the order of their keys.
+  for (const job::SavedImage::Piece& piece : image.pieces) {
+    if (piece.key == kInputsKey) {
+      inputs_ = restored_inputs_ = decode<decltype(inputs_)>(piece.bytes);
+    } else if (piece.key > kInputsKey) {
+      for (says::Line& line : decode<std::vector<says::Line>>(piece.bytes)) {
+        lines.push_back(std::move(line));
+      }
+    }
+  }
+  std::erase_if(image.pieces, [](const auto& piece) { return piece.key >= kInputsKey; });
+  return lines;
+}
+
+}  // namespace tessel::node

@@ -1,0 +1,99 @@
+#include "cluster/node/workers/worker.h"
+
+#include <csignal>
+#include <thread>
+
+#include "base/encoding.h"
+#include "base/files/temporary.h"
+#include "cluster/node/workers/worker_host.h"
+#include "runtime/run.h"
+
+namespace tessel::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A thread of its own beats, so that a long kernel is not taken for a frozen process.
+void start_heartbeat(Board::Vitals& vitals) {
+  sigset_t all, before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  std::thread([&vitals] {
+    for (;; std::this_thread::sleep_for(500ms)) ++vitals.heartbeats;
+  }).detach();
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+transport::Placement placement_of(const WorkerOrder& order) {
+  std::vector<int> seat_of_rank;
+  int seat = 0;
+  for (const protocol::Roster::Row& row : order.rows) {
+    for (int i = 0; i < row.seats; ++i)
+      seat_of_rank.insert(seat_of_rank.end(), row.workers, seat++);
+  }
+  return transport::Placement(seat_of_rank);
+}
+
+/// To other machines a worker that exits looks like one that died, so it stays until it is killed.
+void linger(transport::Endpoint& endpoint, Board::Vitals& vitals,
+            std::chrono::steady_clock::duration limit, int lost_rank = -1) {
+  for (auto end = std::chrono::steady_clock::now() + limit;
+       std::chrono::steady_clock::now() < end;) {
+    try {
+      endpoint.progress();
+    } catch (const WorldError&) {
+      // Some other machine is already ending its workers.
+    }
+    vitals.note_waiting(lost_rank);
+    std::this_thread::sleep_for(2ms);
+  }
+}
+
+}  // namespace
+
+void run_worker(WorkerStart start) {
+  WorkerOrder order = decode_order(std::exchange(start.order, {}));
+  const auto job = encoding::decode<job::Job>(std::exchange(order.job, {})).value();
+  files::Temporary::mark_all(order.draft_mark);
+  const int rank = order.first_rank + start.index;
+  // The heartbeat uses it until the process ends.
+  Board& board = *new Board(std::move(start.shared[0]), order.workers, job.processes);
+  Board::Vitals& vitals = board.vitals(start.index);
+  start_heartbeat(vitals);
+
+  auto memory = transport::SharedMemory::adopt(start.shared[1].release());
+  auto note_wait = [&vitals](double seconds, int awaited) {
+    if (seconds > 0.3) vitals.note_waiting(awaited);
+  };
+  transport::Endpoint endpoint(
+      memory, placement_of(order), rank,
+      {.interface = order.interface,
+       .first_port = order.first_port,
+       .last_port = order.last_port,
+       .secret = order.secret,
+       .while_waiting = note_wait,
+       .on_connecting = [&vitals](int other) { vitals.note_connecting(other); }});
+  WorkerHost host(job, order, start.index, board, start.channel.get());
+  int lost_rank = -1;
+  try {
+    host.tell(says::Listening{endpoint.address()});
+    host.load_checkpoint();
+    endpoint.connect([&host](int other) { return host.address_of(other); });
+    runtime::run(job, endpoint, host);
+  } catch (const checkpoint::Damaged& error) {
+    host.tell(says::Failed{protocol::Fault::Kind::unreadable, error.what()});
+  } catch (const UserError& error) {
+    // Rank 0 may be a little behind, with lines still to print before it meets the same mistake.
+    if (rank != 0) linger(endpoint, vitals, 1500ms);
+    host.tell(says::Failed{protocol::Fault::Kind::mistake, error.what()});
+  } catch (const WorldError& error) {
+    if (const auto* lost = dynamic_cast<const transport::LostContact*>(&error)) {
+      vitals.note_waiting(lost_rank = lost->rank);
+    }
+    host.tell(says::Failed{protocol::Fault::Kind::trouble,
+                           "worker " + std::to_string(rank) + " failed: " + error.what()});
+  }
+  while (true) linger(endpoint, vitals, 1h, lost_rank);
+}
+
+}  // namespace tessel::node

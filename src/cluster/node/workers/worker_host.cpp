@@ -1,0 +1,180 @@
+#include "cluster/node/workers/worker_host.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/encoding.h"
+#include "cluster/checkpoint/archive.h"
+#include "cluster/checkpoint/bulk.h"
+#include "cluster/net/frames.h"
+#include "cluster/node/job_directory.h"
+
+namespace tessel::node {
+namespace {
+
+using namespace std::chrono_literals;
+using Seconds = std::chrono::duration<double>;
+
+/// What an input is known by, wherever the job's inputs have been moved to.
+std::string input_name(const job::Job& job, const std::string& path) {
+  for (const auto& [name, bound] : job.bindings) {
+    if (bound == path) return name + "=";
+  }
+  return std::filesystem::path(path).lexically_proximate(job.input_directory);
+}
+
+}  // namespace
+
+WorkerHost::WorkerHost(const job::Job& job, const WorkerOrder& order, int index, Board& board,
+                       int channel)
+    : job_(job),
+      order_(order),
+      index_(index),
+      rank_(order.first_rank + index),
+      board_(board),
+      vitals_(board.vitals(index)),
+      channel_(channel),
+      stager_(board.descriptor(), Board::staging_offset(index)),
+      staged_(order.from.iteration) {}
+
+void WorkerHost::tell(const WorkerMessage& message) const {
+  net::write_frame(channel_, encode(message));
+}
+
+std::string WorkerHost::address_of(int rank) {
+  std::optional<std::string> address = board_.address_of(rank);
+  if (address) return *address;
+  tell(says::Seeking{rank});
+  wait_until([&] { return (address = board_.address_of(rank)).has_value(); }, nullptr);
+  return *address;
+}
+
+/// The nearest first: this machine's store, the other machines', the archive.
+std::vector<checkpoint::Origin> WorkerHost::origins() const {
+  std::vector<checkpoint::Origin> origins;
+  auto add_files = [&](const std::filesystem::path& directory) {
+    for (const checkpoint::CopyName& name : checkpoint::copies_in(directory)) {
+      if (name.epoch != order_.from.epoch) continue;
+      origins.push_back({name.tiles, [file = directory / name.file_name()] {
+                           return checkpoint::read_copy(file);
+                         }});
+    }
+  };
+  add_files(order_.store);
+  for (const protocol::Source& source : order_.sources) {
+    origins.push_back({source.tiles, [&source, epoch = order_.from.epoch] {
+                         return checkpoint::bulk::fetch_from(source.dock, {epoch, source.tiles});
+                       }});
+  }
+  if (!order_.archive.empty()) {
+    add_files(checkpoint::Archive(order_.archive, job_.tiles).directory_of(order_.from));
+  }
+  return origins;
+}
+
+void WorkerHost::load_checkpoint() {
+  if (order_.from.iteration == 0) return;
+  collectives::Run own = collectives::Ownership(job_.tiles, job_.processes).tiles_of(rank_);
+  checkpoint::TileRun tiles{own.begin, own.end};
+  checkpoint::Parcel parcel = stager_.load(order_.from, tiles, origins());
+  images_ = stager_.images(parcel, tiles);
+  board_.post_parcel(index_, {std::move(parcel)});
+  if (rank_ != 0) return;
+  for (const says::Line& line : keepsakes_.take_from(images_->front()))
+    print(line.number, line.text);
+}
+
+void WorkerHost::read_input(const std::string& path, std::uint64_t hash) {
+  if (keepsakes_.note_input(input_name(job_, path), hash)) return;
+  std::string text = fmt::format(
+      "the job cannot resume, because the input {} has changed since it was saved. Put the old "
+      "file back, or start afresh with another --job",
+      path);
+  tell(says::Failed{protocol::Fault::Kind::refusal, text});
+  throw UserError(text);
+}
+
+void WorkerHost::depends_on(const std::string& path) {
+  if (!order_.accept_older || std::filesystem::exists(path)) return;
+  throw checkpoint::Damaged(fmt::format("the checkpoint of iteration {} needs {}, which is gone",
+                                        order_.from.iteration, path));
+}
+
+void WorkerHost::running(std::int64_t iteration) {
+  images_.reset();
+  next_write_ = {iteration, 0};
+  tell(says::Running{});
+  if (order_.saves) wait_until([&] { return board_.gate().next_save > iteration; }, nullptr);
+  computing_since_ = Clock::now();
+}
+
+void WorkerHost::end_iteration(std::int64_t iteration,
+                               const std::function<job::Snapshot()>& snapshot,
+                               const std::function<void()>& progress) {
+  vitals_.iteration.store(iteration, std::memory_order_relaxed);
+  next_write_ = {iteration, 0};
+  if (!order_.saves) return;
+  auto may_go_on = [&] {
+    protocol::Gate gate = board_.gate();
+    if (gate.next_save == iteration && staged_ < iteration) stage(iteration, snapshot);
+    return !gate.holds(iteration);
+  };
+  if (may_go_on()) return;
+  Clock::time_point held = Clock::now();
+  wait_until(may_go_on, progress);
+  computing_since_ =
+      computing_since_ > held ? Clock::now() : computing_since_ + (Clock::now() - held);
+}
+
+void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot) {
+  Clock::time_point began = Clock::now();
+  job::Snapshot state = snapshot();
+  if (rank_ == 0) keepsakes_.add_to(state.images.front(), board_.logged_lines());
+  protocol::Pace pace{Seconds(began - computing_since_).count() / (iteration - staged_)};
+  if (const auto before = std::exchange(last_snapshot_, began)) {
+    pace.save_s = Seconds(board_.gate_posted() - *before).count();
+    pace.period_s = Seconds(began - *before).count();
+  }
+  board_.post_parcel(index_, {stager_.stage(iteration, state), pace});
+  staged_ = iteration;
+  computing_since_ = Clock::now();
+}
+
+void WorkerHost::wait_until(const std::function<bool()>& done,
+                            const std::function<void()>& progress) {
+  const Clock::time_point began = Clock::now();
+  // A core that has gone idle is slow to wake, above all a virtual one.
+  while (board_.pinned() && Clock::now() - began < 50ms) {
+    if (done()) return;
+    if (progress) progress();
+    std::this_thread::yield();
+  }
+  for (std::chrono::microseconds patience = 500us;; patience = std::min(4 * patience, 50'000us)) {
+    std::uint32_t posts = board_.posts();
+    if (done()) return;
+    if (progress) progress();
+    if (Clock::now() - began > 300ms) vitals_.note_waiting();
+    board_.wait(posts, patience);
+  }
+}
+
+void WorkerHost::print(std::int64_t number, const std::string& text) {
+  if (number < next_line_) return;
+  next_line_ = number + 1;
+  says::Line line{number, text};
+  if (order_.saves) keepsakes_.note_line(line);
+  tell(std::move(line));
+}
+
+void WorkerHost::wrote(const std::string& path) {
+  const auto keys = [this] { return security_of(order_.keys, order_.job_name); };
+  deliver(job_.submitter, keys, path, next_write_);
+  ++next_write_.second;
+}
+
+void WorkerHost::finished(const job::Summary& summary) {
+  tell(says::Finished{encoding::encode(summary)});
+}
+
+}  // namespace tessel::node

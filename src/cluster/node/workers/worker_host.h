@@ -1,0 +1,58 @@
+#pragma once
+
+#include "base/job/host.h"
+#include "cluster/checkpoint/stager.h"
+#include "cluster/node/delivery.h"
+#include "cluster/node/workers/board.h"
+#include "cluster/node/workers/keepsakes.h"
+#include "cluster/node/workers/worker_messages.h"
+
+namespace tessel::node {
+
+/// The host of a worker under a node.
+class WorkerHost final : public job::Host {
+ public:
+  /// `index` is the worker's place among those of its machine.
+  WorkerHost(const job::Job& job, const WorkerOrder& order, int index, Board& board, int channel);
+
+  /// Reads this worker's tiles, if the job resumes, and has them saved again meanwhile.
+  void load_checkpoint();
+  void tell(const WorkerMessage& message) const;
+  /// Waits for the node to find it out, if it must.
+  std::string address_of(int rank);
+
+  std::optional<std::vector<job::SavedImage>> restore() override { return images_; }
+  void read_input(const std::string& path, std::uint64_t hash) override;
+  void depends_on(const std::string& path) override;
+  bool saves() const override { return order_.saves; }
+  void running(std::int64_t iteration) override;
+  void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
+                     const std::function<void()>& progress) override;
+  void print(std::int64_t number, const std::string& line) override;
+  void wrote(const std::string& path) override;
+  void finished(const job::Summary& summary) override;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  /// Sleeps until a post on the board makes `done` true. `progress` may be empty.
+  void wait_until(const std::function<bool()>& done, const std::function<void()>& progress);
+  std::vector<checkpoint::Origin> origins() const;
+  void stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot);
+
+  const job::Job& job_;
+  const WorkerOrder& order_;
+  int index_, rank_;
+  Board& board_;
+  Board::Vitals& vitals_;
+  int channel_;
+  checkpoint::Stager stager_;
+  Keepsakes keepsakes_;
+  std::optional<std::vector<job::SavedImage>> images_;
+  std::int64_t staged_ = 0, next_line_ = 0;
+  WriteNumber next_write_;
+  std::optional<Clock::time_point> last_snapshot_;
+  Clock::time_point computing_since_;  // The last snapshot's end, moved on by each wait since.
+};
+
+}  // namespace tessel::node

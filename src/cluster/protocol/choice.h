@@ -1,0 +1,54 @@
+// Whether a new epoch may begin with the machines that have promised it, and from where.
+//
+// A checkpoint is announced only once its record is on every machine of its epoch. A new epoch
+// needs promises from a majority of the machines of the latest record that they know. So no earlier
+// epoch can announce anything more, and a later one that announced anything is known to one of
+// them.
+#pragma once
+
+#include <set>
+#include <span>
+#include <variant>
+
+#include "cluster/protocol/messages.h"
+
+namespace tessel::protocol {
+
+struct Candidate {
+  const Profile* profile = nullptr;
+  const Promise* promise = nullptr;
+  /// Why it must be left out, if it must. It may still serve its copies.
+  std::string unfit;
+  /// That its link to the workers' network is broken. The most suspect are kept as spares.
+  int suspicion = 0;
+};
+
+struct Circumstances {
+  Epoch epoch;
+  /// A client is attached, so `witnessed` is up to date.
+  bool watched = false;
+  Witness witnessed;
+  bool accept_older = false;
+  /// Machines that were just started have had time to show up.
+  bool all_have_arrived = false;
+  std::set<CheckpointId> damaged;
+};
+
+struct Choice {
+  Roster roster;
+  Record record;
+  std::vector<Source> sources;
+  bool accept_older = false;
+  bool resumes = false;  // It is not the job's first epoch.
+};
+
+/// A sentence that says what is lacking and what to do.
+struct Shortage {
+  std::string reason;
+  bool minority = false;  // So the job may well be running elsewhere.
+};
+
+std::variant<Choice, Shortage> choose(const JobTerms& job, std::span<const Candidate> candidates,
+                                      const Circumstances& circumstances);
+
+}  // namespace tessel::protocol

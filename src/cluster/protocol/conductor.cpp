@@ -1,0 +1,115 @@
+#include "cluster/protocol/conductor.h"
+
+#include "cluster/protocol/orders.h"
+#include "cluster/protocol/timing.h"
+
+namespace tessel::protocol {
+
+Conductor::Conductor(Post& post, Audience& audience, const JobTerms& job, Choice choice)
+    : post_(post), audience_(audience), job_(job), choice_(std::move(choice)) {
+  for (const auto& [number, seat] : roster().seats) seat_of_[seat.peer] = number;
+  tally_ = Tally(roster().children_of(kRootSeat).size());
+  order(Adopt{roster(), choice_.record, job_});
+}
+
+void Conductor::order(decltype(Order::what) what) {
+  pass_down(post_, roster(), kRootSeat, {roster().epoch, std::move(what)});
+}
+
+void Conductor::hear(const Peer& child, Report report) {
+  if (report.epoch != roster().epoch || !has_seat(child)) return;
+  std::optional<Report> all = tally_.add(seat_of_[child], std::move(report));
+  if (!all) return;
+  switch (all->stage) {
+    case Stage::adopted:
+      return begin();
+    case Stage::listening:
+      return introduce(std::move(all->workers));
+    case Stage::running:
+      running_ = true;
+      if (origin().iteration == 0 || saved_) announce_computing();
+      return;
+    case Stage::stored:
+      pace_ = all->pace;
+      if (!last_commit_) commit(all->iteration);
+      return;
+    case Stage::recorded:
+      return release(*all);
+  }
+}
+
+void Conductor::begin() {
+  // A resumed epoch first saves what it has loaded, which puts every tile on two machines again.
+  std::int64_t from = origin().iteration;
+  order(Begin{{from, from > 0 ? from : kShortestInterval},
+              std::move(choice_.sources),
+              choice_.accept_older});
+}
+
+void Conductor::introduce(std::vector<WorkerContact> workers) {
+  Introduce introduce;
+  for (const auto& [number, seat] : roster().seats) {
+    introduce.listings.push_back({number, seat});
+    introduce.listings.back().addresses.resize(roster().ranks_of(number).size());
+  }
+  pids_.resize(job_.processes);
+  for (WorkerContact& worker : workers) {
+    if (worker.rank < 0 || worker.rank >= job_.processes) continue;
+    int seat = roster().seat_with(worker.rank), index = worker.rank - roster().ranks_of(seat).begin;
+    introduce.listings[seat].addresses[index] = std::move(worker.address);
+    pids_[worker.rank] = worker.pid;
+  }
+  order(std::move(introduce));
+}
+
+void Conductor::commit(std::int64_t iteration) {
+  last_commit_ = stopping_for_.has_value();
+  bool due = last_commit_ || since_archive_ >= job_.archive_period_s * ticks::second;
+  if (due) since_archive_ = 0;
+  committing_ = iteration;
+  order(Commit{iteration, due && !job_.archive.empty()});
+}
+
+void Conductor::release(const Report& recorded) {
+  committing_.reset();
+  saved_ = recorded.iteration;
+  audience_.tell_saved({*saved_, roster().epoch.number});
+  if (!recorded.archive_error.empty()) {
+    audience_.tell({Event::Kind::notice, *saved_,
+                    "the checkpoint was not copied to the archive: " + recorded.archive_error});
+  }
+  stopped_ = last_commit_;
+  if (stopped_) return;
+  order(Release{{*saved_, *saved_ + pacer_.next_interval(pace_)}});
+  if (running_) announce_computing();
+}
+
+void Conductor::announce_computing() {
+  if (std::exchange(computing_, true)) return;
+  int machines = std::min(roster().holders, job_.machines);
+  audience_.tell({Event::Kind::started, origin().iteration, {}, job_.processes, machines});
+  if (!choice_.resumes) return;
+  audience_.tell({Event::Kind::resumed, origin().iteration, {}, job_.processes, machines});
+}
+
+void Conductor::stop() {
+  if (!stopping_for_) stopping_for_ = 0;
+  if (!job_.saves || (!computing_ && job_.archive.empty())) stopped_ = true;
+}
+
+void Conductor::tick() {
+  ++since_archive_;
+  if (!stopping_for_ || ++*stopping_for_ < ticks::last_save || committing_) return;
+  if (saved_ && !job_.archive.empty() && !last_commit_) return commit(*saved_);
+  stopped_ = true;
+}
+
+std::vector<Status::Worker> Conductor::workers_of(const Peer& peer) const {
+  std::vector<Status::Worker> workers;
+  if (!has_seat(peer) || pids_.empty()) return workers;
+  collectives::Run ranks = roster().ranks_of(seat_of_.at(peer));
+  for (int rank = ranks.begin; rank < ranks.end; ++rank) workers.push_back({rank, pids_[rank]});
+  return workers;
+}
+
+}  // namespace tessel::protocol

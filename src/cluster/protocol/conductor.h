@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/protocol/audience.h"
+#include "cluster/protocol/choice.h"
+#include "cluster/protocol/tally.h"
+#include "cluster/protocol/world.h"
+
+namespace tessel::protocol {
+
+/// Leads one epoch from the root of its tree: starts the workers, and then runs one save after
+/// another. A save is two trips through the tree, with one sync on each machine in each:
+///
+///   stored    every machine has synced the copies that it is to hold
+///   Commit    so every machine may record the checkpoint
+///   recorded  every machine has synced that record
+///   Release   so it is saved: clients hear of it, and the workers may go on
+///
+/// It knows nothing of failures. Any failure ends the epoch, and the conductor with it.
+class Conductor {
+ public:
+  Conductor(Post& post, Audience& audience, const JobTerms& job, Choice choice);
+
+  void hear(const Peer& child, Report report);
+  void tick();
+  /// Makes one more save if that is quick, archives the latest, and then is `stopped`.
+  void stop();
+  /// Tells clients that the workers are computing, unless they have been told.
+  void announce_computing();
+
+  const Roster& roster() const { return choice_.roster; }
+  const CheckpointId& origin() const { return choice_.record.checkpoint; }
+  bool has_seat(const Peer& peer) const { return seat_of_.contains(peer); }
+  int seat_of(const Peer& peer) const { return seat_of_.at(peer); }
+  std::vector<Status::Worker> workers_of(const Peer& peer) const;
+  bool computing() const { return computing_; }
+  bool stopped() const { return stopped_; }
+  /// The latest iteration that this epoch has saved, if any.
+  std::optional<std::int64_t> saved() const { return saved_; }
+
+ private:
+  void order(decltype(Order::what) what);
+  void begin();
+  void introduce(std::vector<WorkerContact> workers);
+  void commit(std::int64_t iteration);
+  void release(const Report& recorded);
+
+  Post& post_;
+  Audience& audience_;
+  const JobTerms& job_;
+  Choice choice_;
+  std::map<Peer, int> seat_of_;
+  Tally tally_;
+  std::vector<int> pids_;  // By rank.
+  bool running_ = false, computing_ = false, stopped_ = false;
+  std::optional<std::int64_t> saved_, committing_;
+  Pace pace_;
+  Pacer pacer_;
+  std::int64_t since_archive_ = 0;
+  std::optional<int> stopping_for_;
+  bool last_commit_ = false;
+};
+
+}  // namespace tessel::protocol

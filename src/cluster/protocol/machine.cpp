@@ -1,0 +1,242 @@
+#include "cluster/protocol/machine.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "base/overloaded.h"
+#include "cluster/protocol/timing.h"
+
+namespace tessel::protocol {
+namespace {
+
+template <class... Kinds>
+bool is(const Message& message) {
+  return (std::holds_alternative<Kinds>(message) || ...);
+}
+
+}  // namespace
+
+Machine::Machine(World world, Profile profile, checkpoint::Pledge pledge, std::uint32_t tag,
+                 std::int64_t patience_s)
+    : world_(world),
+      profile_(std::move(profile)),
+      tag_(tag),
+      last_named_(StoreId{tag} << 32),
+      patience_s_(patience_s),
+      member_(world, profile_.peer, std::move(pledge)) {}
+
+const JobTerms* Machine::job() const {
+  return member_.job() ? &*member_.job() : handed_job_ ? &*handed_job_ : nullptr;
+}
+
+void Machine::receive(const Peer& from, Message message) {
+  if (ended_) return;
+  if (auto* order = std::get_if<Order>(&message)) return member_.obey(*order);
+  if (auto* locate = std::get_if<Locate>(&message)) return member_.hear(from, *locate);
+  if (auto* call = std::get_if<Call>(&message)) return answer(from, *call);
+  if (auto* ping = std::get_if<Ping>(&message)) {
+    if (ping->answer) return member_.answered_ping(from);
+    return world_.post.send(from, Ping{true});
+  }
+  if (auto* appoint = std::get_if<Appoint>(&message)) {
+    if (!followed_.coordinator.empty()) return point_elsewhere(from);
+    handed_job_ = appoint->job;
+    succession_.clear();
+    coordinate(std::move(appoint->job), 0);
+    return world_.post.send(from, Call{followed_});
+  }
+  if (is<Beat, Invite, HostEtcd, Halt, End>(message)) {
+    if (from == followed_.coordinator) return obey(std::move(message));
+    if (is<Beat>(message)) point_elsewhere(from);
+    return;
+  }
+  if (auto* report = std::get_if<Report>(&message); report && !report->to_root) {
+    return member_.hear(from, std::move(*report));
+  }
+
+  if (coordinator_) {
+    auto* join = std::get_if<Join>(&message);
+    if (join && join->profile.store == 0) join->profile.store = ++last_named_;
+    coordinator_->receive(from, std::move(message));
+    ended_ = coordinator_->ended();
+  } else if (auto* elsewhere = std::get_if<Elsewhere>(&message)) {
+    hint(from, *elsewhere);
+  } else if (is<Seek, Ask, Stop, Join, Pulse, Attach, Logged>(message)) {
+    if (is<Seek>(message) && followed_.coordinator.empty()) seekers_.insert(from);
+    point_elsewhere(from);
+  }
+}
+
+void Machine::point_elsewhere(const Peer& asker) {
+  world_.post.send(
+      asker, Elsewhere{.coordinator = silence_ < ticks::recent ? followed_.coordinator : Peer(),
+                       .has_job = job() != nullptr});
+}
+
+void Machine::answer(const Peer& from, const Call& call) {
+  if (from == profile_.peer) return;
+  if (coordinator_) followed_ = coordinator_->claim();
+  if (from == followed_.coordinator && joining_) return;
+  // Otherwise its own coordinator calls only if it has given this node up.
+  if (from == followed_.coordinator || followed_.coordinator.empty() || call.claim > followed_) {
+    return follow(call.claim);
+  }
+  if (coordinator_) {
+    world_.post.send(from, Call{followed_});
+  } else {
+    point_elsewhere(from);
+  }
+}
+
+void Machine::follow(const Claim& claim) {
+  if (coordinator_ && claim.coordinator != profile_.peer) {
+    coordinator_->give_way(claim.coordinator);
+    coordinator_.reset();
+  }
+  member_.leave();
+  followed_ = claim;
+  silence_ = 0;
+  alone_for_ = 0;
+  ++vacancy_;
+  seekers_.clear();
+  joining_ = true;
+  profile_.store = member_.pledge().store;
+  world_.post.send(claim.coordinator, Join{profile_, member_.pledge().promised});
+}
+
+void Machine::obey(Message message) {
+  silence_ = 0;
+  match(
+      message, [&](const Beat& beat) { hear(beat); },
+      [&](const Invite& invite) { member_.invited(followed_.coordinator, invite); },
+      [&](const HostEtcd& order) { world_.etcd.host(order.cluster); },
+      [&](const Halt&) { member_.leave(); },
+      [&](const End& end) {
+        member_.leave();
+        ended_ = end.outcome;
+      },
+      [](const auto&) {});
+}
+
+void Machine::hear(const Beat& beat) {
+  followed_ = beat.claim;
+  joining_ = false;
+  if (beat.claim.working) last_beat_ = beat;
+  Pulse pulse = member_.answer(beat);
+  pulse.etcd = world_.etcd.seat();
+  if (beat.claim.working && pulse.etcd.state != EtcdSeat::State::none &&
+      pulse.etcd.generation != beat.etcd.generation) {
+    world_.etcd.drop();
+    pulse.etcd = {};
+  }
+  world_.post.send(followed_.coordinator, std::move(pulse));
+  if (stopping_) world_.post.send(followed_.coordinator, Stop{});
+}
+
+void Machine::hint(const Peer& from, const Elsewhere& elsewhere) {
+  if (from == followed_.coordinator) {
+    lose_coordinator("gave way");
+    stand_in_ += ticks::ballot;
+  }
+  const Peer& other = elsewhere.coordinator;
+  if (!followed_.coordinator.empty() || other.empty() || other == profile_.peer) return;
+  if (hinted_.insert(other).second) world_.post.send(other, Seek{});
+}
+
+void Machine::lost(const Peer& peer) {
+  if (ended_) return;
+  if (peer == followed_.coordinator) return lose_coordinator("was lost");
+  member_.lost(peer);
+  if (!coordinator_) return;
+  coordinator_->lost(peer);
+  ended_ = coordinator_->ended();
+}
+
+void Machine::lose_coordinator(const std::string& why) {
+  std::optional<int> old = member_.roster().seat_of(followed_.coordinator);
+  std::string name = old ? ", machine " + member_.roster().seats.at(*old).name + "," : "";
+  succession_ = fmt::format("the coordinator{} {}", name, why);
+  followed_ = {};
+  member_.leave();
+  ballots_ = 0;
+  voting_ = false;
+  // Three stand at once, and after that twice as many in each turn.
+  stand_in_ = 1 + std::bit_width(unsigned(member_.seat()) / 3) * 2 * ticks::ballot;
+  if (job() && !job()->saves && member_.has_begun()) {
+    ended_ = Outcome{ExitStatus::try_later, false, succession_};
+  }
+}
+
+void Machine::tick() {
+  if (ended_) return;
+  member_.tick();
+  if (coordinator_) {
+    coordinator_->tick();
+    ended_ = coordinator_->ended();
+  } else if (!followed_.coordinator.empty()) {
+    if (++silence_ >= ticks::silence) lose_coordinator("stopped answering");
+  } else if (alone_for_ > patience_s_ * ticks::second) {
+    ended_ = Outcome{ExitStatus::try_later, false,
+                     fmt::format("nothing was heard of the job for {} s", patience_s_)};
+  } else {
+    hinted_.clear();
+    // After a loss, whoever is elected will call.
+    bool awaits_call = !succession_.empty() && alone_for_ < ticks::latecomers;
+    if (alone_for_++ % ticks::call == 0 && !awaits_call) seek();
+    if (job() && --stand_in_ <= 0) stand();
+  }
+}
+
+void Machine::seek() {
+  for (const Peer& peer : world_.post.look_up()) {
+    if (peer != profile_.peer) world_.post.send(peer, Seek{.wants_job = !job()});
+  }
+}
+
+void Machine::stand() {
+  constexpr int kMostBallots = 2;
+  const Epoch& last = member_.roster().epoch;
+  const auto& urls = job()->etcd_urls.empty() ? last_beat_.etcd.urls : job()->etcd_urls;
+  // Not if etcd is silent, nor if those who win never call: they may be out of this node's reach.
+  if (urls.empty() || voting_ || ballots_ == kMostBallots) return coordinate(*job(), last.number);
+
+  voting_ = true;
+  stand_in_ = ticks::ballot;
+  std::string key = fmt::format("ballot/{}.{}/{}", last.number, last.tag, ballots_++);
+  world_.etcd.vote(urls, key, profile_.peer, [this, vacancy = vacancy_](Peer winner) {
+    if (vacancy != vacancy_ || ended_) return;
+    if (winner == profile_.peer) return coordinate(*job(), member_.roster().epoch.number + 1);
+    if (winner.empty()) return;
+    voting_ = false;
+    stand_in_ = ticks::ballot;
+    world_.post.send(winner, Seek{});
+  });
+}
+
+void Machine::coordinate(JobTerms job, std::uint32_t term) {
+  Mandate mandate{.self = profile_.peer,
+                  .tag = tag_,
+                  .term = term,
+                  .pledge = member_.pledge(),
+                  .etcd = last_beat_.etcd,
+                  .expected = job.machines + job.spares,
+                  .succession = succession_,
+                  .iteration = last_beat_.iteration,
+                  .saved = std::max(last_beat_.saved, member_.saved())};
+  mandate.iteration = std::max(mandate.iteration, mandate.saved);
+  mandate.job = std::move(job);
+  for (const auto& [number, seat] : member_.roster().seats) mandate.contacts.insert(seat.peer);
+  if (!mandate.contacts.empty()) mandate.expected = member_.roster().size() - 1;
+  mandate.contacts.merge(seekers_);
+  coordinator_ = std::make_unique<Coordinator>(world_.post, std::move(mandate));
+  follow(coordinator_->claim());
+}
+
+void Machine::stop_job() {
+  stopping_ = true;
+  if (!followed_.coordinator.empty()) world_.post.send(followed_.coordinator, Stop{});
+}
+
+}  // namespace tessel::protocol

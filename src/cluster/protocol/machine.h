@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "cluster/protocol/coordinator.h"
+#include "cluster/protocol/member.h"
+
+namespace tessel::protocol {
+
+/// The whole protocol of one node. It finds a coordinator to follow or becomes one, and hands each
+/// message to its `Member` or its `Coordinator`. It does no I/O, so the simulator drives it too.
+///
+/// When a coordinator is lost, the first machines of its epoch stand in a ballot in etcd. If etcd
+/// has no quorum they take over unelected, one after another. Then two may coordinate for a while,
+/// which is safe, because only promises from a majority let an epoch begin.
+class Machine {
+ public:
+  /// `tag` is drawn at random. It gives up after `patience_s` without a coordinator.
+  Machine(World world, Profile profile, checkpoint::Pledge pledge, std::uint32_t tag,
+          std::int64_t patience_s);
+
+  void receive(const Peer& from, Message message);
+  void lost(const Peer& peer);
+  /// To be called every `kTickLength`, and once at the start.
+  void tick();
+  /// Asks for the job to be saved and stopped.
+  void stop_job();
+
+  Member& member() { return member_; }
+  /// Once this is set, the node should flush its messages and exit.
+  const std::optional<Outcome>& ended() const { return ended_; }
+  bool coordinates() const { return coordinator_ != nullptr; }
+
+ private:
+  void answer(const Peer& from, const Call& call);
+  void follow(const Claim& claim);
+  void obey(Message message);
+  void hear(const Beat& beat);
+  void hint(const Peer& from, const Elsewhere& elsewhere);
+  void point_elsewhere(const Peer& asker);
+  void lose_coordinator(const std::string& why);
+  void seek();
+  void stand();
+  void coordinate(JobTerms job, std::uint32_t term);
+  const JobTerms* job() const;
+
+  World world_;
+  Profile profile_;
+  std::uint32_t tag_;
+  StoreId last_named_;  // Of the names that it gives to new stores when it coordinates.
+  std::int64_t patience_s_;
+  Member member_;
+  std::unique_ptr<Coordinator> coordinator_;
+  std::optional<Outcome> ended_;
+
+  Claim followed_;  // Its own, if it coordinates. Nobody's while it has no coordinator.
+  Beat last_beat_;
+  bool joining_ = false;  // Until the first beat.
+  int silence_ = 0;
+  std::int64_t alone_for_ = 0;
+  std::set<Peer> hinted_;
+  std::set<Peer> seekers_;  // Who asked lately in vain. One may outrun the client's `Appoint`.
+  std::optional<JobTerms> handed_job_;  // From a client.
+
+  std::string succession_;
+  int stand_in_ = 0, ballots_ = 0;
+  std::uint64_t vacancy_ = 0;  // Counts lost coordinators, to tell stale answers from etcd.
+  bool voting_ = false, stopping_ = false;
+};
+
+}  // namespace tessel::protocol

@@ -1,0 +1,284 @@
+#include "cluster/protocol/member.h"
+
+#include <algorithm>
+
+#include "cluster/protocol/orders.h"
+#include "cluster/protocol/timing.h"
+
+namespace tessel::protocol {
+
+void Member::invited(const Peer& coordinator, const Invite& invite) {
+  if (invite.epoch <= pledge_.promised) return;
+  leave();
+  coordinator_ = coordinator;
+  pledge_.promised = invite.epoch;
+  if (pledge_.store == 0) pledge_.store = invite.store;
+  phase_ = Phase::promised;
+  world_.disk.write_pledge(pledge_, once_written([this, invite](Disk::Written written) {
+                             world_.post.send(coordinator_, Promise{invite.epoch, pledge_.record,
+                                                                    std::move(written.holdings),
+                                                                    current_, pledge_.store});
+                           }));
+}
+
+void Member::leave() {
+  if (phase_ == Phase::seated) world_.crew.close();
+  phase_ = Phase::outside;
+  ++visit_;
+  doubt_.reset();
+  pings_.clear();
+}
+
+Pulse Member::answer(const Beat& beat) {
+  if (phase_ != Phase::seated) return {};
+  world_.crew.forget_lines(beat.logged_lines);
+  if (beat.probe) probe();
+  return {roster_.epoch, world_.crew.iteration(), world_.crew.was_idle(),
+          world_.crew.awaited_ranks()};
+}
+
+void Member::obey(const Order& order) {
+  if (order.epoch != pledge_.promised) return;  // The fence.
+  const auto* adopt = std::get_if<Adopt>(&order.what);
+  if (phase_ != (adopt ? Phase::promised : Phase::seated)) return;
+  if (adopt) {
+    std::optional<int> seat = adopt->roster.seat_of(self_);
+    if (!seat || !adopt->roster.serves(*seat)) return leave();
+    roster_ = adopt->roster;
+    seat_ = *seat;
+  }
+  if (!std::holds_alternative<Introduce>(order.what)) pass_down(world_.post, roster_, seat_, order);
+  std::visit([this](const auto& what) { take(what); }, order.what);
+}
+
+void Member::take(const Adopt& adopt) {
+  phase_ = Phase::seated;
+  job_ = adopt.job;
+  addresses_ = {};
+  tally_ = Tally(1 + roster_.children_of(seat_).size());
+  awaited_copies_.clear();
+  early_copies_.clear();
+  pruned_ = false;
+  last_probed_ = seat_;
+  world_.crew.open(roster_, seat_, *job_);
+  if (!job_->saves) return report(Stage::adopted);
+
+  pledge_.record = adopt.record;
+  world_.disk.write_pledge(pledge_, once_written([this](Disk::Written) {
+                             current_ = true;
+                             report(Stage::adopted);
+                           }));
+}
+
+void Member::take(const Begin& begin) {
+  has_begun_ = true;
+  CheckpointId from;
+  if (job_->saves) {
+    // The record is on every machine of the epoch, so no earlier one can be chosen again.
+    from = pledge_.record->checkpoint;
+    pledge_.record->settle();
+    world_.disk.write_pledge(pledge_, once_written([](Disk::Written) {}));
+    world_.disk.prune(from.epoch, roster_.epoch);
+    expect_copies(begin.gate.next_save);
+  }
+  if (roster_.ranks_of(seat_).size() > 0) return world_.crew.start(from, begin);
+  report(Stage::listening);
+  report(Stage::running);
+}
+
+void Member::take(const Introduce& introduction) {
+  for (const Listing& listing : introduction.listings) {
+    if (!roster_.has(listing.number)) continue;
+    if (std::ssize(listing.addresses) != roster_.ranks_of(listing.number).size()) continue;
+    roster_.seats.emplace(listing.number, listing.seat);
+    world_.crew.introduce(listing);
+    for (int asker : addresses_.add(listing)) {
+      if (asker != seat_) introduce(listing, asker);
+    }
+  }
+}
+
+void Member::hear(const Peer& child, const Locate& locate) {
+  std::optional<int> asker = child_seat(child, locate.epoch);
+  if (asker && roster_.has(locate.seat)) look_up(locate.seat, *asker);
+}
+
+void Member::look_up(int seat, int asker) {
+  if (const Listing* listing = addresses_.find(seat)) {
+    if (asker != seat_) introduce(*listing, asker);
+  } else if (addresses_.await(seat, asker) && roster_.parent_of(seat_) != kRootSeat) {
+    world_.post.send(roster_.seats.at(roster_.parent_of(seat_)).peer, Locate{roster_.epoch, seat});
+  }
+}
+
+void Member::introduce(const Listing& listing, int child) {
+  world_.post.send(roster_.seats.at(child).peer, Order{roster_.epoch, Introduce{{listing}}});
+}
+
+void Member::take(const Commit& commit) {
+  if (!job_->saves) return;
+  pledge_.record->advance({roster_.epoch, commit.iteration});
+  world_.disk.write_commit(pledge_.record->checkpoint, once_written([this, commit](Disk::Written) {
+                             if (commit.archive && !roster_.tiles_of(seat_).empty())
+                               return archive();
+                             report(Stage::recorded, {.iteration = commit.iteration});
+                           }));
+}
+
+/// The job waits for this, so that the copy is not overwritten meanwhile, but goes on if it fails.
+void Member::archive() {
+  const CheckpointId checkpoint = pledge_.record->checkpoint;
+  auto then = [this, checkpoint, visit = visit_](Disk::Written written) {
+    if (visit != visit_) return;
+    report(Stage::recorded, {.iteration = checkpoint.iteration, .archive_error = written.error});
+  };
+  world_.disk.archive(*job_, checkpoint, roster_.tiles_of(seat_), then);
+}
+
+void Member::take(const Release& release) {
+  gate_.saved = release.gate.saved;
+  world_.crew.release(release.gate);
+  if (!std::exchange(pruned_, true)) world_.disk.prune(roster_.epoch, roster_.epoch);
+  expect_copies(release.gate.next_save);
+}
+
+void Member::expect_copies(std::int64_t iteration) {
+  gate_.next_save = iteration;
+  pace_ = {};
+  awaited_copies_ = {roster_.tiles_of(seat_), roster_.guarded_by(seat_)};
+  std::erase_if(awaited_copies_, [](TileRun tiles) { return tiles.empty(); });
+  if (awaited_copies_.empty()) report(Stage::stored, {.iteration = iteration});
+  for (auto [tiles, early] : std::exchange(early_copies_, {})) copy_synced(tiles, early, {});
+}
+
+void Member::copy_synced(TileRun tiles, std::int64_t iteration, const Pace& pace) {
+  if (iteration != gate_.next_save || std::erase(awaited_copies_, tiles) == 0) {
+    // The seat before has heard an order that is still on its way here.
+    early_copies_.emplace_back(tiles, iteration);
+    return;
+  }
+  if (tiles == roster_.tiles_of(seat_)) pace_ = pace;
+  if (awaited_copies_.empty()) report(Stage::stored, {.iteration = iteration, .pace = pace_});
+}
+
+void Member::workers_listening(std::vector<WorkerContact> workers) {
+  report(Stage::listening, {.workers = std::move(workers)});
+}
+
+void Member::workers_running() { report(Stage::running); }
+
+void Member::printed(Lines lines) { world_.post.send(coordinator_, std::move(lines)); }
+
+void Member::finished(std::string summary) {
+  world_.post.send(coordinator_, Finished{roster_.epoch, std::move(summary)});
+}
+
+void Member::report(Stage stage, Report details) {
+  details.epoch = roster_.epoch;
+  details.stage = stage;
+  pass_up(seat_, std::move(details));
+}
+
+void Member::hear(const Peer& child, Report report) {
+  if (std::optional<int> seat = child_seat(child, report.epoch)) pass_up(*seat, std::move(report));
+}
+
+std::optional<int> Member::child_seat(const Peer& peer, Epoch epoch) const {
+  if (phase_ != Phase::seated || epoch != roster_.epoch) return std::nullopt;
+  collectives::Run children = roster_.children_of(seat_);
+  for (int seat = children.begin; seat < children.end; ++seat) {
+    if (roster_.seats.at(seat).peer == peer) return seat;
+  }
+  return std::nullopt;
+}
+
+void Member::pass_up(int seat, Report report) {
+  std::optional<Report> merged = tally_.add(seat, std::move(report));
+  if (!merged) return;
+  int parent = roster_.parent_of(seat_);
+  merged->to_root = parent == kRootSeat;
+  world_.post.send(merged->to_root ? coordinator_ : roster_.seats.at(parent).peer,
+                   std::move(*merged));
+}
+
+Disk::OnWritten Member::once_written(std::function<void(Disk::Written)> then) {
+  return [this, visit = visit_, then = std::move(then)](Disk::Written written) {
+    if (visit != visit_) return;
+    if (written.error.empty()) return then(std::move(written));
+    send_fault(Fault::Kind::disk, std::move(written.error));
+  };
+}
+
+void Member::failed(Fault::Kind kind, std::string text) {
+  if (kind != Fault::Kind::trouble) return send_fault(kind, std::move(text));
+  // Trouble is mostly the echo of a failure elsewhere, whose own report would say more.
+  if (doubt_) return;
+  doubt_ = Doubt{std::move(text)};
+  probe();
+}
+
+void Member::send_fault(Fault::Kind kind, std::string text, Peer other) {
+  Fault fault{pledge_.promised, kind, std::move(text), std::move(other)};
+  if (phase_ == Phase::seated) {
+    fault.iteration = world_.crew.iteration();
+    fault.awaited = world_.crew.awaited_ranks();
+  }
+  world_.post.send(coordinator_, std::move(fault));
+  leave();
+}
+
+void Member::lost(const Peer& peer) {
+  if (phase_ != Phase::seated) return;
+  if (auto ping = pings_.find(peer); ping != pings_.end()) {
+    ping->second = std::max(ping->second, ticks::probe - ticks::doubt + 1);
+    return;
+  }
+  for (int seat : neighbours()) {
+    if (roster_.seats.at(seat).peer != peer) continue;
+    return failed(Fault::Kind::trouble,
+                  "its connection to " + roster_.seats.at(seat).name + " broke");
+  }
+}
+
+void Member::tick() {
+  for (auto& [peer, age] : pings_) {
+    if (++age >= ticks::probe) return send_fault(Fault::Kind::unreachable, {}, peer);
+  }
+  if (doubt_ && ++doubt_->age > ticks::doubt && pings_.empty()) {
+    send_fault(Fault::Kind::trouble, doubt_->text);
+  }
+}
+
+/// Tests the links that are likeliest to matter, and in turn a few of the others that it knows of,
+/// which include all that its workers use. To test all at once would take too many connections.
+void Member::probe() {
+  constexpr int kOthers = 4;
+  for (int seat : neighbours()) ping(seat);
+  if (seat_ >= roster_.holders) return;
+  for (int rank : world_.crew.awaited_ranks()) {
+    if (int seat = roster_.seat_with(rank); roster_.seats.contains(seat)) ping(seat);
+  }
+  for (int i = 0; i < kOthers; ++i) {
+    auto next = roster_.seats.upper_bound(last_probed_);
+    bool wraps = next == roster_.seats.end() || next->first >= roster_.holders;
+    ping(last_probed_ = wraps ? 0 : next->first);
+  }
+}
+
+void Member::ping(int seat) {
+  const Peer& peer = roster_.seats.at(seat).peer;
+  // The link to the coordinator has heartbeats.
+  if (seat == seat_ || peer == coordinator_) return;
+  if (pings_.emplace(peer, 0).second) world_.post.send(peer, Ping{});
+}
+
+std::vector<int> Member::neighbours() const {
+  std::vector<int> seats;
+  if (int parent = roster_.parent_of(seat_); parent != kRootSeat) seats.push_back(parent);
+  collectives::Run children = roster_.children_of(seat_);
+  for (int child = children.begin; child < children.end; ++child) seats.push_back(child);
+  if (seat_ < roster_.holders) seats.push_back(roster_.partner_of(seat_));
+  return seats;
+}
+
+}  // namespace tessel::protocol

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/protocol/address_book.h"
+#include "cluster/protocol/tally.h"
+#include "cluster/protocol/world.h"
+
+namespace tessel::protocol {
+
+/// A node's part in epochs: it keeps its promises, obeys the orders of the one epoch that it has
+/// promised, passes them down the tree and reports back up.
+class Member {
+ public:
+  Member(World world, Peer self, checkpoint::Pledge pledge)
+      : world_(world), self_(std::move(self)), pledge_(std::move(pledge)) {}
+
+  const checkpoint::Pledge& pledge() const { return pledge_; }
+  /// Of the last epoch that it took part in since it started, if any.
+  const std::optional<JobTerms>& job() const { return job_; }
+  const Roster& roster() const { return roster_; }
+  int seat() const { return seat_; }
+  std::int64_t saved() const { return gate_.saved; }
+  bool has_begun() const { return has_begun_; }
+
+  // From the coordinator that the node follows.
+  void invited(const Peer& coordinator, const Invite& invite);
+  Pulse answer(const Beat& beat);
+  /// Ends the epoch here. It cannot be taken up again.
+  void leave();
+
+  // From other nodes.
+  void obey(const Order& order);
+  void hear(const Peer& child, Report report);
+  void hear(const Peer& child, const Locate& locate);
+  void answered_ping(const Peer& peer) { pings_.erase(peer); }
+  void lost(const Peer& peer);
+  void tick();
+
+  // From the crew.
+  void workers_listening(std::vector<WorkerContact> workers);
+  void workers_running();
+  /// Has the crew introduced to the seat with this rank, unless it has been.
+  void locate(int rank) { look_up(roster_.seat_with(rank), seat_); }
+  /// One of its two copies is synced. Only its own workers' copy comes with a pace.
+  void copy_synced(TileRun tiles, std::int64_t iteration, const Pace& pace);
+  void printed(Lines lines);
+  void finished(std::string summary);
+  void failed(Fault::Kind kind, std::string text);
+
+ private:
+  enum class Phase { outside, promised, seated };
+
+  void take(const Adopt& adopt);
+  void take(const Begin& begin);
+  void take(const Introduce& introduce);
+  void take(const Commit& commit);
+  void take(const Release& release);
+
+  std::optional<int> child_seat(const Peer& peer, Epoch epoch) const;
+  void look_up(int seat, int asker);
+  void introduce(const Listing& listing, int child);
+
+  void archive();
+  void expect_copies(std::int64_t iteration);
+  void report(Stage stage, Report details = {});
+  void pass_up(int seat, Report report);
+  /// Wraps what is to follow a write, so that it is dropped if the epoch has ended meanwhile.
+  Disk::OnWritten once_written(std::function<void(Disk::Written)> then);
+  void send_fault(Fault::Kind kind, std::string text, Peer other = {});
+
+  void probe();
+  void ping(int seat);
+  std::vector<int> neighbours() const;
+
+  World world_;
+  Peer self_, coordinator_;
+  checkpoint::Pledge pledge_;  // As it will be on disk once all writes are done.
+  Phase phase_ = Phase::outside;
+  std::uint64_t visit_ = 0;  // Counts departures, to tell stale callbacks.
+  bool current_ = false, has_begun_ = false;
+
+  std::optional<JobTerms> job_;
+  Roster roster_;
+  int seat_ = 0;
+  AddressBook addresses_;
+  Tally tally_;
+  Gate gate_;
+  std::vector<TileRun> awaited_copies_;  // Of `gate_.next_save`.
+  std::vector<std::pair<TileRun, std::int64_t>> early_copies_;
+  Pace pace_;
+  bool pruned_ = false;
+
+  struct Doubt {
+    std::string text;
+    int age = 0;
+  };
+  std::optional<Doubt> doubt_;
+  std::map<Peer, int> pings_;  // The age of each that is unanswered.
+  int last_probed_ = 0;
+};
+
+}  // namespace tessel::protocol

@@ -1,0 +1,274 @@
+// Everything that nodes and clients say to one another.
+//
+// Messages from one peer to another arrive in order. If one is lost, its sender is told that the
+// peer was lost, and the receiver may be told too.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "cluster/protocol/pacing.h"
+#include "cluster/protocol/reports.h"
+#include "cluster/protocol/roster.h"
+
+namespace tessel::protocol {
+
+// Finding a coordinator. Nothing here is durable, and no promise rests on it.
+
+/// Of two coordinators that meet, the one with the lesser claim gives way.
+struct Claim {
+  bool working = false;    // It has begun an epoch, so it had a majority.
+  std::int64_t saved = 0;  // If it works: after an even split, the side that got further wins.
+  std::uint32_t term = 0;
+  Peer coordinator;
+  auto operator<=>(const Claim&) const = default;
+  TESSEL_FIELDS(working, saved, term, coordinator)
+};
+
+/// Who coordinates?
+struct Seek {
+  bool wants_job = false;  // The sender is a node that has not been given the job.
+  TESSEL_FIELDS(wants_job)
+};
+/// Not I. Try this one, if it is not empty.
+struct Elsewhere {
+  Peer coordinator;
+  bool from_client = false;
+  bool has_job = true;  // The sender has been given the job.
+  TESSEL_FIELDS(coordinator, from_client, has_job)
+};
+/// From a client that knows of no coordinator: you do.
+struct Appoint {
+  JobTerms job;
+  TESSEL_FIELDS(job)
+};
+/// I do.
+struct Call {
+  Claim claim;
+  TESSEL_FIELDS(claim)
+};
+struct Join {
+  Profile profile;
+  Epoch promised;
+  TESSEL_FIELDS(profile, promised)
+};
+
+// Heartbeats.
+
+/// The job's own etcd. Each one that is founded has a new generation.
+struct EtcdCluster {
+  Epoch generation;
+  std::vector<std::string> urls;
+  TESSEL_FIELDS(generation, urls)
+};
+struct EtcdSeat {
+  enum class State : std::uint8_t { none, joining, voting };
+  State state = State::none;
+  Epoch generation;
+  std::string url;
+  TESSEL_FIELDS(state, generation, url)
+};
+
+struct Beat {
+  Claim claim;
+  std::int64_t iteration = 0, saved = 0, logged_lines = 0;
+  bool probe = false;  // All workers are waiting, so test the links between machines.
+  EtcdCluster etcd;
+  TESSEL_FIELDS(claim, iteration, saved, logged_lines, probe, etcd)
+};
+/// A node's answer to a beat.
+struct Pulse {
+  Epoch epoch;
+  std::int64_t iteration = 0;  // That all its workers have completed.
+  bool idle = false;           // They have done nothing but wait since the last pulse.
+  std::vector<int> awaited;    // Some of the ranks that they wait for.
+  EtcdSeat etcd;
+  TESSEL_FIELDS(epoch, iteration, idle, awaited, etcd)
+};
+struct Ping {
+  bool answer = false;
+  TESSEL_FIELDS(answer)
+};
+/// Run a member of this cluster, or found it if it has no members.
+struct HostEtcd {
+  EtcdCluster cluster;
+  TESSEL_FIELDS(cluster)
+};
+
+// Gathering for an epoch.
+
+/// End any earlier epoch for good, and say what you have.
+struct Invite {
+  Epoch epoch;
+  StoreId store = 0;  // Your name, if you have none yet.
+  TESSEL_FIELDS(epoch, store)
+};
+struct Promise {
+  Epoch epoch;
+  std::optional<Record> record;
+  std::vector<Holding> holdings;
+  bool current = false;  // The node wrote that record since it started, so its disk is not old.
+  StoreId store = 0;
+  TESSEL_FIELDS(epoch, record, holdings, current, store)
+};
+
+// An epoch. Orders go down its tree, and reports come up, one from each child.
+
+struct Source {
+  Peer peer;
+  Dock dock;
+  TileRun tiles;
+  TESSEL_FIELDS(peer, dock, tiles)
+};
+struct WorkerContact {
+  int rank = 0, pid = 0;
+  std::string address;
+  TESSEL_FIELDS(rank, pid, address)
+};
+
+/// Write this record, and make ready to hold copies. Answered by `Stage::adopted`.
+struct Adopt {
+  Roster roster;
+  Record record;
+  JobTerms job;
+  TESSEL_FIELDS(roster, record, job)
+};
+/// Start workers from the record's checkpoint. They save it again before they compute.
+struct Begin {
+  Gate gate;
+  std::vector<Source> sources;
+  bool accept_older = false;  // If this checkpoint is of no use, an older one will be tried.
+  TESSEL_FIELDS(gate, sources, accept_older)
+};
+/// How to reach a seat's node and workers.
+struct Listing {
+  int number = 0;
+  Seat seat;
+  std::vector<std::string> addresses;  // By rank.
+  TESSEL_FIELDS(number, seat, addresses)
+};
+/// From the root, all listings; from any other parent, one that was asked for. It is not passed on.
+struct Introduce {
+  std::vector<Listing> listings;
+  TESSEL_FIELDS(listings)
+};
+/// Every tile of this iteration is on two machines: record that. Answered by `Stage::recorded`.
+struct Commit {
+  std::int64_t iteration = 0;
+  bool archive = false;  // And copy it to the shared directory.
+  TESSEL_FIELDS(iteration, archive)
+};
+/// Every machine has recorded it, so it is saved.
+struct Release {
+  Gate gate;
+  TESSEL_FIELDS(gate)
+};
+struct Order {
+  Epoch epoch;
+  std::variant<Adopt, Begin, Introduce, Commit, Release> what;
+  TESSEL_FIELDS(epoch, what)
+};
+
+/// To a seat's parent, who answers with `Introduce`.
+struct Locate {
+  Epoch epoch;
+  int seat = 0;
+  TESSEL_FIELDS(epoch, seat)
+};
+
+enum class Stage : std::uint8_t { adopted, listening, running, stored, recorded };
+
+/// The sender and all below it have reached `stage`.
+struct Report {
+  Epoch epoch;
+  Stage stage = Stage::adopted;
+  std::int64_t iteration = 0;          // For `stored` and `recorded`.
+  std::vector<WorkerContact> workers;  // For `listening`.
+  Pace pace;                           // For `stored`.
+  std::string archive_error;           // For `recorded`.
+  bool to_root = false;                // A coordinator's node also has a seat, with children.
+  TESSEL_FIELDS(epoch, stage, iteration, workers, pace, archive_error, to_root)
+};
+
+/// Something ended the epoch on the sender's machine.
+struct Fault {
+  enum class Kind : std::uint8_t {
+    mistake,      // The program's own error.
+    refusal,      // An input has changed since the checkpoint.
+    bug,          // A worker crashed.
+    killed,       // A worker was killed or frozen from outside.
+    trouble,      // A connection broke, a file could not be written, or the like.
+    disk,         // The store cannot be written.
+    unreachable,  // `other` does not answer.
+    unreadable,   // Every copy of some tile is damaged.
+  };
+  Epoch epoch;
+  Kind kind = Kind::trouble;
+  std::string text;
+  Peer other;
+  std::int64_t iteration = 0;
+  std::vector<int> awaited;  // Ranks that its workers were waiting for, or had lost contact with.
+  TESSEL_FIELDS(epoch, kind, text, other, iteration, awaited)
+};
+/// Printed lines, from rank 0's machine to the coordinator and on to clients.
+struct Lines {
+  std::int64_t first = 0;
+  std::vector<std::string> lines;
+  TESSEL_FIELDS(first, lines)
+};
+struct Finished {
+  Epoch epoch;
+  std::string summary;
+  TESSEL_FIELDS(epoch, summary)
+};
+/// End your workers.
+struct Halt {
+  TESSEL_NO_FIELDS
+};
+/// The job is over.
+struct End {
+  Outcome outcome;
+  bool dismissal = false;  // For nodes and for `tessel stop`. A client needs the lines first.
+  TESSEL_FIELDS(outcome, dismissal)
+};
+
+// Clients.
+
+struct Attach {
+  Witness witnessed;
+  std::int64_t logged_lines = 0;
+  bool accept_older = false;
+  std::uint64_t serial = 0;
+  TESSEL_FIELDS(witnessed, logged_lines, accept_older, serial)
+};
+/// From here on the client misses no line. It may have missed some while it followed another.
+struct Attached {
+  std::uint64_t serial = 0;
+  TESSEL_FIELDS(serial)
+};
+/// A client's answer to a beat.
+struct Logged {
+  std::int64_t lines = 0;
+  TESSEL_FIELDS(lines)
+};
+/// A client's answer to `End`.
+struct Farewell {
+  TESSEL_NO_FIELDS
+};
+struct Stop {
+  TESSEL_NO_FIELDS
+};
+/// Answered by a `Status` or by `Elsewhere`.
+struct Ask {
+  TESSEL_NO_FIELDS
+};
+
+using Message = std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, HostEtcd,
+                             Invite, Promise, Order, Locate, Report, Fault, Lines, Finished, Halt,
+                             End, Attach, Attached, Logged, Event, Farewell, Stop, Ask, Status>;
+
+std::string encode(const Message& message);
+/// Nothing if the bytes are not a message.
+std::optional<Message> decode(std::string_view bytes);
+
+}  // namespace tessel::protocol

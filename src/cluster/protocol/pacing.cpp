@@ -1,0 +1,66 @@
+#include "cluster/protocol/pacing.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+#include <vector>
+
+namespace tessel::protocol {
+
+bool Gate::holds(std::int64_t iteration) const {
+  return iteration >= saved + kMaxUnsavedIterations;
+}
+
+void Pacer::Recent::add(double value) {
+  constexpr std::size_t kMost = 7;
+  if (!(value > 0 && std::isfinite(value))) return;
+  values.push_back(value);
+  if (values.size() > kMost) values.pop_front();
+}
+
+double Pacer::Recent::typical() const {
+  if (values.empty()) return 0;
+  std::vector<double> sorted(values.begin(), values.end());
+  std::ranges::sort(sorted);
+  sorted.resize(sorted.size() - (sorted.size() + 1) / 3);
+  return std::reduce(sorted.begin(), sorted.end()) / sorted.size();
+}
+
+std::int64_t Pacer::next_interval(const Pace& pace) {
+  // The period just past held the save before this one, which the interval before had placed.
+  if (last_way_ == way_before_) costs_[last_way_].add(pace.period_s / last_interval_);
+  lengths_[way_before_].add(pace.save_s / pace.iteration_s);
+
+  // If a save lasts longer than the limit, most of it would show anyway. If it is over in a few
+  // iterations, hiding it hardly adds to the number of saves.
+  constexpr double kNegligible = 5, kMargin = 1.15;
+  const double length = lengths_[way_before_].typical();
+  const Way way = length > kMaxUnsavedIterations ? stopped
+                  : length < kNegligible         ? hidden
+                                                 : next_way();
+  way_before_ = std::exchange(last_way_, way);
+  if (way == stopped) return last_interval_ = kMaxUnsavedIterations;
+  const double overlap = length > 0 ? kMargin * std::max(length, lengths_[hidden].typical()) : 1e9;
+  return last_interval_ = std::max<double>(kShortestInterval, kMaxUnsavedIterations - overlap);
+}
+
+/// Takes the faster way, but gives the other a short trial: soon after a change of mind, which some
+/// passing disturbance may have caused, and then ever more seldom.
+Pacer::Way Pacer::next_way() {
+  constexpr std::int64_t kTrialSaves = 3, kSecondThoughts = 8, kFirstGap = 32;
+  const Way other = best_ == hidden ? stopped : hidden;
+  if (trial_left_ > 0 && --trial_left_ > 0) return other;
+  if (const double cost = costs_[other].typical(); cost > 0 && cost < costs_[best_].typical()) {
+    trial_gap_ = 0;
+    until_trial_ = kSecondThoughts;
+    return best_ = other;
+  }
+  if (--until_trial_ > 0) return best_;
+  until_trial_ = trial_gap_ = std::max(kFirstGap, 4 * trial_gap_);
+  trial_left_ = kTrialSaves;
+  costs_[other] = {};
+  return other;
+}
+
+}  // namespace tessel::protocol

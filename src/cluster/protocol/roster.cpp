@@ -1,0 +1,124 @@
+#include "cluster/protocol/roster.h"
+
+#include <algorithm>
+
+namespace tessel::protocol {
+namespace {
+
+using collectives::Run;
+
+/// The first seats are the first to stand when the coordinator is lost, so all know them.
+constexpr int kSeatsKnownToAll = 3;
+
+/// Whom a seat must know: those that it exchanges orders or tiles with, and one more round the
+/// ring, so that the survivors of any loss that leaves every tile can still find one another.
+std::vector<int> acquaintances(const Roster& roster, int seat) {
+  std::vector<int> seats{seat, (seat + 1) % roster.size(), (seat + 2) % roster.size()};
+  if (seat < roster.holders) seats.push_back(roster.partner_of(seat));
+  if (roster.parent_of(seat) != kRootSeat) seats.push_back(roster.parent_of(seat));
+  return seats;
+}
+
+/// The seats of an excerpt for `top`, some of them more than once.
+std::vector<int> seats_needed(const Roster& roster, int top) {
+  std::vector<int> seats;
+  for (int seat = 0; seat < std::min(kSeatsKnownToAll, roster.size()); ++seat)
+    seats.push_back(seat);
+  for (Run level : roster.subtree_of(top)) {
+    for (int seat = level.begin; seat < level.end; ++seat)
+      std::ranges::copy(acquaintances(roster, seat), std::back_inserter(seats));
+  }
+  return seats;
+}
+
+}  // namespace
+
+void Roster::add(Seat seat, int workers) {
+  seats.emplace(size(), std::move(seat));
+  if (rows.empty() || rows.back().workers != workers) rows.push_back({0, workers});
+  ++rows.back().seats;
+}
+
+Roster Roster::excerpt_for(int seat) const {
+  if (parent_of(seat) == kRootSeat) return *this;
+  Roster excerpt{epoch, rows, {}, holders, processes, tiles, fan_out};
+  for (int needed : seats_needed(*this, seat)) excerpt.seats.emplace(needed, seats.at(needed));
+  return excerpt;
+}
+
+std::optional<int> Roster::seat_of(const Peer& peer) const {
+  auto found = std::ranges::find(seats, peer, [](const auto& entry) { return entry.second.peer; });
+  if (found == seats.end()) return std::nullopt;
+  return found->first;
+}
+
+bool Roster::serves(int seat) const {
+  constexpr std::int64_t kMostSeats = 1 << 20;
+  if (processes < 1 || tiles < processes || fan_out < 1 || holders < 1) return false;
+  std::int64_t all_seats = 0, all_workers = 0;
+  for (const Row& row : rows) {
+    all_seats += row.seats;
+    all_workers += std::int64_t{row.seats} * row.workers;
+    if (row.seats < 1 || all_seats > kMostSeats || row.workers < 0 || all_workers > processes)
+      return false;
+    if (row.workers > 0 && all_seats > holders) return false;
+  }
+  if (all_workers != processes || holders > all_seats || !has(seat)) return false;
+  if (seats.empty() || !has(seats.begin()->first) || !has(seats.rbegin()->first)) return false;
+  if (parent_of(seat) == kRootSeat) return std::ssize(seats) == size();
+  return std::ranges::all_of(seats_needed(*this, seat),
+                             [this](int needed) { return seats.contains(needed); });
+}
+
+int Roster::size() const {
+  int count = 0;
+  for (const Row& row : rows) count += row.seats;
+  return count;
+}
+
+Run Roster::ranks_of(int seat) const {
+  int rank = 0;
+  for (const Row& row : rows) {
+    if (seat < row.seats) return {rank + seat * row.workers, rank + (seat + 1) * row.workers};
+    seat -= row.seats;
+    rank += row.seats * row.workers;
+  }
+  return {rank, rank};
+}
+
+int Roster::seat_with(int rank) const {
+  int seat = 0;
+  for (const Row& row : rows) {
+    if (rank < row.seats * row.workers) return seat + rank / row.workers;
+    rank -= row.seats * row.workers;
+    seat += row.seats;
+  }
+  return seat;
+}
+
+int Roster::partner_of(int seat) const { return (seat + 1) % holders; }
+
+TileRun Roster::tiles_of(Run run) const {
+  Run ranks{ranks_of(run.begin).begin, ranks_of(run.end).begin};
+  if (ranks.size() == 0) return {};
+  Run owned = collectives::Ownership(tiles, processes).tiles_of(ranks);
+  return {owned.begin, owned.end};
+}
+
+TileRun Roster::guarded_by(int seat) const {
+  return seat < holders ? tiles_of((seat + holders - 1) % holders) : TileRun{};
+}
+
+Run Roster::children_of(Run run) const {
+  auto bound = [&](std::int64_t row) { return int(std::min<std::int64_t>(row * fan_out, size())); };
+  return {bound(run.begin + 1), bound(run.end + 1)};
+}
+
+std::vector<Run> Roster::subtree_of(int seat) const {
+  std::vector<Run> levels;
+  for (Run level{seat, seat + 1}; level.size() > 0; level = children_of(level))
+    levels.push_back(level);
+  return levels;
+}
+
+}  // namespace tessel::protocol

@@ -1,0 +1,107 @@
+// Who takes part in an epoch, and in which role.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/checkpoint/record.h"
+#include "comm/collectives/tiles.h"
+
+namespace tessel::protocol {
+
+using checkpoint::CheckpointId;
+using checkpoint::Dock;
+using checkpoint::Epoch;
+using checkpoint::Holding;
+using checkpoint::Record;
+using checkpoint::StoreId;
+using checkpoint::TileRun;
+
+/// Names one life of one node or client, and says how to reach it. Empty for nobody.
+using Peer = std::string;
+
+/// What the protocol needs to know of a job. The rest is in `payload`, for the workers.
+struct JobTerms {
+  int processes = 1, tiles = 1, threads = 1, machines = 2, spares = 0;
+  bool saves = true;
+  std::int64_t pause_limit_s = 600;
+  std::string archive;  // A shared directory, or empty.
+  std::int64_t archive_period_s = 600;
+  CheckpointId archived;               // The latest that was there when the job was submitted.
+  std::vector<std::string> etcd_urls;  // A site's own etcd.
+  int fan_out = 32;                    // Of the tree that carries an epoch's orders and reports.
+  std::string payload;
+  TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive,
+                archive_period_s, archived, etcd_urls, fan_out, payload)
+};
+
+/// How a node introduces itself.
+struct Profile {
+  Peer peer;
+  StoreId store = 0;  // 0 until a coordinator has named it.
+  std::string name, scratch;
+  std::string kernel;  // Nodes with the same kernel die together, so they are one machine.
+  int pid = 0, slots = 0;
+  Dock dock;
+  std::string caveat;  // Something that the user should be told about this machine.
+  TESSEL_FIELDS(peer, store, name, scratch, kernel, pid, slots, dock, caveat)
+};
+
+struct Seat {
+  Peer peer;
+  std::string name;
+  Dock dock;
+  TESSEL_FIELDS(peer, name, dock)
+};
+
+/// A place in the tree above all seats: the coordinator's.
+inline constexpr int kRootSeat = -1;
+
+/// The first `holders` seats form a ring, in which each keeps its own workers' tiles and those of
+/// the seat before. The other seats are spares, which keep only the record.
+///
+/// Orders go down a tree of the seats. The root's children have the whole roster; every other seat
+/// has an excerpt, which names only its own subtree and a few more.
+struct Roster {
+  /// Consecutive seats with as many workers each. Ranks follow the order of the seats.
+  struct Row {
+    int seats = 0, workers = 0;
+    TESSEL_FIELDS(seats, workers)
+  };
+
+  Epoch epoch;
+  std::vector<Row> rows;
+  std::map<int, Seat> seats;  // Those that are known here.
+  int holders = 0;
+  int processes = 1, tiles = 1, fan_out = 32;
+
+  void add(Seat seat, int workers);
+  Roster excerpt_for(int seat) const;
+  /// Whether `seat` can use it without further checks. It may have come over the network.
+  bool serves(int seat) const;
+
+  int size() const;
+  bool has(int seat) const { return 0 <= seat && seat < size(); }
+  /// Nothing unless it is among the known seats.
+  std::optional<int> seat_of(const Peer& peer) const;
+  collectives::Run ranks_of(int seat) const;
+  int seat_with(int rank) const;
+
+  int partner_of(int seat) const;
+  /// The tiles of these seats' workers, and those that a seat keeps for another. They may be none.
+  TileRun tiles_of(collectives::Run run) const;
+  TileRun tiles_of(int seat) const { return tiles_of({seat, seat + 1}); }
+  TileRun guarded_by(int seat) const;
+
+  int parent_of(int seat) const { return seat / fan_out - 1; }
+  collectives::Run children_of(collectives::Run run) const;
+  collectives::Run children_of(int seat) const { return children_of({seat, seat + 1}); }
+  /// The seat, its children, their children and so on.
+  std::vector<collectives::Run> subtree_of(int seat) const;
+  TESSEL_FIELDS(epoch, rows, seats, holders, processes, tiles, fan_out)
+};
+
+}  // namespace tessel::protocol

@@ -1,0 +1,33 @@
+#include "cluster/protocol/setbacks.h"
+
+#include <fmt/format.h>
+
+namespace tessel::protocol {
+
+Setbacks::Verdict Setbacks::add(Fault::Kind kind) {
+  constexpr int kMostCrashes = 3, kMostKills = 10, kMostTroubles = 5;
+  int count = ++counts_[kind];
+  if (kind == Fault::Kind::bug && count >= kMostCrashes) return Verdict::give_up;
+  if (kind == Fault::Kind::killed && count >= kMostKills) return Verdict::give_up;
+  if (kind == Fault::Kind::trouble && count >= kMostTroubles) return Verdict::pause;
+  return Verdict::retry;
+}
+
+int Setbacks::count(Fault::Kind kind) const {
+  auto found = counts_.find(kind);
+  return found == counts_.end() ? 0 : found->second;
+}
+
+Outcome Setbacks::diagnose(Fault::Kind kind, const std::string& what, std::int64_t saved) const {
+  bool crashed = kind == Fault::Kind::bug;
+  return {.status = crashed ? ExitStatus::bug : ExitStatus::try_later,
+          .message = fmt::format(
+              "the job failed {} times in a row in the {} iterations after iteration {}, so it was "
+              "given up. The last time, {}. {}",
+              count(kind), kMaxUnsavedIterations, saved, what,
+              crashed ? "A crash that keeps recurring is a bug in Tessel or in an `extern fn`"
+                      : "Workers that keep being killed have usually run out of memory; run on "
+                        "more machines, with --allow-resize")};
+}
+
+}  // namespace tessel::protocol

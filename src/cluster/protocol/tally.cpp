@@ -1,0 +1,32 @@
+#include "cluster/protocol/tally.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace tessel::protocol {
+namespace {
+
+void merge(Report& into, Report from) {
+  std::ranges::move(from.workers, std::back_inserter(into.workers));
+  into.pace.iteration_s = std::max(into.pace.iteration_s, from.pace.iteration_s);
+  into.pace.save_s = std::max(into.pace.save_s, from.pace.save_s);
+  into.pace.period_s = std::max(into.pace.period_s, from.pace.period_s);
+  if (into.archive_error.empty()) into.archive_error = std::move(from.archive_error);
+}
+
+}  // namespace
+
+std::optional<Report> Tally::add(int seat, Report report) {
+  auto [place, first] = partials_.try_emplace({report.stage, report.iteration});
+  Partial& partial = place->second;
+  if (!partial.seats.insert(seat).second) return std::nullopt;
+  if (first) {
+    partial.merged = std::move(report);
+  } else {
+    merge(partial.merged, std::move(report));
+  }
+  if (std::ssize(partial.seats) < reporters_) return std::nullopt;
+  return std::move(partials_.extract(place).mapped().merged);
+}
+
+}  // namespace tessel::protocol

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "cluster/protocol/messages.h"
+
+namespace tessel::protocol {
+
+/// Merges the reports that meet at one place in an epoch's tree.
+class Tally {
+ public:
+  explicit Tally(int reporters = 0) : reporters_(reporters) {}
+
+  /// The merged report, once every reporter has sent one for its stage and iteration.
+  std::optional<Report> add(int seat, Report report);
+
+ private:
+  struct Partial {
+    std::set<int> seats;
+    Report merged;
+  };
+  int reporters_;
+  std::map<std::pair<Stage, std::int64_t>, Partial> partials_;
+};
+
+}  // namespace tessel::protocol

@@ -1,0 +1,224 @@
+#include "cluster/protocol/watcher.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "cluster/protocol/timing.h"
+
+namespace tessel::protocol {
+namespace {
+
+constexpr char kNobodyAnswers[] =
+    "none of the job's machines answers; start them with `tessel node --join`";
+
+}  // namespace
+
+Watcher::Watcher(Post& post, JobTerms job, Attach memory, Handlers handlers)
+    : post_(post),
+      job_(std::move(job)),
+      handlers_(std::move(handlers)),
+      witnessed_(memory.witnessed),
+      next_line_(memory.logged_lines),
+      logged_lines_(memory.logged_lines),
+      accept_older_(memory.accept_older) {}
+
+void Watcher::receive(const Peer& from, Message message) {
+  if (ended_) return;
+  match(
+      message, [&](const Seek& seek) { introduce(from, seek); },
+      [&](const Ask&) {
+        post_.send(from, Elsewhere{followed_.coordinator, true});
+      },
+      [&](const Call& call) { answer(from, call); },
+      [&](const Elsewhere& hint) {
+        if (from == followed_.coordinator) lose_coordinator();
+        if (!followed_.coordinator.empty() || hint.coordinator.empty()) return;
+        if (hinted_.insert(hint.coordinator).second) post_.send(hint.coordinator, Seek{});
+      },
+      [&](const auto&) {
+        if (from == followed_.coordinator) return hear(std::move(message));
+        if (std::holds_alternative<Beat>(message))
+          post_.send(from, Elsewhere{followed_.coordinator});
+      });
+}
+
+void Watcher::introduce(const Peer& seeker, const Seek& seek) {
+  if (followed_.coordinator.empty()) {
+    // Nodes that have the job elect one of themselves, so give them time.
+    if (seek.wants_job && (!has_followed_ || alone_for_ >= ticks::silence)) appoint(seeker);
+    return;
+  }
+  if (seek.wants_job && !followed_.working && ++vain_seeks_[seeker] == ticks::silence / ticks::call)
+    ++strays_;
+  if (followed_.working || !seek.wants_job || strays_ < job_.machines)
+    return post_.send(seeker, Elsewhere{followed_.coordinator});
+  // Enough machines to run the job cannot reach its coordinator.
+  deposed_ = followed_.coordinator;
+  appoint(seeker);
+}
+
+void Watcher::appoint(const Peer& seeker) {
+  if (!has_followed_) awaits_start_ = true;
+  followed_ = {.coordinator = seeker};
+  vain_seeks_.clear();
+  strays_ = 0;
+  attaching_ = false;
+  silence_ = 0;
+  post_.send(seeker, Appoint{job_});
+}
+
+void Watcher::answer(const Peer& from, const Call& call) {
+  if (from == followed_.coordinator && attaching_) return;
+  const bool is_worse = call.claim < followed_ || (from == deposed_ && !call.claim.working);
+  if (from != followed_.coordinator && !followed_.coordinator.empty() && is_worse) {
+    return post_.send(from, Elsewhere{followed_.coordinator});
+  }
+  followed_ = call.claim;
+  has_followed_ = true;
+  silence_ = 0;
+  alone_for_ = 0;
+  attaching_ = true;
+  post_.send(from, Attach{witnessed_, logged_lines_, accept_older_, ++attachments_});
+  if (stopping_for_) post_.send(from, Stop{});
+}
+
+void Watcher::hear(Message message) {
+  if (auto* attached = std::get_if<Attached>(&message))
+    attaching_ &= attached->serial != attachments_;
+  if (attaching_) return;
+  silence_ = 0;
+  match(
+      message,
+      [&](const Beat& beat) {
+        followed_ = beat.claim;
+        has_worked_ |= beat.claim.working;
+        if (pause_reason_ == kNobodyAnswers && beat.claim.working) {
+          pause_reason_.clear();
+          handlers_.on_event({Event::Kind::notice, 0, "the job's machines answer again"});
+        }
+        post_.send(followed_.coordinator, Logged{logged_lines_});
+        if (beat.claim.working) handlers_.on_progress(beat.iteration, beat.saved);
+      },
+      [&](const Event& event) { pass_on(event); }, [&](Lines& lines) { pass_on(std::move(lines)); },
+      [&](const End& what) {
+        if (what.dismissal) return;
+        post_.send(followed_.coordinator, Farewell{});
+        end(what.outcome);
+      },
+      [](const auto&) {});
+}
+
+/// Drops what a new coordinator, or one that was attached to again, repeats.
+void Watcher::pass_on(Event event) {
+  witnessed_.epoch = std::max(witnessed_.epoch, event.saved.epoch);
+  if (event.saved.iteration > witnessed_.iteration)
+    pass_on(Event{Event::Kind::saved, event.saved.iteration});
+  switch (event.kind) {
+    case Event::Kind::started:
+      tell_failures();
+      if (std::exchange(accept_older_, false)) {
+        witnessed_.iteration = std::min(witnessed_.iteration, event.iteration);
+      }
+      pause_reason_.clear();
+      if (!std::exchange(awaits_start_, false)) return;
+      break;
+    case Event::Kind::saved:
+      if (event.iteration <= witnessed_.iteration) return;
+      witnessed_.iteration = event.iteration;
+      break;
+    case Event::Kind::paused:
+      tell_failures();
+      if (std::exchange(pause_reason_, event.text) == event.text) return;
+      break;
+    case Event::Kind::notice:
+      if (!notices_.insert(event.text).second) return;
+      break;
+    case Event::Kind::failed:
+      if (std::exchange(last_failure_, event.text) == event.text) return;
+      failures_.push_back(std::move(event));
+      // After a power cut, neither side may know the last save until the job has started again.
+      if (!awaits_start_) tell_failures();
+      return;
+    case Event::Kind::resumed:
+      last_failure_.clear();
+      break;
+  }
+  handlers_.on_event(event);
+}
+
+void Watcher::tell_failures() {
+  for (Event& failure : std::exchange(failures_, {})) {
+    failure.iteration = std::max(failure.iteration, witnessed_.iteration);
+    handlers_.on_event(failure);
+  }
+}
+
+void Watcher::pass_on(Lines lines) {
+  std::int64_t end = lines.first + std::ssize(lines.lines);
+  if (end <= next_line_) return;
+  std::int64_t repeated = std::max<std::int64_t>(next_line_ - lines.first, 0);
+  lines.lines.erase(lines.lines.begin(), lines.lines.begin() + repeated);
+  next_line_ = end;
+  handlers_.on_lines(lines.lines);
+}
+
+void Watcher::lost(const Peer& peer) {
+  if (!ended_ && peer == followed_.coordinator) lose_coordinator();
+}
+
+void Watcher::lose_coordinator() {
+  followed_ = {};
+  alone_for_ = 0;
+}
+
+void Watcher::stop() {
+  if (stopping_for_ || ended_) return;
+  stopping_for_ = 0;
+  if (!followed_.coordinator.empty()) post_.send(followed_.coordinator, Stop{});
+}
+
+void Watcher::saw_end_mark() {
+  if (ended_ || !followed_.coordinator.empty() || alone_for_ < ticks::recent) return;
+  end({ExitStatus::try_later, false, "the job ended while this command was out of touch with it"});
+}
+
+void Watcher::tick() {
+  if (ended_) return;
+  if (followed_.coordinator.empty()) return tick_alone();
+  if (++silence_ >= ticks::silence) lose_coordinator();
+}
+
+void Watcher::tick_alone() {
+  hinted_.clear();
+  if (alone_for_++ % ticks::call == 0) {
+    for (const Peer& peer : post_.look_up()) post_.send(peer, Seek{});
+  }
+  if (stopping_for_ && ++*stopping_for_ >= ticks::recent) {
+    return end({ExitStatus::try_later, true, "the job was stopped while nobody coordinated it"});
+  }
+  if (!job_.saves && has_worked_ && alone_for_ >= ticks::recent) {
+    handlers_.on_event({Event::Kind::failed, 0, "the coordinator was lost"});
+    return end({ExitStatus::try_later, false,
+                "the coordinator was lost. Checkpoints are off, so the job must be run again from "
+                "the start"});
+  }
+  std::int64_t paused_for =
+      alone_for_ -
+      (has_followed_ ? ticks::before_unsure_pause : ticks::before_first_pause(job_.pause_limit_s));
+  if (paused_for == 0) pass_on(Event{Event::Kind::paused, 0, kNobodyAnswers});
+  if (paused_for > job_.pause_limit_s * ticks::second) {
+    end({ExitStatus::try_later, false,
+         fmt::format("the job was paused for more than {} s: {}", job_.pause_limit_s,
+                     kNobodyAnswers)});
+  }
+}
+
+void Watcher::end(const Outcome& outcome) {
+  ended_ = true;
+  tell_failures();
+  handlers_.on_end(outcome);
+}
+
+}  // namespace tessel::protocol

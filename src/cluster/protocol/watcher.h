@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "cluster/protocol/world.h"
+
+namespace tessel::protocol {
+
+/// A client's side of the protocol. It hands the job to a node if nobody coordinates, follows one
+/// coordinator at a time, and passes on each printed line once.
+class Watcher {
+ public:
+  struct Handlers {
+    std::function<void(const Event&)> on_event;
+    std::function<void(const std::vector<std::string>&)> on_lines;
+    std::function<void(std::int64_t iteration, std::int64_t saved)> on_progress;
+    std::function<void(const Outcome&)> on_end;
+  };
+
+  /// `memory` is what the job's directory says.
+  Watcher(Post& post, JobTerms job, Attach memory, Handlers handlers);
+
+  void receive(const Peer& from, Message message);
+  void lost(const Peer& peer);
+  /// To be called every `kTickLength`, and once at the start.
+  void tick();
+  void logged(std::int64_t lines) { logged_lines_ = lines; }
+  void stop();
+  /// The job's directory says that the job has ended. Any news that is on its way comes first.
+  void saw_end_mark();
+  /// To be kept in the job's directory.
+  const Witness& witnessed() const { return witnessed_; }
+
+ private:
+  void introduce(const Peer& seeker, const Seek& seek);
+  void appoint(const Peer& seeker);
+  void answer(const Peer& from, const Call& call);
+  void hear(Message message);
+  void pass_on(Event event);
+  void pass_on(Lines lines);
+  void tell_failures();
+  void lose_coordinator();
+  void tick_alone();
+  void end(const Outcome& outcome);
+
+  Post& post_;
+  JobTerms job_;
+  Handlers handlers_;
+  Witness witnessed_;
+  std::int64_t next_line_, logged_lines_;
+  bool accept_older_;
+
+  Claim followed_;
+  std::uint64_t attachments_ = 0;
+  bool attaching_ = false;
+  int silence_ = 0;
+  std::int64_t alone_for_ = 0;
+  std::set<Peer> hinted_;
+  std::map<Peer, int> vain_seeks_;  // Of nodes that were sent to a coordinator that is not working.
+  int strays_ = 0;                  // How many of those have kept coming back.
+  Peer deposed_;
+  std::set<std::string> notices_;
+  std::string pause_reason_, last_failure_;
+  std::vector<Event> failures_;  // Not yet passed on.
+  bool has_followed_ = false, has_worked_ = false, awaits_start_ = false;
+  std::optional<int> stopping_for_;
+  bool ended_ = false;
+};
+
+}  // namespace tessel::protocol

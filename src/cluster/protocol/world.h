@@ -1,0 +1,91 @@
+// What the protocol asks of the world. A node does these things with sockets, disks and processes,
+// and the simulator pretends to. No call blocks, and none calls back into the protocol before it
+// has returned.
+#pragma once
+
+#include <functional>
+
+#include "cluster/protocol/messages.h"
+
+namespace tessel::protocol {
+
+class Post {
+ public:
+  virtual ~Post() = default;
+  /// `to` may be the sender itself.
+  virtual void send(const Peer& to, Message message) = 0;
+  /// A few addresses from the job's directory, the client's among them.
+  virtual std::vector<Peer> look_up() = 0;
+};
+
+/// A machine's store. Operations take effect in the order of the calls. A failure is given as a
+/// sentence, and is otherwise empty.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  struct Written {
+    std::string error;
+    std::vector<Holding> holdings;  // After `write_pledge`.
+  };
+  using OnWritten = std::function<void(Written)>;
+
+  /// These three call back once what they wrote is synced.
+  virtual void write_pledge(const checkpoint::Pledge& pledge, OnWritten then) = 0;
+  /// Makes the record name `checkpoint`.
+  virtual void write_commit(const CheckpointId& checkpoint, OnWritten then) = 0;
+  /// Copies these tiles to the job's shared directory.
+  virtual void archive(const JobTerms& job, const CheckpointId& checkpoint, TileRun tiles,
+                       OnWritten then) = 0;
+  /// Sooner or later removes the copies of epochs before `current`, but for those of `kept`.
+  virtual void prune(Epoch kept, Epoch current) = 0;
+};
+
+/// A machine's workers, and the copying of their tiles. What they do comes back through the
+/// `Member`'s methods, and nothing more comes after `close`.
+class Crew {
+ public:
+  virtual ~Crew() = default;
+
+  /// From now on, takes copies from the seat before.
+  virtual void open(const Roster& roster, int seat, const JobTerms& job) = 0;
+  virtual void start(const CheckpointId& from, const Begin& begin) = 0;
+  /// Comes at most once for each seat, asked for or not, and for a seat with workers after `start`.
+  virtual void introduce(const Listing& listing) = 0;
+  virtual void release(const Gate& gate) = 0;
+  virtual void forget_lines(std::int64_t logged) = 0;
+  /// Kills the workers.
+  virtual void close() = 0;
+
+  /// The iteration that all its workers have completed.
+  virtual std::int64_t iteration() = 0;
+  /// Whether workers and disk have done nothing but wait for other machines since the last call.
+  virtual bool was_idle() = 0;
+  /// Some of the ranks that its workers are waiting for, or have lost contact with.
+  virtual std::vector<int> awaited_ranks() = 0;
+};
+
+class Etcd {
+ public:
+  virtual ~Etcd() = default;
+
+  /// Writes `candidate` under `key` unless something is there, and calls back with what is there
+  /// then, or with nobody if etcd does not answer.
+  virtual void vote(const std::vector<std::string>& urls, const std::string& key,
+                    const Peer& candidate, std::function<void(Peer)> then) = 0;
+  /// Starts a member here with an empty disk, in place of any that ran before. It takes the place
+  /// of all members but `cluster.urls`, or founds the cluster if there are none.
+  virtual void host(const EtcdCluster& cluster) = 0;
+  virtual void drop() = 0;
+  /// Falls back to `none` if the member fails to join, dies, or loses its quorum.
+  virtual EtcdSeat seat() = 0;
+};
+
+struct World {
+  Post& post;
+  Disk& disk;
+  Crew& crew;
+  Etcd& etcd;
+};
+
+}  // namespace tessel::protocol

@@ -1,0 +1,161 @@
+#include "cluster/simulator/cluster.h"
+
+#include <cxxabi.h>
+#include <fmt/format.h>
+
+namespace tessel::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+template <class Variant>
+std::string kind_of(const Variant& variant) {
+  const char* mangled = std::visit([](auto& held) { return typeid(held).name(); }, variant);
+  std::unique_ptr<char, void (*)(void*)> name(abi::__cxa_demangle(mangled, 0, 0, 0), std::free);
+  std::string whole = name.get();
+  return whole.substr(whole.rfind(':') + 1);
+}
+
+std::string describe(const Message& message) {
+  using namespace protocol;
+  std::string kind = kind_of(message);
+  if (auto* order = std::get_if<Order>(&message)) {
+    return fmt::format("{} in epoch {}", kind_of(order->what), order->epoch.number);
+  }
+  if (auto* report = std::get_if<Report>(&message)) {
+    return fmt::format("Report of stage {}, iteration {}", int(report->stage), report->iteration);
+  }
+  if (auto* fault = std::get_if<Fault>(&message)) return "Fault: " + fault->text + fault->other;
+  return kind;
+}
+
+}  // namespace
+
+Node::Node(Cluster& cluster, int host, Drive& drive)
+    : Process(cluster.clock, cluster.network, host),
+      disk(clock_, *this, drive, cluster.referee),
+      crew(cluster.workshop, *this, disk),
+      etcd(clock_, network_, *this, cluster.etcd_clusters),
+      machine({*this, disk, crew, etcd},
+              {.peer = peer(),
+               .name = peer(),
+               .kernel = std::to_string(host),
+               .slots = clock_.one_in(6) ? cluster.shape.job.processes : 0},
+              drive.platter.read_pledge(), clock_.draw(), cluster.shape.job.pause_limit_s) {
+  crew.report_to(machine.member());
+  after(clock_.up_to(50ms), [this] { start_ticking(); });
+}
+
+void Node::receive(const Peer& from, Message message) { machine.receive(from, std::move(message)); }
+
+void Node::lost(const Peer& peer) { machine.lost(peer); }
+
+void Node::tick() { machine.ended() ? kill(false) : machine.tick(); }
+
+Client::Client(Cluster& cluster)
+    : Process(cluster.clock, cluster.network, Cluster::kClientHost),
+      watcher(*this, cluster.shape.job, {cluster.witnessed, std::ssize(cluster.log)},
+              {.on_event = [this](const protocol::Event& event) { hear(event); },
+               .on_lines =
+                   [&log = cluster.log](const std::vector<std::string>& lines) {
+                     log.insert(log.end(), lines.begin(), lines.end());
+                   },
+               .on_progress = [](std::int64_t, std::int64_t) {},
+               .on_end = [this](const protocol::Outcome& outcome) { end(outcome); }}),
+      cluster_(cluster),
+      synced_lines_(cluster.log.size()) {
+  after(0ms, [this] { start_ticking(); });
+}
+
+void Client::tick() {
+  if (clock_.one_in(10)) watcher.logged(synced_lines_ = cluster_.log.size());
+  watcher.tick();
+}
+
+void Client::kill(bool power_cut) {
+  if (alive() && power_cut) cluster_.log.resize(synced_lines_);
+  Process::kill(power_cut);
+}
+
+void Client::hear(const protocol::Event& event) {
+  static const char* const names[] = {"started", "saved", "failed", "resumed", "paused", "notice"};
+  cluster_.note(fmt::format("EVENT {} {} {}", names[int(event.kind)], event.iteration, event.text));
+  ++cluster_.events[event.kind];
+  cluster_.witnessed = watcher.witnessed();
+  cluster_.referee.told(event);
+}
+
+void Client::end(const protocol::Outcome& outcome) {
+  cluster_.note("END " + outcome.message);
+  cluster_.outcome = outcome;
+  // The mark in the job's directory sends away the nodes that have not heard.
+  after(clock_.up_to(1s), [this] {
+    cluster_.kill_nodes(false);
+    kill(false);
+  });
+}
+
+Cluster::Cluster(Clock& clock, const Shape& shape, std::ostream* trace)
+    : clock(clock),
+      shape(shape),
+      network(clock, shape.network_latency),
+      referee(shape.program, shape.job.processes),
+      workshop{clock, network, referee, shape.program, shape.iteration_time},
+      trace_(trace) {
+  network.tap = std::bind_front(&Cluster::observe, this);
+}
+
+int Cluster::add_host() {
+  hosts.push_back({{.latency = shape.disk_latency}});
+  return static_cast<int>(hosts.size()) - 1;
+}
+
+void Cluster::start_node(int host) {
+  auto start = [&](Host& place) {
+    if (place.up()) return;
+    place.node = &nodes_.emplace_back(*this, host, place.drive);
+    note(fmt::format("{} starts on host {}", place.node->peer(), host));
+  };
+  start(hosts[host]);
+  for (auto [twin, end] = twins_.equal_range(host); twin != end; ++twin) start(twin->second);
+}
+
+void Cluster::start_twin(int host) {
+  twins_.emplace(host, Host{{.latency = shape.disk_latency}});
+  start_node(host);
+}
+
+void Cluster::start_client() {
+  if (client && client->alive()) return;
+  client = &clients_.emplace_back(*this);
+  note(client->peer() + " starts as the client");
+}
+
+void Cluster::kill_nodes(bool power_cut) {
+  for (Node& node : nodes_) node.kill(power_cut);
+}
+
+void Cluster::note(const std::string& what) const {
+  if (trace_) *trace_ << fmt::format("{:10.4f}  {}\n", clock.now().count() / 1e6, what);
+}
+
+void Cluster::observe(const Process& from, const Peer& to, const Message& message) {
+  using namespace protocol;
+  bool routine = std::holds_alternative<Beat>(message) || std::holds_alternative<Pulse>(message) ||
+                 std::holds_alternative<Logged>(message) || std::holds_alternative<Lines>(message);
+  if (trace_ && !routine) note(fmt::format("    {} to {}: {}", from.peer(), to, describe(message)));
+
+  const auto* order = std::get_if<Order>(&message);
+  if (!order) return;
+  if (const auto* release = std::get_if<Release>(&order->what)) {
+    referee.called_saved({order->epoch, release->gate.saved});
+  } else if (const auto* adopt = std::get_if<Adopt>(&order->what)) {
+    if (std::ssize(adopt->roster.seats) < adopt->roster.size()) return;  // The root sent all of it.
+    std::vector<int> seated;
+    for (const auto& [number, seat] : adopt->roster.seats)
+      seated.push_back(network.find(seat.peer)->host());
+    referee.epoch_proposed(*adopt, seated);
+  }
+}
+
+}  // namespace tessel::simulator

@@ -1,0 +1,104 @@
+// Simulated nodes and clients, each with the real protocol inside.
+#pragma once
+
+#include <list>
+#include <ostream>
+
+#include "cluster/protocol/machine.h"
+#include "cluster/protocol/watcher.h"
+#include "cluster/simulator/fake_crew.h"
+#include "cluster/simulator/fake_etcd.h"
+
+namespace tessel::simulator {
+
+class Cluster;
+
+class Node final : public Process {
+ public:
+  Node(Cluster& cluster, int host, Drive& drive);
+
+  void receive(const Peer& from, Message message) override;
+  void lost(const Peer& peer) override;
+
+  FakeDisk disk;
+  FakeCrew crew;
+  FakeEtcd etcd;
+  protocol::Machine machine;
+
+ private:
+  void tick() override;
+};
+
+class Client final : public Process {
+ public:
+  explicit Client(Cluster& cluster);
+
+  void receive(const Peer& from, Message message) override { watcher.receive(from, message); }
+  void lost(const Peer& peer) override { watcher.lost(peer); }
+  void kill(bool power_cut) override;
+
+  protocol::Watcher watcher;
+
+ private:
+  void tick() override;
+  void hear(const protocol::Event& event);
+  void end(const protocol::Outcome& outcome);
+
+  Cluster& cluster_;
+  std::size_t synced_lines_;
+};
+
+struct Shape {
+  protocol::JobTerms job;
+  Program program;
+  Time network_latency, disk_latency, iteration_time;
+};
+
+/// The hosts of one simulated job, with the real protocol on each. Nothing here starts by itself.
+class Cluster {
+ public:
+  static constexpr int kClientHost = -1;
+
+  struct Host {
+    Drive drive;
+    Node* node = nullptr;  // The last that was started.
+    bool up() const { return node && node->alive(); }
+  };
+
+  /// What happens is written to `trace`, unless that is null.
+  Cluster(Clock& clock, const Shape& shape, std::ostream* trace);
+
+  /// Returns the new host's number.
+  int add_host();
+  void start_node(int host);
+  /// A second node on the same host, with a drive of its own. It must not count as a machine.
+  void start_twin(int host);
+  void start_client();
+  void kill_nodes(bool power_cut);
+  void note(const std::string& what) const;
+
+  Clock& clock;
+  const Shape& shape;
+  Network network;
+  Referee referee;
+  Workshop workshop;
+  FakeClusters etcd_clusters;
+  std::deque<Host> hosts;
+  Client* client = nullptr;
+
+  // The job's directory.
+  std::vector<std::string> log;
+  protocol::Witness witnessed;
+  std::optional<protocol::Outcome> outcome;
+  std::map<protocol::Event::Kind, int> events;
+
+ private:
+  void observe(const Process& from, const Peer& to, const Message& message);
+
+  std::ostream* trace_;
+  std::multimap<int, Host> twins_;
+  std::list<Node> nodes_;
+  std::list<Client> clients_;
+};
+
+}  // namespace tessel::simulator

@@ -1,0 +1,78 @@
+// Workers that only pretend to compute, in place of node/crew.h.
+#pragma once
+
+#include "cluster/protocol/member.h"
+#include "cluster/simulator/fake_disk.h"
+
+namespace tessel::simulator {
+
+class FakeCrew;
+
+/// What the crews of all hosts share.
+struct Workshop {
+  Clock& clock;
+  Network& network;
+  Referee& referee;
+  Program program;
+  Time iteration_time;
+  std::map<Peer, FakeCrew*> crews;
+  std::map<std::pair<Epoch, int>, FakeCrew*> seats;
+  std::set<std::pair<int, int>> data_cuts;  // Hosts whose nodes can talk, but not their workers.
+};
+
+/// A machine's workers as one. Every iteration has a reduction, so the crews of an epoch move in
+/// step, and only while all are there, awake, connected and allowed to by their own gates.
+class FakeCrew final : public protocol::Crew {
+ public:
+  FakeCrew(Workshop& workshop, Process& process, FakeDisk& disk);
+
+  void report_to(protocol::Member& member) { member_ = &member; }
+  /// Does nothing unless it has workers.
+  void kill_a_worker();
+
+  void open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) override;
+  void start(const CheckpointId& from, const protocol::Begin& begin) override;
+  void introduce(const protocol::Listing& listing) override;
+  void release(const protocol::Gate& gate) override;
+  void forget_lines(std::int64_t logged) override;
+  void close() override { shift_.reset(); }
+  std::int64_t iteration() override { return shift_ ? shift_->image.checkpoint.iteration : 0; }
+  bool was_idle() override;
+  std::vector<int> awaited_ranks() override;
+
+ private:
+  struct Shift {
+    protocol::Roster roster;
+    int seat = 0;
+    TileRun tiles;
+    protocol::Gate gate;
+    Image image;
+    std::int64_t at_last_pulse = -1;
+    std::set<int> strangers;  // Seats that it talks to, and has not been introduced to.
+    bool started = false, loaded = false, running = false;
+  };
+
+  bool serves(Epoch epoch) const;
+  /// Does `action` later, unless the epoch has ended here by then.
+  void soon(Time delay, Action action);
+  void load(const CheckpointId& from, const std::vector<protocol::Source>& sources);
+  void meet_neighbours();
+  void run_if_ready();
+  void stage();
+  void ship(const Image& image);
+  void store(TileRun tiles, const Image& image);
+  void print(std::int64_t number, const std::string& line);
+  /// The crew of tile 0 drives the iterations of all.
+  void drive();
+  std::vector<FakeCrew*> ready_crews() const;
+  /// The first rank of a seat that its workers cannot reach, if there is one.
+  std::optional<int> rank_cut_off() const;
+
+  Workshop& workshop_;
+  Process& process_;
+  FakeDisk& disk_;
+  protocol::Member* member_ = nullptr;
+  std::optional<Shift> shift_;
+};
+
+}  // namespace tessel::simulator

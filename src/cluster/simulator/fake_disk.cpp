@@ -1,0 +1,88 @@
+#include "cluster/simulator/fake_disk.h"
+
+#include <algorithm>
+
+namespace tessel::simulator {
+
+checkpoint::Pledge Platter::read_pledge() const {
+  checkpoint::Pledge whole = pledge;
+  if (whole.record) whole.record->advance(committed);
+  return whole;
+}
+
+FakeDisk::FakeDisk(Clock& clock, Process& process, Drive& drive, Referee& referee)
+    : clock_(clock), process_(process), drive_(drive), referee_(referee) {}
+
+void FakeDisk::in_order(Action write, OnWritten then) {
+  // The write lasts a little before the node hears so, and a crash may come between.
+  Time lasts = std::max(free_at_, clock_.now()) + clock_.about(drive_.latency) - clock_.now();
+  Time heard = lasts + clock_.up_to(drive_.latency);
+  free_at_ = clock_.now() + heard;
+  // Overwriting needs no room, unless there is nothing to overwrite yet.
+  bool fails = drive_.full && (drive_.platter.pledge.store == 0 || clock_.one_in(2));
+  if (!fails) process_.after(lasts, std::move(write));
+  ++pending_;
+  process_.after(heard, [this, fails, then = std::move(then)] {
+    --pending_;
+    Written written{fails ? "the disk is full" : ""};
+    for (const auto& [name, images] : drive_.platter.copies) {
+      for (const Image& image : images) {
+        if (image.checkpoint.iteration > 0)
+          written.holdings.push_back({image.checkpoint, name.tiles});
+      }
+    }
+    then(std::move(written));
+  });
+}
+
+void FakeDisk::write_pledge(const checkpoint::Pledge& pledge, OnWritten then) {
+  in_order([this, pledge] { drive_.platter.pledge = pledge; }, std::move(then));
+}
+
+void FakeDisk::write_commit(const CheckpointId& checkpoint, OnWritten then) {
+  referee_.record_begun(checkpoint);
+  in_order(
+      [this, checkpoint] {
+        drive_.platter.committed = checkpoint;
+        referee_.record_synced(process_.host(), checkpoint);
+      },
+      std::move(then));
+}
+
+void FakeDisk::archive(const protocol::JobTerms&, const CheckpointId&, TileRun, OnWritten then) {
+  in_order([] {}, std::move(then));
+}
+
+void FakeDisk::prune(Epoch kept, Epoch current) {
+  process_.after(clock_.about(drive_.latency), [=, this] {
+    std::erase_if(drive_.platter.copies, [&](const auto& copy) {
+      return copy.first.epoch < current && copy.first.epoch != kept;
+    });
+  });
+}
+
+void FakeDisk::write_image(TileRun tiles, Image image, std::function<void(bool)> then) {
+  if (drive_.full) return process_.after(drive_.latency, [then] { then(false); });
+  checkpoint::CopyName name{image.checkpoint.epoch, tiles};
+  auto& images = drive_.platter.copies[name];
+  int slot = images[1].checkpoint < images[0].checkpoint;
+  // Until the sync, what was there is spoilt, and either root may be found.
+  images[slot].intact = false;
+  if (clock_.one_in(2)) images[slot].checkpoint = image.checkpoint;
+  ++pending_;
+  process_.after(clock_.about(10 * drive_.latency), [=, this] {
+    --pending_;
+    drive_.platter.copies[name][slot] = image;
+    referee_.copy_synced(process_.host(), image.checkpoint, tiles);
+    then(true);
+  });
+}
+
+const Image* FakeDisk::read_image(const CheckpointId& checkpoint, TileRun tiles) const {
+  auto copy = drive_.platter.copies.find({checkpoint.epoch, tiles});
+  if (copy == drive_.platter.copies.end()) return nullptr;
+  auto image = std::ranges::find(copy->second, checkpoint, &Image::checkpoint);
+  return image != copy->second.end() && image->intact ? &*image : nullptr;
+}
+
+}  // namespace tessel::simulator

@@ -1,0 +1,62 @@
+// A disk that can be slow, full or torn, in place of node/disk.h.
+#pragma once
+
+#include <array>
+
+#include "cluster/checkpoint/copy.h"
+#include "cluster/simulator/network.h"
+#include "cluster/simulator/referee.h"
+
+namespace tessel::simulator {
+
+/// One checkpoint of one share of the tiles.
+struct Image {
+  CheckpointId checkpoint;
+  std::vector<std::uint64_t> values;
+  std::map<std::int64_t, std::string> lines;  // Not yet logged. Only in the share of tile 0.
+  bool intact = true;
+};
+
+/// All that survives a node. It may be copied, to be put back later as an old disk.
+struct Platter {
+  checkpoint::Pledge pledge;
+  CheckpointId committed;
+  std::map<checkpoint::CopyName, std::array<Image, 2>> copies;
+
+  checkpoint::Pledge read_pledge() const;
+};
+
+struct Drive {
+  Platter platter;
+  bool full = false;
+  Time latency{};
+};
+
+/// A node's use of its host's drive. A write that is under way when the node dies may be lost or
+/// may last, and an image may be torn.
+class FakeDisk final : public protocol::Disk {
+ public:
+  FakeDisk(Clock& clock, Process& process, Drive& drive, Referee& referee);
+
+  void write_pledge(const checkpoint::Pledge& pledge, OnWritten then) override;
+  void write_commit(const CheckpointId& checkpoint, OnWritten then) override;
+  void archive(const protocol::JobTerms&, const CheckpointId&, TileRun, OnWritten then) override;
+  void prune(Epoch kept, Epoch current) override;
+
+  /// Overwrites the older of the copy's two images, and says whether that could be done.
+  void write_image(TileRun tiles, Image image, std::function<void(bool)> then);
+  const Image* read_image(const CheckpointId& checkpoint, TileRun tiles) const;
+  bool busy() const { return pending_ > 0; }
+
+ private:
+  void in_order(Action write, OnWritten then);
+
+  Clock& clock_;
+  Process& process_;
+  Drive& drive_;
+  Referee& referee_;
+  Time free_at_{};
+  int pending_ = 0;
+};
+
+}  // namespace tessel::simulator

@@ -1,0 +1,210 @@
+#include "cluster/simulator/mischief.h"
+
+#include <fmt/format.h>
+
+namespace tessel::simulator {
+
+using namespace std::chrono_literals;
+
+void Mischief::any_fault(bool reckless) {
+  int host = pick_host();
+  Node& node = *cluster_.hosts[host].node;
+  switch (clock_.below(14)) {
+    case 0:
+      say("kills a worker", host);
+      return node.crew.kill_a_worker();
+    case 1:
+    case 2:
+      kill_node(host);
+      return later([=, this] { cluster_.start_node(host); });
+    case 3:
+      freeze_node(host);
+      return later([&node] { node.thaw(); });
+    case 4:
+      return cut({host}, all_but(host), false);
+    case 5:
+      return cut({host}, {pick_host()}, false);
+    case 6:
+      return partition();
+    case 7:
+      cluster_.note("FAULT breaks a connection");
+      return cluster_.network.break_one_connection();
+    case 8:
+      return fill_disk(host);
+    case 9:
+      if (reckless || !last_spoilt_ || cluster_.referee.saving_epoch() > *last_spoilt_)
+        spoil_disk(host);
+      return;
+    case 10:
+      say("kills etcd", host);
+      return node.etcd.drop();
+    case 11:
+      return kill_everything();
+    case 12:
+      return disturb_client();
+    default:
+      return clock_.one_in(2) ? cluster_.start_twin(host)
+                              : cluster_.start_node(cluster_.add_host());
+  }
+}
+
+void Mischief::lasting_fault() {
+  int host = pick_host();
+  switch (clock_.below(6)) {
+    case 0:
+      say("kills a worker", host);
+      return cluster_.hosts[host].node->crew.kill_a_worker();
+    case 1:
+      return kill_node(host);
+    case 2:
+      return freeze_node(host);
+    case 3:
+      return cut({host}, all_but(host), true);
+    case 4:
+      return cut({host}, {pick_host()}, true);
+    default:
+      say("fills the disk", host);
+      cluster_.hosts[host].drive.full = true;
+  }
+}
+
+int Mischief::pick_host() {
+  int count = static_cast<int>(cluster_.hosts.size()), host = clock_.below(count);
+  for (int other = 0, wanted = clock_.one_in(3); wanted && other < count; ++other) {
+    if (cluster_.hosts[other].up() && cluster_.hosts[other].node->machine.coordinates())
+      host = other;
+  }
+  return host;
+}
+
+void Mischief::later(Action undo) {
+  clock_.after(clock_.up_to(clock_.one_in(2) ? 1s : 14s), std::move(undo));
+}
+
+void Mischief::kill_node(int host) {
+  bool power_cut = clock_.one_in(3);
+  say(power_cut ? "cuts the power" : "kills the node", host);
+  cluster_.hosts[host].node->kill(power_cut);
+}
+
+void Mischief::freeze_node(int host) {
+  say("freezes the node", host);
+  cluster_.hosts[host].node->freeze();
+}
+
+void Mischief::cut(const std::vector<int>& side, const std::vector<int>& other_side, bool lasting) {
+  cluster_.note(fmt::format("FAULT cuts hosts {} from hosts {}", fmt::join(side, ","),
+                            fmt::join(other_side, ",")));
+  auto each_pair = [=](auto change) {
+    for (int one : side) {
+      for (int other : other_side) {
+        if (one != other) change(one, other);
+      }
+    }
+  };
+  auto how = clock_.one_in(4) ? Network::Cut::rejects : Network::Cut::drops;
+  each_pair([&](int one, int other) { cluster_.network.cut(one, other, how); });
+  if (lasting) return;
+  later([=, this] {
+    cluster_.note("that cut is mended");
+    each_pair([&](int one, int other) { cluster_.network.mend(one, other); });
+  });
+}
+
+void Mischief::partition() {
+  std::vector<int> sides[2];
+  for (int host = 0; host < std::ssize(cluster_.hosts); ++host)
+    sides[clock_.below(2)].push_back(host);
+  if (clock_.one_in(2)) sides[0].push_back(Cluster::kClientHost);
+  cut(sides[0], sides[1], false);
+}
+
+void Mischief::divide() {
+  std::vector<int> sides[2] = {{0}, {1}};
+  for (int host = 2; host < std::ssize(cluster_.hosts); ++host)
+    sides[clock_.below(2)].push_back(host);
+  if (clock_.one_in(2)) sides[clock_.below(2)].push_back(Cluster::kClientHost);
+  cut(sides[0], sides[1], true);
+}
+
+void Mischief::cut_workers() {
+  const int host = pick_host();
+  const std::vector<int> others = clock_.one_in(2) ? all_but(host) : std::vector{pick_host()};
+  cluster_.note(fmt::format("FAULT cuts the workers of host {} from those of hosts {}", host,
+                            fmt::join(others, ",")));
+  for (int other : others) {
+    if (other != host) cluster_.workshop.data_cuts.insert(std::minmax(host, other));
+  }
+}
+
+std::vector<int> Mischief::all_but(int host) const {
+  std::vector<int> others;
+  if (clock_.one_in(2)) others.push_back(Cluster::kClientHost);
+  for (int other = 0; other < std::ssize(cluster_.hosts); ++other) {
+    if (other != host) others.push_back(other);
+  }
+  return others;
+}
+
+void Mischief::fill_disk(int host) {
+  say("fills the disk", host);
+  cluster_.hosts[host].drive.full = true;
+  later([=, this] { cluster_.hosts[host].drive.full = false; });
+}
+
+void Mischief::spoil_disk(int host) {
+  last_spoilt_ = cluster_.referee.latest_epoch();
+  Platter& platter = cluster_.hosts[host].drive.platter;
+  if (clock_.one_in(3)) {
+    say("flips bits in the copies", host);
+    for (auto& [name, images] : platter.copies) images[0].intact = images[1].intact = false;
+    return cluster_.hosts[pick_host()].node->crew.kill_a_worker();
+  }
+  kill_node(host);
+  bool rolls_back = host < std::ssize(backups_) && clock_.one_in(2);
+  say(rolls_back ? "restores an old disk" : "erases the disk", host);
+  platter = rolls_back ? backups_[host] : Platter{};
+  if (rolls_back) cluster_.referee.excuse_forgetting();
+  later([=, this] { cluster_.start_node(host); });
+}
+
+void Mischief::kill_everything() {
+  cluster_.note("FAULT kills everything");
+  bool power_cut = clock_.one_in(2);
+  cluster_.kill_nodes(power_cut);
+  cluster_.client->kill(power_cut);
+  later([this] { cluster_.start_client(); });
+  for (int host = 0; host < std::ssize(cluster_.hosts); ++host) {
+    later([=, this] { cluster_.start_node(host); });
+  }
+}
+
+void Mischief::disturb_client() {
+  if (clock_.one_in(4)) {
+    cluster_.note("FAULT stops the job");
+    return cluster_.client->run([client = cluster_.client] { client->watcher.stop(); });
+  }
+  cluster_.note("FAULT kills the client");
+  cluster_.client->kill(clock_.one_in(2));
+  later([this] { cluster_.start_client(); });
+}
+
+void Mischief::back_up() {
+  backups_.clear();
+  for (const Cluster::Host& host : cluster_.hosts) backups_.push_back(host.drive.platter);
+}
+
+void Mischief::relent() {
+  cluster_.note("the faults are over");
+  cluster_.network.mend_all();
+  for (Cluster::Host& host : cluster_.hosts) {
+    host.drive.full = false;
+    host.node->thaw();
+  }
+}
+
+void Mischief::say(const std::string& what, int host) const {
+  cluster_.note(fmt::format("FAULT {} on host {}", what, host));
+}
+
+}  // namespace tessel::simulator

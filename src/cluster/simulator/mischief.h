@@ -1,0 +1,47 @@
+#pragma once
+
+#include "cluster/simulator/cluster.h"
+
+namespace tessel::simulator {
+
+/// The faults of a schedule.
+class Mischief {
+ public:
+  explicit Mischief(Cluster& cluster) : cluster_(cluster), clock_(cluster.clock) {}
+
+  /// Any fault at all. Most are undone after a while. Unless `reckless`, a disk is erased, damaged
+  /// or rolled back only if the job has moved on since the last time that one was.
+  void any_fault(bool reckless);
+  /// One that a job with a spare must survive unaided, and that is never undone.
+  void lasting_fault();
+  /// Puts the first two hosts on different sides of a lasting cut, and the rest on either.
+  void divide();
+  /// Cuts one host's workers off from another's, or from all, for good. The nodes can still talk.
+  void cut_workers();
+  /// Remembers every disk, for a later rollback.
+  void back_up();
+  /// Undoes all that can be undone. Dead nodes are left to the caller.
+  void relent();
+
+ private:
+  /// The coordinator's, more often than its share.
+  int pick_host();
+  void later(Action undo);
+  void kill_node(int host);
+  void freeze_node(int host);
+  void cut(const std::vector<int>& side, const std::vector<int>& other_side, bool lasting);
+  void partition();
+  std::vector<int> all_but(int host) const;
+  void fill_disk(int host);
+  void spoil_disk(int host);
+  void kill_everything();
+  void disturb_client();
+  void say(const std::string& what, int host) const;
+
+  Cluster& cluster_;
+  Clock& clock_;
+  std::vector<Platter> backups_;
+  std::optional<Epoch> last_spoilt_;  // The latest epoch at that time.
+};
+
+}  // namespace tessel::simulator

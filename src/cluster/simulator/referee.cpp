@@ -1,0 +1,154 @@
+#include "cluster/simulator/referee.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace tessel::simulator {
+namespace {
+
+constexpr std::int64_t kMostLost = 50;
+
+template <class... Arguments>
+void require(bool holds, fmt::format_string<Arguments...> complaint, Arguments&&... arguments) {
+  if (!holds) throw Violation(fmt::format(complaint, std::forward<Arguments>(arguments)...));
+}
+
+}  // namespace
+
+std::vector<std::uint64_t> Program::start() const {
+  std::vector<std::uint64_t> values(tiles);
+  std::iota(values.begin(), values.end(), 1);
+  return values;
+}
+
+std::uint64_t Program::step(std::vector<std::uint64_t>& values) {
+  std::uint64_t total = 0;
+  for (std::uint64_t value : values) total = total * 1000003 + value;
+  for (std::uint64_t& value : values) value = value * 6364136223846793005 + (total >> 7);
+  return total;
+}
+
+Referee::Referee(Program program, int processes) : program_(program), processes_(processes) {
+  std::vector<std::uint64_t> values = program.start();
+  for (std::int64_t iteration = 1; iteration <= program.iterations; ++iteration) {
+    std::uint64_t total = Program::step(values);
+    if (Program::prints(iteration)) lines_.push_back(std::to_string(total));
+  }
+  answer_ = std::to_string(Program::step(values));
+}
+
+void Referee::epoch_proposed(const protocol::Adopt& adopt, const std::vector<int>& host_of_seat) {
+  int workers = 0;
+  for (const auto& [number, seat] : adopt.roster.seats)
+    workers += adopt.roster.ranks_of(number).size();
+  require(workers == processes_, "an epoch has {} of the {} processes", workers, processes_);
+
+  // An even split is decided by a client, and then only what it was told must survive.
+  std::vector<std::vector<checkpoint::StoreId>> councils;
+  for (const checkpoint::Council& council : adopt.record.councils)
+    councils.push_back(council.voters());
+  for (const auto& council : councils) {
+    auto seated = [&](auto store) { return std::ranges::count(councils.back(), store) > 0; };
+    if (2 * std::ranges::count_if(council, seated) == std::ssize(council)) forgetful_ = true;
+  }
+  // So it is if strangers start the job afresh, and no machine that saw a save is among them.
+  if (first_council_.empty()) first_council_ = councils.back();
+  if (councils.size() == 1 && adopt.record.checkpoint.iteration == 0) {
+    auto knows = [&](auto store) { return std::ranges::count(first_council_, store) > 0; };
+    auto saw_a_save = [&](auto store) { return saw_a_save_.contains(store); };
+    forgetful_ |= !std::ranges::all_of(councils.back(), knows) &&
+                  std::ranges::none_of(councils.back(), saw_a_save);
+  }
+  epochs_.try_emplace(adopt.roster.epoch,
+                      EpochFacts{.hosts = {host_of_seat.begin(), host_of_seat.end()},
+                                 .council = councils.back(),
+                                 .origin = adopt.record.checkpoint.iteration});
+}
+
+void Referee::copy_synced(int host, const CheckpointId& checkpoint, TileRun tiles) {
+  auto& holders = holders_[checkpoint];
+  holders.resize(program_.tiles);
+  for (int tile = tiles.begin; tile < tiles.end; ++tile) holders[tile].insert(host);
+}
+
+void Referee::require_two_copies(const CheckpointId& checkpoint, const char* deed) const {
+  auto holders = holders_.find(checkpoint);
+  require(holders != holders_.end() &&
+              std::ranges::all_of(holders->second, [](auto& hosts) { return hosts.size() >= 2; }),
+          "iteration {} was {} before it was on two machines", checkpoint.iteration, deed);
+}
+
+void Referee::record_begun(const CheckpointId& checkpoint) const {
+  require_two_copies(checkpoint, "recorded");
+}
+
+void Referee::record_synced(int host, const CheckpointId& checkpoint) {
+  recorders_[checkpoint].insert(host);
+}
+
+void Referee::called_saved(const CheckpointId& checkpoint) {
+  EpochFacts& epoch = epochs_.at(checkpoint.epoch);
+  if (checkpoint.iteration == epoch.saved) return;
+  require_two_copies(checkpoint, "called saved");
+  for (int host : epoch.hosts) {
+    require(recorders_[checkpoint].contains(host),
+            "iteration {} was called saved before host {} had its record", checkpoint.iteration,
+            host);
+  }
+  for (auto later = epochs_.upper_bound(checkpoint.epoch); later != epochs_.end(); ++later) {
+    require(forgetful_ || later->second.saved < 0 || later->second.origin >= checkpoint.iteration,
+            "epoch {} saved iteration {} after a later epoch had resumed from {}",
+            checkpoint.epoch.number, checkpoint.iteration, later->second.origin);
+  }
+  epoch.saved = checkpoint.iteration;
+  saw_a_save_.insert(epoch.council.begin(), epoch.council.end());
+  if (checkpoint.iteration > latest_saved_.iteration) latest_saved_ = checkpoint;
+  saving_epoch_ = std::max(saving_epoch_, checkpoint.epoch);
+}
+
+void Referee::workers_started(Epoch epoch, const CheckpointId& from) const {
+  require(forgetful_ || latest_saved_.epoch >= epoch || from.iteration >= latest_saved_.iteration,
+          "epoch {} resumed from iteration {} although {} was saved", epoch.number, from.iteration,
+          latest_saved_.iteration);
+}
+
+void Referee::computed(Epoch epoch, std::int64_t iteration) const {
+  const EpochFacts& facts = epochs_.at(epoch);
+  require(facts.origin == 0 || facts.saved >= facts.origin,
+          "epoch {} computed before its tiles were on two machines again", epoch.number);
+  std::int64_t saved = std::max<std::int64_t>(facts.saved, 0);
+  require(iteration <= saved + kMostLost, "iteration {} ran with only {} saved", iteration, saved);
+}
+
+void Referee::told(const protocol::Event& event) {
+  using Kind = protocol::Event::Kind;
+  if (event.kind == Kind::saved) {
+    require(event.iteration <= latest_saved_.iteration ||
+                std::ranges::any_of(recorders_,
+                                    [&](auto& entry) {
+                                      return entry.first.iteration == event.iteration &&
+                                             entry.second.size() ==
+                                                 epochs_.at(entry.first.epoch).hosts.size();
+                                    }),
+            "a client was told that iteration {} was saved, and it was not", event.iteration);
+    told_saved_ = std::max(told_saved_, event.iteration);
+  } else if (event.kind == Kind::resumed) {
+    require(event.iteration >= told_saved_, "a client saw {} saved and then {} resumed",
+            told_saved_, event.iteration);
+    require(event.processes == processes_, "the job resumed with {} processes", event.processes);
+  } else if (event.kind == Kind::failed) {
+    require(event.iteration <= told_saved_ + kMostLost,
+            "a client saw a failure at iteration {} with only {} saved", event.iteration,
+            told_saved_);
+  }
+}
+
+void Referee::finished(const std::string& answer, const std::vector<std::string>& log) const {
+  require(answer == answer_, "the answer is wrong");
+  require(log == lines_, "the log has {} lines, and not just the {} that were printed", log.size(),
+          lines_.size());
+}
+
+}  // namespace tessel::simulator

@@ -1,0 +1,83 @@
+// The promises of docs/guarantees.md, as checks.
+#pragma once
+
+#include <map>
+#include <set>
+#include <stdexcept>
+
+#include "cluster/protocol/messages.h"
+
+namespace tessel::simulator {
+
+using checkpoint::CheckpointId;
+using checkpoint::Epoch;
+using checkpoint::TileRun;
+
+/// A promise was broken.
+struct Violation : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// The job that is simulated: an integer for each tile, in which any error persists, and which
+/// depends on the order in which tiles are combined.
+struct Program {
+  int tiles = 1;
+  std::int64_t iterations = 0;
+
+  std::vector<std::uint64_t> start() const;
+  /// Does one iteration, and returns its reduction.
+  static std::uint64_t step(std::vector<std::uint64_t>& values);
+  static bool prints(std::int64_t iteration) { return iteration % 7 == 0; }
+  static std::int64_t line_number(std::int64_t iteration) { return iteration / 7 - 1; }
+};
+
+/// Sees what really happens on all hosts, and throws a Violation if that breaks a promise. It takes
+/// nothing on the protocol's word, and shares none of its constants.
+class Referee {
+ public:
+  Referee(Program program, int processes);
+
+  // What the hosts do.
+  void epoch_proposed(const protocol::Adopt& adopt, const std::vector<int>& host_of_seat);
+  void copy_synced(int host, const CheckpointId& checkpoint, TileRun tiles);
+  void record_begun(const CheckpointId& checkpoint) const;
+  void record_synced(int host, const CheckpointId& checkpoint);
+  void called_saved(const CheckpointId& checkpoint);
+  void workers_started(Epoch epoch, const CheckpointId& from) const;
+  void computed(Epoch epoch, std::int64_t iteration) const;
+
+  // What the user sees.
+  void told(const protocol::Event& event);
+  void finished(const std::string& answer, const std::vector<std::string>& log) const;
+
+  /// From now on only what a client was told need survive: see docs/guarantees.md.
+  void excuse_forgetting() { forgetful_ = true; }
+  /// The latest epoch that has saved something.
+  Epoch saving_epoch() const { return saving_epoch_; }
+  Epoch latest_epoch() const { return epochs_.empty() ? Epoch{} : epochs_.rbegin()->first; }
+
+ private:
+  struct EpochFacts {
+    std::set<int> hosts;
+    std::vector<checkpoint::StoreId> council;
+    std::int64_t saved = -1, origin = 0;
+  };
+  void require_two_copies(const CheckpointId& checkpoint, const char* deed) const;
+
+  Program program_;
+  int processes_;
+  std::string answer_;
+  std::vector<std::string> lines_;
+
+  std::map<Epoch, EpochFacts> epochs_;
+  std::map<CheckpointId, std::vector<std::set<int>>> holders_;  // By tile.
+  std::map<CheckpointId, std::set<int>> recorders_;
+  std::vector<checkpoint::StoreId> first_council_;
+  std::set<checkpoint::StoreId> saw_a_save_;
+  CheckpointId latest_saved_;
+  Epoch saving_epoch_;
+  std::int64_t told_saved_ = 0;
+  bool forgetful_ = false;
+};
+
+}  // namespace tessel::simulator

@@ -1,0 +1,161 @@
+#include "cluster/simulator/schedule.h"
+
+#include <fmt/format.h>
+
+#include "cluster/simulator/mischief.h"
+
+namespace tessel::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+using EventKind = protocol::Event::Kind;
+
+enum class Kind { lasting, stormy, reckless, divided, muted };
+
+Shape draw_shape(Clock& clock, Kind kind) {
+  protocol::JobTerms job{.processes = 1 + clock.below(9),
+                         .machines = 2 + clock.below(3),
+                         .spares = kind == Kind::lasting ? 1 + clock.below(2) : clock.below(3),
+                         .fan_out = 1 + clock.below(4)};
+  if (kind == Kind::divided) {
+    job.machines = 2;
+    job.spares = 3 + clock.below(3);
+  }
+  if (kind == Kind::muted) job.spares = 1 + clock.below(2);
+  job.tiles = job.processes + clock.below(4);
+  return {.job = job,
+          .program = {job.tiles, 120 + clock.below(200)},
+          .network_latency = clock.one_in(4) ? 20ms : 1ms,
+          .disk_latency = clock.one_in(4) ? 10ms : 1ms,
+          .iteration_time = clock.one_in(3) ? 2ms : 20ms};
+}
+
+class Schedule {
+ public:
+  Schedule(std::uint64_t seed, Kind kind, std::ostream* trace)
+      : clock_(seed),
+        kind_(kind),
+        shape_(draw_shape(clock_, kind_)),
+        cluster_(clock_, shape_, trace),
+        mischief_(cluster_) {}
+
+  Verdict run() {
+    Verdict verdict;
+    try {
+      play();
+    } catch (const Violation& violation) {
+      verdict.violation = violation.what();
+    }
+    verdict.finished = finished();
+    verdict.failures = cluster_.events[EventKind::failed];
+    verdict.resumptions = cluster_.events[EventKind::resumed];
+    verdict.pauses = cluster_.events[EventKind::paused];
+    verdict.simulated_s = clock_.now().count() / 1e6;
+    return verdict;
+  }
+
+ private:
+  bool finished() const { return cluster_.outcome && cluster_.outcome->status == ExitStatus::done; }
+
+  void run_for(Time duration) {
+    bool over = false;
+    clock_.after(duration, [&over] { over = true; });
+    while (!over && !finished()) clock_.step();
+  }
+
+  /// At a speed that leaves some of the job for the faults to come.
+  void run_slowly_for(Time duration) {
+    cluster_.workshop.iteration_time = 1ms + duration / (10 + clock_.below(70));
+    run_for(duration);
+  }
+
+  void play() {
+    const protocol::JobTerms& job = shape_.job;
+    cluster_.note(fmt::format("{} processes on {} machines with {} spares", job.processes,
+                              job.machines, job.spares));
+    for (int i = 0; i < job.machines + job.spares; ++i) cluster_.add_host();
+    run_the_command();
+    if (kind_ == Kind::lasting || kind_ == Kind::muted) play_lasting_fault();
+    if (kind_ == Kind::stormy || kind_ == Kind::reckless) play_storm();
+    if (kind_ == Kind::divided) play_division();
+    if (finished()) return cluster_.referee.finished(cluster_.outcome->summary, cluster_.log);
+    if (kind_ != Kind::reckless) throw Violation("the job did not finish");
+    if (cluster_.events[EventKind::paused] == 0) throw Violation("the job hangs without a word");
+  }
+
+  void play_lasting_fault() {
+    while (cluster_.events[EventKind::started] == 0) run_for(10ms);
+    run_for(clock_.up_to(shape_.program.iterations * shape_.iteration_time));
+    if (!finished()) {
+      if (kind_ == Kind::muted) {
+        mischief_.cut_workers();
+      } else {
+        mischief_.lasting_fault();
+      }
+    }
+    run_for(kind_ == Kind::muted ? 150s : 40s);
+    if (cluster_.events[EventKind::paused] > 0) throw Violation("the job paused with a spare");
+  }
+
+  void play_storm() {
+    // Faults come close together as often as not, so that many fall in a recovery.
+    for (int faults = 1 + clock_.below(10); faults > 0 && !finished(); --faults) {
+      const Time gaps[] = {20ms, 300ms, 2s, 7s};
+      run_slowly_for(clock_.up_to(gaps[clock_.below(std::size(gaps))]));
+      if (finished()) return;
+      if (clock_.one_in(2)) mischief_.back_up();
+      if (clock_.one_in(4) && !cluster_.client->alive()) run_the_command();
+      mischief_.any_fault(kind_ == Kind::reckless);
+    }
+    run_slowly_for(clock_.up_to(14s));
+    play_calm();
+  }
+
+  /// Each side has a copy of every tile and machines to spare, so only the vote holds one back.
+  void play_division() {
+    while (cluster_.events[EventKind::saved] == 0) run_for(10ms);
+    if (finished()) return;
+    mischief_.divide();
+    cluster_.workshop.iteration_time = 100ms;
+    run_for(8s + clock_.up_to(14s));
+    play_calm();
+  }
+
+  void play_calm() {
+    cluster_.workshop.iteration_time = 2ms;
+    mischief_.relent();
+    for (int attempt = 0; attempt < 10 && !finished(); ++attempt) {
+      run_the_command();
+      run_for(8s);
+    }
+  }
+
+  /// As the user would: starts the client, and a node on every host that has none.
+  void run_the_command() {
+    cluster_.start_client();
+    for (int host = 0; host < std::ssize(cluster_.hosts); ++host) cluster_.start_node(host);
+  }
+
+  Clock clock_;
+  Kind kind_;
+  Shape shape_;
+  Cluster cluster_;
+  Mischief mischief_;
+};
+
+}  // namespace
+
+Verdict run_schedule(std::uint64_t seed, std::ostream* trace) {
+  const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
+  const Verdict first = Schedule(seed, kind, trace).run();
+  if (!first.violation.empty() || seed % 10 != 3) return first;
+  Verdict second = Schedule(seed, seed % 20 == 3 ? Kind::divided : Kind::muted, trace).run();
+  second.finished &= first.finished;
+  second.failures += first.failures;
+  second.resumptions += first.resumptions;
+  second.pauses += first.pauses;
+  second.simulated_s += first.simulated_s;
+  return second;
+}
+
+}  // namespace tessel::simulator

@@ -1,1 +1,0 @@
-tessel_component(codegen tessel_ir)

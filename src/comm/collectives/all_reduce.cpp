@@ -1,0 +1,124 @@
+#include "comm/collectives/all_reduce.h"
+
+#include <algorithm>
+
+namespace tessel::collectives {
+namespace {
+
+/// Sending this much takes about as long as one more dependent step between machines.
+constexpr std::size_t kStepBytes = 48 << 10;
+/// From here on, a field is too much for one leader to carry for its whole machine.
+constexpr std::size_t kLongBytes = 512 << 10;
+/// A long field goes in strips of this size, which bounds the memory that messages take.
+constexpr std::size_t kStripBytes = 2 << 20;
+
+Forest forest_of_machines(const transport::Placement& placement, const Ownership& ownership,
+                          Run machines) {
+  std::vector<Run> runs;
+  for (int machine = machines.begin; machine < machines.end; ++machine)
+    for (const int rank : placement.ranks_on(machine)) runs.push_back(ownership.tiles_of(rank));
+  return cover(std::move(runs), ownership.tiles());
+}
+
+/// The largest state for which swapping whole forests beats a scatter and gather, which has twice
+/// the steps. All must agree, so all judge by one typical machine.
+std::size_t most_bytes_to_swap(const transport::Placement& placement, const Ownership& ownership) {
+  if (placement.machines() <= 2) return SIZE_MAX;
+  const Routes routes = Routes::between_machines(placement, placement.machines() / 2);
+  std::size_t nodes = 0;
+  for (const Stage& stage : routes.stages())
+    for (const Run subgroup : stage.subgroups)
+      if (!subgroup.contains(stage.member))
+        nodes += forest_of_machines(placement, ownership, subgroup).size();
+  return kStepBytes * routes.stages().size() / nodes;
+}
+
+/// Where each field of each node of a packed forest is.
+std::vector<const std::byte*> states_in(const Packing& packing, const std::byte* forest,
+                                        std::size_t nodes) {
+  std::vector<const std::byte*> states;
+  for (std::size_t node = 0; node < nodes; ++node)
+    for (std::size_t f = 0; f < packing.count(); ++f)
+      states.push_back(forest + node * packing.bytes() + packing.offset(f));
+  return states;
+}
+
+int own_machine(const transport::Endpoint& endpoint) {
+  return endpoint.placement().machine_of(endpoint.rank());
+}
+
+}  // namespace
+
+AllReduce::AllReduce(transport::Endpoint& endpoint, const Ownership& ownership)
+    : endpoint_(endpoint),
+      most_bytes_to_swap_(most_bytes_to_swap(endpoint.placement(), ownership)),
+      has_one_tile_(ownership.tiles_of(endpoint.rank()).size() == 1),
+      own_fold_(Fold::of_tiles(ownership.tiles_of(endpoint.rank()), ownership.tiles())),
+      meeting_(endpoint, ownership, own_fold_),
+      machines_(endpoint, Routes::between_machines(endpoint.placement(), own_machine(endpoint)),
+                ownership.tiles(),
+                [&](Run machines) {
+                  return forest_of_machines(endpoint.placement(), ownership, machines);
+                }),
+      workers_(endpoint, Routes::between_workers(endpoint.placement(), endpoint.rank()),
+               ownership.tiles(),
+               [&](Run ranks) { return cover(ownership.tiles_of(ranks), ownership.tiles()); }) {}
+
+void AllReduce::start(std::span<const Field> fields) {
+  short_.clear();
+  long_.clear();
+  for (const Field& field : fields) {
+    if (field.parts > 1 && field.bytes() >= kLongBytes && endpoint_.size() > 1) {
+      long_.push_back(&field);
+    } else if (field.bytes() > 0) {
+      short_.add(field);
+    }
+  }
+  if (short_.count() > 0) meeting_.arrive(short_);
+}
+
+void AllReduce::finish() {
+  if (short_.count() > 0) finish_short_fields();
+  for (const Field* field : long_) combine_long_field(*field);
+}
+
+void AllReduce::finish_short_fields() {
+  meeting_.help(short_);
+  if (endpoint_.placement().machines() == 1) return short_.unpack_results(meeting_.forest(short_));
+  if (!meeting_.is_leader()) return short_.unpack_results(meeting_.result(short_));
+
+  const std::byte* forest = meeting_.forest(short_);
+  if (short_.bytes() <= most_bytes_to_swap_) {
+    short_.unpack_results(machines_.swap_forests(short_, forest));
+  } else {
+    machines_.scatter_and_gather(short_, states_in(short_, forest, meeting_.nodes()));
+  }
+  meeting_.announce_results(short_);
+  endpoint_.flush();
+}
+
+void AllReduce::combine_long_field(const Field& field) {
+  const std::size_t strips = std::min(field.parts, (field.bytes() + kStripBytes - 1) / kStripBytes);
+  std::vector<std::byte> forest;
+  for (std::size_t number = 0; number < strips; ++number) {
+    const Share parts =
+        share_of({0, static_cast<int>(strips)}, static_cast<int>(number), field.parts);
+    Field strip = field;
+    strip.parts = parts.size();
+    strip.states += parts.begin * field.part_bytes;
+    strip.result += parts.begin * field.part_bytes;
+    Packing packing;
+    packing.add(strip);
+    if (has_one_tile_) {
+      workers_.scatter_and_gather(packing, {strip.states});
+      continue;
+    }
+    forest.resize(own_fold_.registers() * packing.bytes());
+    packing.fold_tiles(own_fold_, forest.data());
+    workers_.scatter_and_gather(packing,
+                                states_in(packing, forest.data(), own_fold_.outputs().size()));
+  }
+  endpoint_.flush();
+}
+
+}  // namespace tessel::collectives

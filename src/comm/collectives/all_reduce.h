@@ -1,0 +1,35 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "comm/collectives/ladder.h"
+#include "comm/collectives/meeting.h"
+
+namespace tessel::collectives {
+
+/// Combines fields along the fixed tree, and gives every worker the results. The way there depends
+/// on their sizes and on the placement; the bits do not.
+class AllReduce {
+ public:
+  AllReduce(transport::Endpoint& endpoint, const Ownership& ownership);
+
+  /// Never waits. The fields must last until `finish`.
+  void start(std::span<const Field> fields);
+  void finish();
+
+ private:
+  void finish_short_fields();
+  void combine_long_field(const Field& field);
+
+  transport::Endpoint& endpoint_;
+  std::size_t most_bytes_to_swap_;
+  bool has_one_tile_;
+  Fold own_fold_;
+  Meeting meeting_;
+  Ladder machines_, workers_;
+  Packing short_;
+  std::vector<const Field*> long_;
+};
+
+}  // namespace tessel::collectives

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "comm/collectives/packing.h"
+#include "comm/collectives/routes.h"
+#include "comm/collectives/tree.h"
+#include "comm/transport/endpoint.h"
+
+namespace tessel::collectives {
+
+/// Combines the forests of all the members of some routes into one state, by messages.
+class Ladder {
+ public:
+  /// `forest_of` gives the nodes that a run of members has between them.
+  Ladder(transport::Endpoint& endpoint, Routes routes, int tiles,
+         const std::function<Forest(Run members)>& forest_of);
+
+  /// Fewest steps: at each stage every member gets every subgroup's whole forest. Takes this
+  /// member's packed forest, and returns the packed result, which lasts until the next call.
+  const std::byte* swap_forests(const Packing& packing, const std::byte* forest);
+
+  /// Fewest bytes: a reduce-scatter up the stages and an all-gather down them, so that a member
+  /// receives little more than two states. Writes the fields' results.
+  /// `states[node * fields + field]` are this member's, and may be where the results go.
+  void scatter_and_gather(const Packing& packing, std::vector<const std::byte*> states);
+
+ private:
+  struct Rung {
+    Merge merge;                     // Of the subgroups' forests.
+    std::vector<std::size_t> nodes;  // In each of those.
+    std::vector<int> audience;
+    std::vector<std::byte> registers;
+  };
+  class Scatter;
+
+  transport::Endpoint& endpoint_;
+  transport::Tag tag_;
+  Routes routes_;
+  std::vector<Rung> rungs_;  // One for each stage.
+  std::vector<transport::Buffer> received_;
+  std::vector<const std::byte*> forests_;
+};
+
+}  // namespace tessel::collectives

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "comm/collectives/packing.h"
+#include "comm/collectives/tiles.h"
+#include "comm/transport/endpoint.h"
+
+namespace tessel::collectives {
+
+/// A machine's part of a round, in shared memory.
+///
+/// Workers arrive at the tables of a small tree. The last to reach a table combines what lies on it
+/// and carries that up, so nobody waits except for the result, and on a crowded host a round needs
+/// each worker to be scheduled only once. But where each has a core, long fields are instead
+/// sliced, and every worker combines one slice of all the states.
+class Meeting {
+ public:
+  /// `own_fold` combines the tiles of this worker, and must outlive the meeting.
+  Meeting(transport::Endpoint& endpoint, const Ownership& ownership, const Fold& own_fold);
+  ~Meeting();
+
+  bool is_leader() const { return seat_ == 0; }
+  /// In the machine's forest.
+  std::size_t nodes() const {
+    return (visits_.empty() ? own_fold_ : visits_.back().merge.fold).outputs().size();
+  }
+
+  /// Brings the states of this worker's tiles. Never waits.
+  void arrive(const Packing& packing);
+  /// Everyone calls this after `arrive`, to do their share of combining long fields.
+  void help(const Packing& packing);
+  /// Waits for the packed forest of the machine's tiles. It lasts until this worker next arrives.
+  const std::byte* forest(const Packing& packing);
+
+  /// With several machines, the leader announces the fields' results, and the rest wait for them.
+  void announce_results(const Packing& packing);
+  const std::byte* result(const Packing& packing);
+
+ private:
+  struct Notice;
+  struct Table;
+  struct Board;
+
+  /// A table on this worker's way up.
+  struct Visit {
+    Table* table = nullptr;
+    int parties = 0, place = 0;
+    Merge merge;
+    std::vector<std::size_t> nodes;  // In each party's forest.
+    transport::Buffer registers;
+  };
+
+  /// Some parts of a field, which one seat combines for all.
+  struct Slice {
+    int seat;
+    std::size_t field;
+    Share parts;
+    std::size_t offset, bytes;  // In a packed node.
+  };
+
+  Forest forest_of(Run seats) const;
+  void plan_visits();
+  bool shares_work(const Packing& packing) const;
+  std::byte* reserve(transport::Buffer& buffer, std::size_t bytes);
+  void plan_slices(const Packing& packing);
+  const std::byte* collect_slices(const Packing& packing);
+  /// Returns the machine's forest if this worker was the last to arrive.
+  const std::byte* climb(const Packing& packing, const std::byte* forest);
+  void post(Notice& notice, const std::byte* bytes);
+  std::byte* await(const Notice& notice);
+  void await_all(std::span<const Notice> notices);
+  void count_read(std::size_t bytes);
+
+  transport::Endpoint& endpoint_;
+  Ownership ownership_;
+  const std::vector<int>& ranks_;
+  int seat_;
+  const Fold& own_fold_;
+  std::vector<Visit> visits_;
+  std::optional<Merge> everyone_;  // Of all the seats' forests at once.
+  transport::Buffer board_memory_, own_, slice_registers_, result_;
+  Board* board_ = nullptr;
+  std::uint64_t round_ = 0;
+  bool sharing_ = false;
+  std::vector<Slice> slices_;  // By seat.
+  std::vector<const std::byte*> forests_;
+  std::vector<std::byte> collected_;
+};
+
+}  // namespace tessel::collectives

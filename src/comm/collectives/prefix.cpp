@@ -1,0 +1,105 @@
+// Exclusive scans. The state before tile t is the nodes that cover [0, t), folded from the left.
+#include <algorithm>
+
+#include "comm/collectives/packing.h"
+#include "comm/collectives/setup.h"
+
+namespace tessel::collectives {
+namespace {
+
+/// The states of a forest, to which nodes are appended in order, and combined when they can be.
+class Stack {
+ public:
+  Stack(const Field& field, int tiles)
+      : field_(&field), tiles_(tiles), stride_(padded(field.bytes())) {}
+
+  std::span<const std::byte> packed() const { return states_; }
+
+  void push(Run node, const std::byte* state) {
+    nodes_.push_back(node);
+    states_.resize(nodes_.size() * stride_);
+    std::copy_n(state, field_->bytes(), at(nodes_.size() - 1));
+    for (std::size_t top = nodes_.size() - 1;
+         top > 0 && are_siblings(nodes_[top - 1], nodes_[top], tiles_); --top) {
+      field_->combine(at(top - 1), at(top), field_->parts);
+      nodes_[top - 1].end = nodes_[top].end;
+      nodes_.pop_back();
+    }
+    states_.resize(nodes_.size() * stride_);
+  }
+  /// Appends the packed nodes that cover `run`.
+  void push_forest(Run run, const std::byte* packed) {
+    for (const Run node : cover(run, tiles_)) push(node, std::exchange(packed, packed + stride_));
+  }
+
+  /// Leaves `result` alone if there are no nodes.
+  void fold_into(std::byte* result) {
+    if (!nodes_.empty()) std::copy_n(at(0), field_->bytes(), result);
+    for (std::size_t i = 1; i < nodes_.size(); ++i) field_->combine(result, at(i), field_->parts);
+  }
+
+ private:
+  std::byte* at(std::size_t node) { return states_.data() + node * stride_; }
+
+  const Field* field_;
+  int tiles_;
+  std::size_t stride_;
+  Forest nodes_;
+  Bytes states_;
+};
+
+/// The forest of all the tiles before this worker's.
+Stack earlier_tiles(Team& team, const Ownership& ownership, const Field& field) {
+  transport::Endpoint& endpoint = team.endpoint();
+  const transport::Tag tag = endpoint.new_tag();
+  const Run own = ownership.tiles_of(team.rank());
+  const Stack empty(field, ownership.tiles());
+  Stack group = empty, earlier = empty;  // The latest stage's tiles, and those of them before ours.
+  for (int tile = own.begin; tile < own.end; ++tile)
+    group.push({tile, tile + 1}, field.states + (tile - own.begin) * field.stride);
+
+  for (const Stage& stage : team.routes().stages()) {
+    for (const int rank : stage.audience()) endpoint.send(rank, tag, group.packed());
+    Stack wider = empty;
+    for (int subgroup = 0; subgroup < std::ssize(stage.subgroups); ++subgroup) {
+      const Run tiles = ownership.tiles_of(stage.subgroups[subgroup]);
+      if (subgroup != stage.own) {
+        const std::size_t bytes = cover(tiles, ownership.tiles()).size() * padded(field.bytes());
+        wider.push_forest(tiles, endpoint.receive(stage.informant_in(subgroup), tag, bytes).data());
+        continue;
+      }
+      const Stack inner = std::exchange(earlier, wider);
+      earlier.push_forest({tiles.begin, own.begin}, inner.packed().data());
+      wider.push_forest(tiles, group.packed().data());
+    }
+    group = std::move(wider);
+  }
+  endpoint.flush();
+  return earlier;
+}
+
+void scan_tiles(Team& team, const Ownership& ownership, const Field& field) {
+  Stack earlier = earlier_tiles(team, ownership, field);
+  const Run own = ownership.tiles_of(team.rank());
+  for (int tile = own.begin; tile < own.end; ++tile) {
+    const std::size_t offset = (tile - own.begin) * field.stride;
+    earlier.fold_into(field.result + offset);
+    earlier.push({tile, tile + 1}, field.states + offset);
+  }
+}
+
+}  // namespace
+
+void exclusive_scan(Team& team, const Field& field) { scan_tiles(team, team.ownership(), field); }
+
+void exclusive_scan_by_rank(Team& team, const Field& field) {
+  scan_tiles(team, Ownership(team.size(), team.size()), field);
+}
+
+std::vector<std::int64_t> exclusive_sums(Team& team, std::span<const std::int64_t> counts) {
+  std::vector<std::int64_t> sums(counts.size());
+  exclusive_scan_by_rank(team, field_of(counts, std::span(sums), std::plus{}));
+  return sums;
+}
+
+}  // namespace tessel::collectives

@@ -1,0 +1,54 @@
+#include "comm/collectives/team.h"
+
+#include "comm/collectives/all_reduce.h"
+#include "comm/collectives/routes.h"
+
+namespace tessel::collectives {
+
+Team::Team(transport::Endpoint& endpoint, int tiles)
+    : endpoint_(endpoint),
+      ownership_(tiles, endpoint.size()),
+      routes_(std::make_unique<Routes>(Routes::between_workers(endpoint.placement(), rank()))),
+      by_tile_(std::make_unique<AllReduce>(endpoint, ownership_)),
+      by_rank_(std::make_unique<AllReduce>(endpoint, Ownership(size(), size()))) {}
+
+Team::~Team() = default;
+
+Team::Ticket Team::enqueue(Field field) {
+  queued_.push_back(std::move(field));
+  return started_ + 1;
+}
+
+void Team::await(Ticket ticket) {
+  if (has_result(ticket)) return;
+  if (is_queued(ticket)) start_round();
+  finish_round();
+}
+
+void Team::start_round() {
+  if (queued_.empty()) return;
+  finish_round();
+  under_way_.swap(queued_);
+  ++started_;
+  by_tile_->start(under_way_);
+}
+
+void Team::finish_round() {
+  if (finished_ == started_) return;
+  by_tile_->finish();
+  under_way_.clear();
+  ++finished_;
+}
+
+void Team::all_reduce(std::span<const Field> fields) {
+  finish_round();
+  by_tile_->start(fields);
+  by_tile_->finish();
+}
+
+void Team::all_reduce_by_rank(std::span<const Field> fields) {
+  by_rank_->start(fields);
+  by_rank_->finish();
+}
+
+}  // namespace tessel::collectives

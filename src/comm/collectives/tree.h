@@ -1,0 +1,82 @@
+// The fixed tree: the one order in which the states of tiles are ever combined.
+//
+// Its nodes are the runs of 2^k tiles that start at a multiple of 2^k, cut off at the tile count.
+// A node is its left half followed by its right half. Whoever holds both halves may combine them,
+// so the bits of a result do not depend on who does.
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "comm/collectives/tiles.h"
+
+namespace tessel::collectives {
+
+/// Nodes of the fixed tree that do not overlap, in ascending order.
+using Forest = std::vector<Run>;
+
+/// Whether two nodes are the halves of one.
+bool are_siblings(Run left, Run right, int tiles);
+
+/// The fewest nodes that make up `run`: at most 2 log2 of its length.
+Forest cover(Run run, int tiles);
+
+/// Combines the states of a forest's nodes as far as the fixed tree allows. It is worked out once,
+/// and can be run on any states.
+class Fold {
+ public:
+  Fold() = default;
+  Fold(const Forest& inputs, int tiles);
+  /// Its inputs are the single tiles of `run`.
+  static Fold of_tiles(Run run, int tiles);
+
+  const Forest& outputs() const { return outputs_; }
+  /// How many states `run` needs room for. The first of them end up as those of `outputs()`.
+  int registers() const { return registers_; }
+
+  /// `input(i)` and `target(r)` give the states of input i and of register r, which must differ.
+  /// `copy(to, from)` overwrites a state, and `combine(left, right)` appends to one.
+  void run(auto input, auto target, auto copy, auto combine) const {
+    for (const Step& step : steps_) {
+      switch (step.kind) {
+        case Step::load:
+          copy(target(step.to), input(step.from));
+          break;
+        case Step::append_input:
+          combine(target(step.to), input(step.from));
+          break;
+        case Step::append_register:
+          combine(target(step.to), target(step.from));
+          break;
+      }
+    }
+  }
+
+ private:
+  struct Step {
+    enum Kind { load, append_input, append_register } kind;
+    int to, from;
+  };
+
+  std::vector<Step> steps_;
+  Forest outputs_;
+  int registers_ = 0;
+};
+
+/// The nodes that make up some runs of tiles, which may come in any order.
+Forest cover(std::vector<Run> runs, int tiles);
+
+/// A fold of several forests, whose nodes may interleave.
+struct Merge {
+  Merge() = default;
+  Merge(const std::vector<Forest>& forests, int tiles);
+
+  struct Origin {
+    int forest, node;
+  };
+  std::vector<Origin> origins;  // Of each input of `fold`.
+  Fold fold;
+};
+
+}  // namespace tessel::collectives

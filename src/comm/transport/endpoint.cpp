@@ -1,0 +1,265 @@
+#include "comm/transport/endpoint.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <chrono>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/errors.h"
+#include "comm/transport/heap.h"
+#include "comm/transport/message_reader.h"
+#include "comm/transport/network.h"
+#include "comm/transport/patience.h"
+#include "comm/transport/pin.h"
+#include "comm/transport/sleep.h"
+
+namespace tessel::transport {
+namespace {
+
+using Channel = std::pair<Tag, int>;
+using namespace std::chrono_literals;
+
+constexpr auto kNap = 100ms, kTrimEvery = 250ms;
+constexpr int kSpinsBetweenPolls = 16;
+
+void relax() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#elif defined(__aarch64__)
+  asm volatile("yield");
+#endif
+}
+
+double seconds(Clock::duration time) { return std::chrono::duration<double>(time).count(); }
+
+long involuntary_switches() {
+  rusage usage;
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nivcsw;
+}
+
+/// A yield is also long when a hypervisor takes the processor away. Sleeping would make that worse,
+/// so only those count in which this kernel ran another thread.
+void yield(Patience& patience, Pin& pin) {
+  if (!patience.minds_strangers()) {
+    sched_yield();
+    return;
+  }
+  const long switches = involuntary_switches();
+  const Clock::time_point before = Clock::now();
+  sched_yield();
+  const Clock::time_point after = Clock::now();
+  if (!patience.is_long(after - before) || involuntary_switches() == switches) return;
+  patience.note_absence(before, after);
+  if (patience.is_wary(after)) patience.note_move(pin.move_on());
+}
+
+}  // namespace
+
+struct Endpoint::Parts {
+  Parts(const SharedMemory& memory, int seat, Options options)
+      : commons(*reinterpret_cast<Commons*>(memory.data())),
+        seat(seat),
+        options(std::move(options)),
+        heap(commons, memory.size(), seat),
+        patience(commons.threads_per_core),
+        pin(commons.cores) {}
+
+  void file(Buffer message) {
+    const BufferHeader::Envelope& envelope = message.header()->envelope;
+    const Channel channel(envelope.tag, envelope.source);
+    if (const auto found = unwanted.find(channel); found != unwanted.end()) {
+      unwanted.erase(found);
+    } else {
+      inbox.emplace(channel, std::move(message));
+    }
+  }
+
+  void hand_over(int to_seat, Buffer message) {
+    if (to_seat == seat) return file(std::move(message));
+    TESSEL_CHECK(message.header()->owner >= 0, "a private buffer was sent through shared memory");
+    commons.seat(to_seat).mail.push(commons.base(), message.release());
+    transport::wake(commons, to_seat);
+  }
+
+  /// Returns whether the network had anything to do.
+  bool poll() {
+    commons.seat(seat).mail.drain(commons.base(), [&](BufferHeader* message) {
+      file({heap, message});
+    });
+    if (!network) return false;
+    const bool moved = network->progress(arrived);
+    for (Buffer& message : arrived) file(std::move(message));
+    arrived.clear();
+    return moved;
+  }
+
+  void trim_if_due(Clock::time_point now) {
+    if (now < next_trim) return;
+    heap.trim();
+    next_trim = now + kTrimEvery;
+  }
+
+  Commons& commons;
+  int seat;
+  Options options;
+  Heap heap;
+  Patience patience;
+  Pin pin;
+  std::multimap<Channel, Buffer> inbox;  // Equal keys stay in order of arrival.
+  std::multiset<Channel> unwanted;
+  std::vector<Buffer> arrived;
+  std::optional<Network> network;
+  Clock::time_point next_trim;
+};
+
+Endpoint::Endpoint(const SharedMemory& memory, Placement placement, int rank, Options options)
+    : placement_(std::move(placement)),
+      rank_(rank),
+      shared_(memory.data()),
+      parts_(std::make_unique<Parts>(memory, placement_.seat_of(rank), std::move(options))) {
+  TESSEL_CHECK(
+      std::ssize(placement_.ranks_on(placement_.machine_of(rank))) <= parts_->commons.seats,
+      "the shared memory was made for fewer workers");
+  if (placement_.machines() > 1) parts_->network.emplace(parts_->heap, rank, parts_->options);
+}
+
+Endpoint::~Endpoint() = default;
+
+std::string Endpoint::address() const { return parts_->network ? parts_->network->address() : ""; }
+
+void Endpoint::connect(std::function<std::string(int rank)> address_of) {
+  if (parts_->network) parts_->network->set_addresses(std::move(address_of));
+}
+
+bool Endpoint::is_crowded() const { return parts_->commons.threads_per_core > 1; }
+
+Buffer Endpoint::allocate(int to, std::size_t bytes) {
+  return is_near(to) ? parts_->heap.allocate_shared(bytes, to)
+                     : parts_->heap.allocate_private(bytes);
+}
+
+void Endpoint::send(int to, Tag tag, Buffer message) {
+  if (to != rank_) counters_.count_sent(message.size());
+  message.header()->envelope = {tag, rank_};
+  if (is_near(to)) return parts_->hand_over(placement_.seat_of(to), std::move(message));
+  ++counters_.network_messages;
+  counters_.network_bytes += message.size();
+  parts_->network->send(to, std::move(message));
+  counters_.connections = parts_->network->connections();
+}
+
+void Endpoint::send(int to, Tag tag, std::span<const std::byte> bytes) {
+  Buffer message = allocate(to, bytes.size());
+  std::ranges::copy(bytes, message.data());
+  send(to, tag, std::move(message));
+}
+
+void Endpoint::lend(int to, Tag tag, const Buffer& memory) {
+  memory.header()->envelope = {tag, rank_};
+  parts_->hand_over(placement_.seat_of(to), memory.share());
+}
+
+Buffer Endpoint::try_borrow(int from, Tag tag) {
+  const Channel key(tag, from);
+  const auto first = parts_->inbox.lower_bound(key);
+  if (first == parts_->inbox.end() || first->first != key) return {};
+  Buffer message = std::move(first->second);
+  parts_->inbox.erase(first);
+  return message;
+}
+
+Buffer Endpoint::try_receive(int from, Tag tag) {
+  Buffer message = try_borrow(from, tag);
+  if (message && from != rank_) counters_.count_received(message.size());
+  return message;
+}
+
+Buffer Endpoint::receive(int from, Tag tag) {
+  Buffer message;
+  wait_until([&] { return bool(message = try_receive(from, tag)); }, from);
+  return message;
+}
+
+Buffer Endpoint::receive(int from, Tag tag, std::size_t bytes) {
+  Buffer message = receive(from, tag);
+  expect_framed(message.size() == bytes, "a message of a collective");
+  return message;
+}
+
+void Endpoint::discard(int from, Tag tag) {
+  if (!try_borrow(from, tag)) parts_->unwanted.emplace(tag, from);
+}
+
+void Endpoint::progress() {
+  while (parts_->poll()) {
+  }
+}
+
+void Endpoint::flush() {
+  if (parts_->network) wait_until([&] { return !parts_->network->is_sending(); });
+}
+
+void Endpoint::wake(int rank) { transport::wake(parts_->commons, placement_.seat_of(rank)); }
+
+void Endpoint::wake_machine() { wake_all(parts_->commons); }
+
+void Endpoint::wait(Condition done, int rank) {
+  const Clock::time_point start = Clock::now();
+  parts_->trim_if_due(start);
+  if (!parts_->patience.is_wary(start)) parts_->pin.go_home();
+  if (!wait_awake(done, start)) wait_asleep(done, rank, start);
+  counters_.waited_s += seconds(Clock::now() - start);
+}
+
+bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
+  for (Clock::time_point now = start, resumed = start;;) {
+    const bool moved = parts_->poll();
+    if (done()) return true;
+    if (moved) continue;
+    switch (parts_->patience.way(start, resumed, now)) {
+      case Patience::Way::spin:
+        for (int spin = 0; spin < kSpinsBetweenPolls; ++spin) {
+          relax();
+          if (done()) return true;
+        }
+        now = Clock::now();
+        break;
+      case Patience::Way::yield:
+        yield(parts_->patience, parts_->pin);
+        if (done()) return true;
+        now = resumed = Clock::now();
+        break;
+      case Patience::Way::sleep:
+        return false;
+    }
+  }
+}
+
+void Endpoint::wait_asleep(Condition done, int rank, Clock::time_point start) {
+  std::optional<Network>& network = parts_->network;
+  Sleeper sleeper(parts_->commons, parts_->seat);
+  const bool is_far = rank >= 0 && !is_near(rank);
+  for (Clock::time_point next_report = start + kNap;;) {
+    progress();
+    if (done()) return;
+    if (is_far) {
+      network->watch(rank);
+      network->expect_alive(rank);
+    }
+    const int descriptor = network ? network->arm() : -1;
+    if (!network || descriptor >= 0) sleeper.sleep(descriptor, kNap);
+
+    const Clock::time_point now = Clock::now();
+    parts_->trim_if_due(now);
+    if (now < next_report || !parts_->options.while_waiting) continue;
+    next_report = now + kNap;
+    parts_->options.while_waiting(seconds(now - start), rank);
+  }
+}
+
+}  // namespace tessel::transport

@@ -1,0 +1,136 @@
+// One worker's way to all the others: shared memory inside its machine, and UCX beyond it.
+//
+// Starting a job:
+//   parent:  SharedMemory::create(workers of this machine), then fork (or exec, and `adopt`)
+//   worker:  Endpoint endpoint(memory, placement, rank, options);
+//   and only if there are several machines:
+//   worker:  gives endpoint.address() to its host, which gathers those of all ranks
+//   worker:  endpoint.connect(the address of each rank)
+//
+// A worker that exits looks to other machines like one that died. So when its work is done it
+// should keep calling `progress` until its host ends it, or at least call `flush`.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "comm/transport/buffer.h"
+#include "comm/transport/options.h"
+#include "comm/transport/placement.h"
+#include "comm/transport/shared_memory.h"
+
+namespace tessel::transport {
+
+/// Traffic between different workers, through shared memory too.
+struct Counters {
+  std::int64_t sent_messages = 0, sent_bytes = 0;
+  std::int64_t received_messages = 0, received_bytes = 0;
+  std::int64_t network_messages = 0,
+               network_bytes = 0;  // The part of those sent to other machines.
+  std::int64_t connections = 0;    // To workers on other machines.
+  double waited_s = 0;
+
+  void count_sent(std::size_t bytes) {
+    ++sent_messages;
+    sent_bytes += bytes;
+  }
+  void count_received(std::size_t bytes) {
+    ++received_messages;
+    received_bytes += bytes;
+  }
+};
+
+/// For one thread at a time. Sending to or waiting for a dead worker on another machine throws a
+/// WorldError. A stopped worker, or a dead one on this machine, is for the host to notice.
+/// Sleeping workers wake one another with SIGURG.
+class Endpoint {
+ public:
+  /// `memory` must outlive the endpoint, and serves only one endpoint for each rank.
+  Endpoint(const SharedMemory& memory, Placement placement, int rank, Options options = {});
+  ~Endpoint();
+
+  /// Opaque bytes by which other machines reach this worker. Empty if there is only one machine.
+  std::string address() const;
+  /// Connections are made at first use, and only then is `address_of` asked.
+  void connect(std::function<std::string(int rank)> address_of);
+
+  int rank() const { return rank_; }
+  int size() const { return placement_.workers(); }
+  const Placement& placement() const { return placement_; }
+  bool is_near(int rank) const {
+    return placement_.machine_of(rank) == placement_.machine_of(rank_);
+  }
+  /// Whether this host has fewer cores than busy threads.
+  bool is_crowded() const;
+
+  /// Workers that ask for tags in the same order get the same ones.
+  Tag new_tag() { return ++last_tag_; }
+
+  /// Uninitialised memory for a message to `to`, who may be this worker.
+  Buffer allocate(int to, std::size_t bytes);
+  /// Never waits: the message is kept until it is received.
+  void send(int to, Tag tag, Buffer message);
+  void send(int to, Tag tag, std::span<const std::byte> bytes);
+
+  /// The next message from `from` with this tag, or a null buffer if `progress` has seen none.
+  Buffer try_receive(int from, Tag tag);
+  Buffer receive(int from, Tag tag);
+  /// The same for a message whose length is known. One of another length is refused as garbled.
+  Buffer receive(int from, Tag tag, std::size_t bytes);
+  /// Drops that message, now or when it comes.
+  void discard(int from, Tag tag);
+
+  /// Like `send` and `try_receive` inside a machine, but both sides then hold the memory, which is
+  /// not counted as traffic.
+  void lend(int to, Tag tag, const Buffer& memory);
+  Buffer try_borrow(int from, Tag tag);
+
+  /// Moves messages along, without waiting.
+  void progress();
+  /// Waits until all that was sent to other machines has left this process.
+  void flush();
+
+  /// Makes progress until `done()`: spinning at first, then yielding, then asleep. Whoever makes it
+  /// true through shared memory must then call `wake`. `rank` is who is waited for, if known.
+  template <class Done>
+  void wait_until(Done done, int rank = -1) {
+    if (done()) return;
+    wait({[](void* test) -> bool { return (*static_cast<Done*>(test))(); }, &done}, rank);
+  }
+  /// Wakes a worker of this machine, or all of them. Cheap unless they are asleep.
+  void wake(int rank);
+  void wake_machine();
+
+  /// Names for the memory of buffers allocated for this machine, valid in all of its workers.
+  std::uint64_t offset_of(const std::byte* shared) const { return shared - shared_; }
+  std::byte* at(std::uint64_t offset) const { return shared_ + offset; }
+
+  /// Those who pass data through shared memory by themselves count it here.
+  Counters& counters() { return counters_; }
+
+ private:
+  struct Parts;
+  struct Condition {
+    bool (*test)(void*);
+    void* argument;
+    bool operator()() const { return test(argument); }
+  };
+
+  void wait(Condition done, int rank);
+  bool wait_awake(Condition done, std::chrono::steady_clock::time_point start);
+  void wait_asleep(Condition done, int rank, std::chrono::steady_clock::time_point start);
+
+  Placement placement_;
+  int rank_;
+  std::byte* shared_;
+  Tag last_tag_ = 0;
+  Counters counters_;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tessel::transport

@@ -1,0 +1,107 @@
+#include "comm/transport/heap.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+#include <new>
+
+#include "base/rounding.h"
+
+namespace tessel::transport {
+namespace {
+
+constexpr std::size_t kChoosyBytes = 8 << 10, kLargeBytes = 64 << 10;
+constexpr int kReprieve = 240;
+constexpr std::align_val_t kAlignment{alignof(BufferHeader)};
+
+/// Capacities go 256, 384, 512, 768, ..., headers included.
+std::size_t capacity_of(std::size_t size_class) {
+  return (2 + size_class % 2) * kApart << size_class / 2;
+}
+
+std::uint32_t class_for(std::size_t capacity) {
+  if (capacity <= 2 * kApart) return 0;
+  const std::uint32_t even = 2 * std::bit_width((capacity - 1) / (2 * kApart));
+  return capacity <= capacity_of(even - 1) ? even - 1 : even;
+}
+
+void drop_pages_within(BufferHeader* buffer, std::size_t capacity) {
+  static const std::size_t page = sysconf(_SC_PAGESIZE);
+  const auto start = reinterpret_cast<std::uintptr_t>(buffer);
+  const std::uintptr_t first = round_up(start, page), last = (start + capacity) / page * page;
+  if (first < last) madvise(reinterpret_cast<void*>(first), last - first, MADV_REMOVE);
+}
+
+BufferHeader* stamp(void* memory, std::size_t bytes, int owner, std::uint32_t size_class) {
+  return new (memory)
+      BufferHeader{.bytes = bytes, .holders = 1, .owner = owner, .size_class = size_class};
+}
+
+}  // namespace
+
+void Buffer::drop() {
+  std::atomic<std::uint32_t>& holders = header_->holders;
+  if (holders.load(std::memory_order_acquire) == 1 || holders.fetch_sub(1) == 1)
+    heap_->free(header_);
+}
+
+Buffer Heap::allocate_shared(std::size_t bytes, int reader) {
+  if (bytes > shared_bytes_) throw std::bad_alloc();
+  const std::uint32_t size_class = class_for(sizeof(BufferHeader) + bytes);
+  SizeClass& same = classes_[size_class];
+  const bool is_choosy = bytes >= kChoosyBytes;
+  if (is_choosy || same.free.size() == same.trimmed) collect_returned();
+  if (same.free.empty()) same.free.push_back({cut(capacity_of(size_class)), reader});
+  if (is_choosy) {
+    const auto mapped = std::span(same.free).subspan(same.trimmed);
+    const auto known = std::ranges::find(mapped, reader, &Spare::reader);
+    if (known != mapped.end()) std::rotate(known, known + 1, mapped.end());
+  }
+  if (same.free.size() == same.trimmed) same.reprieve = kReprieve;
+  BufferHeader* memory = same.free.back().buffer;
+  same.free.pop_back();
+  same.trimmed = std::min(same.trimmed, same.free.size());
+  same.idle = std::min(same.idle, same.free.size());
+  stamp(memory, bytes, seat_, size_class)->reader = reader;
+  return {*this, memory};
+}
+
+Buffer Heap::allocate_private(std::size_t bytes) {
+  return {*this, stamp(operator new(sizeof(BufferHeader) + bytes, kAlignment), bytes, -1, 0)};
+}
+
+void Heap::free(BufferHeader* buffer) {
+  if (buffer->owner < 0) {
+    operator delete(buffer, kAlignment);
+  } else if (buffer->owner == seat_) {
+    classes_[buffer->size_class].free.push_back({buffer, buffer->reader});
+  } else {
+    commons_.seat(buffer->owner).returned.push(commons_.base(), buffer);
+  }
+}
+
+void Heap::trim() {
+  collect_returned();
+  for (std::size_t size_class = class_for(kLargeBytes); size_class < classes_.size();
+       ++size_class) {
+    SizeClass& same = classes_[size_class];
+    if (same.reprieve > 0 && --same.reprieve > 0) continue;
+    for (; same.trimmed < same.idle; ++same.trimmed)
+      drop_pages_within(same.free[same.trimmed].buffer, capacity_of(size_class));
+    same.idle = same.free.size();
+  }
+}
+
+void Heap::collect_returned() {
+  commons_.seat(seat_).returned.drain(commons_.base(), [&](BufferHeader* buffer) { free(buffer); });
+}
+
+BufferHeader* Heap::cut(std::size_t capacity) {
+  const std::uint64_t offset = commons_.heap_end.fetch_add(capacity);
+  if (offset + capacity > shared_bytes_) throw std::bad_alloc();
+  return reinterpret_cast<BufferHeader*>(commons_.base() + offset);
+}
+
+}  // namespace tessel::transport

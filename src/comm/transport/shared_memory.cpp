@@ -1,0 +1,92 @@
+#include "comm/transport/shared_memory.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/file.h"
+#include "comm/transport/commons.h"
+
+namespace tessel::transport {
+namespace {
+
+/// Returns how many there are.
+int find_usable_cores(cpu_set_t& cores) {
+  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
+  return static_cast<int>(sysconf(_SC_NPROCESSORS_ONLN));
+}
+
+std::size_t limit_on(int resource) {
+  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
+  getrlimit(resource, &limit);
+  return limit.rlim_cur;
+}
+
+/// More than the machine's memory, because freed addresses serve only buffers of the same size.
+std::size_t address_space() {
+  const std::size_t page = sysconf(_SC_PAGESIZE), memory = sysconf(_SC_PHYS_PAGES) * page;
+#ifdef __SANITIZE_THREAD__
+  const std::size_t wanted = memory / 8;  // It leaves a program few addresses.
+#else
+  const std::size_t wanted = 4 * memory;
+#endif
+  return std::min({wanted, limit_on(RLIMIT_AS) / 4, limit_on(RLIMIT_FSIZE)}) / page * page;
+}
+
+std::byte* map(int descriptor, std::size_t size) {
+  void* data =
+      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, descriptor, 0);
+  if (data == MAP_FAILED) throw_errno("cannot map the workers' shared memory");
+  madvise(data, size, MADV_DONTDUMP);
+  return static_cast<std::byte*>(data);
+}
+
+}  // namespace
+
+SharedMemory SharedMemory::create(int workers, int busy_threads) {
+  FileDescriptor file(memfd_create("tessel", MFD_CLOEXEC));
+  const std::size_t size = address_space();
+  const std::size_t heap_start = sizeof(Commons) + workers * sizeof(Seat);
+  if (size < heap_start) throw WorldError("`ulimit` leaves no room for the workers' shared memory");
+  if (!file || ftruncate(file.get(), size) != 0)
+    throw_errno("cannot make the workers' shared memory");
+  auto* commons = reinterpret_cast<Commons*>(map(file.get(), size));
+  commons->seats = workers;
+  commons->threads_per_core =
+      1 + (std::max(workers, busy_threads) - 1) / find_usable_cores(commons->cores);
+  commons->heap_end = heap_start;
+  return {file.release(), commons->base(), size};
+}
+
+SharedMemory SharedMemory::adopt(int descriptor) {
+  FileDescriptor file(descriptor);
+  struct stat status;
+  if (fstat(descriptor, &status) != 0) throw_errno("cannot find the workers' shared memory");
+  fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  std::byte* data = map(descriptor, status.st_size);
+  return {file.release(), data, static_cast<std::size_t>(status.st_size)};
+}
+
+SharedMemory::SharedMemory(SharedMemory&& other) noexcept { *this = std::move(other); }
+
+SharedMemory& SharedMemory::operator=(SharedMemory&& other) noexcept {
+  std::swap(descriptor_, other.descriptor_);
+  std::swap(data_, other.data_);
+  std::swap(size_, other.size_);
+  return *this;
+}
+
+SharedMemory::~SharedMemory() {
+  if (!data_) return;
+  munmap(data_, size_);
+  close(descriptor_);
+}
+
+}  // namespace tessel::transport

@@ -1,0 +1,1 @@
+tessel_component(emit tessel_ir)

@@ -1,0 +1,225 @@
+// Flattens the IR's blocks into the plan's steps and jumps.
+
+#include "compiler/emit/generate.h"
+
+#include <algorithm>
+
+#include "compiler/emit/operands.h"
+#include "compiler/emit/reducers.h"
+#include "compiler/emit/sweeps.h"
+#include "compiler/emit/traversals.h"
+#include "compiler/ir/expressions.h"
+#include "compiler/ir/walk.h"
+
+namespace tessel::emit {
+namespace {
+
+using plan::StepId;
+
+class PlanWriter {
+ public:
+  explicit PlanWriter(const Program& program)
+      : program_(program), writer_(program), plan_(writer_.plan) {}
+
+  Generated write() && {
+    describe_program();
+    write_reducers(writer_);
+    std::map<ProcedureId, StepId> entries;
+    for (ProcedureId id : program_.procedures.ids()) {
+      entries[id] = here();
+      write(program_.procedures[id].body);
+    }
+    for (const auto& [step, procedure] : calls_)
+      action<plan::Call>(step).entry = entries[procedure];
+    return std::move(writer_).finish();
+  }
+
+ private:
+  void describe_program() {
+    plan_.sources = program_.source.sources;
+    for (const Array& array : program_.arrays) plan_.arrays.add(array.info);
+    for (const Product& product : program_.products) plan_.products.add(product.info);
+    for (const tree::Extern& function : program_.source.externs)
+      plan_.externs.push_back({function.library, function.symbol, function.span});
+    for (const Parameter& parameter : program_.parameters) {
+      const tree::Variable& declared = program_.source.variables[parameter.declared.variable];
+      plan_.parameters.push_back({declared.name, declared.type, parameter.declared.required,
+                                  writer_.slot(parameter.given), writer_.slot(parameter.is_set),
+                                  declared.span});
+    }
+  }
+
+  StepId here() const { return StepId(plan_.steps.size()); }
+
+  template <class Action>
+  StepId add(Action action) {
+    return plan_.steps.add({std::move(action), {span_}});
+  }
+  template <class Action>
+  Action& action(StepId step) {
+    return std::get<Action>(plan_.steps[step].action);
+  }
+
+  void write(const Block& block) {
+    for (auto next = block.begin(); next != block.end();) {
+      span_ = next->span;
+      const auto end =
+          std::find_if(next, block.end(), [](const Statement& s) { return !s.as<Scalar>(); });
+      if (end == next) {
+        std::visit([this](const auto& node) { write(node); }, next->node);
+        ++next;
+      } else {
+        write_scalars({next, end});
+        next = end;
+      }
+    }
+  }
+
+  /// Neighbouring scalar statements share a kernel.
+  void write_scalars(std::span<const Statement> statements) {
+    std::set<VariableId> variables;
+    tree::Block code;
+    for (const Statement& statement : statements) {
+      tree::Stmt stmt = statement.as<Scalar>()->code;
+      Effects effects = writer_.effects.of(stmt);
+      variables.merge(effects.variables.read);
+      variables.merge(effects.variables.written);
+      if (const auto* declare = std::get_if<tree::Declare>(&stmt.node)) {
+        const Expr target = variable(program_, declare->variable);
+        stmt.node = tree::Assign{target, declare->value.value_or(zero(target.type))};
+      }
+      code.push_back(std::move(stmt));
+    }
+    const std::string body =
+        "tk::Careful k{context};\n" + writer_.refer(variables) + writer_.block(code, "");
+    add(plan::Scalars{writer_.add_kernel("const tk::Context* context", body)});
+  }
+
+  void write(const If& branch) {
+    const StepId test = add(plan::JumpUnless{writer_.slot(branch.condition)});
+    write(branch.then);
+    const std::optional<StepId> skip =
+        branch.otherwise.empty() ? std::nullopt : std::optional(add(plan::Jump{}));
+    action<plan::JumpUnless>(test).target = here();
+    write(branch.otherwise);
+    if (skip) action<plan::Jump>(*skip).target = here();
+  }
+
+  void write(const Repeat& loop) {
+    const StepId head = here();
+    write(loop.body);
+    add(plan::Jump{head});
+  }
+
+  void write(const Scope& scope) {
+    write(scope.body);
+    for (StepId exit : exits_[scope.label]) action<plan::Jump>(exit).target = here();
+  }
+
+  void write(const Exit& exit) { exits_[exit.label].push_back(add(plan::Jump{})); }
+
+  void write(const Call& call) {
+    const Procedure& callee = program_.procedures[call.procedure];
+    const auto [begin, end] = writer_.slots_of(call.procedure);
+    calls_.emplace_back(
+        add(plan::Call{
+            {}, begin, end, callee.arrays, callee.parameters, call.arguments, call.result}),
+        call.procedure);
+  }
+
+  void write(const Declare& declare) {
+    const Array& array = program_.arrays[declare.array];
+    plan::Declare step{declare.array, writer_.slot(array.region.variable),
+                       Border(constant_of(array.border).value())};
+    if (step.border == Border::constant) step.border_value = writer_.slot(array.border_value);
+    step.overwritten = declare.overwritten;
+    add(step);
+  }
+
+  void write(const Settle& settle) {
+    add(plan::Settle{writer_.slot(settle.region.variable), settle.region.rank(),
+                     settle.prefer_order, settle.layer_rank});
+  }
+
+  void write(const Sweep& sweep) {
+    auto& spans = plan_.steps[add(write_sweep(writer_, sweep))].spans;
+    spans.clear();
+    for (const Task* task : tasks_of(sweep))
+      if (!std::ranges::count(spans, task->span)) spans.push_back(task->span);
+  }
+
+  void write(const Round& round) {
+    auto& spans = plan_.steps[add(round)].spans;
+    for (ReductionId id : round.reductions)
+      if (const Span span = program_.reductions[id].span;
+          !program_.source.sources[span.file].library)
+        spans.push_back(span);
+  }
+
+  plan::Pattern pattern(const Pattern& source, int rank) const {
+    plan::Pattern out{plan::Pattern::Kind(source.kind)};
+    if (source.kind == Pattern::Kind::nonzero) out.leaf = access_of(writer_, source.leaf, rank);
+    for (const Pattern& part : source.parts) out.parts.push_back(pattern(part, rank));
+    return out;
+  }
+  void write(const TestPattern& test) {
+    const int rank = test.region.rank();
+    add(plan::TestPattern{writer_.slot(test.region.variable), rank, pattern(test.pattern, rank),
+                          writer_.slot(test.result)});
+  }
+  void write(const ListPattern& list) {
+    const int rank = list.region.rank();
+    add(plan::ListPattern{writer_.slot(list.region.variable), rank, pattern(list.pattern, rank),
+                          writer_.slot(list.entries), list.indices, list.values});
+  }
+  void write(const Traversal& traversal) {
+    plan::Traversal step = write_traversal(writer_, traversal);
+    step.pattern = pattern(traversal.pattern, traversal.bound);
+    add(std::move(step));
+  }
+  void write(const AskSparse& ask) { add(plan::AskSparse{ask.array, writer_.slot(ask.result)}); }
+  void write(const MarkSparse& mark) {
+    add(plan::MarkSparse{mark.array, writer_.slot(mark.condition)});
+  }
+
+  plan::Text text(const tree::Text& pieces) const {
+    plan::Text out;
+    for (const tree::TextPiece& piece : pieces) {
+      out.push_back({.literal = piece.literal, .format = piece.format});
+      if (!piece.value) continue;
+      out.back().value = writer_.slot(VariableId(piece.value->id));
+      out.back().type = piece.value->type;
+    }
+    return out;
+  }
+  plan::File file(const tree::File& file) const { return {file.name, text(file.path)}; }
+
+  void write(const Print& print) { add(plan::Print{text(print.text)}); }
+  void write(const Fail& fail) { add(plan::Fail{text(fail.text)}); }
+  void write(const Read& read) { add(plan::Read{read.array, file(read.file)}); }
+  void write(const Write& write) { add(plan::Write{write.array, file(write.file)}); }
+  void write(const Measure& measure) {
+    add(plan::Measure{writer_.slot(measure.result), file(measure.file), measure.array,
+                      measure.dimension});
+  }
+  void write(const Scalar&) {}
+
+  /// The rest are the plan's own steps.
+  template <class Action>
+  void write(const Action& step) {
+    add(step);
+  }
+
+  const Program& program_;
+  Writer writer_;
+  plan::Plan& plan_;
+  Span span_;
+  std::map<Label, std::vector<StepId>> exits_;
+  std::vector<std::pair<StepId, ProcedureId>> calls_;
+};
+
+}  // namespace
+
+Generated generate(const Program& program) { return PlanWriter(program).write(); }
+
+}  // namespace tessel::emit

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "compiler/ir/program.h"
+#include "compiler/plan/plan.h"
+
+namespace tessel::emit {
+
+/// C++ for a program's kernels. The prelude followed by any of the pieces is a translation unit.
+struct Source {
+  std::string prelude;
+  std::vector<std::string> pieces;
+};
+
+struct Generated {
+  plan::Plan plan;
+  Source source;
+};
+
+Generated generate(const ir::Program& program);
+
+}  // namespace tessel::emit

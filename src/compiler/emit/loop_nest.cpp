@@ -1,0 +1,238 @@
+#include "compiler/emit/loop_nest.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tessel::emit {
+namespace {
+
+using namespace fmt::literals;
+
+class NestWriter {
+ public:
+  NestWriter(Writer& writer, const Region& region, const Operands& operands, const LoopNest& nest)
+      : writer_(writer),
+        region_(region),
+        operands_(operands),
+        nest_(nest),
+        last_(region.rank() - 1) {
+    if (last_ > 0 && nest.columns.empty()) find_leaders();
+  }
+
+  enum class Checks { as_they_come, by_row };
+
+  std::string write(Checks checks) const {
+    std::string code = writer_.load(nest_.effects.variables.read) + set_up();
+    for (int d = 0; d < last_; ++d)
+      code += fmt::format("for (int64_t p{0} = low{0}; p{0} < high{0}; ++p{0}) {{\n{1}", d,
+                          index(d, fmt::format("p{}", d)));
+    code += "{\n" + start_row() + row(checks);
+    for (std::size_t i = 0; i < nest_.columns.size(); ++i)
+      code += fmt::format("c{} += length;\n", i);
+    for (int d = 0; d <= last_; ++d) code += "}\n";
+    return code;
+  }
+
+  /// Followers keep their distance only if they have their leader's steps, which copies may not.
+  std::string fall_back_to_rows() const {
+    std::vector<std::string> tests;
+    for (const auto& [follower, leader] : leaders_)
+      tests.push_back(fmt::format("tk::drifts<{}>(*block, {}, {})", last_, follower, leader));
+    if (tests.empty()) return "";
+    return fmt::format("if ({}) return tk::row_by_row(tessel_kernel_{}, context, *block, {});\n",
+                       fmt::join(tests, " | "), writer_.next_kernel().value, last_);
+  }
+
+  std::string store_lanes() const {
+    std::string code;
+    for (std::size_t i = 0; i < nest_.lanes.size(); ++i)
+      code += fmt::format("tk::at<decltype(lanes{0})>(block->lanes[{0}]) = lanes{0};\n", i);
+    return code;
+  }
+
+ private:
+  /// The points of a wide stencil follow one pointer at fixed distances. Pointers of their own
+  /// would not fit in registers, and moving them all to each row costs as much as a short row.
+  void find_leaders() {
+    constexpr std::size_t kLeastFollowers = 6;
+    const auto moves_alike = [&](std::uint32_t i, std::uint32_t j) {
+      const plan::Access &one = operands_.list()[i].access, &other = operands_.list()[j].access;
+      return one.array == other.array && operands_.known_step(i) &&
+             operands_.known_step(i) == operands_.known_step(j) &&
+             std::ranges::equal(one.subscripts, other.subscripts, {}, &plan::Subscript::factors,
+                                &plan::Subscript::factors);
+    };
+    for (std::uint32_t i : nest_.operands) {
+      const auto first = std::ranges::find_if(nest_.operands, std::bind_front(moves_alike, i));
+      if (first != nest_.operands.end() && *first != i) leaders_[i] = *first;
+    }
+    if (leaders_.size() < kLeastFollowers) leaders_.clear();
+  }
+
+  std::string element_type(std::uint32_t operand) const {
+    return writer_.type(
+        writer_.program.arrays[operands_.list()[operand].access.array].info.element);
+  }
+
+  std::string set_up() const {
+    std::string code;
+    for (int d = 0; d <= last_; ++d)
+      code +=
+          fmt::format("const int64_t low{0} = block->low[{0}], high{0} = block->high[{0}];\n", d);
+    code += fmt::format("const int64_t length = high{0} - low{0};\n", last_);
+    for (std::uint32_t i : nest_.operands) {
+      code += fmt::format("const tk::View view{0} = block->operands[{0}];\n", i);
+      const auto step = operands_.known_step(i);
+      code += fmt::format("const int64_t step{} = {};\n", i,
+                          step ? std::to_string(*step) : fmt::format("view{}.step[{}]", i, last_));
+    }
+    for (const auto& [follower, leader] : leaders_)
+      code += fmt::format("const int64_t apart{0} = tk::bytes_apart<{1}, {2}>(*block, {0}, {3});\n",
+                          follower, element_type(follower), region_.rank(), leader);
+    for (std::size_t i = 0; i < nest_.columns.size(); ++i)
+      code += fmt::format("auto* c{0} = ({1}*)block->columns[{0}];\n", i,
+                          writer_.type(nest_.columns[i]));
+    for (std::size_t i = 0; i < nest_.lanes.size(); ++i)
+      code += fmt::format("auto lanes{0} = tk::at<{1}>(block->lanes[{0}]);\n", i,
+                          writer_.type(nest_.lanes[i]));
+    return code;
+  }
+
+  std::string index(int d, const std::string& position) const {
+    const std::string range = fmt::format("tk::axis({}, {})", Writer::name(region_.variable), d);
+    return fmt::format("const int64_t {} = {}.first + ({}) * {};\nk.move_to({}, {});\n",
+                       Writer::name(writer_.program.indices[d]), range, position,
+                       region_.axes[d].unit_stride ? "1" : range + ".stride", d, position);
+  }
+
+  std::string start_row() const {
+    std::string code;
+    for (std::uint32_t i : nest_.operands) {
+      if (leaders_.contains(i)) {
+        code += fmt::format("auto* const a{0} = ({1}*)((char*)a{2} + apart{0});\n", i,
+                            element_type(i), leaders_.at(i));
+        continue;
+      }
+      std::string offset = fmt::format("low{1} * view{0}.step[{1}]", i, last_);
+      for (int d = 0; d < last_; ++d) offset += fmt::format(" + p{1} * view{0}.step[{1}]", i, d);
+      code += fmt::format("auto* const a{0} = ({1}*)view{0}.origin + ({2});\n", i, element_type(i),
+                          offset);
+    }
+    return code;
+  }
+
+  /// Of the operands of one array, only the one farthest along memory meets new cache lines.
+  std::vector<std::uint32_t> streams() const {
+    std::map<ArrayId, std::pair<std::vector<std::int64_t>, std::uint32_t>> leading;
+    for (std::uint32_t i : nest_.operands) {
+      if (operands_.known_step(i) != 1) continue;
+      const plan::Access& access = operands_.list()[i].access;
+      std::vector<std::int64_t> shift;
+      for (const plan::Subscript& subscript : access.subscripts)
+        shift.push_back(subscript.offset.constant);
+      leading[access.array] = std::max(leading[access.array], {shift, i});
+    }
+    std::vector<std::uint32_t> operands;
+    for (const auto& [array, operand] : leading) operands.push_back(operand.second);
+    return operands;
+  }
+
+  std::string prefetches(const char* count) const {
+    std::string code;
+    for (std::uint32_t i : streams())
+      code += fmt::format("tk::prefetch_ahead<{}>(a{} + start);\n", count, i);
+    return code;
+  }
+
+  /// The IR guarantees that no index depends on another, which is what `ivdep` says. `unroll 1`
+  /// keeps the loop over lanes whole until the vectoriser has seen it.
+  std::string row(Checks checks) const {
+    const std::string body = index(last_, fmt::format("low{} + x", last_)) + nest_.body;
+    if (checks == Checks::as_they_come) return row(body);
+    // GCC vectorises the noting of failures only if it is done once for each index.
+    const bool stores = std::ranges::any_of(operands_.list(), &plan::Operand::writes);
+    return "int64_t failures = 0;\n" +
+           row((stores ? "tk::Hopeful k{context};\n" : "tk::Hasty k{{context}};\n") + body +
+               "failures |= k.failures;\n") +
+           "k.failures |= failures;\n";
+  }
+
+  std::string row(const std::string& body) const {
+    if (nest_.lanes.empty() && !streams().empty()) return row_in_strips(body);
+    if (nest_.lanes.empty())
+      return fmt::format("#pragma GCC ivdep\nfor (int64_t x = 0; x < length; ++x) {{\n{}}}\n",
+                         body);
+    std::string before;
+    for (const Sifter& sifter : nest_.sifters) before += sifter.before;
+    return fmt::format(
+        "int64_t start = 0;\nfor (; start + tk::kLanes <= length; start += tk::kLanes) "
+        "{{\n{prefetches}{before}"
+        "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < tk::kLanes; ++l) {{\n"
+        "const int64_t x = start + l;\n{body}}}\n{sift}}}\n{before}"
+        "#pragma GCC unroll 1\nfor (int64_t l = 0, x = start; x < length; ++l, ++x) "
+        "{{\n{body}}}\n{sift_rest}",
+        "prefetches"_a = prefetches("tk::kLanes"), "body"_a = body, "before"_a = before,
+        "sift"_a = sift("tk::kLanes"), "sift_rest"_a = sift("length - start"));
+  }
+
+  /// Strips are short enough to spread the prefetches out, and long enough for any vector.
+  std::string row_in_strips(const std::string& body) const {
+    return fmt::format(
+        "int64_t start = 0;\nfor (; start + 64 <= length; start += 64) {{\n{prefetches}"
+        "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t j = 0; j < 64; ++j) {{\n"
+        "const int64_t x = start + j;\n{body}}}\n}}\n"
+        "if (length - start >= 32) {{\n{prefetches}}}\n"
+        "#pragma GCC ivdep\nfor (int64_t x = start; x < length; ++x) {{\n{body}}}\n",
+        "prefetches"_a = prefetches("64"), "body"_a = body);
+  }
+
+  std::string sift(const char* count) const {
+    std::string code;
+    for (const Sifter& sifter : nest_.sifters)
+      code += fmt::format(
+          "if (__builtin_expect({0}, false))\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < {1}; "
+          "++l) {{\n"
+          "k.move_to({2}, low{2} + start + l);\n{3}}}\n",
+          sifter.any, count, last_, sifter.take);
+    return code;
+  }
+
+  Writer& writer_;
+  const Region& region_;
+  const Operands& operands_;
+  const LoopNest& nest_;
+  int last_;
+  std::map<std::uint32_t, std::uint32_t> leaders_;  // By follower.
+};
+
+}  // namespace
+
+plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Operands& operands,
+                               const LoopNest& nest) {
+  const std::string parameters = "const tk::Context* context, const tk::Block* block";
+  const NestWriter nest_writer(writer, region, operands, nest);
+  const std::string store = nest_writer.store_lanes();
+  const std::string loops = nest_writer.write(NestWriter::Checks::as_they_come) + store;
+  const std::string guard = nest_writer.fall_back_to_rows();
+  const auto& arrays = nest.effects.arrays;
+  const bool repeatable = std::ranges::none_of(
+      arrays.written, [&](ArrayId array) { return arrays.read.contains(array); });
+  if (!nest.checks)
+    return writer.add_kernel(parameters, guard + "tk::Hopeful k{context};\n" + loops);
+  if (!repeatable)
+    return writer.add_kernel(parameters, guard + "tk::Careful k{context};\n" + loops);
+
+  const std::string again = fmt::format("find_trap{}", writer.next_kernel().value);
+  return writer.add_kernel(
+      parameters,
+      // The second run must find the lanes as the first did.
+      guard +
+          fmt::format("tk::Hopeful k{{context}};\n{}if (k.failed()) return {}(context, block);\n{}",
+                      nest_writer.write(NestWriter::Checks::by_row), again, store),
+      fmt::format(
+          "[[gnu::cold, gnu::noinline]] static void {}({}) {{\ntk::Careful k{{context}};\n{}}}\n",
+          again, parameters, loops));
+}
+
+}  // namespace tessel::emit

@@ -1,0 +1,120 @@
+#include "compiler/emit/operands.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "compiler/ir/affine.h"
+#include "compiler/ir/expressions.h"
+#include "compiler/ir/walk.h"
+
+namespace tessel::emit {
+
+Operands::Operands(Writer& writer, const Sweep& sweep) : writer_(writer), sweep_(sweep) {
+  for (const Task* task : tasks_of(sweep)) {
+    for (const Expr* value : values_of(*task))
+      note_reads(*value, task->mask && value != &*task->mask);
+    if (const auto* store = std::get_if<Store>(&task->work)) {
+      if (store->kept)
+        note(store->target, true, task->mask.has_value());
+      else
+        in_registers_.insert(array_of(store->target));
+    }
+  }
+  // An operand is centred on its first use, so let that be the unshifted one.
+  std::ranges::stable_partition(uses_, [&](const Use& use) {
+    return use.writes || access(use.element).subscripts.back().offset.constant == 0;
+  });
+  for (Use& use : uses_) assign(use);
+}
+
+void Operands::note_reads(const Expr& expr, bool guarded) {
+  if (expr.op == Op::element) {
+    const ArrayId array = array_of(expr);
+    if (!writer_.program.arrays[array].product && !in_registers_.contains(array))
+      note(expr, false, guarded || is_table(expr));
+    return;
+  }
+  for (std::size_t i = 0; i < expr.operands.size(); ++i)
+    note_reads(expr.operands[i], guarded || (is_lazy(expr) && i > 0));
+}
+
+void Operands::note(const Expr& element, bool writes, bool guarded) {
+  guarded =
+      guarded && !(writes ? is_aligned : always_readable)(writer_.program, element, sweep_.region);
+  auto use =
+      std::ranges::find_if(uses_, [&](const Use& other) { return same(other.element, element); });
+  if (use == uses_.end()) use = uses_.insert(use, {.element = element, .guarded = guarded});
+  (writes ? use->writes : use->reads) = true;
+  use->guarded &= guarded;
+}
+
+void Operands::assign(Use& use) {
+  constexpr std::int64_t kFarthest = 16;
+  const plan::Access wanted = access(use.element);
+  std::vector<int> anywhere;
+  for (int d = 0; d < std::ssize(use.element.name); ++d)
+    if (use.element.name[d] == kAnywhere) anywhere.push_back(d);
+  const bool dense_rows = writer_.program.arrays[wanted.array].region.axes.back().unit_stride;
+  for (std::uint32_t i = 0; dense_rows && i < operands_.size(); ++i) {
+    plan::Operand& operand = operands_[i];
+    plan::Access moved = wanted;
+    std::int64_t& constant = moved.subscripts.back().offset.constant;
+    std::int64_t distance;
+    const std::int64_t centre = operand.access.subscripts.back().offset.constant;
+    if (__builtin_sub_overflow(std::exchange(constant, centre), centre, &distance)) continue;
+    if (moved != operand.access || use.guarded != operand.guarded || !anywhere.empty() ||
+        !operand.anywhere.empty() || use.writes || distance < -kFarthest || distance > kFarthest)
+      continue;
+    operand.reads = true;
+    operand.before = std::max(operand.before, -distance);
+    operand.after = std::max(operand.after, distance);
+    use.reference = {i, distance};
+    return;
+  }
+  use.reference = {std::uint32_t(operands_.size())};
+  operands_.push_back(
+      {wanted, use.reads, use.writes, 0, 0, use.guarded, use.element.span, anywhere});
+}
+
+Operands::Reference Operands::find(const Expr& element) const {
+  const auto use =
+      std::ranges::find_if(uses_, [&](const Use& u) { return same(u.element, element); });
+  TESSEL_CHECK(use != uses_.end(), "an element has no operand");
+  return use->reference;
+}
+
+plan::Access access_of(const Writer& writer, const Expr& element, int sweep_rank) {
+  auto integer = [&](const Term& term) {
+    plan::Integer result{term.constant};
+    if (term.rest) result.slot = writer.slot(VariableId(term.rest->id));
+    return result;
+  };
+  plan::Access access{array_of(element)};
+  for (const Affine& affine : subscripts_of(writer.program, element, sweep_rank)) {
+    plan::Subscript& subscript = access.subscripts.emplace_back(integer(affine.offset));
+    for (const Term& factor : affine.factors) subscript.factors.push_back(integer(factor));
+  }
+  return access;
+}
+
+std::optional<std::int64_t> Operands::known_step(std::uint32_t operand) const {
+  const plan::Access& access = operands_[operand].access;
+  auto moves = [](const plan::Subscript& s) { return s.factors.back() != plan::Integer{}; };
+  if (std::any_of(access.subscripts.begin(), access.subscripts.end() - 1, moves))
+    return std::nullopt;
+  const plan::Integer factor = access.subscripts.back().factors.back();
+  const Axis along = writer_.program.arrays[access.array].region.axes.back();
+  constexpr std::int64_t kLongest = plan::Operand::kLongestKnownStep;
+  if (factor.slot || factor.constant < -kLongest || factor.constant > kLongest) return std::nullopt;
+  if (factor.constant == 0) return 0;
+  if (along.unit_stride && sweep_.region.axes.back().unit_stride) return factor.constant;
+  // If any subscript falls between strides, the runtime spreads the elements out in a copy.
+  const bool on_strides =
+      !operands_[operand].guarded &&
+      (operands_[operand].writes ||
+       constant_of(writer_.program.arrays[access.array].border) == int(Border::none));
+  if (on_strides && along == sweep_.region.axes.back() && factor.constant == 1) return 1;
+  return std::nullopt;
+}
+
+}  // namespace tessel::emit

@@ -1,0 +1,48 @@
+// The array elements that a sweep names, as the plan and a kernel see them.
+#pragma once
+
+#include "compiler/emit/writer.h"
+
+namespace tessel::emit {
+
+plan::Access access_of(const Writer& writer, const Expr& element, int sweep_rank);
+
+/// Sorts the elements that a sweep names into the plan's operands. Those that differ only by a
+/// small constant along the last dimension share one, which spares the kernel a pointer each.
+class Operands {
+ public:
+  Operands(Writer& writer, const Sweep& sweep);
+
+  struct Reference {
+    std::uint32_t operand = 0;
+    std::int64_t distance = 0;  // From the operand's own element, along the last dimension.
+  };
+  Reference find(const Expr& element) const;
+
+  const std::vector<plan::Operand>& list() const { return operands_; }
+  plan::Access access(const Expr& element) const {
+    return access_of(writer_, element, sweep_.region.rank());
+  }
+
+  /// The step along the sweep's last dimension, if it is known before the program runs.
+  std::optional<std::int64_t> known_step(std::uint32_t operand) const;
+
+ private:
+  struct Use {
+    Expr element;
+    bool reads = false, writes = false, guarded = false;
+    Reference reference;
+  };
+
+  void note(const Expr& element, bool writes, bool guarded);
+  void note_reads(const Expr& expr, bool guarded);
+  void assign(Use& use);
+
+  Writer& writer_;
+  const Sweep& sweep_;
+  std::set<ArrayId> in_registers_;  // Stored, but not kept, by the tasks seen so far.
+  std::vector<Use> uses_;
+  std::vector<plan::Operand> operands_;
+};
+
+}  // namespace tessel::emit

@@ -1,0 +1,361 @@
+// A reduction's steps become the functions `identityN`, `accumulateN` and so on. How a column of
+// elements reaches `accumulateN` depends on what the steps do:
+//
+//   a few scalars, commutative   element i goes to lane i % 8
+//   one test guards the step     the test runs on whole vectors, and most are skipped
+//   a few scalars, ordered       each lane takes an eighth of the column, and they combine in order
+//   anything else                one by one
+
+#include "compiler/emit/reducers.h"
+
+#include <fmt/format.h>
+
+#include "compiler/ir/columns.h"
+#include "compiler/ir/reduction_traits.h"
+
+namespace tessel::emit {
+namespace {
+
+using namespace fmt::literals;
+
+const tree::Reduction& declaration_of(const Program& program, ReductionId id) {
+  return program.source.reductions[program.reductions[id].declaration];
+}
+
+std::vector<VariableId> with_globals(Writer& writer, tree::ReductionId id,
+                                     std::vector<VariableId> own) {
+  const auto& globals = writer.effects.of(id).variables.read;
+  own.insert(own.end(), globals.begin(), globals.end());
+  return own;
+}
+
+void write_steps(Writer& writer, tree::ReductionId id) {
+  const tree::Reduction& reduction = writer.program.source.reductions[id];
+  const std::string state = writer.type(writer.type_of(reduction.state));
+  const std::string self = fmt::format("{}& __restrict {}", state, Writer::name(reduction.state));
+  const std::string inputs = writer.parameters(reduction.inputs);
+  auto define = [&](const std::string& result, const char* step, const std::string& parameters,
+                    const std::string& body) {
+    writer.define(
+        fmt::format("// {}\ntemplate <class K> [[gnu::always_inline]] static inline {} {}{}(K& k, "
+                    "{}{}) {{\n{}}}\n",
+                    reduction.name, result, step, id.value, parameters,
+                    writer.parameters(with_globals(writer, id, reduction.parameters)), body));
+  };
+  define("void", "identity", self,
+         fmt::format("__builtin_memset(&{0}, 0, sizeof {0});\n", Writer::name(reduction.state)) +
+             writer.block(reduction.identity, ""));
+  define("void", "accumulate", self + inputs, writer.block(reduction.accumulate, ""));
+  define("void", "combine", self + writer.parameters({reduction.right}),
+         writer.block(reduction.combine, ""));
+  // `finalize` may change the state, but a scan goes on using it.
+  const bool changes_state =
+      writer.effects.of(tree::Stmt{tree::If{boolean(true), reduction.finalize}})
+          .variables.written.contains(reduction.state);
+  define(writer.type(reduction.result), "finalize",
+         fmt::format(changes_state ? fmt::runtime("{} {}") : fmt::runtime("const {}& {}"), state,
+                     Writer::name(reduction.state)),
+         writer.block(reduction.finalize, "{}") + "return {};\n");
+  if (const auto& run = reduction.accumulate_run)
+    define("void", "accumulate_run", self + inputs + writer.parameters({run->length}),
+           writer.block(run->body, ""));
+  if (const tree::If* test = sifting_test(reduction))
+    define("bool", "wanted", "const " + self + inputs,
+           writer.block({reduction.accumulate.begin(), reduction.accumulate.end() - 1}, "true") +
+               fmt::format("return {};\n", writer.expression(test->condition)));
+}
+
+class ReducerWriter {
+ public:
+  ReducerWriter(Writer& writer, ReductionId id)
+      : writer_(writer),
+        id_(id),
+        use_(writer.program.reductions[id]),
+        reduction_(declaration_of(writer.program, id)),
+        flat_(has_flat_state(writer.program.source, reduction_)) {}
+
+  plan::Reduction write() {
+    plan::Reduction info = describe();
+    add("identity", "char* states, int64_t count",
+        flat_
+            ? "State first;\n" + step("identity", "first") + each("((State*)states)[i] = first;\n")
+            : each(step("identity", "((State*)states)[i]")));
+    add("combine", "char* left, const char* right, int64_t count",
+        each(step("combine", "((State*)left)[i], ((const State*)right)[i]")));
+    add("finalize", "const char* states, char* results, int64_t count",
+        each(finalize("((const State*)states)[i]")));
+    add("accumulate", "char* states, Inputs inputs, int64_t count", columns() + accumulate());
+    if (Lanes::is_inline(writer_.program, id_)) add_lanes(info);
+    if (Sifter::is_inline(writer_.program, id_)) add_single_lane(info);
+    if (use_.form != Reduction::Form::whole) add_grouped();
+    if (use_.form == Reduction::Form::scan || use_.form == Reduction::Form::exclusive_scan)
+      add_scan();
+    if (reduction_.accumulate_run)
+      add("accumulate_run", "char* states, Inputs inputs, int64_t length",
+          columns() + step("accumulate_run", "*(State*)states" + inputs("0") + ", length"));
+
+    writer_.add_piece(fmt::format(
+        "// {0}\nnamespace reducer{1} {{\nusing Inputs = tk::Reducer::Inputs;\nusing State = {2};\n"
+        "{3}}}\nextern \"C\" const tk::Reducer tessel_reducer_{1} = {{\n{4}}};\n",
+        reduction_.name, id_.value, writer_.type(writer_.type_of(reduction_.state)), functions_,
+        members_));
+    return info;
+  }
+
+ private:
+  plan::Reduction describe() const {
+    plan::Reduction info{.name = reduction_.name,
+                         .commutative = reduction_.commutative,
+                         .sees_index = reduction_.sees_index,
+                         .state_bytes = size_of(writer_.type_of(reduction_.state)),
+                         .result_bytes = size_of(reduction_.result)};
+    for (VariableId input : reduction_.inputs)
+      info.input_bytes.push_back(size_of(column_type(writer_.type_of(input))));
+    if (use_.form == Reduction::Form::whole) info.result = writer_.slot(use_.result);
+    info.exact = is_exact(writer_.program.source, reduction_);
+    info.result_is_state = gives_its_state(writer_.program.source, reduction_);
+    info.can_fail = writer_.effects.of(use_.declaration).can_fail;
+    info.strands = use_.strands;
+    info.span = use_.span;
+    return info;
+  }
+
+  void add(const char* name, const char* parameters, const std::string& body,
+           const char* result = "void") {
+    const auto needed = with_globals(writer_, use_.declaration, use_.parameters);
+    functions_ += fmt::format(
+        "static {} {}(const tk::Context* context, {}) {{\ntk::Careful k{{context}};\n{}{}}}\n",
+        result, name, parameters, writer_.load({needed.begin(), needed.end()}), body);
+    members_ += fmt::format(".{0} = reducer{1}::{0},\n", name, id_.value);
+  }
+
+  std::string step(const char* name, const std::string& arguments) const {
+    return call_step(writer_, id_, name, arguments) + ";\n";
+  }
+  std::string finalize(const std::string& state) const {
+    return fmt::format("new (tk::Place{{results + i * sizeof({0})}}) {0}({1});\n",
+                       writer_.type(reduction_.result), call_step(writer_, id_, "finalize", state));
+  }
+  static std::string each(const std::string& body) {
+    return "for (int64_t i = 0; i < count; ++i) {\n" + body + "}\n";
+  }
+
+  std::string columns() const {
+    std::string code;
+    for (std::size_t i = 0; i < reduction_.inputs.size(); ++i)
+      code += fmt::format("const {0}* __restrict in{1} = (const {0}*)inputs[{1}];\n",
+                          writer_.type(column_type(writer_.type_of(reduction_.inputs[i]))), i);
+    return code;
+  }
+  std::string inputs(const std::string& at) const {
+    std::string code;
+    for (std::size_t i = 0; i < reduction_.inputs.size(); ++i)
+      code += fmt::format(", in{}[{}]", i, at);
+    return code;
+  }
+
+  std::string open(const Lanes& lanes) const {
+    return fmt::format("State state;\n{}for (int l = 0; l < tk::kLanes; ++l) {{\n{}}}\n",
+                       step("identity", "state"), lanes.put("lanes"));
+  }
+  std::string close(const Lanes& lanes, int first_lane) const {
+    return fmt::format("#pragma GCC unroll 1\nfor (int l = {}; l < tk::kLanes; ++l) {{\n{}{}}}\n",
+                       first_lane, lanes.get("lanes"), step("combine", "total, state"));
+  }
+
+  std::string accumulate() const {
+    const std::string rest = "for (; i < count; ++i) " + step("accumulate", "total" + inputs("i"));
+    if (!flat_ || (!reduction_.commutative && sifting_test(reduction_)))
+      return "State& total = *(State*)states;\nint64_t i = 0;\n" + sift() + rest;
+    const Lanes lanes(writer_, id_);
+    return fmt::format(
+        "State total = *(State*)states;\nint64_t i = 0;\n"
+        "if (count >= 8 * tk::kLanes) {{\n{type} lanes;\n{{\n{open}}}\n{fill}{close}}}\n"
+        "{rest}*(State*)states = total;\n",
+        "type"_a = writer_.type(lanes.type()), "open"_a = open(lanes), "close"_a = close(lanes, 0),
+        "fill"_a = reduction_.commutative ? interleave(lanes) : deal_shares(lanes),
+        "rest"_a = rest);
+  }
+
+  static std::string each_lane(const std::string& body) {
+    return "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int l = 0; l < tk::kLanes; ++l) " + body;
+  }
+
+  std::string interleave(const Lanes& lanes) const {
+    return "for (; i + tk::kLanes <= count; i += tk::kLanes)\n" +
+           each_lane(lanes.accumulate("lanes", inputs("i + l")));
+  }
+
+  /// Elements come to the lanes in square tiles, since a transpose is far cheaper than gathers.
+  std::string deal_shares(const Lanes& lanes) const {
+    std::string tiles, dealt;
+    for (std::size_t i = 0; i < reduction_.inputs.size(); ++i) {
+      tiles += fmt::format(
+          "alignas(64) {1} tile{0}[tk::kLanes][tk::kLanes];\ntk::deal(tile{0}, in{0} + j, "
+          "share);\n",
+          i, writer_.type(column_type(writer_.type_of(reduction_.inputs[i]))));
+      dealt += fmt::format(", tile{}[t][l]", i);
+    }
+    return fmt::format(
+        "const int64_t share = count / tk::kLanes;\nint64_t j = 0;\n"
+        "for (; j + tk::kLanes <= share; j += tk::kLanes) {{\n{}"
+        "#pragma GCC unroll 1\nfor (int t = 0; t < tk::kLanes; ++t)\n{}}}\n"
+        "for (; j < share; ++j)\n{}i = share * tk::kLanes;\n",
+        tiles, each_lane(lanes.accumulate("lanes", dealt)),
+        each_lane(lanes.accumulate("lanes", inputs("l * share + j"))));
+  }
+
+  /// If no element of a chunk passes the test then none changes the state, so all can be skipped.
+  std::string sift() const {
+    if (!sifting_test(reduction_)) return "";
+    return fmt::format(
+        "for (constexpr int kChunk = 32; i + kChunk <= count; i += kChunk) {{\n"
+        "int64_t any = 0;\n{{\ntk::Hopeful k{{context}};\n#pragma GCC unroll 1\n"
+        "for (int l = 0; l < kChunk; ++l) any |= {};\nany |= k.failures;\n}}\n"
+        "if (any)\n#pragma GCC unroll 1\nfor (int l = 0; l < kChunk; ++l) {}}}\n",
+        call_step(writer_, id_, "wanted", "total" + inputs("i + l")),
+        step("accumulate", "total" + inputs("i + l")));
+  }
+
+  void add_lanes(plan::Reduction& info) {
+    const Lanes lanes(writer_, id_);
+    info.lanes_bytes = size_of(lanes.type());
+    const std::string named =
+        fmt::format("auto& lanes = tk::at<{}>(memory);\n", writer_.type(lanes.type()));
+    add("open_lanes", "char* memory", named + open(lanes));
+    add("close_lanes", "const char* memory, char* states",
+        fmt::format("{}State total;\n{{\nconst int l = 0;\n{}total = state;\n}}\n{}"
+                    "*(State*)states = total;\n",
+                    named, lanes.get("lanes"), close(lanes, 1)));
+  }
+
+  /// The runtime keeps a sifted state as it would keep lanes.
+  void add_single_lane(plan::Reduction& info) {
+    info.lanes_bytes = info.state_bytes;
+    add("open_lanes", "char* memory", step("identity", "*(State*)memory"));
+    add("close_lanes", "const char* memory, char* states",
+        "*(State*)states = *(const State*)memory;\n");
+  }
+
+  void add_grouped() {
+    add("accumulate_each", "char* states, Inputs inputs, int64_t count",
+        columns() + each(step("accumulate", "((State*)states)[i]" + inputs("i"))));
+    add("accumulate_at", "char* states, const int64_t* slots, Inputs inputs, int64_t count",
+        columns() + each(step("accumulate", "((State*)states)[slots[i]]" + inputs("i"))));
+    add("accumulate_while_ready",
+        "char* states, const int64_t* slots, const char* ready, Inputs inputs, int64_t first, "
+        "int64_t count",
+        fmt::format("{}#pragma GCC unroll {}\nfor (int64_t i = first; i < count; ++i) {{\n"
+                    "const uint64_t slot = slots[i];\n"
+                    "if (!ready[slot / tk::kKeysPerGroup]) [[unlikely]] return i;\n{}}}\n"
+                    "return count;\n",
+                    columns(), flat_ ? 4 : 1,
+                    step("accumulate", "((State*)states)[slot]" + inputs("i"))),
+        "int64_t");
+    add("combine_at", "char* left, const uint16_t* slots, const char* right, int64_t count",
+        each(step("combine", "((State*)left)[slots[i]], ((const State*)right)[i]")));
+  }
+
+  void add_scan() {
+    const std::string take = step("accumulate", "total" + inputs("i")), give = finalize("total");
+    add("scan", "char* states, Inputs inputs, char* results, int64_t count",
+        fmt::format("{}State{} total = *(State*)states;\n{}{}", columns(), flat_ ? "" : "&",
+                    each(use_.form == Reduction::Form::scan ? take + give : give + take),
+                    flat_ ? "*(State*)states = total;\n" : ""));
+  }
+
+  Writer& writer_;
+  ReductionId id_;
+  const Reduction& use_;
+  const tree::Reduction& reduction_;
+  bool flat_;
+  std::string functions_, members_;
+};
+
+}  // namespace
+
+std::string call_step(Writer& writer, ReductionId id, const char* step,
+                      const std::string& arguments) {
+  const Reduction& use = writer.program.reductions[id];
+  return fmt::format("{}{}(k, {}{})", step, use.declaration.value, arguments,
+                     Writer::arguments(with_globals(writer, use.declaration, use.parameters)));
+}
+
+void write_reducers(Writer& writer) {
+  std::set<tree::ReductionId> written;
+  for (ReductionId id : writer.program.reductions.ids()) {
+    const tree::ReductionId declaration = writer.program.reductions[id].declaration;
+    if (written.insert(declaration).second) write_steps(writer, declaration);
+    writer.plan.reductions.add(ReducerWriter(writer, id).write());
+  }
+}
+
+Lanes::Lanes(Writer& writer, ReductionId id) : writer_(writer), id_(id) {
+  flatten(writer.type_of(declaration_of(writer.program, id).state), "state");
+}
+
+bool Lanes::is_inline(const Program& program, ReductionId id) {
+  const tree::Reduction& reduction = declaration_of(program, id);
+  return program.reductions[id].form == Reduction::Form::whole && reduction.commutative &&
+         has_flat_state(program.source, reduction);
+}
+
+void Lanes::flatten(const Type& type, const std::string& path) {
+  for (std::size_t i = 0; i < type.fields.size(); ++i)
+    flatten(type.fields[i], fmt::format("{}.f{}", path, i));
+  if (type.kind == Type::Kind::tuple) return;
+  type_.fields.push_back(Type::small(column_type(type), kernel::kLanes));
+  paths_.push_back(path);
+}
+
+std::string Lanes::get(const std::string& lanes) const {
+  std::string code =
+      writer_.type(writer_.type_of(declaration_of(writer_.program, id_).state)) + " state;\n";
+  for (std::size_t i = 0; i < paths_.size(); ++i)
+    code += fmt::format("{} = {}.f{}.at[l];\n", paths_[i], lanes, i);
+  return code;
+}
+
+std::string Lanes::put(const std::string& lanes) const {
+  std::string code;
+  for (std::size_t i = 0; i < paths_.size(); ++i)
+    code += fmt::format("{}.f{}.at[l] = {};\n", lanes, i, paths_[i]);
+  return code;
+}
+
+std::string Lanes::accumulate(const std::string& lanes, const std::string& inputs) const {
+  return fmt::format("{{\n{}{};\n{}}}\n", get(lanes),
+                     call_step(writer_, id_, "accumulate", "state" + inputs), put(lanes));
+}
+
+bool Sifter::is_inline(const Program& program, ReductionId id) {
+  constexpr std::size_t kMostStateBytes = 2048;  // It is copied for each block.
+  const tree::Reduction& reduction = declaration_of(program, id);
+  const std::size_t bytes = size_of(program.source.variables[reduction.state].type);
+  return program.reductions[id].form == Reduction::Form::whole && sifting_test(reduction) &&
+         bytes > 0 && bytes <= kMostStateBytes && !Lanes::is_inline(program, id);
+}
+
+Sifter::Sifter(Writer& writer, ReductionId id, const std::string& state,
+               const std::vector<std::string>& inputs) {
+  const tree::Reduction& reduction = declaration_of(writer.program, id);
+  type = writer.type_of(reduction.state);
+  std::string arguments = state, held = state;
+  before = fmt::format("alignas(64) int64_t {}_wanted[tk::kLanes] = {{}};\n", state);
+  for (std::size_t i = 0; i < inputs.size(); ++i) {
+    const std::string name = fmt::format("{}_held{}", state, i);
+    before += fmt::format("alignas(64) {} {}[tk::kLanes];\n",
+                          writer.type(column_type(writer.type_of(reduction.inputs[i]))), name);
+    test += fmt::format("{}[l] = {};\n", name, inputs[i]);
+    arguments += ", " + inputs[i];
+    held += fmt::format(", {}[l]", name);
+  }
+  test += fmt::format(
+      "{{\ntk::Hopeful k{{context}};\nconst bool wanted = {};\n{}_wanted[l] = -int64_t(wanted) | "
+      "k.failures;\n}}\n",
+      call_step(writer, id, "wanted", arguments), state);
+  any = fmt::format("tk::any_lane({}_wanted)", state);
+  take = call_step(writer, id, "accumulate", held) + ";\n";
+}
+
+}  // namespace tessel::emit

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "compiler/emit/writer.h"
+
+namespace tessel::emit {
+
+/// Writes the steps of each reduction that the program uses, and a kernel::Reducer for each use,
+/// and lists the uses in the plan.
+void write_reducers(Writer& writer);
+
+/// A call of one of the steps. The use's parameters, and main's variables that the steps read, must
+/// have been loaded.
+std::string call_step(Writer& writer, ReductionId id, const char* step,
+                      const std::string& arguments);
+
+/// A use of a reduction whose state is kept as kernel::kLanes copies, field by field, so that a
+/// loop over the lanes vectorises whatever the reduction's steps are.
+class Lanes {
+ public:
+  Lanes(Writer& writer, ReductionId id);
+
+  /// Whether the use accumulates inside the loop that computes its inputs.
+  static bool is_inline(const Program& program, ReductionId id);
+
+  const Type& type() const { return type_; }
+
+  /// Code for lane `l` of the C++ variable `lanes`. `get` declares `state`, and `put` takes it.
+  std::string get(const std::string& lanes) const;
+  std::string put(const std::string& lanes) const;
+  /// Accumulates into lane `l`. The reduction's parameters must have been loaded.
+  std::string accumulate(const std::string& lanes, const std::string& inputs) const;
+
+ private:
+  void flatten(const Type& type, const std::string& path);
+
+  Writer& writer_;
+  ReductionId id_;
+  Type type_;
+  std::vector<std::string> paths_;  // From the state to each of its scalars.
+};
+
+/// A use of a reduction whose `accumulate` does nothing unless one test holds, as when it keeps the
+/// best few. The loop that computes its inputs makes the test on kernel::kLanes elements at once.
+/// Only if one passes are they all taken, one by one, so the order is kept.
+struct Sifter {
+  static bool is_inline(const Program& program, ReductionId id);
+
+  /// `state` and `inputs` are C++ variables.
+  Sifter(Writer& writer, ReductionId id, const std::string& state,
+         const std::vector<std::string>& inputs);
+
+  Type type;           // Of the state.
+  std::string before;  // Goes before the loop over lanes,
+  std::string test;    // and this inside it.
+  std::string any;     // If this is then true,
+  std::string take;    // this must run for each lane `l`.
+};
+
+}  // namespace tessel::emit

@@ -1,0 +1,210 @@
+// Expressions, statements and pure functions, as C++.
+
+#include <fmt/format.h>
+
+#include "base/errors.h"
+#include "base/overloaded.h"
+#include "compiler/emit/writer.h"
+#include "compiler/ir/expressions.h"
+
+namespace tessel::emit {
+namespace {
+
+/// Whether evaluating it needlessly is harmless and cheaper than a branch.
+bool is_eager(const Expr& expr) {
+  return !contains(expr, [](const Expr& part) {
+    return part.op == Op::call || part.op == Op::extern_call || part.op == Op::nonzero ||
+           part.op == Op::within || part.op == Op::divide;
+  });
+}
+
+}  // namespace
+
+std::string Writer::list(const std::vector<Expr>& exprs, const ElementName& element) {
+  std::vector<std::string> parts;
+  for (const Expr& expr : exprs) parts.push_back(expression(expr, element));
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string Writer::lazy(const Expr& expr, const ElementName& element) {
+  const char symbol = expr.op == Op::logical_and ? '&' : '|';
+  return fmt::format("bool({} {} {})", expression(expr.operands[0], element),
+                     std::string(is_eager(expr.operands[1]) ? 1 : 2, symbol),
+                     expression(expr.operands[1], element));
+}
+
+std::string Writer::expression(const Expr& expr, const ElementName& element) {
+  auto operand = [&](int i) { return expression(expr.operands[i], element); };
+  auto operands = [&] { return list(expr.operands, element); };
+  auto function = [&](const std::string& name) {
+    return fmt::format("tk::{}({})", name, operands());
+  };
+  auto generic = [&](const char* name) {
+    return function(fmt::format("{}<{}>", name, type(expr.type)));
+  };
+  auto infix = [&](const char* symbol) {
+    return fmt::format("({} {} {})", operand(0), symbol, operand(1));
+  };
+  auto check = [&](const char* name) {
+    const int number = add_check({expr.name, expr.op == Op::within, expr.span});
+    return fmt::format("tk::{}(k, {}, {})", name, number, operands());
+  };
+  switch (expr.op) {
+    // clang-format off
+    case Op::literal: return types_.literal(expr.type, expr.value);
+    case Op::variable: return name(VariableId(expr.id));
+    case Op::negate: return function("negate");
+    case Op::add: return function("add");
+    case Op::subtract: return function("subtract");
+    case Op::multiply: return function("multiply");
+    case Op::divide: return function("divide");
+    case Op::equal: return infix("==");
+    case Op::not_equal: return infix("!=");
+    case Op::less: return infix("<");
+    case Op::less_equal: return infix("<=");
+    case Op::logical_not: return "!" + operand(0);
+    case Op::logical_and: case Op::logical_or: return lazy(expr, element);
+    case Op::select: return fmt::format("({} ? {} : {})", operand(0), operand(1), operand(2));
+    case Op::convert:
+      if (expr.type.is_integer() && expr.operands[0].type.is_float())
+        return fmt::format("tk::float_to_integer<{}>(k, {})", type(expr.type), operand(0));
+      return generic("convert");
+    case Op::builtin: return expr.name == "tile_count" ? "k.context->tiles" : function(expr.name);
+    case Op::call: return call(tree::FunctionId(expr.id), operands());
+    case Op::nonzero: return check("nonzero");
+    case Op::within: return check("within");
+    case Op::make_tuple: return fmt::format("{}{{{}}}", type(expr.type), operands());
+    case Op::field: return fmt::format("({}).f{}", operand(0), expr.id);
+    case Op::make_small: return fmt::format("{}{{{{{}}}}}", type(expr.type), operands());
+    case Op::fill_small: return generic("fill");
+    case Op::small_element: return fmt::format("({}).at[{}]", operand(0), operand(1));
+    case Op::range: return function("range_make");
+    case Op::product: return generic("product");
+    case Op::axis: return fmt::format("tk::axis({}, {})", operand(0), expr.id);
+    case Op::element: return element(expr);
+    // clang-format on
+    case Op::extern_call: {
+      std::vector<std::string> types;
+      for (const Expr& argument : expr.operands) types.push_back(type(argument.type));
+      return fmt::format("(({} (*)({}))k.context->externs[{}])({})", type(expr.type),
+                         fmt::join(types, ", "), expr.id, operands());
+    }
+    case Op::region_of:
+    case Op::reduce:
+      break;
+  }
+  TESSEL_UNREACHABLE("an expression was not lowered");
+}
+
+/// A function takes the variables of main that it needs as further arguments.
+std::string Writer::call(tree::FunctionId id, const std::string& values) {
+  const auto& read = effects.of(id).variables.read;
+  const std::vector<VariableId> globals(read.begin(), read.end());
+  if (written_.insert(id).second) {
+    const tree::Function& function = program.source.functions[id];
+    std::string head = fmt::format("template <class K> static inline {} f{}(K& k",
+                                   type(function.result), id.value);
+    std::set<VariableId> assigned;
+    for_each_statement(function.body, [&](const tree::Stmt& stmt) {
+      if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
+        assigned.insert(root_of(assign->target));
+    });
+    for (VariableId parameter : function.parameters)
+      head += assigned.contains(parameter)
+                  ? fmt::format(", {} {}", type(type_of(parameter)), name(parameter))
+                  : parameters({parameter});
+    head += parameters(globals) + ")";
+    declarations_ += head + ";\n";
+    std::string body = block(function.body, "{}");
+    if (is_recursive(program.source, id)) {
+      const auto message = fmt::format("calls are nested more than {} deep", kernel::kDeepestCalls);
+      body = fmt::format("const tk::Nested nested(k, {});\nif (k.failed()) return {{}};\n{}",
+                         add_check({message, false, function.span}), body);
+    }
+    define(fmt::format("// {}\n{} {{\n{}return {{}};\n}}\n", function.name, head, body));
+  }
+  return fmt::format("f{}(k{}{}{})", id.value, values.empty() ? "" : ", ", values,
+                     arguments(globals));
+}
+
+std::string Writer::block(const tree::Block& block, const std::string& result) {
+  const std::string outer = std::exchange(give_up_, "return " + result + ";");
+  std::string code;
+  for (const tree::Stmt& stmt : block) code += statement(stmt);
+  give_up_ = outer;
+  return code;
+}
+
+std::string Writer::loop(const tree::Loop& loop) {
+  std::string head = "for (;;) {\n", body;
+  if (const auto& counter = loop.counter) {
+    const std::string v = name(counter->variable);
+    const std::string position =
+        counter->downward ? fmt::format("{0}_range.count - 1 - {0}_trip", v) : v + "_trip";
+    head = fmt::format(
+        "const tk::Range {0}_range = {1};\n"
+        "for (int64_t {0}_trip = 0; {0}_trip < {0}_range.count; ++{0}_trip) {{\n"
+        "const int64_t {0} = tk::range_index({0}_range, {2});\n",
+        v, expression(counter->range), position);
+  }
+  // The harmless values that follow a trap might never end the loop.
+  if (!loop.counter && effects.of(tree::Stmt{loop}).can_fail)
+    body = "if (k.failed()) " + give_up_ + "\n";
+  for (const tree::Stmt& stmt : loop.prelude) body += statement(stmt);
+  if (loop.condition) body += fmt::format("if (!{}) break;\n", expression(*loop.condition));
+  for (const tree::Stmt& stmt : loop.body) body += statement(stmt);
+  return "{\n" + head + body + "}\n}\n";
+}
+
+/// A trap has room for three values. The runtime puts them in the message.
+std::string Writer::failure(const tree::Fail& fail, Span span) {
+  plan::Check check{.span = span};
+  std::vector<std::string> values;
+  for (const tree::TextPiece& piece : fail.text) {
+    check.message += piece.literal;
+    if (!piece.value) continue;
+    if (values.size() == 3 || size_of(piece.value->type) > sizeof(std::int64_t)) {
+      check.message += "...";
+      continue;
+    }
+    check.values.push_back({check.message.size(), piece.value->type, piece.format});
+    values.push_back(fmt::format("tk::word_of({})", expression(*piece.value)));
+  }
+  values.resize(3, "0");
+  return fmt::format("k.require(false, {}, {});\n{}\n", add_check(std::move(check)),
+                     fmt::join(values, ", "), give_up_);
+}
+
+std::string Writer::statement(const tree::Stmt& stmt) {
+  auto statements = [&](const tree::Block& block) {
+    std::string code;
+    for (const tree::Stmt& inner : block) code += statement(inner);
+    return code;
+  };
+  return match(
+      stmt.node,
+      [&](const tree::Declare& s) {
+        return fmt::format("{} {} = {};\n", type(type_of(s.variable)), name(s.variable),
+                           s.value ? expression(*s.value) : "{}");
+      },
+      [&](const tree::Assign& s) {
+        if (s.value.op == Op::fill_small)
+          return fmt::format("tk::fill_into({}, {});\n", expression(s.target),
+                             expression(s.value.operands[0]));
+        return fmt::format("{} = {};\n", expression(s.target), expression(s.value));
+      },
+      [&](const tree::If& s) {
+        return fmt::format("if ({}) {{\n{}}} else {{\n{}}}\n", expression(s.condition),
+                           statements(s.then), statements(s.otherwise));
+      },
+      [&](const tree::Loop& s) { return loop(s); },
+      [](const tree::Break&) { return std::string("break;\n"); },
+      [](const tree::Continue&) { return std::string("continue;\n"); },
+      [&](const tree::Return& s) {
+        return s.value ? fmt::format("return {};\n", expression(*s.value)) : give_up_ + "\n";
+      },
+      [&](const tree::Fail& s) { return failure(s, stmt.span); },
+      [](const auto&) -> std::string { TESSEL_UNREACHABLE("a statement is not scalar code"); });
+}
+
+}  // namespace tessel::emit

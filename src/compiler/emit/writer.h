@@ -1,0 +1,77 @@
+// What all parts of code generation write to. Defined in writer.cpp and scalar_code.cpp.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "compiler/emit/generate.h"
+#include "compiler/emit/types.h"
+#include "compiler/ir/effects.h"
+
+namespace tessel::emit {
+
+using namespace ir;
+
+/// Writes scalar code as C++, and holds what the writers of kernels share: the frame, the prelude
+/// and the plan.
+///
+/// In generated code the variable numbered N is always `vN`, be it a local, a parameter or a name
+/// for a slot of the frame. `context` is the kernel::Context and `k` makes checks.
+class Writer {
+ public:
+  /// How a sweep's kernel spells an element.
+  using ElementName = std::function<std::string(const Expr&)>;
+
+  explicit Writer(const Program& program);
+
+  std::string type(const Type& type) { return types_.name(type); }
+  const Type& type_of(VariableId variable) const { return program.source.variables[variable].type; }
+  static std::string name(VariableId variable);
+
+  std::string expression(const Expr& expr, const ElementName& element = {});
+  std::string statement(const tree::Stmt& stmt);
+  /// `result` is what the enclosing C++ function returns, should it have to give up.
+  std::string block(const tree::Block& block, const std::string& result);
+
+  plan::Slot slot(VariableId variable) const { return slots_.at(variable); }
+  std::pair<plan::Slot, plan::Slot> slots_of(ProcedureId id) const { return frames_.at(id); }
+  /// Declares a C++ name for a value in the frame. Small ones are copied, so that the compiler
+  /// knows that no store changes them.
+  std::string load(VariableId name, VariableId from);
+  std::string load(const std::set<VariableId>& variables);
+  std::string refer(const std::set<VariableId>& variables);
+
+  /// Each of these begins with a comma.
+  std::string parameters(const std::vector<VariableId>& variables);
+  static std::string arguments(const std::vector<VariableId>& variables);
+
+  void define(const std::string& code) { definitions_ += code; }
+  /// Adds `tessel_kernel_N`, after the helpers that it needs.
+  plan::KernelId add_kernel(const std::string& parameters, const std::string& body,
+                            const std::string& helpers = "");
+  plan::KernelId next_kernel() const { return plan::KernelId(plan.kernel_count); }
+  void add_piece(std::string code) { pieces_.push_back(std::move(code)); }
+  Generated finish() &&;
+
+  const Program& program;
+  EffectAnalysis effects;
+  plan::Plan plan;
+
+ private:
+  std::string list(const std::vector<Expr>& exprs, const ElementName& element);
+  std::string lazy(const Expr& expr, const ElementName& element);
+  std::string call(tree::FunctionId function, const std::string& arguments);
+  std::string loop(const tree::Loop& loop);
+  std::string failure(const tree::Fail& fail, Span span);
+  int add_check(plan::Check check);
+
+  TypeNames types_;
+  std::map<VariableId, plan::Slot> slots_;
+  std::map<ProcedureId, std::pair<plan::Slot, plan::Slot>> frames_;
+  std::set<tree::FunctionId> written_;
+  std::string declarations_, definitions_, give_up_ = "return;";
+  std::vector<std::string> pieces_;
+};
+
+}  // namespace tessel::emit

@@ -1,0 +1,64 @@
+// Building, comparing and searching expressions.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "compiler/ir/program.h"
+#include "front/tree/walk.h"
+
+namespace tessel::ir {
+
+Expr integer(std::int64_t value);
+Expr boolean(bool value);
+Expr zero(const Type& type);
+Expr variable(const Program& program, VariableId id);
+Expr element(const Program& program, ArrayId array, std::vector<Expr> subscripts, Span span);
+Expr apply(Op op, Type type, std::vector<Expr> operands);
+Expr builtin(std::string name, Type type, std::vector<Expr> operands);
+Expr field(Expr tuple, std::uint32_t number);
+Expr axis(const Program& program, const Region& region, int dimension);
+
+// These fold literals, so that known sizes and borders cost nothing.
+Expr add(Expr left, Expr right);
+Expr multiply(Expr left, Expr right);
+Expr equal(Expr left, Expr right);
+Expr both(Expr left, Expr right);
+Expr either(Expr left, Expr right);
+Expr negation(Expr condition);
+Expr select(Expr condition, Expr if_true, Expr if_false);
+
+/// Evaluates `check` for its failure alone, and gives `value`.
+Expr after(Expr check, Expr value);
+
+/// The value of a literal int or bool.
+std::optional<std::int64_t> constant_of(const Expr& expr);
+bool is_variable(const Expr& expr, VariableId id);
+/// Whether its first operand decides which of the others are evaluated.
+inline bool is_lazy(const Expr& expr) {
+  return expr.op == Op::select || expr.op == Op::logical_and || expr.op == Op::logical_or;
+}
+/// An element with a `name` is the first operand of the builtin `look_up`, and stands for a table
+/// that starts there. The name has this for each dimension that the table spans.
+constexpr char kAnywhere = '*';
+inline bool is_table(const Expr& element) { return !element.name.empty(); }
+inline ArrayId array_of(const Expr& element) { return ArrayId(element.id); }
+
+/// Whether two expressions are the same but for their places in the source.
+bool same(const Expr& left, const Expr& right);
+bool same(const std::vector<Expr>& left, const std::vector<Expr>& right);
+
+/// Visits `expr` and all inside it, parents first.
+void walk(const Expr& expr, const std::function<void(const Expr&)>& visit);
+/// Changes `expr` and all inside it, children first.
+void rewrite(Expr& expr, const std::function<void(Expr&)>& change);
+
+bool contains(const Expr& expr, const std::function<bool(const Expr&)>& wanted);
+bool uses(const Expr& expr, std::span<const VariableId> variables);
+bool names_array(const Expr& expr);           // Has an element or a reduction.
+bool has_plain_subscripts(const Expr& expr);  // Each of its elements' is just a variable.
+
+/// The variable that an assignment's target is part of.
+VariableId root_of(const Expr& target);
+
+}  // namespace tessel::ir

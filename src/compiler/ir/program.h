@@ -1,0 +1,288 @@
+// The intermediate representation: a program as sweeps, scalar code and communication.
+//
+// Expressions are those of the checked tree, with three restrictions. They hold no reduction and
+// no `region_of`. They name arrays only inside sweeps, and only at subscripts in the normal form of
+// ir/affine.h. And a sweep's index in dimension d is always the variable Program::indices[d], so
+// that sweeps join without renaming.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/kernel/abi.h"
+#include "compiler/plan/plan.h"
+#include "front/tree/program.h"
+
+namespace tessel::ir {
+
+using plan::ArrayId;
+using plan::ProductId;
+using plan::ReductionId;
+using tree::Expr;
+using tree::Op;
+using tree::VariableId;
+using Label = Id<struct LabelTag>;
+using ProcedureId = Id<struct ProcedureTag>;
+
+/// What is known of a range before the program runs. Those with one number are equal.
+struct Axis {
+  std::uint32_t number = 0;
+  bool unit_stride = false;
+  auto operator<=>(const Axis&) const = default;
+};
+using Axes = std::vector<Axis>;
+
+struct Region {
+  VariableId variable;  // Constant.
+  Axes axes;
+  int rank() const { return int(axes.size()); }
+};
+
+struct Array {
+  plan::Array info;
+  Region region;
+  Expr border;  // A Border as an int: a literal, unless the array came through a call.
+  VariableId border_value;
+  /// The array is the result of this product. It is never stored: sweeps emit it as they go.
+  std::optional<ProductId> product;
+  bool starts_sparse = false;    // It is annotated so, or is built entry by entry.
+  bool made_by_formula = false;  // As in tree::Array.
+  bool is_list = false;          // Of a ListPattern, which may keep it for the next time.
+
+  bool is_swappable() const {
+    return !is_list && !info.is_queried && !product && !info.is_operator &&
+           info.storage != Storage::sparse;
+  }
+};
+
+/// One use of a declared reduction.
+struct Reduction {
+  enum class Form { whole, grouped, scan, exclusive_scan, part };
+  Form form = Form::whole;
+  tree::ReductionId declaration;
+  std::vector<VariableId> parameters;
+  VariableId result;  // If whole.
+  ArrayId target;     // If grouped.
+  std::vector<plan::Strand> strands;
+  Span span;
+};
+
+struct Product {
+  plan::Product info;
+  ArrayId result;
+};
+
+struct Store {
+  Expr target, value;
+  bool kept = true;  // If not, only later tasks of the same sweep see the value.
+};
+struct Fold {
+  ReductionId reduction;
+  std::vector<Expr> inputs;
+};
+struct Group {
+  ReductionId reduction;
+  std::vector<Expr> inputs;
+  std::variant<Expr, std::vector<int>> key;  // As in plan::Group.
+};
+struct Feed {
+  ProductId product;
+  Expr value;
+};
+/// As plan::KeepNonzeros. It is its sweep's only task.
+struct KeepNonzeros {
+  ArrayId array;
+  Expr value;
+  std::optional<VariableId> if_few;
+};
+
+/// One thing that a sweep does at each of its indices.
+struct Task {
+  std::variant<Store, Fold, Group, Feed, KeepNonzeros> work;
+  std::optional<Expr> mask;
+  Span span;
+};
+
+/// If one task stores to an array, all that name the array do so at the same subscripts. Only what
+/// `lead` stores may be read at a shift.
+struct Sweep {
+  Region region;
+  std::optional<Expr> anchor;  // An element. None means the region's own layout.
+  bool ordered = false;
+  std::vector<Task> lead, tasks;
+};
+
+struct Statement;
+using Block = std::vector<Statement>;
+
+/// Declares or assigns a variable, or is control flow that holds nothing else.
+struct Scalar {
+  tree::Stmt code;
+};
+struct If {
+  VariableId condition;
+  Block then, otherwise;
+  enum class Asks {
+    the_program,
+    // In these three both branches mean the same, and `then` is the faster where it serves.
+    if_listable,
+    if_inputs_are_sparse,
+    if_table_fits,
+    if_inside,  // Has only an `otherwise`, which reports a read outside an array.
+  };
+  Asks asks = Asks::the_program;
+};
+/// Runs until something exits a scope around it.
+struct Repeat {
+  Block body;
+  bool iterate = false;
+};
+struct Scope {
+  Label label;
+  Block body;
+};
+struct Exit {
+  Label label;
+};
+struct Call {
+  ProcedureId procedure;
+  std::vector<ArrayId> arguments;
+  std::optional<ArrayId> result;
+};
+struct Declare {
+  ArrayId array;
+  bool overwritten = false;
+};
+
+struct Settle {
+  Region region;
+  bool prefer_order = false;
+  int layer_rank = 0;
+};
+
+// The values in texts are variables.
+using tree::Fail;
+using tree::Print;
+struct Measure {
+  VariableId result;
+  tree::File file;
+  ArrayId array;
+  int dimension = 0;
+};
+struct Read {
+  ArrayId array;
+  tree::File file;
+};
+struct Write {
+  ArrayId array;
+  tree::File file;
+};
+
+// See plan/query.h. The leaves are elements, as in a sweep over the region.
+using Pattern = plan::PatternOf<Expr>;
+struct TestPattern {
+  Region region;
+  Pattern pattern;
+  VariableId result;
+};
+struct ListPattern {
+  Region region;
+  Pattern pattern;
+  VariableId entries;
+  std::vector<ArrayId> indices;
+  std::optional<ArrayId> values;
+};
+/// See plan/traversal.h. Its expressions are as in a sweep over the region, but cannot fail.
+struct Traversal {
+  /// A reduction that is computed at each entry, over free dimensions that nothing else follows.
+  struct Inner {
+    ReductionId reduction;
+    VariableId result;  // A local of the kernel.
+    plan::Dimensions dimensions = 0;
+    std::vector<Expr> inputs;
+    std::optional<Expr> mask;
+  };
+  Region region;
+  int bound = 0;
+  Pattern pattern;
+  std::vector<Inner> inners;
+  std::optional<ReductionId> reduction;
+  std::vector<Expr> inputs;  // Of the reduction; or else the one value to store.
+  std::optional<Expr> mask, target;
+  bool repeats = false;
+};
+struct AskSparse {
+  ArrayId array;
+  VariableId result;
+};
+struct MarkSparse {
+  ArrayId array;
+  VariableId condition;
+};
+
+using plan::Alias;
+using plan::Clear;
+using plan::Deliver;
+using plan::Gather;
+using plan::Iteration;
+using plan::Multiply;
+using plan::MultiplyMatrices;
+using plan::Prepare;
+using plan::Release;
+using plan::Return;
+using plan::Round;
+using plan::Scan;
+using plan::Scatter;
+using plan::StartHalo;
+using plan::Swap;
+
+struct Statement {
+  std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
+               Swap, Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter,
+               Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear,
+               AskSparse, MarkSparse, Traversal, MultiplyMatrices>
+      node;
+  Span span;
+  std::string remark;  // Why a pass left it so, for `tessel explain`.
+
+  template <class Node>
+  Node* as() {
+    return std::get_if<Node>(&node);
+  }
+  template <class Node>
+  const Node* as() const {
+    return std::get_if<Node>(&node);
+  }
+};
+
+/// Main, or a recursive function. Values go in and out through variables of main.
+struct Procedure {
+  std::string name;
+  std::vector<VariableId> variables;  // Those that live in the frame.
+  std::vector<ArrayId> arrays, parameters;
+  Block body;
+};
+constexpr ProcedureId kMain{0};
+
+struct Parameter {
+  tree::Parameter declared;
+  VariableId given, is_set;
+};
+
+struct Program {
+  /// Sources, variables, pure functions, reductions and externs. Its `main` and arrays are spent.
+  tree::Program source;
+  std::array<VariableId, kernel::kMaxRank> indices;
+  std::vector<Parameter> parameters;
+  IdVector<ArrayId, Array> arrays;
+  IdVector<ReductionId, Reduction> reductions;
+  IdVector<ProductId, Product> products;
+  IdVector<ProcedureId, Procedure> procedures;
+  /// For the number of each axis that counts a ListPattern's entries, the arrays of their indices.
+  std::map<std::uint32_t, std::vector<ArrayId>> lists;
+};
+
+}  // namespace tessel::ir

@@ -1,0 +1,107 @@
+#include "compiler/ir/reduction_traits.h"
+
+#include <algorithm>
+#include <set>
+
+#include "compiler/ir/expressions.h"
+
+namespace tessel::ir {
+namespace {
+
+template <class Node>
+const Node* only(const tree::Block& block) {
+  return block.size() == 1 ? std::get_if<Node>(&block[0].node) : nullptr;
+}
+
+bool is_first_field(const Expr& expr, VariableId record) {
+  return expr.op == Op::field && expr.id == 0 && is_variable(expr.operands[0], record);
+}
+
+bool is_zero(const Expr& expr) {
+  if (expr.op == Op::convert) return is_zero(expr.operands[0]);
+  return expr.op == Op::literal && expr.value == Bytes(expr.value.size());
+}
+
+/// Whether the block is `total = total + term`, in either order.
+bool adds(const tree::Block& block, VariableId state,
+          const std::function<bool(const Expr&)>& is_term) {
+  const auto* assign = only<tree::Assign>(block);
+  if (!assign || !is_first_field(assign->target, state) || assign->value.op != Op::add)
+    return false;
+  const auto& sides = assign->value.operands;
+  return (is_first_field(sides[0], state) && is_term(sides[1])) ||
+         (is_first_field(sides[1], state) && is_term(sides[0]));
+}
+
+bool ignores_order(const Expr& on_integers) {
+  static const std::set<std::string> builtins{"min", "max", "bit_and", "bit_or", "bit_xor"};
+  return on_integers.op == Op::add || on_integers.op == Op::multiply ||
+         (on_integers.op == Op::builtin && builtins.contains(on_integers.name));
+}
+
+int count_scalars(const Type& type) {
+  constexpr int kTooMany = 1000;
+  if (type.is_number() || type.kind == Type::Kind::boolean) return 1;
+  if (type.kind != Type::Kind::tuple) return kTooMany;
+  int count = 0;
+  for (const Type& field : type.fields) count = std::min(kTooMany, count + count_scalars(field));
+  return count;
+}
+
+}  // namespace
+
+bool is_sum(const tree::Reduction& reduction) {
+  if (!reduction.commutative || reduction.inputs.size() != 1 || reduction.sees_index) return false;
+  const VariableId state = reduction.state;
+  const auto* start = only<tree::Assign>(reduction.identity);
+  const auto* result = only<tree::Return>(reduction.finalize);
+  return (reduction.identity.empty() || (start && is_zero(start->value))) && result &&
+         result->value && is_first_field(*result->value, state) &&
+         adds(reduction.accumulate, state,
+              [&](const Expr& term) { return is_variable(term, reduction.inputs[0]); }) &&
+         adds(reduction.combine, state,
+              [&](const Expr& term) { return is_first_field(term, reduction.right); });
+}
+
+bool is_exact(const tree::Program& source, const tree::Reduction& reduction) {
+  std::set<std::uint32_t> joined;
+  return std::ranges::all_of(
+             reduction.combine,
+             [&](const tree::Stmt& stmt) {
+               const auto* assign = std::get_if<tree::Assign>(&stmt.node);
+               if (!assign || !assign->target.type.is_integer() || !ignores_order(assign->value))
+                 return false;
+               const auto is_field = [&](const Expr& expr, VariableId state) {
+                 return expr.op == Op::field && expr.id == assign->target.id &&
+                        is_variable(expr.operands[0], state);
+               };
+               const auto& sides = assign->value.operands;
+               return is_field(assign->target, reduction.state) &&
+                      is_field(sides[0], reduction.state) && is_field(sides[1], reduction.right) &&
+                      joined.insert(assign->target.id).second;
+             }) &&
+         joined.size() == source.variables[reduction.state].type.fields.size();
+}
+
+bool gives_its_state(const tree::Program& source, const tree::Reduction& reduction) {
+  const auto* result = only<tree::Return>(reduction.finalize);
+  if (!result || !result->value) return false;
+  return is_variable(*result->value, reduction.state) ||
+         (is_first_field(*result->value, reduction.state) &&
+          source.variables[reduction.state].type.fields.size() == 1);
+}
+
+bool has_flat_state(const tree::Program& source, const tree::Reduction& reduction) {
+  constexpr int kMostScalars = 12;
+  return count_scalars(source.variables[reduction.state].type) <= kMostScalars;
+}
+
+const tree::If* sifting_test(const tree::Reduction& reduction) {
+  const tree::Block& body = reduction.accumulate;
+  auto declares = [](const tree::Stmt& s) { return std::holds_alternative<tree::Declare>(s.node); };
+  if (body.empty() || !std::all_of(body.begin(), body.end() - 1, declares)) return nullptr;
+  const auto* test = std::get_if<tree::If>(&body.back().node);
+  return test && test->otherwise.empty() ? test : nullptr;
+}
+
+}  // namespace tessel::ir

@@ -1,0 +1,24 @@
+// What a declared reduction's steps do. The compiler knows no reduction by name.
+#pragma once
+
+#include "compiler/ir/program.h"
+
+namespace tessel::ir {
+
+/// Whether it starts at zero, adds its one input to its one field, and gives that field.
+bool is_sum(const tree::Reduction& reduction);
+
+/// Whether `combine` only joins integer fields, each with its own counterpart, by operations such
+/// as adding, whose results no order or grouping can change.
+bool is_exact(const tree::Program& source, const tree::Reduction& reduction);
+
+/// Whether `finalize` gives the whole state, or its only field, as it is.
+bool gives_its_state(const tree::Program& source, const tree::Reduction& reduction);
+
+/// Whether the state is a few scalars, so that several copies of it fit in vector registers.
+bool has_flat_state(const tree::Program& source, const tree::Reduction& reduction);
+
+/// If `accumulate` does nothing unless one test passes, that If. It may follow constants.
+const tree::If* sifting_test(const tree::Reduction& reduction);
+
+}  // namespace tessel::ir

@@ -1,0 +1,40 @@
+// Visiting the parts of statements and sweeps.
+#pragma once
+
+#include <functional>
+
+#include "compiler/ir/program.h"
+
+namespace tessel::ir {
+
+/// The blocks directly inside a statement.
+std::vector<Block*> blocks_of(Statement& statement);
+std::vector<const Block*> blocks_of(const Statement& statement);
+
+/// Every block of the program, inner ones first.
+void for_each_block(Program& program, const std::function<void(Block&)>& visit);
+
+/// Every statement, parents first.
+void walk(const Block& block, const std::function<void(const Statement&)>& visit);
+void for_each_statement(const Program& program, const std::function<void(const Statement&)>& visit);
+
+/// The expressions that a task evaluates: its mask first, and not its store's target.
+std::vector<Expr*> values_of(Task& task);
+std::vector<const Expr*> values_of(const Task& task);
+
+/// Its inputs and mask, and those of its inner reductions.
+std::vector<const Expr*> values_of(const Traversal& traversal);
+
+/// If one of the region's dimensions counts a list's entries, which, and the entries' indices.
+std::optional<plan::Listed> listed_in(const Program& program, const Region& region);
+
+/// The elements that a task reads.
+std::vector<const Expr*> elements_read(const Task& task);
+
+/// The lead's tasks, then the others.
+std::vector<const Task*> tasks_of(const Sweep& sweep);
+
+/// Whether every tile runs the same indices in both sweeps, in the same blocks.
+bool same_placement(const Program& program, const Sweep& left, const Sweep& right);
+
+}  // namespace tessel::ir

@@ -1,0 +1,160 @@
+// Reading arrays inside sweeps.
+
+#include <algorithm>
+#include <ranges>
+
+#include "compiler/ir/affine.h"
+#include "compiler/ir/effects.h"
+#include "compiler/lower/values.h"
+
+namespace tessel::lower {
+namespace {
+
+Expr check(Op op, std::vector<Expr> operands, std::string message, Span span) {
+  return {op, Type::integer(), span, std::move(operands), 0, std::move(message)};
+}
+
+Expr has_indices(const Builder& builder, const Region& region) {
+  Expr all = boolean(true);
+  for (int d = 0; d < region.rank(); ++d) {
+    const Expr count = builtin("range_count", Type::integer(), {axis(builder.program, region, d)});
+    all = both(all, negation(equal(count, integer(0))));
+  }
+  return all;
+}
+
+/// An affine read fetches the box around its indices, which for `table[i * k]` with a border can be
+/// far larger than the table. A stride that is known only at run time may be any size.
+bool may_stride_far_outside(const Builder& builder, const Expr& element, const Site& site) {
+  constexpr std::int64_t kLongestStride = 16;
+  if (constant_of(builder.program.arrays[array_of(element)].border) == int(Border::none))
+    return false;
+  for (const Expr& subscript : element.operands)
+    if (const auto affine = affine_in(subscript, site.space.indices))
+      for (const Term& factor : affine->factors)
+        if (factor.rest || factor.constant < -kLongestStride || factor.constant > kLongestStride)
+          return true;
+  return false;
+}
+
+/// The box around a sparse array's diagonal is the whole array.
+bool is_sparse_diagonal(const Builder& builder, const Expr& element, const Space& space) {
+  return builder.may_be_sparse.contains(array_of(element)) &&
+         std::ranges::any_of(space.indices, [&](const VariableId& index) {
+           return std::ranges::count_if(element.operands, [&](const Expr& subscript) {
+                    return uses(subscript, {&index, 1});
+                  }) > 1;
+         });
+}
+
+bool at_own_index(const Builder& builder, const Expr& element, const Space& space) {
+  return builder.program.arrays[array_of(element)].region.axes == space.region.axes &&
+         std::ranges::equal(element.operands, space.indices, is_variable);
+}
+
+}  // namespace
+
+Expr has_border(const Array& array, Border border) {
+  return equal(array.border, integer(int(border)));
+}
+
+std::vector<Expr> fold_into(const Builder& builder, const Array& array,
+                            std::vector<Expr> subscripts) {
+  static const std::pair<Border, const char*> kFolds[] = {{Border::clamp, "clamp_index"},
+                                                          {Border::wrap, "wrap_index"},
+                                                          {Border::reflect, "reflect_index"}};
+  for (std::size_t d = 0; d < subscripts.size(); ++d) {
+    const std::vector operands{axis(builder.program, array.region, d), subscripts[d]};
+    for (const auto& [border, name] : kFolds)
+      subscripts[d] = select(has_border(array, border), builtin(name, Type::integer(), operands),
+                             subscripts[d]);
+  }
+  return subscripts;
+}
+
+Expr unless_on_border(const Builder& builder, const Expr& element, Expr inside, Expr outside) {
+  const Array& array = builder.program.arrays[array_of(element)];
+  // The test stops at the first subscript that is outside, but a later one may still fail.
+  for (const Expr& subscript : element.operands | std::views::drop(1))
+    if (EffectAnalysis(builder.program).of(subscript).can_fail) outside = after(subscript, outside);
+  return select(both(has_border(array, Border::constant),
+                     negation(is_inside(builder, array.region, element.operands))),
+                outside, inside);
+}
+
+Expr checked_index(const Expr& range, const Expr& subscript, const std::string& what, Span span) {
+  auto of_range = [&](const char* name) { return builtin(name, Type::integer(), {range}); };
+  return check(Op::within, {subscript, of_range("range_first"), of_range("range_end")},
+               "this index is outside " + what, span);
+}
+
+Expr is_inside(const Builder& builder, const Region& region, const std::vector<Expr>& subscripts) {
+  Expr inside = boolean(true);
+  for (int d = 0; d < region.rank(); ++d)
+    inside = both(inside, builtin("range_contains", Type::boolean(),
+                                  {axis(builder.program, region, d), subscripts[d]}));
+  return inside;
+}
+
+Expr checked_position(const Builder& builder, const Region& region,
+                      const std::vector<Expr>& subscripts, const std::string& what, Span span) {
+  Expr position = integer(0);
+  for (int d = 0; d < region.rank(); ++d) {
+    const Expr range = axis(builder.program, region, d);
+    auto of_range = [&](const char* name) { return builtin(name, Type::integer(), {range}); };
+    const Expr index = checked_index(range, subscripts[d], what, span);
+    Expr here = apply(Op::subtract, Type::integer(), {index, of_range("range_first")});
+    if (!region.axes[d].unit_stride) {
+      const Expr hit = builtin("range_contains", Type::boolean(), {range, index});
+      here = after(check(Op::nonzero, {apply(Op::convert, Type::integer(), {hit})},
+                         "this index falls between the strides of " + what, span),
+                   builtin("range_position", Type::integer(), {range, index}));
+    }
+    position = d == 0 ? here : add(multiply(position, of_range("range_count")), here);
+  }
+  return position;
+}
+
+bool normalise_subscripts(Builder& builder, Expr& element, const Site& site) {
+  std::vector<Affine> subscripts;
+  for (const Expr& subscript : element.operands) {
+    auto affine = affine_in(subscript, site.space.indices);
+    if (!affine) return false;
+    // Offsets are evaluated before the sweep, where the guard could not keep them from failing.
+    if (site.is_guarded() && EffectAnalysis(builder.program).of(subscript).can_fail) return false;
+    subscripts.push_back(std::move(*affine));
+  }
+  auto hoist = [&](Term& term) {
+    if (!term.rest || term.rest->op == Op::variable) return;
+    if (EffectAnalysis(builder.program).of(*term.rest).can_fail)
+      term.rest = select(has_indices(builder, site.space.region), *term.rest, integer(0));
+    term.rest = builder.read(builder.hold(*term.rest));
+  };
+  for (std::size_t d = 0; d < subscripts.size(); ++d) {
+    hoist(subscripts[d].offset);
+    for (Term& factor : subscripts[d].factors) {
+      if (factor.rest && factor.constant != 0) factor = {0, factor.expr()};
+      hoist(factor);
+    }
+    element.operands[d] = subscripts[d].expr(builder.program, site.space.indices);
+  }
+  return true;
+}
+
+Expr lower_element(Builder& builder, Expr element, const Site& site) {
+  if (may_stride_far_outside(builder, element, site) ||
+      is_sparse_diagonal(builder, element, site.space) ||
+      !normalise_subscripts(builder, element, site))
+    return lower_gather(builder, element, site);
+  // The runtime checks the box of an unguarded read before the sweep. Under a guard only the kernel
+  // knows which indices are really read.
+  if (!site.is_guarded() || at_own_index(builder, element, site.space)) return element;
+  const Array& array = builder.program.arrays[array_of(element)];
+  const Expr checked = select(
+      has_border(array, Border::none),
+      checked_position(builder, array.region, element.operands, quoted(array.info), element.span),
+      integer(0));
+  return after(checked, element);
+}
+
+}  // namespace tessel::lower

@@ -1,0 +1,130 @@
+#include "compiler/lower/program_facts.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "compiler/ir/expressions.h"
+#include "front/tree/sparseness.h"
+
+namespace tessel::lower {
+namespace {
+
+bool reads_array(const tree::Stmt& stmt) {
+  bool found = false;
+  tree::for_each_expression(stmt, [&](const tree::Expr& expr) { found |= ir::names_array(expr); });
+  return found;
+}
+
+bool is_scalar(const tree::Stmt& stmt, bool in_loop) {
+  auto all = [](const tree::Block& block, bool inside) {
+    return std::ranges::all_of(block, [=](const tree::Stmt& s) { return is_scalar(s, inside); });
+  };
+  return !reads_array(stmt) &&
+         match(
+             stmt.node, [](const tree::Declare&) { return true; },
+             [](const tree::Assign&) { return true; },
+             [&](const tree::If& s) { return all(s.then, in_loop) && all(s.otherwise, in_loop); },
+             [&](const tree::Loop& s) {
+               return !s.iterate && s.prelude.empty() && all(s.body, true);
+             },
+             [&](const tree::Break&) { return in_loop; },
+             [&](const tree::Continue&) { return in_loop; }, [](const auto&) { return false; });
+}
+
+}  // namespace
+
+ProgramFacts::ProgramFacts(const tree::Program& program) : program_(program) {
+  auto note = [&](const tree::Stmt& stmt) {
+    if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
+      assigned_.insert(ir::root_of(assign->target));
+    if (const auto* read = std::get_if<tree::Read>(&stmt.node)) read_.insert(read->array);
+    if (std::holds_alternative<tree::Loop>(stmt.node))
+      for_each_statement(stmt, [&](const tree::Stmt& inner) {
+        if (const auto* store = std::get_if<tree::Parallel>(&inner.node))
+          changed_in_loop_.insert(store->array);
+      });
+  };
+  for_each_statement(program.main, note);
+  for (tree::FunctionId id : program.functions.ids()) {
+    for_each_statement(program.functions[id].body, note);
+    if (reached_from(program.functions[id].body).contains(id)) recursive_.insert(id);
+  }
+}
+
+std::optional<tree::ArrayId> ProgramFacts::array_decided_by(const tree::Stmt& stmt) const {
+  const auto* read = std::get_if<tree::Read>(&stmt.node);
+  const auto* store = std::get_if<tree::Parallel>(&stmt.node);
+  if (!read && !store) return std::nullopt;
+  const tree::ArrayId id = read ? read->array : store->array;
+  const tree::Array& array = program_.arrays[id];
+  const bool decides = read ? tree::is_matrix(array.rank, array.factors) && read_.count(id) == 1
+                            : array.made_by_formula;
+  return decides && array.storage == Storage::automatic ? std::optional(id) : std::nullopt;
+}
+
+std::set<tree::ArrayId> ProgramFacts::arrays_that_may_be_sparse(
+    const std::set<tree::ArrayId>& dense_inputs) const {
+  std::set<tree::ArrayId> sources;
+  for (tree::ArrayId id : program_.arrays.ids()) {
+    const tree::Array& array = program_.arrays[id];
+    const bool is_matrix =
+        tree::is_parameter(program_, id) ||
+        (array.storage == Storage::automatic && tree::is_matrix(array.rank, array.factors));
+    if (array.storage == Storage::sparse || array.starts_sparse ||
+        (array.made_by_formula && !dense_inputs.contains(id)) ||
+        (is_matrix && read_.contains(id) && !dense_inputs.contains(id)))
+      sources.insert(id);
+  }
+  return tree::descendants_of(program_, std::move(sources));
+}
+
+std::set<tree::FunctionId> ProgramFacts::reached_from(const tree::Block& block) const {
+  std::set<tree::FunctionId> reached;
+  std::vector pending{&block};
+  while (!pending.empty()) {
+    const tree::Block* next = pending.back();
+    pending.pop_back();
+    for_each_statement(*next, [&](const tree::Stmt& stmt) {
+      const auto* call = std::get_if<tree::Call>(&stmt.node);
+      if (call && reached.insert(call->function).second)
+        pending.push_back(&program_.functions[call->function].body);
+    });
+  }
+  return reached;
+}
+
+bool ProgramFacts::any_reached(const tree::Stmt& stmt,
+                               const std::function<bool(const tree::Stmt&)>& wanted) const {
+  bool found = false;
+  auto test = [&](const tree::Stmt& inner) { found |= wanted(inner); };
+  for_each_statement(stmt, test);
+  for (tree::FunctionId id : reached_from({stmt}))
+    for_each_statement(program_.functions[id].body, test);
+  return found;
+}
+
+std::set<tree::ArrayId> ProgramFacts::arrays_stored_by(const tree::Stmt& stmt) const {
+  std::set<tree::ArrayId> stored;
+  any_reached(stmt, [&](const tree::Stmt& inner) {
+    if (const auto* store = std::get_if<tree::Parallel>(&inner.node)) stored.insert(store->array);
+    return false;
+  });
+  return stored;
+}
+
+bool ProgramFacts::holds_iterate(const tree::Stmt& stmt) const {
+  return any_reached(stmt, [](const tree::Stmt& inner) {
+    const auto* loop = std::get_if<tree::Loop>(&inner.node);
+    return loop && loop->iterate;
+  });
+}
+
+bool ProgramFacts::has_parallel_work(const tree::Stmt& stmt) const {
+  return any_reached(stmt, [](const tree::Stmt& inner) {
+    return std::holds_alternative<tree::Parallel>(inner.node) || reads_array(inner);
+  });
+}
+
+bool is_scalar_code(const tree::Stmt& stmt) { return is_scalar(stmt, false); }
+
+}  // namespace tessel::lower

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+
+#include "front/tree/program.h"
+
+namespace tessel::lower {
+
+/// Facts about a whole checked program, which lowering needs before it has reached their cause.
+class ProgramFacts {
+ public:
+  explicit ProgramFacts(const tree::Program& program);
+
+  bool is_assigned(tree::VariableId variable) const { return assigned_.contains(variable); }
+  bool is_recursive(tree::FunctionId function) const { return recursive_.contains(function); }
+  bool changes_in_loop(tree::ArrayId array) const { return changed_in_loop_.contains(array); }
+
+  bool is_read_from_file(tree::ArrayId array) const { return read_.contains(array); }
+  /// The unannotated array, if any, that this statement alone makes sparse or dense by its values.
+  std::optional<tree::ArrayId> array_decided_by(const tree::Stmt& stmt) const;
+
+  /// Those that may come to count as sparse, if the files of `dense_inputs` are not.
+  std::set<tree::ArrayId> arrays_that_may_be_sparse(
+      const std::set<tree::ArrayId>& dense_inputs) const;
+
+  /// These look into the functions that the statement calls.
+  std::set<tree::ArrayId> arrays_stored_by(const tree::Stmt& stmt) const;
+  bool holds_iterate(const tree::Stmt& stmt) const;
+  bool has_parallel_work(const tree::Stmt& stmt) const;
+
+ private:
+  std::set<tree::FunctionId> reached_from(const tree::Block& block) const;
+  bool any_reached(const tree::Stmt& stmt,
+                   const std::function<bool(const tree::Stmt&)>& wanted) const;
+
+  const tree::Program& program_;
+  std::set<tree::VariableId> assigned_;
+  std::set<tree::FunctionId> recursive_;
+  std::set<tree::ArrayId> changed_in_loop_;
+  std::multiset<tree::ArrayId> read_;
+};
+
+/// Whether the statement can be scalar code: it names no array, has no effect but on variables,
+/// and control leaves it only at its end.
+bool is_scalar_code(const tree::Stmt& stmt);
+
+}  // namespace tessel::lower

@@ -1,0 +1,109 @@
+#include "compiler/lower/queries.h"
+
+#include <algorithm>
+
+#include "compiler/lower/divisors.h"
+#include "compiler/lower/patterns.h"
+
+namespace tessel::lower {
+namespace {
+
+void emit_list(Builder& builder, const Query& query, const Pattern& pattern) {
+  const Space entries{{builder.new_local("", Type::integer())}, builder.unknown_region(1, true)};
+  ListPattern step{query.space.region, normal_form(builder, pattern, query.space),
+                   entries.region.variable};
+  Listing listing{{entries.indices, builder.read(entries.region.variable)}};
+  auto column = [&](const Expr& of, auto& pairs) {
+    const ArrayId id = builder.new_array(
+        {{"a list of nonzeros", of.type, 1, {1}}, entries.region, integer(int(Border::none))});
+    builder.program.arrays[id].info.span = builder.span;
+    builder.program.arrays[id].is_list = true;
+    pairs.emplace_back(of, builder.at_index(id, entries));
+    return id;
+  };
+  for (VariableId index : query.space.indices)
+    step.indices.push_back(column(builder.read(index), listing.indices));
+  if (pattern.kind == Pattern::Kind::nonzero) step.values = column(pattern.leaf, listing.values);
+  builder.program.lists[entries.region.axes[0].number] = step.indices;
+  builder.emit(std::move(step), query.remark);
+  query.over_list(listing);
+}
+
+/// Gives a variable that says whether the pattern serves, and `condition` holds.
+VariableId emit_test(Builder& builder, const Space& space, const Pattern& pattern,
+                     const Expr& condition) {
+  for (const Expr* leaf : leaves_of(pattern))
+    builder.program.arrays[array_of(*leaf)].info.is_queried = true;
+  const VariableId serves = builder.new_variable("", Type::boolean());
+  builder.emit(TestPattern{space.region, normal_form(builder, pattern, space), serves});
+  if (constant_of(condition) != 1)
+    builder.assign(serves, both(builder.read(serves), lower_value(builder, condition)));
+  auto test = [&] { builder.assign(serves, lower_divisor_test(builder, pattern.divisors, space)); };
+  if (!pattern.divisors.empty()) builder.emit(If{serves, builder.collect(test), {}});
+  return serves;
+}
+
+void emit_choices(Builder& builder, const Query& query, std::span<const Pattern> choices) {
+  if (choices.empty()) return query.otherwise();
+  const Pattern& pattern = choices.front();
+  auto others = [&] { emit_choices(builder, query, choices.subspan(1)); };
+  std::optional<TraversalLowering> traversal;
+  if (auto work = query.work(pattern))
+    if (!traversal.emplace(builder, query.space, pattern, std::move(*work)).is_possible())
+      traversal.reset();
+  if (!traversal && !query.over_list) return others();
+
+  const VariableId serves =
+      emit_test(builder, query.space, pattern,
+                traversal ? both(query.condition, traversal->condition()) : query.condition);
+  auto sparse = [&] {
+    if (traversal) {
+      traversal->emit(query.remark);
+    } else {
+      emit_list(builder, query, pattern);
+    }
+  };
+  builder.emit(If{serves, builder.collect(sparse), builder.collect(others), If::Asks::if_listable});
+}
+
+}  // namespace
+
+Expr Listing::translate(Expr expr) const {
+  for (const auto* pairs : {&values, &indices})
+    rewrite(expr, [&](Expr& part) {
+      for (const auto& [from, to] : *pairs) {
+        if (same(part, from)) {
+          part = to;
+          return;
+        }
+      }
+    });
+  return expr;
+}
+
+std::vector<Expr> Listing::translate(std::vector<Expr> exprs) const {
+  for (Expr& expr : exprs) expr = translate(std::move(expr));
+  return exprs;
+}
+
+void emit_query(Builder& builder, const Query& query) {
+  auto testable = [&](const Expr& divisor) { return can_test(builder, divisor, query.space); };
+  if (!query.pattern || constant_of(query.condition) == 0 ||
+      !std::ranges::all_of(query.pattern->divisors, testable))
+    return query.otherwise();
+  const std::vector<Pattern> choices = choices_of(builder, *query.pattern, query.space.indices);
+  if (!query.shortcut) return emit_choices(builder, query, choices);
+  const VariableId serves = emit_test(builder, query.space, choices.front(), query.condition);
+  auto others = [&] { emit_choices(builder, query, std::span(choices).subspan(1)); };
+  builder.emit(
+      If{serves, builder.collect(query.shortcut), builder.collect(others), If::Asks::if_listable});
+}
+
+std::optional<Pattern> mask_pattern(const Builder& builder, const tree::Domain& domain,
+                                    std::span<const VariableId> indices) {
+  return domain.mask.empty()
+             ? std::nullopt
+             : in_both(nonzero_pattern(builder, domain.mask[0], indices), std::nullopt);
+}
+
+}  // namespace tessel::lower

@@ -1,0 +1,63 @@
+// Statements over arrays that may be sparse.
+//
+// Such a statement is emitted once for each pattern that could serve it, and once to visit every
+// index; tests of how the arrays are stored at the time choose one. Over a pattern it is a
+// traversal if it can be. Otherwise the entries are listed, and it is the same statement over that
+// list: its other operands become gathers, its stores scatters, and its reductions along dimensions
+// keyed ones. Either way entries come in row-major order, so ordered reductions stay right.
+#pragma once
+
+#include <functional>
+
+#include "compiler/lower/traversals.h"
+#include "compiler/lower/values.h"
+
+namespace tessel::lower {
+
+/// The entries of a pattern, as a domain.
+struct Listing {
+  tree::Domain domain;
+  std::vector<std::pair<Expr, Expr>> values, indices;  // Of the statement, and of the k-th entry.
+
+  Expr translate(Expr expr) const;
+  std::vector<Expr> translate(std::vector<Expr> exprs) const;
+};
+
+struct Query {
+  Space space;
+  std::optional<Pattern> pattern;
+  std::function<void()> shortcut;  // If there is one, it is the best way over the whole pattern.
+  /// What a traversal of that part of the pattern would do, if one is wanted.
+  std::function<std::optional<EntryWork>(const Pattern&)> work;
+  std::function<void(const Listing&)> over_list;  // If empty, lists are not wanted.
+  std::function<void()> otherwise;
+  Expr condition = boolean(true);  // Unless this holds it goes straight to `otherwise`.
+  std::string remark;
+};
+void emit_query(Builder& builder, const Query& query);
+
+std::optional<Pattern> mask_pattern(const Builder& builder, const tree::Domain& domain,
+                                    std::span<const VariableId> indices);
+
+/// The sums in a statement whose results are sparse, as is the product of two sparse matrices.
+class SparseSums {
+ public:
+  explicit SparseSums(Builder& builder) : builder_(builder) {}
+
+  /// Takes note of those in `value`, which must outlive this. If `wanted`, the statement's target
+  /// starts sparse, and so any sum counts that is zero where no entry falls.
+  void find(Expr& value, const Site& site, bool wanted);
+  bool empty() const { return found_.empty(); }
+  /// A bool: whether any would be computed from sparse arrays alone, just now.
+  Expr are_sparse() const { return are_sparse_; }
+  /// Computes them, and puts their results in their places, where those can join a pattern.
+  /// The statement has nothing to do outside `pattern`.
+  void compute_first(const std::optional<Pattern>& pattern);
+
+ private:
+  Builder& builder_;
+  std::vector<std::pair<Expr*, Site>> found_;
+  Expr are_sparse_ = boolean(false);
+};
+
+}  // namespace tessel::lower

@@ -1,0 +1,340 @@
+// Reductions that need only visit some arrays' nonzeros.
+
+#include <algorithm>
+
+#include "compiler/ir/effects.h"
+#include "compiler/ir/reduction_traits.h"
+#include "compiler/lower/gaps.h"
+#include "compiler/lower/joins.h"
+#include "compiler/lower/patterns.h"
+#include "compiler/lower/queries.h"
+#include "compiler/lower/sparse_zeros.h"
+
+namespace tessel::lower {
+namespace {
+
+using Form = tree::Reduce::Form;
+
+/// An array over the space whose nonzeros include all the pattern's entries.
+std::optional<ArrayId> array_that_covers(const Builder& builder, const Pattern& pattern,
+                                         const Space& space) {
+  if (!pattern.divisors.empty() || pattern.kind == Pattern::Kind::either) return std::nullopt;
+  for (const Pattern& part : pattern.parts)
+    if (const auto array = array_that_covers(builder, part, space)) return array;
+  if (pattern.kind == Pattern::Kind::both) return std::nullopt;
+  const ArrayId array = array_of(pattern.leaf);
+  const bool covers = same(pattern.leaf, builder.at_index(array, space)) &&
+                      builder.program.arrays[array].region.axes == space.region.axes;
+  return covers ? std::optional(array) : std::nullopt;
+}
+
+/// Whether some index of the space might take an element outside an array that has no border.
+bool may_stray(const Builder& builder, const Expr& expr, const Space& space) {
+  return contains(expr, [&](const Expr& part) {
+    if (part.op != Op::element ||
+        constant_of(builder.program.arrays[array_of(part)].border).value_or(0) != int(Border::none))
+      return false;
+    for (std::size_t d = 0; d < part.operands.size(); ++d)
+      if (uses(part.operands[d], space.indices) && !builder.runs_over_axis(space, part, d))
+        return true;
+    return false;
+  });
+}
+
+/// A reduction over a pattern's entries.
+class ReduceQuery {
+ public:
+  ReduceQuery(Builder& builder, const Expr& expr, const Site& outer)
+      : builder_(builder),
+        expr_(expr),
+        reduce_(expr.reduce[0]),
+        outer_(outer),
+        is_sum_(is_sum(builder.program.source.reductions[reduce_.reduction])),
+        sees_index_(builder.program.source.reductions[reduce_.reduction].sees_index) {
+    for (int d = 0; const VariableId& index : outer.space.indices) {
+      if (reduce_.form == Form::fold && uses(expr, {&index, 1})) {
+        indices_.push_back(index);
+        dimensions_.emplace_back(outer.space.region, d);
+      }
+      ++d;
+    }
+    kept_ = indices_.size();
+    indices_.insert(indices_.end(), reduce_.domain.indices.begin(), reduce_.domain.indices.end());
+    // The results are computed whatever the enclosing condition, which must not be hiding a
+    // failure.
+    const bool is_guarded = kept_ > 0 && outer.is_guarded();
+    needs_guard_ = is_guarded && may_stray(builder, expr, outer.space);
+    const bool guard_suits = std::ranges::all_of(outer.space.indices, [&](const VariableId& index) {
+      return uses(expr, {&index, 1}) || !uses(outer.guard, {&index, 1});
+    });
+    is_possible_ = reduce_.form <= Form::keyed && indices_.size() <= kernel::kMaxRank &&
+                   (!needs_guard_ || guard_suits) &&
+                   !(is_guarded && EffectAnalysis(builder.program).of(expr).can_fail);
+    space_.indices = indices_;
+    if (is_possible_) find_pattern();
+  }
+
+  bool has_pattern() const { return pattern_ && !leaves_of(*pattern_).empty(); }
+
+  bool has_sparse_sums() const {
+    Expr copy = expr_;
+    return is_possible_ && !needs_guard_ && reduce_.form == Form::fold && !sums_in(copy).empty();
+  }
+
+  Expr operands_are_sparse() const {
+    Expr all = boolean(true);
+    for (const Expr* leaf : pattern_ ? leaves_of(*pattern_) : std::vector<const Expr*>())
+      all = both(all, is_sparse_factor(builder_, *leaf));
+    return all;
+  }
+
+  /// Whether it is a sum whose results are zero wherever no entry falls. `wanted` says that the
+  /// statement's target is sparse; otherwise this must be a product of sparse matrices.
+  bool suits_sparse_result(bool wanted) const {
+    if (!is_sum_ || needs_guard_ || reduce_.form > Form::keyed || !background_.empty())
+      return false;
+    if (reduce_.form == Form::keyed)
+      return (wanted || (has_pattern() && outer_.space.indices.size() > 1)) && !outer_.is_guarded();
+    if (!has_pattern() || kept_ != outer_.space.indices.size()) return false;
+    return wanted || (kept_ > 1 && leaves_of(*pattern_).size() > 1 && binds_results(*pattern_));
+  }
+
+  Expr emit(bool sparse_result, std::optional<ArrayId> wanted = {}) {
+    wanted_ = wanted;
+    own_ = lower_space(builder_, reduce_.domain).region;
+    if (reduce_.form == Form::keyed)
+      results_ = {indices_of(reduce_.at),
+                  builder_.region(lower_value(builder_, reduce_.key_region[0]))};
+    else if (kept_ > 0)
+      results_ = {{&indices_[0], &indices_[kept_]}, builder_.product(dimensions_)};
+    const std::string name =
+        "the result of " + builder_.program.source.reductions[reduce_.reduction].name;
+    result_ =
+        results_.indices.empty()
+            ? builder_.read(builder_.new_variable(name, expr_.type))
+            : builder_.at_index(builder_.temporary(name, expr_.type, results_.region), results_);
+    if (sparse_result) builder_.sparse_temporaries.insert(array_of(result_));
+
+    auto dimensions = dimensions_;
+    for (int d = 0; d < own_.rank(); ++d) dimensions.emplace_back(own_, d);
+    if (is_possible_) space_ = {indices_, builder_.product(dimensions)};
+    auto compute = [&] { emit_query(builder_, query(sparse_result)); };
+    // A sparse result is computed before its statement's guard has been lowered.
+    const Expr is_needed = sparse_result ? boolean(true) : uniform_guard(outer_);
+    if (constant_of(is_needed) == 1) return compute(), result_;
+    builder_.emit(If{builder_.hold(is_needed), builder_.collect(compute)});
+    return result_;
+  }
+
+ private:
+  Query query(bool sparse_result) {
+    Query query{.space = space_};
+    if (has_pattern()) query.pattern = pattern_;
+    const Expr listed = has_pattern() && !background_.empty() ? with_gaps(query.remark) : expr_;
+    query.work = [=, this](const Pattern& pattern) -> std::optional<EntryWork> {
+      if (reduce_.form == Form::keyed || (sparse_result && binds_results(pattern)))
+        return std::nullopt;
+      const tree::Reduce& reduce = listed.reduce[0];
+      return EntryWork{reduce.inputs, reduce.domain.mask, reduce.reduction, reduce.parameters,
+                       result_};
+    };
+    if (needs_guard_) {
+      query.otherwise = [this] {
+        store_value(lower_dense_reduce(builder_, expr_, {results_, outer_.guard}));
+      };
+      return query;
+    }
+    if (!sparse_result && has_sparse_sums()) {
+      Expr copy = expr_;
+      query.condition = negation(sums_in(copy).are_sparse());
+      query.otherwise = [this] { store_with_sums_first(); };
+      return query;
+    }
+    if (has_pattern())
+      query.shortcut = sparse_result
+                           ? match_matrix_product(builder_, expr_, space_, result_, wanted_)
+                           : as_product();
+    auto store = [=, this](const Expr& reduce) {
+      if (sparse_result) {
+        add_up(reduce.reduce[0]);
+      } else {
+        store_dense(reduce);
+      }
+    };
+    query.over_list = [=, this](const Listing& listing) { store(over(listed, listing)); };
+    query.otherwise = [=, this] {
+      if (sparse_result && reduce_.form == Form::keyed) return add_up_unless_crowded();
+      store_dense(expr_);
+    };
+    return query;
+  }
+
+  /// A sum of quotients can use an operator once its divisors are tested. Only a loop repays that.
+  std::function<void()> as_product() {
+    if (builder_.loop_depth == 0) return {};
+    const auto product = match_product(builder_, expr_, {results_}, Factors::Quotients::apart);
+    if (!product) return {};
+    return [=, this] { store_value(product()); };
+  }
+
+  bool binds_results(const Pattern& pattern) const {
+    return indices_bound(pattern, std::span(indices_).first(kept_)).size() == kept_;
+  }
+
+  SparseSums sums_in(Expr& copy) const {
+    SparseSums sums(builder_);
+    tree::Reduce& reduce = copy.reduce[0];
+    for (Expr& input : reduce.inputs)
+      sums.find(input, {space_, reduce.domain.mask.empty() ? boolean(true) : reduce.domain.mask[0]},
+                false);
+    return sums;
+  }
+
+  void store_with_sums_first() {
+    Expr rest = expr_;
+    sums_in(rest).compute_first(background_.empty() ? pattern_ : std::nullopt);
+    store_value(lower_reduce(builder_, rest, {results_}));
+  }
+
+  static std::vector<VariableId> indices_of(const std::vector<Expr>& variables) {
+    std::vector<VariableId> indices;
+    for (const Expr& variable : variables) indices.emplace_back(variable.id);
+    return indices;
+  }
+
+  void find_pattern() {
+    pattern_ = mask_pattern(builder_, reduce_.domain, indices_);
+    if (is_sum_)
+      pattern_ = in_both(pattern_, nonzero_pattern(builder_, reduce_.inputs[0], indices_));
+    if (pattern_ || !reduce_.domain.mask.empty() || reduce_.form == Form::keyed) return;
+    pattern_ = Pattern{};
+    for (std::size_t i = 0; pattern_ && i < reduce_.inputs.size() - sees_index_; ++i) {
+      const auto background = background_of(builder_, reduce_.inputs[i], indices_);
+      pattern_ = background ? in_either(pattern_, background->pattern) : std::nullopt;
+      if (background) background_.push_back(background->value);
+    }
+    if (!pattern_ && is_sum_) pattern_ = pattern_by_trial(builder_, reduce_.inputs[0], indices_);
+  }
+
+  /// The same reduction, for when it is given only the pattern's entries.
+  Expr with_gaps(std::string& method) const {
+    Expr expr = expr_;
+    tree::Reduce& reduce = expr.reduce[0];
+    auto of_axis = [&](const char* name, int d, std::vector<Expr> more = {}) {
+      more.insert(more.begin(), axis(builder_.program, own_, d));
+      return builtin(name, Type::integer(), std::move(more));
+    };
+    Expr size = integer(1), position = integer(0);
+    for (int d = 0; d < own_.rank(); ++d) {
+      size = multiply(size, of_axis("range_count", d));
+      position = add(multiply(position, of_axis("range_count", d)),
+                     of_axis("range_position", d, {builder_.read(reduce.domain.indices[d])}));
+    }
+    const bool line = own_.rank() == 1;
+    const GapFilling gaps = fill_gaps(builder_, reduce_.reduction);
+    method = gaps.method;
+    reduce.reduction = gaps.reduction;
+    reduce.parameters.insert(reduce.parameters.end(), background_.begin(), background_.end());
+    reduce.parameters.insert(reduce.parameters.end(),
+                             {size, line ? of_axis("range_first", 0) : integer(0),
+                              line ? of_axis("range_stride", 0) : integer(1)});
+    reduce.inputs.resize(background_.size());
+    reduce.inputs.push_back(position);
+    return expr;
+  }
+
+  Expr over(Expr expr, const Listing& listing) const {
+    tree::Reduce& reduce = expr.reduce[0];
+    if (kept_ > 0) {
+      reduce.form = Form::keyed;
+      reduce.keys = reduce.at = result_.operands;
+      reduce.key_region = {builder_.read(results_.region.variable)};
+    }
+    reduce.inputs = listing.translate(reduce.inputs);
+    reduce.keys = listing.translate(reduce.keys);
+    reduce.domain = {listing.domain.indices, listing.domain.region,
+                     listing.translate(reduce.domain.mask)};
+    return expr;
+  }
+
+  void store_dense(const Expr& reduce) {
+    store_value(lower_dense_reduce(builder_, reduce, {results_}));
+  }
+
+  void store_value(const Expr& value) {
+    if (results_.indices.empty()) return builder_.assign(VariableId(result_.id), value);
+    builder_.emit_sweep(results_, {Store{result_, value}});
+  }
+
+  /// A histogram, whose elements outnumber its keys, wants a table and no sorting.
+  void add_up_unless_crowded() {
+    auto size = [&](const Region& region) {
+      Expr product = apply(Op::convert, Type::real(), {integer(1)});
+      for (int d = 0; d < region.rank(); ++d) {
+        const Expr count =
+            builtin("range_count", Type::integer(), {axis(builder_.program, region, d)});
+        product =
+            apply(Op::multiply, product.type, {product, apply(Op::convert, product.type, {count})});
+      }
+      return product;
+    };
+    const Expr are_few = apply(Op::less, Type::boolean(), {size(own_), size(results_.region)});
+    builder_.emit(If{builder_.hold(are_few), builder_.collect([&] { add_up(reduce_); }),
+                     builder_.collect([&] { store_dense(expr_); }), If::Asks::if_listable});
+  }
+
+  /// A keyed sum, by a scatter that adds.
+  void add_up(const tree::Reduce& reduce) {
+    Expr target = result_;
+    target.operands = reduce.keys;
+    lower_scatter(builder_, reduce.domain, std::move(target), reduce.inputs[0],
+                  Scattering::add_to_zeros);
+  }
+
+  Builder& builder_;
+  const Expr& expr_;
+  const tree::Reduce& reduce_;
+  const Site& outer_;
+  const bool is_sum_, sees_index_;
+  std::vector<VariableId> indices_;  // The enclosing ones that it uses, then its own.
+  std::size_t kept_ = 0;
+  bool is_possible_ = false;
+  bool needs_guard_ = false;  // Then only a traversal will do, since it tests its subscripts first.
+  std::vector<std::pair<Region, int>> dimensions_;  // Of the enclosing ones.
+  std::optional<Pattern> pattern_;
+  std::vector<Expr> background_;  // The inputs outside the pattern, if they count.
+  Region own_;
+  Space space_, results_;  // Their regions are known only in `emit`.
+  Expr result_;
+  std::optional<ArrayId> wanted_;  // Only the results at its nonzeros matter.
+};
+
+}  // namespace
+
+void SparseSums::find(Expr& value, const Site& site, bool wanted) {
+  if (value.op == Op::reduce) {
+    const ReduceQuery query(builder_, value, site);
+    if (!query.suits_sparse_result(wanted)) return;
+    found_.emplace_back(&value, site);
+    are_sparse_ = either(are_sparse_, query.operands_are_sparse());
+    return;
+  }
+  for (std::size_t i = 0; i < value.operands.size(); ++i)
+    find(value.operands[i], is_lazy(value) && i > 0 ? Site{site.space, value.operands[0]} : site,
+         wanted);
+}
+
+void SparseSums::compute_first(const std::optional<Pattern>& pattern) {
+  for (const auto& [sum, site] : found_) {
+    const auto wanted = pattern ? array_that_covers(builder_, *pattern, site.space) : std::nullopt;
+    *sum = Expr(ReduceQuery(builder_, *sum, site).emit(true, wanted));
+  }
+}
+
+std::optional<Expr> lower_reduce_query(Builder& builder, const Expr& expr, const Site& site) {
+  ReduceQuery query(builder, expr, site);
+  return query.has_pattern() || query.has_sparse_sums() ? std::optional(query.emit(false))
+                                                        : std::nullopt;
+}
+
+}  // namespace tessel::lower

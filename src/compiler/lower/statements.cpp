@@ -1,0 +1,284 @@
+#include "compiler/lower/statements.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "compiler/lower/lower.h"
+#include "compiler/lower/sparse_zeros.h"
+#include "compiler/lower/strands.h"
+#include "front/tree/sparseness.h"
+
+namespace tessel::lower {
+
+ir::Program lower(tree::Program program) {
+  spread_large_results(program);
+  return StatementLowering(program).run();
+}
+
+StatementLowering::StatementLowering(const tree::Program& source)
+    : source_(source), facts_(source), builder_(source) {}
+
+Program StatementLowering::run() && {
+  Block body = builder_.collect([&] {
+    lower_main();
+    builder_.emit(Return{});
+  });
+  builder_.program.procedures[kMain].body = std::move(body);
+  // Until now `is_operator` has said only that an array could be one.
+  Program& program = builder_.program;
+  for (Array& array : program.arrays) array.info.is_operator = false;
+  for (const Product& product : program.products)
+    program.arrays[product.info.matrix].info.is_operator = true;
+  return std::move(program);
+}
+
+Expr StatementLowering::rename(Expr expr) {
+  rewrite(expr, [&](Expr& part) {
+    if (part.op == Op::element) part.id = array(tree::ArrayId(part.id)).value;
+    if (part.op == Op::multiply && !part.type.is_integer())
+      part = marked_product(builder_, std::move(part.operands[0]), std::move(part.operands[1]));
+    if (part.op == Op::region_of) {
+      part = builder_.read(builder_.program.arrays[array(tree::ArrayId(part.id))].region.variable);
+    } else if (part.op == Op::variable) {
+      const auto found = current_->variables.find(VariableId(part.id));
+      const Span span = part.span;
+      if (found != current_->variables.end()) {
+        part = found->second;
+        part.span = span;
+      }
+    }
+  });
+  return expr;
+}
+
+/// Variables declared inside scalar code are C++ locals, so copies of it can share their names.
+void StatementLowering::rename(tree::Stmt& scalar_code) {
+  for_each_statement(scalar_code, [&](tree::Stmt& stmt) {
+    for_each_expression(stmt, [&](Expr& expr) { expr = rename(expr); });
+  });
+}
+
+tree::Text StatementLowering::text(tree::Text pieces) {
+  for (tree::TextPiece& piece : pieces)
+    if (piece.value) piece.value = builder_.read(builder_.hold(value(*piece.value)));
+  return pieces;
+}
+
+/// A Measure names an array before its declaration, so this makes the entry if there is none.
+ArrayId StatementLowering::array(tree::ArrayId source) {
+  for (const Activation* activation : {current_, &main_})
+    if (const auto found = activation->arrays.find(source); found != activation->arrays.end())
+      return found->second;
+  const tree::Array& declared = source_.arrays[source];
+  plan::Array info{declared.name.empty() ? "a temporary array" : declared.name, declared.element,
+                   declared.rank, declared.factors, declared.storage};
+  info.span = declared.span;
+  info.size_origins = declared.size_origins;
+  // [0..rows, 0..columns] is as good a way to declare a matrix as [Rows, Columns].
+  if (declared.rank == 2 && (declared.storage == Storage::sparse || declared.starts_sparse ||
+                             facts_.is_read_from_file(source)))
+    info.factors = {1, 1};
+  // Preparing an operator costs tens of products, which one that keeps changing would not repay.
+  const bool lasts = builder_.loop_depth == 0 && !facts_.changes_in_loop(source);
+  info.is_operator = info.factors.size() > 1 && declared.element.is_float() &&
+                     (lasts || declared.storage == Storage::sparse);
+  return current_->arrays[source] = new_array(source, {std::move(info)});
+}
+
+ArrayId StatementLowering::new_array(tree::ArrayId source, Array array) {
+  array.made_by_formula = source_.arrays[source].made_by_formula;
+  array.starts_sparse =
+      array.info.storage == Storage::sparse || source_.arrays[source].starts_sparse;
+  const ArrayId id = builder_.new_array(std::move(array));
+  sources_[id] = source;
+  if (may_be_sparse_.contains(source)) builder_.may_be_sparse.insert(id);
+  if (changing_.contains(source)) builder_.changing.insert(id);
+  return id;
+}
+
+std::set<ArrayId> StatementLowering::arrays_from(const std::set<tree::ArrayId>& sources) const {
+  std::set<ArrayId> arrays;
+  for (const auto& [id, source] : sources_)
+    if (sources.contains(source)) arrays.insert(id);
+  return arrays;
+}
+
+void StatementLowering::bind(VariableId source, std::optional<Expr> value) {
+  const bool constant = !facts_.is_assigned(source);
+  // Pure functions and reductions name main's variables directly, so those must exist.
+  VariableId variable = source;
+  if (current_ != &main_)
+    variable = builder_.new_local(source_.variables[source].name, source_.variables[source].type);
+  const bool is_copy = constant && value && builder_.is_constant(*value) &&
+                       (value->op == Op::variable || constant_of(*value));
+  if (!is_copy || current_ == &main_) builder_.declare(variable, value, constant);
+  current_->variables.insert_or_assign(source, is_copy ? *value : builder_.read(variable));
+}
+
+void StatementLowering::lower(const tree::Block& block) {
+  for (const tree::Stmt& stmt : block) lower(stmt);
+}
+
+void StatementLowering::lower(const tree::Stmt& stmt) {
+  // What the library does is charged to the user's line that called it.
+  const Span outer = builder_.span;
+  if (current_ == &main_ || !source_.sources[stmt.span.file].library) builder_.span = stmt.span;
+  if (!std::holds_alternative<tree::Declare>(stmt.node) && is_scalar_code(stmt)) {
+    Scalar scalar{stmt};
+    rename(scalar.code);
+    builder_.emit(std::move(scalar));
+    builder_.span = outer;
+    return;
+  }
+  auto block = [&](const tree::Block& inner) { return builder_.collect([&] { lower(inner); }); };
+  match(
+      stmt.node,
+      [&](const tree::Assign& s) {
+        Expr assigned = value(s.value);
+        builder_.emit(Scalar{{tree::Assign{value(s.target), std::move(assigned)}, stmt.span}});
+      },
+      [&](const tree::If& s) {
+        const Expr condition = value(s.condition);
+        // A generic function checks its arrays' regions, and a branch would stand in passes' way.
+        if (condition.op == Op::logical_not && builder_.equates_equals(condition.operands[0]))
+          return lower(s.otherwise);
+        builder_.emit(If{builder_.hold(condition), block(s.then), block(s.otherwise)});
+      },
+      [&](const tree::Loop& s) { lower_loop(stmt, s); },
+      [&](const tree::Break&) {
+        if (current_->loops.back().counted) builder_.emit(Iteration{});
+        exit_unless(boolean(false), current_->loops.back().after);
+      },
+      [&](const tree::Continue&) { exit_unless(boolean(false), current_->loops.back().next_trip); },
+      [&](const tree::Print& s) { builder_.emit(Print{text(s.text)}); },
+      [&](const tree::Fail& s) { builder_.emit(Fail{text(s.text)}); },
+      [&](const tree::Measure& s) {
+        bind(s.variable, std::nullopt);
+        const VariableId result(current_->variables.at(s.variable).id);
+        builder_.emit(Measure{result, file(s.file), array(s.array), s.dimension});
+      },
+      [&](const tree::Read& s) {
+        builder_.emit(Read{array(s.array), file(s.file)});
+      },
+      [&](const tree::Write& s) {
+        builder_.emit(Write{array(s.array), file(s.file)});
+      },
+      [&](const tree::Return& s) {
+        if (&stmt != current_->only_return) return lower(s);
+        if (s.value) current_->result = value(*s.value);
+        if (s.array) current_->result_array = array(*s.array);
+      },
+      [&](const auto& s) { lower(s); });
+  builder_.span = outer;
+}
+
+void StatementLowering::lower(const tree::Declare& declare) {
+  std::optional<Expr> initial;
+  if (declare.value) initial = value(*declare.value);
+  const auto parameter =
+      std::ranges::find(source_.parameters, declare.variable, &tree::Parameter::variable);
+  if (parameter != source_.parameters.end()) {
+    const tree::Variable& declared = source_.variables[declare.variable];
+    auto& known = builder_.program.parameters;
+    auto entry = std::ranges::find(known, declare.variable,
+                                   [](const Parameter& p) { return p.declared.variable; });
+    if (entry == known.end())
+      entry = known.insert(entry, {*parameter, builder_.new_variable(declared.name, declared.type),
+                                   builder_.new_variable("", Type::boolean())});
+    const VariableId given = entry->given, is_set = entry->is_set;
+    initial =
+        select(builder_.read(is_set), builder_.read(given), initial.value_or(zero(declared.type)));
+  }
+  bind(declare.variable, std::move(initial));
+}
+
+void StatementLowering::lower(const tree::DeclareArray& declare) {
+  const ArrayId id = array(declare.array);
+  const Region region = builder_.region(value(declare.region));
+  VariableId border_value;
+  if (declare.border_value) border_value = builder_.hold(value(*declare.border_value));
+  Array& declared = builder_.program.arrays[id];
+  declared.region = region;
+  declared.border = integer(int(declare.border));
+  declared.border_value = border_value;
+  builder_.emit(Declare{id});
+  if (declared.starts_sparse) builder_.emit(Clear{id});
+  if (source_.arrays[declare.array].starts_sparse)
+    builder_.emit(MarkSparse{id, builder_.hold(boolean(true))});
+}
+
+void StatementLowering::lower(const tree::Parallel& parallel) {
+  tree::Domain domain = parallel.domain;
+  domain.region = rename(domain.region);
+  for (Expr& mask : domain.mask) mask = rename(mask);
+  Expr target = element(builder_.program, array(parallel.array), {}, builder_.span);
+  for (const Expr& subscript : parallel.subscripts) target.operands.push_back(rename(subscript));
+  lower_parallel(builder_, domain, std::move(target), rename(parallel.value));
+
+  const ArrayId stored = array(parallel.array);
+  if (!builder_.may_be_sparse.contains(stored)) return;
+  const bool is_annotated = builder_.program.arrays[stored].info.storage != Storage::automatic;
+  auto is_sparse = [&](tree::ArrayId id) { return any_is_sparse(builder_, {array(id)}); };
+  Expr inherits = boolean(false);
+  for (const auto& [one, other] : tree::parents_of(source_, parallel))
+    if (!is_annotated)
+      inherits =
+          either(inherits, both(is_sparse(one), one == other ? boolean(true) : is_sparse(other)));
+  builder_.emit(MarkSparse{stored, builder_.hold(lower_value(builder_, inherits))});
+}
+
+void StatementLowering::exit_unless(Expr condition, Label label) {
+  exited_.insert(label);
+  if (constant_of(condition) == 0) return builder_.emit(Exit{label});
+  builder_.emit(If{builder_.hold(std::move(condition)), {}, {{Exit{label}, builder_.span}}});
+}
+
+/// A scope hides its statements from their neighbours' passes, so it is made only if it is exited.
+void StatementLowering::scope(Label label, const std::function<void()>& build) {
+  Block body = builder_.collect(build);
+  if (exited_.contains(label)) return builder_.emit(Scope{label, std::move(body)});
+  builder_.append(std::move(body));
+}
+
+void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loop) {
+  const bool is_users = !source_.sources[stmt.span.file].library;
+  const bool counted =
+      loop.iterate || (is_users && !in_counted_loop_ && !facts_.holds_iterate(stmt) &&
+                       facts_.has_parallel_work(stmt));
+  const LoopLabels labels{Label(label_count_++), Label(label_count_++), counted};
+  Expr range, trips;
+  if (loop.counter) {
+    range = builder_.read(builder_.hold(value(loop.counter->range)));
+    trips = builder_.read(builder_.new_local("", Type::integer()));
+    builder_.declare(VariableId(trips.id), integer(0), false);
+  }
+
+  auto trip = [&] {
+    if (loop.counter) {
+      const Expr count = builtin("range_count", Type::integer(), {range});
+      exit_unless(apply(Op::less, Type::boolean(), {trips, count}), labels.after);
+      const Expr next = add(trips, integer(1));
+      const Expr position =
+          loop.counter->downward ? apply(Op::subtract, Type::integer(), {count, next}) : trips;
+      bind(loop.counter->variable, builtin("range_index", Type::integer(), {range, position}));
+      builder_.assign(VariableId(trips.id), next);
+    }
+    lower(loop.prelude);
+    if (loop.condition) exit_unless(value(*loop.condition), labels.after);
+    scope(labels.next_trip, [&] { lower(loop.body); });
+    if (counted) builder_.emit(Iteration{});
+  };
+
+  const bool was_counted = std::exchange(in_counted_loop_, in_counted_loop_ || counted);
+  const auto outer_changing = std::exchange(changing_, facts_.arrays_stored_by(stmt));
+  builder_.changing = arrays_from(changing_);
+  current_->loops.push_back(labels);
+  ++builder_.loop_depth;
+  scope(labels.after, [&] { builder_.emit(Repeat{builder_.collect(trip), counted}); });
+  current_->loops.pop_back();
+  --builder_.loop_depth;
+  in_counted_loop_ = was_counted;
+  builder_.changing = arrays_from(changing_ = outer_changing);
+}
+
+}  // namespace tessel::lower

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+
+#include "compiler/lower/program_facts.h"
+#include "compiler/lower/values.h"
+
+namespace tessel::lower {
+
+/// Lowers statements, giving each inlined call its own copy of the function's names.
+class StatementLowering {
+ public:
+  explicit StatementLowering(const tree::Program& source);
+  Program run() &&;
+
+ private:
+  /// Where a recursive function's caller leaves its arguments and finds its results. An array
+  /// travels with three values: its region, its kind of border and the border's constant.
+  struct Linkage {
+    ProcedureId procedure;
+    std::vector<VariableId> arguments, results;
+  };
+
+  struct LoopLabels {
+    Label after, next_trip;
+    bool counted = false;
+  };
+
+  /// One copy of a function, or main.
+  struct Activation {
+    std::map<VariableId, Expr> variables;
+    std::map<tree::ArrayId, ArrayId> arrays;
+    std::vector<LoopLabels> loops;
+    const Linkage* linkage = nullptr;         // If it is a procedure.
+    const tree::Stmt* only_return = nullptr;  // If it is inlined, and returns only at its end.
+    Label after;                              // If it is inlined.
+    std::optional<Expr> result;
+    std::optional<ArrayId> result_array;
+  };
+
+  // statements.cpp
+  Expr rename(Expr expr);
+  void rename(tree::Stmt& scalar_code);
+  Expr value(const Expr& expr) { return lower_value(builder_, rename(expr)); }
+  tree::Text text(tree::Text pieces);
+  tree::File file(const tree::File& source) { return {source.name, text(source.path)}; }
+  ArrayId array(tree::ArrayId source);
+  std::set<ArrayId> arrays_from(const std::set<tree::ArrayId>& sources) const;
+  ArrayId new_array(tree::ArrayId source, Array array);
+  void bind(VariableId source, std::optional<Expr> value);
+  void lower(const tree::Block& block);
+  void lower(const tree::Stmt& stmt);
+  void lower(const tree::Declare& declare);
+  void lower(const tree::DeclareArray& declare);
+  void lower(const tree::Parallel& parallel);
+  void lower_loop(const tree::Stmt& stmt, const tree::Loop& loop);
+  void exit_unless(Expr condition, Label label);
+  void scope(Label label, const std::function<void()>& build);
+
+  // main_program.cpp
+  void lower_main();
+  void assume_dense(const std::set<tree::ArrayId>& inputs);
+
+  // calls.cpp
+  void lower(const tree::Call& call);
+  void lower(const tree::Return& result);
+  void inline_call(const tree::Call& call, Activation& callee);
+  void call_procedure(const tree::Call& call, Activation& callee);
+  const Linkage& linkage_for(tree::FunctionId function);
+  ArrayId array_of_unknown_shape(tree::ArrayId source);
+  std::vector<Expr> description_of(ArrayId array);
+  std::vector<VariableId> description_variables(ArrayId array) const;
+
+  const tree::Program& source_;
+  ProgramFacts facts_;
+  Builder builder_;
+  Activation main_, *current_ = &main_;
+  std::map<std::pair<tree::FunctionId, bool>, Linkage> linkages_;
+  std::map<ArrayId, tree::ArrayId> sources_;
+  std::set<tree::ArrayId> may_be_sparse_, changing_;
+  std::set<Label> exited_;
+  std::uint32_t label_count_ = 0;
+  bool in_counted_loop_ = false;
+};
+
+}  // namespace tessel::lower

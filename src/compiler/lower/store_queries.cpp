@@ -1,0 +1,206 @@
+// Parallel statements that need only visit some arrays' nonzeros.
+
+#include <algorithm>
+
+#include "compiler/lower/patterns.h"
+#include "compiler/lower/queries.h"
+#include "compiler/lower/sparse_zeros.h"
+
+namespace tessel::lower {
+namespace {
+
+bool has_leaves(const std::optional<Pattern>& pattern) {
+  return pattern && !leaves_of(*pattern).empty();
+}
+
+class StoreQuery {
+ public:
+  StoreQuery(Builder& builder, const Space& space, tree::Domain domain, Expr target, Expr value)
+      : builder_(builder),
+        space_(space),
+        domain_(std::move(domain)),
+        target_(std::move(target)),
+        value_(std::move(value)),
+        array_(array_of(target_)),
+        storage_(builder.program.arrays[array_].info.storage),
+        covers_sparse_array_(builder.may_be_sparse.contains(array_) &&
+                             same(target_, builder.at_index(array_, space)) &&
+                             builder.program.arrays[array_].region.axes == space.region.axes) {}
+
+  /// A sum inside is a plain loop at each entry if its own arrays are dense, and otherwise a
+  /// statement of its own.
+  void emit() const {
+    if (const auto banded = with_diagonal()) return banded->emit();
+    StoreQuery rest = *this;
+    SparseSums sums(builder_);
+    if (storage_ != Storage::dense)
+      sums.find(rest.value_, {space_, domain_.mask.empty() ? boolean(true) : domain_.mask[0]},
+                builder_.program.arrays[array_].starts_sparse);
+    auto sums_first = [&] {
+      sums.compute_first(pattern());
+      rest.emit_without_sparse_sums();
+    };
+    if (sums.empty()) return sums_first();
+    as_whole().try_traversal(negation(sums.are_sparse()), sums_first);
+  }
+
+ private:
+  /// If so, its old nonzeros are simply dropped.
+  bool replaces_all() const { return covers_sparse_array_ && domain_.mask.empty(); }
+
+  /// The same statement, with its mask as a choice between new values and old, if that has a
+  /// pattern.
+  StoreQuery as_whole() const {
+    if (!covers_sparse_array_ || domain_.mask.empty()) return *this;
+    StoreQuery whole = *this;
+    whole.value_ = select(domain_.mask[0], value_, target_);
+    whole.domain_.mask.clear();
+    return has_leaves(whole.pattern()) ? whole : *this;
+  }
+
+  /// Makes `i == j` an array, if that gives the statement a pattern, as for A + f64(i == j).
+  std::optional<StoreQuery> with_diagonal() const {
+    auto compares_indices = [&](const Expr& part) {
+      auto compares = [&](int first) {
+        return is_variable(part.operands[first], space_.indices[0]) &&
+               is_variable(part.operands[1 - first], space_.indices[1]);
+      };
+      return (part.op == Op::equal || part.op == Op::not_equal) && space_.indices.size() == 2 &&
+             (compares(0) || compares(1));
+    };
+    if (!replaces_all() || pattern() || !contains(value_, compares_indices)) return std::nullopt;
+    const ArrayId diagonal = builder_.temporary("a diagonal", Type::boolean(), space_.region);
+    builder_.sparse_temporaries.insert(diagonal);
+    StoreQuery banded = *this;
+    const Expr on_diagonal = builder_.at_index(diagonal, space_);
+    rewrite(banded.value_, [&](Expr& part) {
+      if (compares_indices(part) && part.op == Op::equal) part = on_diagonal;
+      if (part.op == Op::select && compares_indices(part.operands[0]))
+        part = select(on_diagonal, part.operands[2], part.operands[1]);
+    });
+    if (!banded.pattern()) return std::nullopt;
+
+    const Expr i = builder_.read(builder_.new_local("", Type::integer()));
+    const tree::Domain rows{{VariableId(i.id)},
+                            axis(builder_.program, space_.region, 0),
+                            {is_inside(builder_, space_.region, {i, i})}};
+    lower_scatter(builder_, rows, element(builder_.program, diagonal, {i, i}, builder_.span),
+                  boolean(true), Scattering::store_in_zeros);
+    return banded;
+  }
+
+  /// Lets a target that has never been written join a pattern, or take a few entries. Its zeros do
+  /// not yet count as sparse, so no product may name it.
+  void start_target_sparse() const {
+    auto multiplies_target = [&](const Expr& part) {
+      return is_product(part) && contains(part, [&](const Expr& e) {
+               return e.op == Op::element && e.id == target_.id;
+             });
+    };
+    if (storage_ == Storage::automatic && builder_.may_be_sparse.contains(array_) &&
+        !contains(value_, multiplies_target) &&
+        (domain_.mask.empty() || !contains(domain_.mask[0], multiplies_target)))
+      builder_.emit(Clear{array_, true});
+  }
+
+  std::optional<Pattern> pattern() const {
+    auto changed = nonzero_pattern(builder_, value_, space_.indices);
+    if (!changed && replaces_all()) changed = pattern_by_trial(builder_, value_, space_.indices);
+    if (!replaces_all())  // Zeros must then be stored over old nonzeros.
+      changed = std::ranges::equal(target_.operands, space_.indices, is_variable)
+                    ? in_either(changed, nonzero_pattern(builder_, target_, space_.indices))
+                    : std::nullopt;
+    const auto of_mask = mask_pattern(builder_, domain_, space_.indices);
+    return of_mask ? in_both(of_mask, changed) : changed;
+  }
+
+  Query query(std::function<void()> otherwise) const {
+    Query query{.space = space_, .pattern = pattern(), .otherwise = std::move(otherwise)};
+    if (!has_leaves(query.pattern) && storage_ != Storage::sparse && !replaces_all())
+      query.pattern.reset();
+    auto is_target = [&](const Expr* leaf) { return leaf->id == target_.id; };
+    if (query.pattern &&
+        (!replaces_all() || std::ranges::any_of(leaves_of(*query.pattern), is_target)))
+      start_target_sparse();
+    query.work = [this](const Pattern&) -> std::optional<EntryWork> {
+      if (!replaces_all()) return std::nullopt;
+      return EntryWork{.inputs = {value_}, .target = target_};
+    };
+    return query;
+  }
+
+  void try_traversal(Expr condition, std::function<void()> otherwise) const {
+    Query attempt = query(std::move(otherwise));
+    attempt.condition = std::move(condition);
+    emit_query(builder_, attempt);
+  }
+
+  void emit_without_sparse_sums() const {
+    Query all_ways = query([&] { visit_all(); });
+    all_ways.over_list = [&](const Listing& listing) { scatter(listing); };
+    if (domain_.mask.empty()) return emit_query(builder_, all_ways);
+    as_whole().try_traversal(boolean(true), [&] { emit_query(builder_, all_ways); });
+  }
+
+  void scatter(const Listing& listing) const {
+    Expr stored = target_;
+    stored.operands = listing.translate(target_.operands);
+    lower_scatter(builder_,
+                  {listing.domain.indices, listing.domain.region, listing.translate(domain_.mask)},
+                  std::move(stored), listing.translate(value_),
+                  replaces_all() ? Scattering::store_in_zeros : Scattering::store);
+  }
+
+  void visit_all() const {
+    // A store to few of a sparse array's elements leaves it sparse.
+    if (builder_.may_be_sparse.contains(array_) && space_.indices.size() < target_.operands.size())
+      return lower_scatter(builder_, domain_, target_, value_, Scattering::store);
+    const bool is_formula = builder_.program.arrays[array_].made_by_formula;
+    if (storage_ == Storage::sparse && covers_sparse_array_ && (replaces_all() || is_formula))
+      return keep_nonzeros(std::nullopt);
+    auto store_densely = [&] { lower_dense_parallel(builder_, domain_, target_, value_); };
+    if (!is_formula || storage_ != Storage::automatic) return store_densely();
+
+    const VariableId stored = builder_.new_variable("", Type::boolean());
+    builder_.assign(stored, boolean(false));
+    builder_.emit(If{builder_.hold(is_over_all_of_target()),
+                     builder_.collect([&] { keep_nonzeros(stored); })});
+    builder_.emit(If{stored, {}, builder_.collect(store_densely)});
+  }
+
+  Expr is_over_all_of_target() const {
+    const Region& whole = builder_.program.arrays[array_].region;
+    Expr is_all = boolean(true);
+    for (int d = 0; d < whole.rank(); ++d)
+      is_all = both(is_all, builtin("range_equal", Type::boolean(),
+                                    {axis(builder_.program, whole, d),
+                                     axis(builder_.program, space_.region, d)}));
+    return is_all;
+  }
+
+  /// Visits every index, but needs no memory for the zeros. A mask leaves zeros.
+  void keep_nonzeros(std::optional<VariableId> if_few) const {
+    const Site site = masked(builder_, {space_}, domain_);
+    const Expr value = lower_value(builder_, value_, site);
+    builder_.emit_sweep(
+        space_, {KeepNonzeros{array_, select(site.guard, value, zero(value.type)), if_few}});
+  }
+
+  Builder& builder_;
+  Space space_;
+  tree::Domain domain_;
+  Expr target_, value_;
+  ArrayId array_;
+  Storage storage_;
+  bool covers_sparse_array_;
+};
+
+}  // namespace
+
+void lower_parallel(Builder& builder, tree::Domain domain, Expr target, Expr value) {
+  const Space space = lower_space(builder, domain);
+  domain.region = builder.read(space.region.variable);
+  StoreQuery(builder, space, std::move(domain), std::move(target), std::move(value)).emit();
+}
+
+}  // namespace tessel::lower

@@ -1,0 +1,71 @@
+#include "compiler/lower/values.h"
+
+#include <algorithm>
+
+#include "compiler/lower/sparse_zeros.h"
+
+namespace tessel::lower {
+namespace {
+
+/// `a and b` and `a or b` as selects.
+std::vector<Expr> branches_of(const Expr& lazy) {
+  if (lazy.op == Op::select) return {lazy.operands[1], lazy.operands[2]};
+  if (lazy.op == Op::logical_and) return {lazy.operands[1], boolean(false)};
+  return {boolean(true), lazy.operands[1]};
+}
+
+/// A branch that is not taken must not run its sweeps, which might fail.
+Expr lower_as_branch(Builder& builder, const Expr& lazy, Expr condition) {
+  const VariableId result = builder.new_variable("", lazy.type);
+  const auto branches = branches_of(lazy);
+  auto arm = [&](const Expr& value) {
+    return builder.collect([&] { builder.assign(result, lower_value(builder, value)); });
+  };
+  builder.emit(If{builder.hold(std::move(condition)), arm(branches[0]), arm(branches[1])});
+  return builder.read(result);
+}
+
+Expr lower_lazy(Builder& builder, Expr lazy, const Site& site) {
+  const Expr condition = lazy.operands[0] = lower_value(builder, lazy.operands[0], site);
+  if (site.is_scalar() && std::any_of(lazy.operands.begin() + 1, lazy.operands.end(), names_array))
+    return lower_as_branch(builder, lazy, condition);
+  for (std::size_t i = 1; i < lazy.operands.size(); ++i) {
+    const bool if_true = i == 1 && lazy.op != Op::logical_or;
+    const Site taken{site.space, both(site.guard, if_true ? condition : negation(condition))};
+    lazy.operands[i] = lower_value(builder, std::move(lazy.operands[i]), taken);
+  }
+  return lazy;
+}
+
+}  // namespace
+
+Expr lower_value(Builder& builder, Expr expr, const Site& site) {
+  if (expr.op == Op::reduce) return lower_reduce(builder, expr, site);
+  if (expr.op == Op::small_element)
+    if (auto element = lower_spread_element(builder, expr, site)) return std::move(*element);
+  if (is_lazy(expr)) return lower_lazy(builder, std::move(expr), site);
+  if (is_question(expr)) return lower_question(builder, expr);
+  for (Expr& operand : expr.operands) operand = lower_value(builder, std::move(operand), site);
+  if (expr.op != Op::element) return expr;
+  return site.is_scalar() ? lower_single_element(builder, std::move(expr))
+                          : lower_element(builder, std::move(expr), site);
+}
+
+Expr uniform_guard(const Site& site) {
+  const Expr& guard = site.guard;
+  if (!uses(guard, site.space.indices) && !names_array(guard)) return guard;
+  return guard.op == Op::logical_and ? uniform_guard({site.space, guard.operands[0]})
+                                     : boolean(true);
+}
+
+Space lower_space(Builder& builder, const tree::Domain& domain) {
+  return {domain.indices, builder.region(lower_value(builder, domain.region))};
+}
+
+Site masked(Builder& builder, Site site, const tree::Domain& domain) {
+  for (const Expr& mask : domain.mask)
+    site.guard = both(site.guard, lower_value(builder, mask, site));
+  return site;
+}
+
+}  // namespace tessel::lower

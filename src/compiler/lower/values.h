@@ -1,0 +1,104 @@
+// Lowering of expressions whose names are already those of the IR. What an expression cannot do
+// inside a kernel (reductions, gathers, products) is emitted before it, and it reads the result.
+#pragma once
+
+#include "compiler/lower/builder.h"
+#include "compiler/lower/factors.h"
+
+namespace tessel::lower {
+
+/// Where an expression is evaluated: at the indices of `space` for which `guard` holds.
+struct Site {
+  Space space;
+  Expr guard = boolean(true);
+
+  bool is_scalar() const { return space.indices.empty(); }
+  bool is_guarded() const { return constant_of(guard) != 1; }
+};
+
+Expr lower_value(Builder& builder, Expr expr, const Site& site = {});
+
+/// The domain's indices and region. Its mask is left to the caller.
+Space lower_space(Builder& builder, const tree::Domain& domain);
+
+/// Narrows the site by the domain's mask.
+Site masked(Builder& builder, Site site, const tree::Domain& domain);
+/// Those of the guard's conditions that are the same at every index, as far as the first that is
+/// not. They keep `if n > 0 then sum[R](x / n) else 0` from failing.
+Expr uniform_guard(const Site& site);
+
+// elements.cpp
+
+/// Reads an element whose subscripts are lowered: in place if they are affine, else by a gather.
+Expr lower_element(Builder& builder, Expr element, const Site& site);
+
+/// Puts affine subscripts in normal form. Returns false, having changed nothing, for others.
+bool normalise_subscripts(Builder& builder, Expr& element, const Site& site);
+
+Expr has_border(const Array& array, Border border);
+
+/// Moves the subscripts inside the array, if its border does that.
+std::vector<Expr> fold_into(const Builder& builder, const Array& array,
+                            std::vector<Expr> subscripts);
+
+/// `outside` where the element is its array's constant border, and otherwise `inside`.
+Expr unless_on_border(const Builder& builder, const Expr& element, Expr inside, Expr outside);
+
+/// The subscript. It fails, with a message that names `what`, if that is beyond the range's ends.
+Expr checked_index(const Expr& range, const Expr& subscript, const std::string& what, Span span);
+
+/// Whether the subscripts are an index of the region.
+Expr is_inside(const Builder& builder, const Region& region, const std::vector<Expr>& subscripts);
+
+/// The row-major position of the subscripts in the region. It fails, with a message that calls the
+/// region `what`, if they are not an index of it.
+Expr checked_position(const Builder& builder, const Region& region,
+                      const std::vector<Expr>& subscripts, const std::string& what, Span span);
+
+// look_ups.cpp
+
+/// Reads an element at any lowered subscripts into an array over the site, and gives that.
+Expr lower_gather(Builder& builder, const Expr& element, const Site& site);
+
+// stores.cpp
+
+void lower_dense_parallel(Builder& builder, const tree::Domain& domain, Expr target, Expr value);
+
+enum class Scattering {
+  store,
+  store_in_zeros,  // Once all is read, the target is cleared and becomes sparse.
+  add_to_zeros,
+};
+void lower_scatter(Builder& builder, const tree::Domain& domain, Expr target, Expr value,
+                   Scattering how);
+
+// store_queries.cpp and reduce_queries.cpp
+
+void lower_parallel(Builder& builder, tree::Domain domain, Expr target, Expr value);
+
+/// If the reduction need only visit the nonzeros of some arrays, emits it so.
+std::optional<Expr> lower_reduce_query(Builder& builder, const Expr& expr, const Site& site);
+
+// reductions.cpp
+
+Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site);
+Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site);
+
+/// If this is an element of a whole reduction's large result, leaves that spread over the tiles.
+std::optional<Expr> lower_spread_element(Builder& builder, const Expr& expr, const Site& site);
+
+/// Gives every process the value of one element, in a round that it can share with reductions.
+Expr lower_single_element(Builder& builder, Expr element);
+
+// windows.cpp
+/// If the reduction is a short sum of shifted elements, writes it out term by term.
+std::optional<Expr> lower_window(Builder& builder, const Expr& expr, const Site& site);
+
+// products.cpp
+
+/// If the reduction is a sum of products over an operator, gives what emits it as a Product.
+/// Quotients may be taken apart only where the divisors have passed their test.
+std::function<Expr()> match_product(Builder& builder, const Expr& expr, const Site& site,
+                                    Factors::Quotients quotients);
+
+}  // namespace tessel::lower

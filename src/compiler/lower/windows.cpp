@@ -1,0 +1,80 @@
+// A short sum over a window, such as  sum[d in -4..5](w[d + 4] * a[i + d]),  is a stencil. Written
+// out term by term it is served by ghosts and joins its neighbours' sweep; as a reduction along a
+// dimension it would cost a state for every index, and a round.
+
+#include <algorithm>
+
+#include "compiler/ir/affine.h"
+#include "compiler/ir/reduction_traits.h"
+#include "compiler/lower/values.h"
+
+namespace tessel::lower {
+namespace {
+
+constexpr std::size_t kMostTerms = 125, kMostNodes = 4000;
+
+std::optional<std::int64_t> literal_value(const Expr& expr) {
+  const auto affine = affine_in(expr, {});
+  if (!affine || affine->offset.rest) return std::nullopt;
+  return affine->offset.constant;
+}
+
+/// Extends each of `indices` by every index of the region, if it is small and written in numbers.
+bool enumerate(const Builder& builder, const Expr& region,
+               std::vector<std::vector<std::int64_t>>& indices) {
+  auto extend = [&](const Expr& factor) { return enumerate(builder, factor, indices); };
+  if (const Expr* definition = builder.definition_of(region)) return extend(*definition);
+  if (region.op == Op::product) return std::ranges::all_of(region.operands, extend);
+  if (region.op != Op::range) return false;
+  const auto low = literal_value(region.operands[0]), high = literal_value(region.operands[1]);
+  if (!low || !high || *high <= *low || std::uint64_t(*high) - *low > kMostTerms / indices.size())
+    return false;
+  for (const auto& start : std::exchange(indices, {}))
+    for (std::int64_t i = *low; i < *high; ++i) indices.emplace_back(start).push_back(i);
+  return true;
+}
+
+bool reads_window(const Expr& term, const tree::Domain& domain, const Site& site) {
+  return contains(term, [&](const Expr& part) {
+    return part.op == Op::element && std::ranges::any_of(part.operands, [&](const Expr& subscript) {
+             return uses(subscript, domain.indices) && uses(subscript, site.space.indices);
+           });
+  });
+}
+
+/// Puts numbers in place of the indices, and drops the checks that they are then seen to pass.
+Expr at(Expr term, const std::vector<VariableId>& names, const std::vector<std::int64_t>& index) {
+  rewrite(term, [&](Expr& part) {
+    for (std::size_t d = 0; d < names.size(); ++d)
+      if (is_variable(part, names[d])) part = integer(index[d]);
+    if (part.op != Op::within) return;
+    const auto value = literal_value(part.operands[0]), low = literal_value(part.operands[1]),
+               high = literal_value(part.operands[2]);
+    if (value && low && high && *low <= *value && *value < *high) part = integer(*value);
+  });
+  return term;
+}
+
+}  // namespace
+
+std::optional<Expr> lower_window(Builder& builder, const Expr& expr, const Site& site) {
+  const tree::Reduce& reduce = expr.reduce[0];
+  if (reduce.form != tree::Reduce::Form::fold || !expr.type.is_number() ||
+      !is_sum(builder.program.source.reductions[reduce.reduction]))
+    return std::nullopt;
+  Expr term = reduce.inputs[0];
+  for (const Expr& mask : reduce.domain.mask) term = select(mask, term, zero(term.type));
+  std::vector<std::vector<std::int64_t>> indices(1);
+  if (term.type != expr.type || !reads_window(term, reduce.domain, site) ||
+      contains(term, [](const Expr& part) { return part.op == Op::reduce; }) ||
+      !enumerate(builder, reduce.domain.region, indices) ||
+      indices.size() * node_count(term) > kMostNodes)
+    return std::nullopt;
+
+  Expr total = zero(expr.type);
+  for (const auto& index : indices)
+    total = apply(Op::add, expr.type, {std::move(total), at(term, reduce.domain.indices, index)});
+  return lower_value(builder, std::move(total), site);
+}
+
+}  // namespace tessel::lower

@@ -1,0 +1,189 @@
+// Puts in the Settle and Prepare statements, whose order decides every layout.
+#include <algorithm>
+#include <functional>
+#include <map>
+
+#include "compiler/ir/affine.h"
+#include "compiler/ir/effects.h"
+#include "compiler/ir/expressions.h"
+#include "compiler/ir/walk.h"
+#include "compiler/passes/passes.h"
+
+namespace tessel::passes {
+namespace {
+
+using namespace ir;
+
+/// Each goes as early as the statements that it needs allow.
+void read_operators_first(const Program& program, Block& block) {
+  EffectAnalysis analysis(program);
+  std::vector<Effects> effects;
+  for (const Statement& statement : block) effects.push_back(analysis.of(statement));
+  std::vector<bool> is_early(block.size());
+  for (std::size_t i = block.size(); i-- > 0;) {
+    const auto* read = block[i].as<Read>();
+    if (read && program.arrays[read->array].info.is_operator) is_early[i] = true;
+    for (std::size_t j = 0; is_early[i] && j < i; ++j)
+      is_early[j] = is_early[j] || conflict(effects[j], effects[i]);
+  }
+  Block sorted;
+  for (bool early : {true, false})
+    for (std::size_t i = 0; i < block.size(); ++i)
+      if (is_early[i] == early) sorted.push_back(std::move(block[i]));
+  block = std::move(sorted);
+}
+
+void for_each_sweep(const Program& program, const std::function<void(const Sweep&)>& visit) {
+  for_each_statement(program, [&](const Statement& statement) {
+    if (const auto* sweep = statement.as<Sweep>()) visit(*sweep);
+  });
+}
+
+/// A stencil wants small surfaces, which outweighs the preferences below.
+std::set<Axes> regions_under_stencils(const Program& program) {
+  std::set<Axes> shifted;
+  for_each_sweep(program, [&](const Sweep& sweep) {
+    const int rank = sweep.region.rank();
+    for (const Task& task : sweep.tasks)
+      for (const Expr* read : elements_read(task))
+        if (const auto shift = shift_of(program, *read, rank);
+            shift && std::ranges::count(*shift, 0) < rank)
+          shifted.insert(program.arrays[array_of(*read)].region.axes);
+  });
+  return shifted;
+}
+
+/// Cut in row-major order, a key finds its owner without being taken apart, and a histogram's busy
+/// middle is shared out.
+std::set<Axes> regions_of_keys(const Program& program) {
+  std::set<Axes> keyed;
+  for_each_sweep(program, [&](const Sweep& sweep) {
+    for (const Task& task : sweep.tasks)
+      if (const auto* group = std::get_if<Group>(&task.work);
+          group && std::holds_alternative<Expr>(group->key))
+        keyed.insert(program.arrays[program.reductions[group->reduction].target].region.axes);
+  });
+  return keyed;
+}
+
+/// Whether the element is like `history[t, i, j]` in a sweep over (i, j), with a `t` that changes.
+bool is_in_moving_layer(const Program& program, const Expr& element, int rank,
+                        const std::set<VariableId>& changing) {
+  const int leading = std::ssize(element.operands) - rank;
+  if (leading <= 0 || program.arrays[array_of(element)].info.is_operator) return false;
+  const std::vector<Affine> subscripts = subscripts_of(program, element, rank);
+  bool moves = false;
+  for (int d = 0; d < leading + rank; ++d) {
+    const auto wanted = d < leading ? std::vector<int>() : std::vector{d - leading};
+    if (subscripts[d].dimensions() != wanted) return false;
+    const std::optional<Expr>& rest = subscripts[d].offset.rest;
+    moves |= d < leading && rest && changing.contains(VariableId(rest->id));
+  }
+  return moves;
+}
+
+/// The regions that a loop goes through a layer at a time, with the rank of a layer: a wavefield's
+/// history, say, or a Krylov basis. Cut between layers, they would leave each trip to one tile.
+std::map<Axes, int> regions_used_in_layers(const Program& program) {
+  std::map<Axes, int> layered;
+  EffectAnalysis effects(program);
+  const auto search = [&](const auto& self, const Block& block,
+                          const std::set<VariableId>& changing) -> void {
+    for (const Statement& statement : block) {
+      const bool is_outermost_loop = statement.as<Repeat>() && changing.empty();
+      for (const Block* inner : blocks_of(statement))
+        self(self, *inner, is_outermost_loop ? effects.of(statement).variables.written : changing);
+      const auto* sweep = statement.as<Sweep>();
+      if (!sweep) continue;
+      std::vector<const Expr*> elements;
+      if (sweep->anchor) elements.push_back(&*sweep->anchor);
+      for (const Task& task : sweep->tasks)
+        std::ranges::copy(elements_read(task), std::back_inserter(elements));
+      for (const Expr* element : elements)
+        if (is_in_moving_layer(program, *element, sweep->region.rank(), changing))
+          layered.emplace(program.arrays[array_of(*element)].region.axes, sweep->region.rank());
+    }
+  };
+  for (const Procedure& procedure : program.procedures) search(search, procedure.body, {});
+  return layered;
+}
+
+class Settler {
+ public:
+  /// What has been done on every path to some statement.
+  struct Done {
+    std::set<Axes> regions;
+    std::set<ArrayId> operators;
+  };
+
+  explicit Settler(const Program& program)
+      : program_(program),
+        effects_(program),
+        in_order_(regions_of_keys(program)),
+        layer_ranks_(regions_used_in_layers(program)) {
+    for (const Axes& axes : regions_under_stencils(program)) {
+      in_order_.erase(axes);
+      layer_ranks_.erase(axes);
+    }
+  }
+
+  void settle(Block& block, Done done) {
+    Block settled;
+    for (Statement& statement : block) {
+      for (Block* inner : blocks_of(statement)) settle(*inner, done);
+      if (statement.as<Repeat>()) hoist(statement, settled);
+      if (blocks_of(statement).empty()) precede(statement, done, settled);
+      settled.push_back(std::move(statement));
+    }
+    block = std::move(settled);
+  }
+
+ private:
+  void precede(const Statement& statement, Done& done, Block& block) {
+    if (const auto matrix = operator_fed(statement);
+        matrix && done.operators.insert(*matrix).second)
+      block.push_back({Prepare{*matrix}, statement.span});
+    const Effects effects = effects_.of(statement);
+    done.regions.insert(effects.layouts.written.begin(), effects.layouts.written.end());
+    for (const Region& region : regions_laid_out(program_, statement, effects.arrays))
+      if (done.regions.insert(region.axes).second)
+        block.push_back({Settle{region, in_order_.contains(region.axes), layer_ranks_[region.axes]},
+                         statement.span});
+  }
+
+  /// Takes out of a loop the first of its Settles, as far as they are the same on every trip.
+  void hoist(Statement& loop, Block& block) {
+    const std::set<VariableId> changing = effects_.of(loop).variables.written;
+    Block& body = loop.as<Repeat>()->body;
+    for (auto next = body.begin(); next != body.end();) {
+      const auto* settle = next->as<Settle>();
+      if (settle && !changing.contains(settle->region.variable)) {
+        block.push_back(std::move(*next));
+        next = body.erase(next);
+      } else if (effects_.of(*next++).settles) {
+        return;
+      }
+    }
+  }
+
+  std::optional<ArrayId> operator_fed(const Statement& statement) const {
+    const auto* sweep = statement.as<Sweep>();
+    const auto* feed = sweep ? std::get_if<Feed>(&sweep->tasks[0].work) : nullptr;
+    return feed ? std::optional(program_.products[feed->product].info.matrix) : std::nullopt;
+  }
+
+  const Program& program_;
+  EffectAnalysis effects_;
+  std::set<Axes> in_order_;
+  std::map<Axes, int> layer_ranks_;
+};
+
+}  // namespace
+
+void choose_layouts(Program& program) {
+  for_each_block(program, [&](Block& block) { read_operators_first(program, block); });
+  Settler settler(program);
+  for (Procedure& procedure : program.procedures) settler.settle(procedure.body, {});
+}
+
+}  // namespace tessel::passes

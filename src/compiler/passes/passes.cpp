@@ -1,0 +1,30 @@
+#include "compiler/passes/passes.h"
+
+#include "compiler/ir/verify.h"
+
+namespace tessel::passes {
+
+void optimise(ir::Program& program, bool fuse) {
+  auto run = [&](void (*pass)(ir::Program&), const char* name) {
+    pass(program);
+    ir::verify(program, name);
+  };
+  ir::verify(program, "lowering");
+  run(choose_layouts, "choose_layouts");
+  if (fuse) {
+    // Temporaries go first, or the scheduler would compute them early and have to store them.
+    run(substitute_arrays, "substitute_arrays");
+    run(drop_dead_stores, "drop_dead_stores");
+    run(swap_instead_of_copying, "swap_instead_of_copying");
+    run(delay_swaps, "delay_swaps");
+    run(rotate_loops, "rotate_loops");
+    run(find_round_trips, "find_round_trips");
+    run(schedule, "schedule");
+    run(drop_dead_stores, "drop_dead_stores");
+  }
+  run(size_ghosts, "size_ghosts");
+  if (fuse) run(start_halos_early, "start_halos_early");
+  run(mark_lifetimes, "mark_lifetimes");
+}
+
+}  // namespace tessel::passes

@@ -1,0 +1,54 @@
+// The passes over the IR. None changes a bit of any result.
+#pragma once
+
+#include "compiler/ir/program.h"
+
+namespace tessel::passes {
+
+/// Runs the passes in order, verifying the IR after each. Without `fuse`, only those that a plan
+/// cannot do without.
+void optimise(ir::Program& program, bool fuse);
+
+/// Reads operators first, so that they can choose the layouts of their sides, and settles every
+/// other layout just before its first use. It runs before any pass that moves or removes a use.
+void choose_layouts(ir::Program& program);
+
+/// Computes an array's elements where they are used, if it is used once, or if recomputing it
+/// costs less than a trip to memory. Leaves the original store for `drop_dead_stores`.
+void substitute_arrays(ir::Program& program);
+
+/// Removes stores whose values nothing reads, keeps in registers those that only their own sweep
+/// reads, and removes the arrays that this leaves unused.
+void drop_dead_stores(ir::Program& program);
+
+/// Turns `a = b` into an exchange of their storage, if b's values are not needed again.
+void swap_instead_of_copying(ir::Program& program);
+
+/// Lets what follows `a = f(a@north)` read the new values before they are swapped into `a`, so that
+/// it can share their pass.
+void delay_swaps(ir::Program& program);
+
+/// Moves an element-wise update from the end of a loop's trip to the start of the next, where it
+/// can share a pass with the sweep that reads it. Conjugate gradients end with such an update.
+void rotate_loops(ir::Program& program);
+
+/// Finds A^T (w (A x)), so that the operator can be read once for both products.
+void find_round_trips(ir::Program& program);
+
+/// Reorders each block into as few rounds as its dependences allow, and then into few sweeps.
+///
+/// A round is about ten hops at 1,000 processes however few bytes it carries, and a sweep is a trip
+/// to memory however little it computes. Leaves a remark on each round that says why it is there.
+void schedule(ir::Program& program);
+
+/// Gives each array the ghosts that its shifts need.
+void size_ghosts(ir::Program& program);
+
+/// Starts each halo exchange as soon as its values are known, so that it overlaps with rounds.
+void start_halos_early(ir::Program& program);
+
+/// Says what each iteration must save, frees arrays after their last use, and spares new arrays
+/// their zeros where it can.
+void mark_lifetimes(ir::Program& program);
+
+}  // namespace tessel::passes

@@ -1,0 +1,201 @@
+// Replaces reads of an array by the expression that was stored in it.
+#include <algorithm>
+
+#include "compiler/ir/affine.h"
+#include "compiler/ir/expressions.h"
+#include "compiler/ir/liveness.h"
+#include "compiler/ir/walk.h"
+#include "compiler/passes/passes.h"
+#include "compiler/passes/stray_reads.h"
+
+namespace tessel::passes {
+namespace {
+
+using namespace ir;
+
+/// Substitution copies expressions, and a chain of them could double at each link.
+constexpr std::size_t kMostNodes = 2000;
+
+/// Whether computing the value twice beats storing and loading it: it is a few additions and
+/// multiplications on one array, so it reads no more memory than the stored copy would.
+bool is_cheap(const Program& program, const Expr& value) {
+  constexpr int kMostElements = 8;
+  std::set<ArrayId> stored;
+  int elements = 0;
+  const bool slow = contains(value, [&](const Expr& part) {
+    if (part.op == Op::element && !program.arrays[array_of(part)].product) {
+      stored.insert(array_of(part));
+      ++elements;
+    }
+    return part.op == Op::call || part.op == Op::extern_call || part.op == Op::divide ||
+           (part.op == Op::builtin && part.name != "abs");
+  });
+  return !slow && stored.size() <= 1 && elements <= kMostElements;
+}
+
+/// A statement such as `if done { break }`: past it, what was true before it still is.
+bool only_leaves_without(const Statement& statement, ArrayId array, const Liveness& liveness) {
+  const auto* branch = statement.as<If>();
+  auto is_simple = [&](const Statement& inner) {
+    if (const auto* exit = inner.as<Exit>()) return !liveness.at_exit(exit->label).contains(array);
+    return inner.as<Scalar>() || inner.as<Print>() || inner.as<Iteration>();
+  };
+  return branch && std::ranges::all_of(branch->then, is_simple) &&
+         std::ranges::all_of(branch->otherwise, is_simple);
+}
+
+Store& store_of(Sweep& sweep) { return std::get<Store>(sweep.tasks[0].work); }
+
+class Substitution {
+ public:
+  Substitution(Program& program, Procedure& procedure)
+      : program_(program), procedure_(procedure), effects_(program), liveness_(program) {}
+
+  /// Returns whether it stopped early because it added a statement, which makes it stale.
+  bool run(Block& block) {
+    for (auto statement = block.begin(); statement != block.end(); ++statement) {
+      for (Block* inner : blocks_of(*statement))
+        if (run(*inner)) return true;
+      const auto* sweep = statement->as<Sweep>();
+      if (!sweep || !overwritten_by(program_, sweep->tasks[0], sweep->region)) continue;
+      const Expr element = store_of(*statement->as<Sweep>()).target;
+      const std::vector<User> users = substitute(*statement, {statement + 1, block.end()});
+      if (mend(block, users, element)) return true;
+    }
+    return false;
+  }
+
+ private:
+  struct User {
+    Statement* statement;
+    bool clashes;                     // It now reads other elements of the array that it stores.
+    std::optional<Expr> might_stray;  // A read that it no longer makes, and that could have failed.
+  };
+
+  /// Adds the statements that the users now need. Returns whether there were any.
+  bool mend(Block& block, const std::vector<User>& users, const Expr& element) {
+    const Statement* const first = block.data();
+    const std::size_t before = block.size();
+    for (auto user = users.rbegin(); user != users.rend(); ++user) {
+      const std::size_t at = user->statement - first;
+      if (user->clashes) block.insert(block.begin() + at + 1, store_aside(block[at], element));
+      if (!user->might_stray) continue;
+      const Block check =
+          fail_if_outside(program_, procedure_, block[at].as<Sweep>()->region, *user->might_stray);
+      block.insert(block.begin() + at, check.begin(), check.end());
+    }
+    return block.size() != before;
+  }
+
+  std::vector<User> substitute(Statement& definition, std::span<Statement> rest) {
+    Sweep& source = *definition.as<Sweep>();
+    const Store& store = store_of(source);
+    const ArrayId array = array_of(store.target);
+    Effects inputs = effects_.of(definition);
+    if (inputs.can_fail || inputs.arrays.read.contains(array) ||
+        program_.arrays[array].info.is_operator)
+      return {};
+    inputs.arrays.written.clear();
+
+    // A product must be taken before the job can be saved.
+    const bool takes_product = contains(store.value, [&](const Expr& part) {
+      return part.op == Op::element && program_.arrays[array_of(part)].product;
+    });
+    std::vector<User> users;
+    bool still_needed = liveness_.after(definition).contains(array);
+    for (Statement& statement : rest) {
+      Effects effects = effects_.of(statement);
+      if (!takes_product && only_leaves_without(statement, array, liveness_))
+        effects.barrier = false;
+      if (!still_needed || effects.barrier) break;
+      if (effects.arrays.read.contains(array)) {
+        auto* user = statement.as<Sweep>();
+        if (!user || !can_take(*user, store)) break;
+        const bool needed_later = liveness_.after(statement).contains(array) &&
+                                  overwritten_by(program_, user->tasks[0], user->region) != array;
+        const bool clash = clashes(*user, store.value);
+        if (clash && (needed_later || !can_store_aside(*user, store.target))) break;
+        const bool is_part = !same_placement(program_, *user, source);
+        if (is_part && (clash || takes_product || !can_take_part(*user, source, array))) break;
+        users.push_back(
+            {&statement, clash, is_part ? sure_read(user->tasks[0], array) : std::nullopt});
+        still_needed = needed_later;
+      }
+      if (effects.arrays.written.contains(array) || conflict(inputs, effects)) break;
+    }
+
+    // A product's result is free to emit, even if the array must be stored as well.
+    const bool is_product = takes_product && store.value.op == Op::element;
+    if (!is_product && (still_needed || (users.size() > 1 && !is_cheap(program_, store.value))))
+      return {};
+    for (const User& user : users)
+      for (Expr* value : values_of(user.statement->as<Sweep>()->tasks[0]))
+        rewrite(*value, [&](Expr& part) {
+          if (same(part, store.target)) part = store.value;
+        });
+    return users;
+  }
+
+  /// For a function of the whole grid that is used on its interior.
+  bool can_take_part(const Sweep& user, const Sweep& source, ArrayId array) const {
+    return user.region.rank() == source.region.rank() && user.region.axes != source.region.axes &&
+           std::ranges::all_of(source.region.axes, &Axis::unit_stride) &&
+           constant_of(program_.arrays[array].border) == int(Border::none) &&
+           program_.arrays[array].is_swappable() && !user.ordered &&
+           !(user.anchor && array_of(*user.anchor) == array);
+  }
+
+  bool can_take(const Sweep& user, const Store& store) const {
+    std::size_t copies = 0;
+    for (const Expr* read : elements_read(user.tasks[0]))
+      if (read->id == store.target.id) {
+        if (!same(*read, store.target)) return false;
+        ++copies;
+      }
+    return copies * node_count(store.value) <= kMostNodes;
+  }
+
+  static bool clashes(const Sweep& user, const Expr& value) {
+    const auto* written = std::get_if<Store>(&user.tasks[0].work);
+    return written && contains(value, [&](const Expr& part) {
+             return part.op == Op::element && part.id == written->target.id &&
+                    !same(part, written->target);
+           });
+  }
+
+  /// A plain copy is left alone: that is what `store_aside` makes.
+  bool can_store_aside(Sweep& user, const Expr& spare) const {
+    const Store& store = store_of(user);
+    return is_aligned(program_, store.target, user.region) && store.target.type == spare.type &&
+           (user.tasks[0].mask || !same(store.value, spare)) &&
+           program_.arrays[array_of(store.target)].is_swappable() &&
+           program_.arrays[array_of(spare)].is_swappable();
+  }
+
+  /// For `u += dt * laplacian(u)`: the new values go where the Laplacian was. Returns the copy that
+  /// brings them back, which `swap_instead_of_copying` makes free.
+  static Statement store_aside(Statement& user, const Expr& spare) {
+    Task& task = user.as<Sweep>()->tasks[0];
+    const std::optional<Expr> mask = std::exchange(task.mask, std::nullopt);
+    Statement copy = user;
+    store_of(*copy.as<Sweep>()).value = spare;
+    Store& store = std::get<Store>(task.work);
+    if (mask) store.value = select(*mask, store.value, store.target);
+    store.target = spare;
+    return copy;
+  }
+
+  Program& program_;
+  Procedure& procedure_;
+  EffectAnalysis effects_;
+  Liveness liveness_;
+};
+
+}  // namespace
+
+void substitute_arrays(Program& program) {
+  for (Procedure& procedure : program.procedures)
+    while (Substitution(program, procedure).run(procedure.body)) continue;
+}
+
+}  // namespace tessel::passes

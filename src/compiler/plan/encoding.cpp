@@ -1,0 +1,105 @@
+// A plan as bytes, for the cache and for sending to workers.
+#include "base/encoding.h"
+
+#include "base/errors.h"
+#include "compiler/plan/plan.h"
+
+// Binding every member by name fails to compile when one is added and not counted here.
+#define TESSEL_MEMBERS(Struct, ...)                 \
+  template <class Archive>                          \
+  void serialize(Archive& archive, Struct& value) { \
+    auto& [__VA_ARGS__] = value;                    \
+    archive(__VA_ARGS__);                           \
+  }
+
+namespace tessel {
+
+template <class Archive, class Tag>
+void serialize(Archive& archive, Id<Tag>& id) {
+  archive(id.value);
+}
+template <class Archive, class Key, class Value>
+void serialize(Archive& archive, IdVector<Key, Value>& table) {
+  archive(table.items);
+}
+TESSEL_MEMBERS(SourceFile, name, text, library)
+TESSEL_MEMBERS(Span, file, begin, end)
+TESSEL_MEMBERS(Type, kind, length, fields, name, field_names)
+
+namespace plan {
+
+TESSEL_MEMBERS(Integer, constant, slot)
+TESSEL_MEMBERS(Subscript, offset, factors)
+TESSEL_MEMBERS(Access, array, subscripts)
+TESSEL_MEMBERS(Operand, access, reads, writes, before, after, guarded, span, anywhere)
+TESSEL_MEMBERS(Compute, kernel)
+TESSEL_MEMBERS(Elements, inputs, mask)
+TESSEL_MEMBERS(Accumulate, reduction, elements)
+TESSEL_MEMBERS(Group, reduction, elements, target, key)
+TESSEL_MEMBERS(Feed, product, column)
+TESSEL_MEMBERS(KeepNonzeros, array, column, if_few)
+TESSEL_MEMBERS(Emit, product, column)
+TESSEL_MEMBERS(Lead, kernel, operands, below, above, ahead, written)
+TESSEL_MEMBERS(Listed, dimension, indices)
+TESSEL_MEMBERS(Sweep, region, rank, anchor, ordered, operands, columns, in_lanes, lead, stages,
+               can_fail, listed)
+TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
+               span, is_queried, size_origins)
+TESSEL_MEMBERS(Strand, offset, parts, part)
+TESSEL_MEMBERS(Reduction, name, commutative, sees_index, input_bytes, state_bytes, result_bytes,
+               lanes_bytes, strands, exact, result_is_state, can_fail, result, span)
+TESSEL_MEMBERS(Product::RoundTrip, back, weights)
+TESSEL_MEMBERS(Product, matrix, transposed, round_trip, span)
+TESSEL_MEMBERS(Check::Value, at, type, format)
+TESSEL_MEMBERS(Check, message, has_bounds, span, values)
+TESSEL_MEMBERS(TextPiece, literal, slot, type, format)
+TESSEL_MEMBERS(File, name, path)
+TESSEL_MEMBERS(Scalars, kernel)
+TESSEL_MEMBERS(Jump, target)
+TESSEL_MEMBERS(JumpUnless, condition, target)
+TESSEL_MEMBERS(Call, entry, slots_begin, slots_end, own_arrays, parameters, arguments, result)
+TESSEL_MEMBERS(Return, array)
+TESSEL_MEMBERS(Iteration, live)
+TESSEL_MEMBERS(Declare, array, region, border, border_value, overwritten)
+TESSEL_MEMBERS(Release, array)
+TESSEL_MEMBERS(Alias, from, to)
+TESSEL_MEMBERS(Swap, first, second)
+TESSEL_MEMBERS(Settle, region, rank, prefer_order, layer_rank)
+TESSEL_MEMBERS(Prepare, matrix)
+TESSEL_MEMBERS(StartHalo, array, before_round)
+TESSEL_MEMBERS(Round, reductions)
+TESSEL_MEMBERS(Deliver, reductions)
+TESSEL_MEMBERS(Scan, reduction, inputs, mask, dimensions, target)
+TESSEL_MEMBERS(Gather, source, positions, target)
+TESSEL_MEMBERS(Scatter, values, positions, target, adds)
+TESSEL_MEMBERS(Pattern, kind, leaf, parts, divisors)
+TESSEL_MEMBERS(TestPattern, region, rank, pattern, result)
+TESSEL_MEMBERS(ListPattern, region, rank, pattern, entries, indices, values)
+TESSEL_MEMBERS(Traversal::Table, dimensions, access)
+TESSEL_MEMBERS(Traversal, region, rank, bound, pattern, kernel, tables, reduction, result, repeats)
+TESSEL_MEMBERS(MultiplyMatrices, left, right, result, wanted)
+TESSEL_MEMBERS(Clear, array, only_if_unwritten)
+TESSEL_MEMBERS(AskSparse, array, result)
+TESSEL_MEMBERS(MarkSparse, array, condition)
+TESSEL_MEMBERS(Multiply, product)
+TESSEL_MEMBERS(Print, text)
+TESSEL_MEMBERS(Fail, text)
+TESSEL_MEMBERS(Measure, result, file, array, dimension)
+TESSEL_MEMBERS(Read, array, file)
+TESSEL_MEMBERS(Write, array, file)
+TESSEL_MEMBERS(Step, action, spans)
+TESSEL_MEMBERS(Parameter, name, type, required, slot, is_set, span)
+TESSEL_MEMBERS(Extern, library, symbol, span)
+TESSEL_MEMBERS(Plan, sources, frame_bytes, kernel_count, parameters, externs, checks, arrays,
+               reductions, products, steps)
+
+std::string encode(const Plan& plan) { return encoding::encode(plan); }
+
+Plan decode(std::string_view bytes) {
+  auto plan = encoding::decode<Plan>(bytes);
+  TESSEL_CHECK(plan, "a plan was made by another build of Tessel");
+  return std::move(*plan);
+}
+
+}  // namespace plan
+}  // namespace tessel

@@ -1,0 +1,286 @@
+// The plan: a compiled program's control flow and communication, as data. Every process walks the
+// same steps in the same order. So a checkpoint is a step number and the live variables, `explain`
+// prints the plan, and the profile times its steps.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/types/type.h"
+#include "compiler/plan/query.h"
+#include "compiler/plan/sweep.h"
+#include "compiler/plan/traversal.h"
+
+namespace tessel::plan {
+
+using StepId = Id<struct StepTag>;
+
+/// A name for a distributed array. Calls can give one array several names.
+struct Array {
+  std::string name;  // As a user would know it, for messages.
+  Type element;
+  int rank = 0;
+  std::vector<int> factors;  // The ranks of the regions that it was declared over.
+  Storage storage = Storage::automatic;
+  bool is_operator = false;  // Some Product multiplies by it.
+  /// Ghost widths, in positions, that cover the constant shifts at which sweeps read it.
+  std::vector<std::int64_t> below, above;
+  bool corners = false;  // Whether some shift moves along two dimensions at once.
+  Span span;
+  bool is_queried = false;                // Some step wants to know whether it is sparse.
+  std::vector<std::string> size_origins;  // As in files::Declared.
+};
+
+/// The compiler's own arrays are named by a phrase.
+inline bool is_temporary(const Array& array) { return array.name.find(' ') != std::string::npos; }
+/// For messages.
+inline std::string quoted(const Array& array) {
+  return is_temporary(array) ? array.name : "`" + array.name + "`";
+}
+
+/// A stretch of a large state: a row of parts, each of which combines by itself.
+struct Strand {
+  std::uint64_t offset = 0;
+  std::int64_t parts = 0;
+  ReductionId part;  // Its state is one part.
+};
+
+/// One use of a declared reduction. Its kernel::Reducer finds its parameters in the frame.
+struct Reduction {
+  std::string name;
+  bool commutative = false;
+  bool sees_index = false;  // Its last input is the element's index.
+  std::vector<std::uint32_t> input_bytes;
+  std::uint64_t state_bytes = 0, result_bytes = 0;
+  /// If not 0, it accumulates in lanes inside a Compute stage. Lanes are opened and closed for each
+  /// slab of blocks, and the slabs' states combine in order, so slabs may be visited in any order.
+  std::uint32_t lanes_bytes = 0;
+  /// If there are any, a whole reduction's states combine strand by strand. A keyed one has at most
+  /// one, whose parts are its keys.
+  std::vector<Strand> strands;
+  bool exact = false;  // Whether states combine to the same bits in any order and grouping.
+  bool result_is_state = false;  // Whether `finalize` only copies.
+  bool can_fail = false;         // Whether a step may record a trap.
+  Slot result;                   // Of a whole reduction.
+  Span span;
+};
+
+/// y = A x or y = A^T x, where A's rows are its first factor and its columns the rest. Vectors have
+/// A's element type, which is f32 or f64.
+struct Product {
+  ArrayId matrix;
+  bool transposed = false;
+  /// Says that the transposed product `back` will be fed weights * y (or y), computed just so, with
+  /// the matrix and the weights unchanged. The operator may do both in one reading of the matrix.
+  struct RoundTrip {
+    ProductId back;
+    std::optional<ArrayId> weights;  // Over the region of A's rows.
+  };
+  std::optional<RoundTrip> round_trip;
+  Span span;
+};
+
+/// Something that a kernel tests. It is a kernel::Trap if the test fails.
+struct Check {
+  std::string message;
+  bool has_bounds = false;  // Whether the trap's value, low and high mean anything.
+  Span span;
+  /// Otherwise they hold the bytes of these values, each to be shown at a place in the message.
+  struct Value {
+    std::size_t at = 0;
+    Type type;
+    std::string format;
+  };
+  std::vector<Value> values;
+};
+
+struct TextPiece {
+  std::string literal;
+  std::optional<Slot> value;
+  Type type;
+  std::string format;
+};
+using Text = std::vector<TextPiece>;
+
+/// The input or output called `name`, or if there is no name, the file at `path`.
+struct File {
+  std::string name;
+  Text path;
+};
+
+/// Runs a kernel::ScalarKernel, on every process alike.
+struct Scalars {
+  KernelId kernel;
+};
+
+struct Jump {
+  StepId target;
+};
+struct JumpUnless {
+  Slot condition;
+  StepId target;
+};
+
+/// Enters a recursive function; all others were inlined. It first pushes the function's slots and
+/// array names on a stack, then binds its array parameters all at once. Return pops them.
+struct Call {
+  StepId entry;
+  Slot slots_begin, slots_end;
+  std::vector<ArrayId> own_arrays;
+  std::vector<ArrayId> parameters, arguments;
+  std::optional<ArrayId> result;  // Bound, after the pop, to the array that Return names.
+};
+/// With an empty stack, ends the program.
+struct Return {
+  std::optional<ArrayId> array;
+};
+
+/// Ends a trip of an `iterate` loop. The job may be saved here, and resumed at the next step. No
+/// reduction or product is under way.
+struct Iteration {
+  /// The arrays whose values may still be needed. Others that are declared must come back with
+  /// their regions and borders, but any values will do. All that the stack holds is live.
+  std::vector<ArrayId> live;
+};
+
+/// Binds the name to a new array of zeros.
+struct Declare {
+  ArrayId array;
+  Slot region;
+  Border border = Border::none;
+  Slot border_value;
+  bool overwritten = false;  // Every element is written before any is read, so zeros can be spared.
+};
+struct Release {
+  ArrayId array;
+};
+/// Binds `to` to the array that `from` names.
+struct Alias {
+  ArrayId from, to;
+};
+/// Trades the values of two arrays with one region, element type and ghost widths.
+struct Swap {
+  ArrayId first, second;
+};
+
+/// Settles a region's layout, unless it is settled. With the steps that make operators, these come
+/// in the order of the source, so no pass changes a layout.
+struct Settle {
+  Slot region;
+  int rank = 0;
+  bool prefer_order = false;  // Tiles that follow row-major order would serve best.
+  int layer_rank = 0;         // If not 0, it is used a layer at a time: so many last dimensions.
+};
+/// Makes the operator for products with an array, which chooses its sides' layouts if it still can.
+struct Prepare {
+  ArrayId matrix;
+};
+
+/// Starts to refresh an array's ghosts, if they are stale. Only a hint: a sweep refreshes, or waits
+/// for, whatever it needs.
+struct StartHalo {
+  ArrayId array;
+  bool before_round = false;  // A Round comes before the ghosts are needed.
+};
+
+/// Combines the tiles' states of whole reductions in one round, and finalizes each into its slot.
+struct Round {
+  std::vector<ReductionId> reductions;
+};
+
+/// Takes the states that Group stages made to their owners, and finalizes them into the targets.
+struct Deliver {
+  std::vector<ReductionId> reductions;
+};
+
+/// Scans along `dimensions`, in row-major order of those as listed, separately for each index of
+/// the others. All the arrays are over one region.
+struct Scan {
+  ReductionId reduction;
+  std::vector<ArrayId> inputs;
+  std::optional<ArrayId> mask;
+  std::vector<int> dimensions;
+  ArrayId target;
+};
+
+/// target[i] = source at the row-major position positions[i], or anything if that is negative.
+/// `positions` and `target` are over one region.
+struct Gather {
+  ArrayId source, positions, target;
+};
+/// Stores values[i] at the row-major position positions[i] of the target, unless that is negative.
+/// Of colliding stores the last in row-major order of i wins.
+struct Scatter {
+  ArrayId values, positions, target;
+  bool adds = false;  // Colliding stores add up instead. Only just after a Clear of the target.
+};
+
+/// Starts a product whose vector has been fed. The first sweep that emits it waits for it.
+struct Multiply {
+  ProductId product;
+};
+
+struct Print {
+  Text text;
+};
+struct Fail {
+  Text text;
+};
+
+/// As tree::Measure.
+struct Measure {
+  Slot result;
+  File file;
+  ArrayId array;
+  int dimension = 0;
+};
+struct Read {
+  ArrayId array;
+  File file;
+};
+struct Write {
+  ArrayId array;
+  File file;
+};
+
+struct Step {
+  std::variant<Scalars, Jump, JumpUnless, Call, Return, Iteration, Declare, Release, Alias, Swap,
+               Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter, Multiply,
+               Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear, AskSparse,
+               MarkSparse, Traversal, MultiplyMatrices>
+      action;
+  std::vector<Span> spans;  // The statements whose work it does.
+};
+
+/// Before the first step, a parameter that is set gets its value in `value` and true in `is_set`.
+struct Parameter {
+  std::string name;
+  Type type;
+  bool required = false;
+  Slot value, is_set;
+  Span span;
+};
+
+struct Extern {
+  std::string library, symbol;
+  Span span;
+};
+
+struct Plan {
+  Sources sources;
+  std::uint64_t frame_bytes = 0;  // The frame starts as zeros, aligned to 64 bytes.
+  std::uint32_t kernel_count = 0;
+  std::vector<Parameter> parameters;
+  std::vector<Extern> externs;
+  std::vector<Check> checks;
+  IdVector<ArrayId, Array> arrays;
+  IdVector<ReductionId, Reduction> reductions;
+  IdVector<ProductId, Product> products;
+  IdVector<StepId, Step> steps;
+};
+
+/// Only the build of Tessel that encoded a plan can decode it.
+std::string encode(const Plan& plan);
+Plan decode(std::string_view bytes);
+
+}  // namespace tessel::plan

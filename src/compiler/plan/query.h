@@ -1,0 +1,80 @@
+// The steps of a query: a statement that runs only where its sparse operands are not zero.
+//
+// Unless it is a traversal, a query lists those indices in ordinary arrays of rank 1, and the
+// statement then runs over that list with the sweeps, gathers and keyed reductions that any program
+// uses.
+#pragma once
+
+#include "compiler/plan/sweep.h"
+
+namespace tessel::plan {
+
+/// A set of indices, outside which a statement has nothing to do.
+template <class Leaf>
+struct PatternOf {
+  enum class Kind {
+    nonzero,  // Where `leaf` is not zero. Each of its subscripts follows at most one index.
+    both,     // Where all the parts are. It may be taken as just one of them.
+    either,
+  };
+  Kind kind = Kind::either;
+  Leaf leaf{};
+  std::vector<PatternOf> parts;
+  /// Only during lowering, and only of a whole pattern: it holds if none of these is zero or NaN.
+  std::vector<Leaf> divisors{};
+
+  template <class Visit>
+  void for_each_leaf(Visit&& visit) const {
+    if (kind == Kind::nonzero) visit(leaf);
+    for (const PatternOf& part : parts) part.for_each_leaf(visit);
+  }
+};
+using Pattern = PatternOf<Access>;
+
+/// Sets the bool `result` to whether the pattern can be listed: whether its arrays are stored
+/// sparsely just now, and are not read outside their regions unless that gives zero.
+struct TestPattern {
+  Slot region;
+  int rank = 0;
+  Pattern pattern;
+  Slot result;
+};
+
+/// Lists the pattern's indices within the region, in row-major order. It sets the region `entries`
+/// to [0..their count], and declares the arrays over it.
+struct ListPattern {
+  Slot region;
+  int rank = 0;
+  Pattern pattern;
+  Slot entries;
+  std::vector<ArrayId> indices;   // One for each dimension.
+  std::optional<ArrayId> values;  // If the pattern is one leaf.
+};
+
+/// result = left right, for two matrices that count as sparse, of real numbers or integers. If
+/// there is `wanted`, over the result's region, results where that is zero may be left out.
+struct MultiplyMatrices {
+  ArrayId left, right, result;
+  std::optional<ArrayId> wanted;
+};
+
+/// Sets the bool `result` to whether the array counts as sparse (tree/sparseness.h).
+struct AskSparse {
+  ArrayId array;
+  Slot result;
+};
+
+/// Follows a store to an array. Unless that is annotated, from now on it counts as sparse if the
+/// bool `condition` holds. An array that does not count as sparse is never left stored so.
+struct MarkSparse {
+  ArrayId array;
+  Slot condition;
+};
+
+/// Makes an array all zeros, stored sparsely. It stays so until a sweep writes it.
+struct Clear {
+  ArrayId array;
+  bool only_if_unwritten = false;  // So that it changes no value.
+};
+
+}  // namespace tessel::plan

@@ -1,0 +1,99 @@
+#include "data/dense/array.h"
+
+#include <atomic>
+
+#include "base/errors.h"
+
+namespace tessel::dense {
+namespace {
+
+constexpr std::int64_t kLine = 64;
+constexpr std::int64_t kLeastAlignedRow = 4 * kLine;  // Padding shorter rows costs too much.
+
+std::uint64_t new_version() {
+  static std::atomic<std::uint64_t> latest = 0;
+  return latest.fetch_add(1, std::memory_order_relaxed) + 1;
+}
+
+}  // namespace
+
+void for_each_outside(Box box, const Box& inner, const std::function<void(const Box&)>& visit) {
+  if (box.empty()) return;
+  if (!overlap(box, inner)) return visit(box);
+  for (int d = 0; d < box.rank; ++d) {
+    if (box.low[d] < inner.low[d]) {
+      Box side = box;
+      side.high[d] = box.low[d] = inner.low[d];
+      visit(side);
+    }
+    if (box.high[d] > inner.high[d]) {
+      Box side = box;
+      side.low[d] = box.high[d] = inner.high[d];
+      visit(side);
+    }
+  }
+}
+
+Array::Array(SharedLayout layout, Format format, TileRun owned, Buffer::Start start)
+    : layout_(std::move(layout)), format_(std::move(format)), owned_(owned), tiles_(owned.count) {
+  for (int i = 0; i < owned.count; ++i) {
+    Tile& tile = tiles_[i];
+    tile.number = owned.first + i;
+    tile.box = layout_->box(layout_->is_replicated() && i == 0 ? 0 : tile.number);
+    allocate(tile, start);
+  }
+  fill_border();
+  fresh_ = start == Buffer::Start::zeros;
+}
+
+void Array::allocate(Tile& tile, Buffer::Start start) const {
+  const auto element = static_cast<std::int64_t>(format_.element_bytes);
+  tile.patch.element_bytes = element;
+  if (tile.box.empty()) return;
+  Box stored = grown(tile.box, format_.below, format_.above);
+  const int last = stored.rank - 1;
+  std::int64_t lead_bytes = 0;
+  if (element > 0 && kLine % element == 0 && stored.extent(last) > tile.box.extent(last)) {
+    const std::int64_t per_line = kLine / element;
+    lead_bytes = (per_line - format_.below[last] % per_line) % per_line * element;
+    if (tile.box.extent(last) * element >= kLeastAlignedRow)
+      stored.high[last] = stored.low[last] + divide_up(stored.extent(last), per_line) * per_line;
+  }
+  tile.memory = Buffer(lead_bytes + stored.size() * element, start);
+  tile.patch = Patch::packed(tile.memory.data() + lead_bytes, stored, element);
+}
+
+void Array::fill_border() {
+  if (format_.border != Border::constant || !format_.has_ghosts()) return;
+  for (const Tile& tile : tiles_)
+    for_each_outside(grown(tile.box, format_.below, format_.above), region().box(),
+                     [&](const Box& side) { fill(tile.patch, side, format_.border_value.data()); });
+}
+
+void Array::mark_written() {
+  mark_partly_written();
+  for (Tile& tile : tiles_) tile.version = version_;
+}
+
+void Array::mark_partly_written() {
+  version_ = new_version();
+  fresh_ = false;
+}
+
+bool Array::can_swap_with(const Array& other) const {
+  return layout_ == other.layout_ && element_bytes() == other.element_bytes() &&
+         format_.below == other.format_.below && format_.above == other.format_.above;
+}
+
+void Array::swap_values(Array& other) {
+  TESSEL_CHECK(can_swap_with(other), "swapped arrays must have one shape");
+  std::swap(tiles_, other.tiles_);
+  std::swap(version_, other.version_);
+  std::swap(fresh_, other.fresh_);
+  if (format_ == other.format_) return;
+  fresh_ = other.fresh_ = false;
+  fill_border();
+  other.fill_border();
+}
+
+}  // namespace tessel::dense

@@ -1,0 +1,93 @@
+// A dense distributed array: this worker's tiles of it.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/types/type.h"
+#include "data/dense/buffer.h"
+#include "data/dense/layout.h"
+#include "data/dense/patch.h"
+
+namespace tessel::dense {
+
+/// The tiles first <= t < first + count, which one worker owns.
+struct TileRun {
+  int first = 0, count = 1;
+  bool contains(int tile) const { return tile >= first && tile < first + count; }
+};
+
+/// What an array is, apart from its region and values.
+struct Format {
+  std::size_t element_bytes = 0;
+  Point below{}, above{};  // Ghost widths.
+  bool corners = false;    // Whether ghosts beyond two faces at once are kept fresh.
+  Border border = Border::none;
+  Bytes border_value;  // Of a constant border.
+
+  bool has_ghosts() const { return below != Point{} || above != Point{}; }
+  bool operator==(const Format&) const = default;
+};
+
+struct Tile {
+  int number = 0;
+  /// The layout's box; but a worker's first tile of a replicated array holds the whole region.
+  Box box;
+  Patch patch;  // Covers the box and its ghosts.
+  /// Changes with the values in the box. It is 0 until they are first written.
+  std::uint64_t version = 0;
+  Buffer memory;
+};
+
+/// Rows that have ghosts are padded so that their first elements lie on cache lines. Without
+/// ghosts a tile's elements are in row-major order with no gaps.
+class Array {
+ public:
+  Array(SharedLayout layout, Format format, TileRun owned,
+        Buffer::Start start = Buffer::Start::zeros);
+
+  const Layout& layout() const { return *layout_; }
+  const SharedLayout& shared_layout() const { return layout_; }
+  const Region& region() const { return layout_->region(); }
+  const Format& format() const { return format_; }
+  std::size_t element_bytes() const { return format_.element_bytes; }
+
+  TileRun owned() const { return owned_; }
+  /// One for each tile that this worker owns, empty ones too.
+  std::span<const Tile> tiles() const { return tiles_; }
+  const Tile& tile(int number) const { return tiles_[number - owned_.first]; }
+
+  /// Whatever writes elements says so, on every worker, whether or not that worker stored any.
+  void mark_written();
+  /// The same, but of this worker's tiles only those named to `mark_tile_written` change version.
+  void mark_partly_written();
+  void mark_tile_written(int number) { tiles_[number - owned_.first].version = version_; }
+  /// Changes with each write, on all workers at once. No two arrays with different values share
+  /// one. It is 0 until the first write.
+  std::uint64_t version() const { return version_; }
+
+  /// The same on every worker.
+  bool ghosts_are_fresh() const { return fresh_; }
+  void mark_ghosts_fresh() { fresh_ = true; }
+
+  /// Whether both have one layout, element size and ghost widths.
+  bool can_swap_with(const Array& other) const;
+  /// Trades values, by trading memory.
+  void swap_values(Array& other);
+
+ private:
+  void allocate(Tile& tile, Buffer::Start start) const;
+  void fill_border();
+
+  SharedLayout layout_;
+  Format format_;
+  TileRun owned_;
+  std::vector<Tile> tiles_;
+  std::uint64_t version_ = 0;
+  bool fresh_ = false;
+};
+
+/// Calls `visit` for disjoint boxes that together are the positions of `box` outside `inner`.
+void for_each_outside(Box box, const Box& inner, const std::function<void(const Box&)>& visit);
+
+}  // namespace tessel::dense

@@ -1,0 +1,143 @@
+#include "data/dense/array_files.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/files/entry_batch.h"
+#include "base/files/reader.h"
+#include "comm/collectives/setup.h"
+#include "comm/transport/message_reader.h"
+#include "data/dense/output.h"
+#include "data/dense/written_files.h"
+
+namespace tessel::dense {
+namespace {
+
+files::Shape first_of(const Point& point, int rank) {
+  return {point.begin(), point.begin() + rank};
+}
+
+void read_tile(files::Reader& reader, const Tile& tile) {
+  const Box& box = tile.box;
+  if (box.empty()) return;
+  files::Box part{first_of(box.low, box.rank), {}};
+  for (int d = 0; d < box.rank; ++d) part.count.push_back(box.extent(d));
+  reader.read_box(part, reinterpret_cast<std::byte*>(tile.patch.at(box.low)),
+                  first_of(tile.patch.step, box.rank));
+}
+
+void visit_nonzeros(const files::Declared& declared, const Array& array,
+                    const files::EntryVisitor& visit) {
+  const Box whole = array.region().box();
+  const std::int64_t columns = declared.columns();
+  files::EntryBatch batch(declared.element);
+  for (const Tile& tile : array.tiles()) {
+    const Box box = array.layout().box(tile.number);
+    for_each_row(box, [&](const Point& start) {
+      const auto* value = reinterpret_cast<const std::byte*>(tile.patch.at(start));
+      const std::int64_t first = whole.offset_of(start), end = first + box.extent(box.rank - 1);
+      for (std::int64_t at = first; at < end; ++at, value += array.element_bytes()) {
+        if (!batch.is_zero(value)) batch.add(at / columns, at % columns, value);
+        if (batch.full()) batch.flush(visit);
+      }
+    });
+  }
+  batch.flush(visit);
+}
+
+}  // namespace
+
+void together(collectives::Team& team, const std::function<void()>& action) {
+  std::string failure;  // A letter for the kind, and then the message.
+  try {
+    action();
+  } catch (const UserError& error) {
+    failure = std::string("U") + error.what();
+  } catch (const WorldError& error) {
+    failure = std::string("W") + error.what();
+  }
+  const int first = collectives::combine_all(team, failure.empty() ? team.size() : team.rank(),
+                                             [](int a, int b) { return std::min(a, b); });
+  if (first == team.size()) return;
+  const Bytes bytes = collectives::broadcast(team, first, std::as_bytes(std::span(failure)));
+  transport::expect_framed(!bytes.empty(), "a file's error");
+  failure.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  if (failure[0] == 'U') throw UserError(failure.substr(1));
+  throw WorldError(failure.substr(1));
+}
+
+files::Shape shape_of(const Region& region) { return first_of(region.box().high, region.rank); }
+
+std::int64_t ArrayFiles::measure(const files::Location& location, const files::Declared& declared,
+                                 int dimension) {
+  std::int64_t extent = 0;
+  together(team_, [&] {
+    if (team_.rank() == 0) extent = files::measure(location, declared, dimension);
+  });
+  note_input(location);
+  return collectives::max_of_all(team_, extent);
+}
+
+void ArrayFiles::read(const files::Location& location, const files::Declared& declared,
+                      Array& array) {
+  together(team_, [&] {
+    files::Reader reader(location, declared);
+    // A sparse file's damage may lie in entries that no tile would look at.
+    if (reader.listed_entries())
+      reader.read_entries({team_.rank(), team_.size()}, [](const files::Entries&) {});
+    for (const Tile& tile : array.tiles()) read_tile(reader, tile);
+  });
+  note_input(location);
+  array.mark_written();
+}
+
+void ArrayFiles::note_input(const files::Location& location) {
+  if (!host_.saves() && files::format_of(location) != files::Format::npz) return;
+  if (WrittenFiles::is_version(location.path) || !noted_.insert(location.path).second) return;
+  struct Digest {
+    std::uint64_t hash = 0, damage = 0;
+  } digest;
+  together(team_, [&] {
+    const files::Share share{team_.rank(), team_.size()};
+    if (host_.saves()) digest.hash = files::hash_share(location.path, share);
+    digest.damage = files::checksum_share(location, share);
+  });
+  digest = collectives::combine_all(team_, digest, [](Digest a, Digest b) {
+    return Digest{a.hash + b.hash, a.damage ^ b.damage};
+  });
+  files::expect_intact(location, digest.damage);
+  if (!host_.saves()) return;
+  together(team_, [&] {
+    if (team_.rank() == 0) host_.read_input(location.path, digest.hash);
+  });
+}
+
+void ArrayFiles::write(const files::Location& location, const files::Declared& declared,
+                       const Array& array, files::DraftOptions options) {
+  if (files::lists_entries(files::format_of(location)))
+    return write_entries(
+        location, declared,
+        [&](const files::EntryVisitor& visit) { visit_nonzeros(declared, array, visit); }, options);
+  options.dense = true;
+  Output output(team_, location, declared, host_.saves(), options);
+  output.write(array);
+  output.publish();
+  noted_.insert(location.path);  // What the job wrote itself is no input.
+  if (team_.rank() == 0) host_.wrote(location.path);
+}
+
+void ArrayFiles::write_entries(const files::Location& location, const files::Declared& declared,
+                               const std::function<void(const files::EntryVisitor&)>& own_entries,
+                               files::DraftOptions options) {
+  std::int64_t own = 0;
+  own_entries([&](const files::Entries& entries) { own += entries.size(); });
+  const std::int64_t first = collectives::exclusive_sums(team_, {&own, 1})[0];
+  options.entries = collectives::sum_of_all(team_, own);
+  Output output(team_, location, declared, host_.saves(), options);
+  output.write_entries(first, own_entries);
+  output.publish();
+  noted_.insert(location.path);
+  if (team_.rank() == 0) host_.wrote(location.path);
+}
+
+}  // namespace tessel::dense

@@ -1,0 +1,56 @@
+// Distributed arrays to and from files. Each worker reads or writes only a slice.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+
+#include "base/files/location.h"
+#include "base/files/writer.h"
+#include "base/job/host.h"
+#include "comm/collectives/team.h"
+#include "data/dense/array.h"
+
+namespace tessel::dense {
+
+/// Runs `action`, which must not communicate, on every worker. If it throws a UserError or a
+/// WorldError anywhere, every worker throws that of the lowest such rank.
+void together(collectives::Team& team, const std::function<void()>& action);
+
+/// The shape of a region, as files::Declared wants it.
+files::Shape shape_of(const Region& region);
+
+/// A worker has one for the whole run. Every call is collective, and fails alike on all workers.
+class ArrayFiles {
+ public:
+  ArrayFiles(collectives::Team& team, job::Host& host) : team_(team), host_(host) {}
+
+  /// As files::measure. Only the length of the declared shape is used.
+  std::int64_t measure(const files::Location& location, const files::Declared& declared,
+                       int dimension);
+
+  /// Fills every tile, and marks the array written.
+  void read(const files::Location& location, const files::Declared& declared, Array& array);
+
+  /// Tests the file's checksums and, if the job saves, tells the host its hash. `read` and
+  /// `measure` call this; so must whatever else reads an input. It is free for a file that was seen
+  /// before.
+  void note_input(const files::Location& location);
+
+  /// When this returns the file is whole, and if the job saves, synced.
+  void write(const files::Location& location, const files::Declared& declared, const Array& array,
+             files::DraftOptions options = {});
+
+  /// The same for a sparse array. `own_entries` visits this worker's nonzeros, tile by tile, and
+  /// may be called twice. No entry may be on two workers.
+  void write_entries(const files::Location& location, const files::Declared& declared,
+                     const std::function<void(const files::EntryVisitor&)>& own_entries,
+                     files::DraftOptions options = {});
+
+ private:
+  collectives::Team& team_;
+  job::Host& host_;
+  std::set<std::string> noted_;
+};
+
+}  // namespace tessel::dense

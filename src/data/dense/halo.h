@@ -1,0 +1,30 @@
+#pragma once
+
+#include "data/dense/transfer.h"
+
+namespace tessel::dense {
+
+/// Refreshes ghosts of any width, in one step: a tile hears directly from every tile that its
+/// ghosts overlap, so tiles may be thinner than their ghosts. It suits any array with the layout
+/// and format of the one that it was made for, one at a time. All calls are collective.
+class Halo {
+ public:
+  Halo(collectives::Team& team, const Array& array);
+
+  /// Starts a refresh, unless the ghosts are fresh or one is under way.
+  void start(const Array& array);
+  /// Ends the refresh that is under way, if any. This must come before the array is written.
+  void finish(Array& array);
+  bool is_under_way() const { return under_way_; }
+  void refresh(Array& array) {
+    start(array);
+    finish(array);
+  }
+
+ private:
+  Transfer transfer_;
+  std::vector<Patch> targets_;
+  bool under_way_ = false;
+};
+
+}  // namespace tessel::dense

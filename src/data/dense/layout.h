@@ -1,0 +1,81 @@
+// A layout cuts a region's positions into T boxes, the tiles.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "data/dense/box.h"
+
+namespace tessel::dense {
+
+/// The tiles are the leaves of a k-d tree, from left to right, so tiles with near numbers lie near
+/// one another and every query takes logarithmic time. A tile may be empty.
+class Layout {
+ public:
+  /// The first `left_tiles` tiles get the positions below `position` in `dimension`.
+  struct Cut {
+    std::int64_t position = 0;
+    std::int32_t dimension = 0, left_tiles = 0;
+    bool operator==(const Cut&) const = default;
+  };
+  /// Chooses a cut of `box`, which `tiles` (at least 2) tiles from `first_tile` on will share. It
+  /// gives each side a tile at least, and is called for a node, then its left side, then its right.
+  using Cutter = std::function<Cut(const Box& box, int first_tile, int tiles)>;
+
+  Layout(const Region& region, int tiles, const Cutter& cutter);
+
+  /// Nearly equal tiles with small surfaces, which keep rows whole where they can.
+  static Layout balanced(const Region& region, int tiles);
+  /// Nearly equal tiles whose order is row-major order.
+  static Layout in_order(const Region& region, int tiles);
+  /// Tile 0 has the whole region, and every other worker holds and computes a copy of it. Whatever
+  /// stores into tile 0 alone must then call `replicate` (data/dense/transfer.h).
+  static Layout replicated(const Region& region, int tiles);
+  /// From the `cuts()` of an earlier layout.
+  static Layout from_cuts(const Region& region, const std::vector<Cut>& cuts, bool replicated);
+  /// Cuts another region of the same rank at the same indices as this layout.
+  Layout carried_to(const Region& region) const;
+
+  const Region& region() const { return region_; }
+  int tiles() const { return static_cast<int>(cuts_.size()) + 1; }
+  bool is_replicated() const { return replicated_; }
+  /// Whether going through the tiles in turn, each in row-major order, is row-major order.
+  bool is_ordered() const { return ordered_; }
+  /// The tree: each node, then its left side, then its right side.
+  const std::vector<Cut>& cuts() const { return cuts_; }
+
+  Box box(int tile) const;
+  /// The tile that has `position`, or the nearest if it is outside the region.
+  int owner(const Point& position) const {
+    int first = 0;
+    for (int node = 0, count = tiles(); count > 1;) {
+      const Cut& cut = cuts_[node];
+      if (position[cut.dimension] < cut.position) {
+        node += 1;
+        count = cut.left_tiles;
+      } else {
+        node += cut.left_tiles;
+        first += cut.left_tiles;
+        count -= cut.left_tiles;
+      }
+    }
+    return first;
+  }
+  /// Calls `visit(tile, the positions that it shares with box)` for each tile that shares any, in
+  /// tile order.
+  void for_each_overlap(const Box& box, const std::function<void(int, const Box&)>& visit) const;
+
+  bool operator==(const Layout&) const = default;
+
+ private:
+  void build(const Box& box, int first_tile, int tiles, const Cutter& cutter);
+
+  Region region_;
+  std::vector<Cut> cuts_;
+  bool replicated_ = false, ordered_ = true;
+};
+
+using SharedLayout = std::shared_ptr<const Layout>;
+
+}  // namespace tessel::dense

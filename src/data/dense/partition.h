@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+
+#include "data/dense/affine.h"
+#include "data/dense/layout.h"
+
+namespace tessel::dense {
+
+/// Shares a sweep's positions among the tiles. Each gets those that `anchor` maps into its box of
+/// `layout`, whose outer tiles count as endless. Nothing is tabulated, so it is free to make.
+class Partition {
+ public:
+  Partition() = default;
+  /// `anchor` maps to indices, each of which depends on at most one dimension of the sweep.
+  /// The layout must outlive the partition.
+  Partition(const Box& whole, const Layout& layout, const Affine& anchor)
+      : whole_(whole), layout_(&layout), anchor_(anchor) {}
+
+  const Box& whole() const { return whole_; }
+  const Layout& layout() const { return *layout_; }
+  const Affine& anchor() const { return anchor_; }
+
+  Box share(int tile) const;
+
+  /// Calls `visit(tile, share)`, in tile order, for the shares that are not empty and are `wanted`.
+  /// `wanted` must hold for a box if it holds for any part of it; it prunes the search.
+  void search(const std::function<bool(const Box&)>& wanted,
+              const std::function<void(int, const Box&)>& visit) const;
+
+ private:
+  enum class Side { left, right };
+  Box side_of(const Layout::Cut& cut, Side side, Box box) const;
+
+  Box whole_;
+  const Layout* layout_ = nullptr;
+  Affine anchor_;
+};
+
+}  // namespace tessel::dense

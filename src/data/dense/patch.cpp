@@ -1,0 +1,99 @@
+#include "data/dense/patch.h"
+
+#include <cstring>
+
+namespace tessel::dense {
+namespace {
+
+/// One loop of a copy, with steps in bytes.
+struct Loop {
+  std::int64_t count, from_step, to_step;
+};
+
+/// A fixed `Bytes` lets the compiler copy short runs without a call.
+template <std::size_t Bytes>
+void copy_runs(const char* from, char* to, const Loop& loop, std::size_t bytes = Bytes) {
+  for (std::int64_t i = 0; i < loop.count; ++i)
+    std::memcpy(to + i * loop.to_step, from + i * loop.from_step, Bytes ? Bytes : bytes);
+}
+
+/// `loops` is innermost first.
+void copy_nest(const char* from, char* to, const Loop* loops, int depth, std::size_t run_bytes) {
+  if (depth == 0) {
+    std::memcpy(to, from, run_bytes);
+    return;
+  }
+  const Loop& loop = loops[depth - 1];
+  if (depth > 1) {
+    for (std::int64_t i = 0; i < loop.count; ++i)
+      copy_nest(from + i * loop.from_step, to + i * loop.to_step, loops, depth - 1, run_bytes);
+  } else if (run_bytes == 4) {
+    copy_runs<4>(from, to, loop);
+  } else if (run_bytes == 8) {
+    copy_runs<8>(from, to, loop);
+  } else if (run_bytes == 16) {
+    copy_runs<16>(from, to, loop);
+  } else {
+    copy_runs<0>(from, to, loop, run_bytes);
+  }
+}
+
+constexpr Point kForwards = {1, 1, 1, 1, 1, 1};
+
+}  // namespace
+
+Patch Patch::packed(const void* data, const Box& box, std::size_t element_bytes) {
+  Patch patch{.element_bytes = std::int64_t(element_bytes)};
+  std::int64_t step = 1;
+  for (int d = box.rank - 1; d >= 0; --d) {
+    patch.step[d] = step;
+    step *= box.extent(d);
+  }
+  patch.origin = std::uintptr_t(data) - std::uintptr_t(patch.at(box.low));
+  return patch;
+}
+
+void copy(const Patch& from, const Point& first, const Point& direction, const Patch& to,
+          const Box& box) {
+  if (box.empty() || to.element_bytes == 0) return;
+  Loop loops[kMaxRank];
+  int depth = 0;
+  std::int64_t run_bytes = to.element_bytes;
+  for (int d = box.rank - 1; d >= 0; --d) {
+    const Loop loop{box.extent(d), from.step[d] * direction[d] * to.element_bytes,
+                    to.step[d] * to.element_bytes};
+    if (loop.count == 1) continue;
+    if (depth == 0 && loop.from_step == run_bytes && loop.to_step == run_bytes)
+      run_bytes *= loop.count;
+    else
+      loops[depth++] = loop;
+  }
+  copy_nest(from.at(first), to.at(box.low), loops, depth, run_bytes);
+}
+
+void copy(const Patch& from, const Patch& to, const Box& box) {
+  copy(from, box.low, kForwards, to, box);
+}
+
+void pack(const Patch& from, const Box& box, void* to) {
+  copy(from, Patch::packed(to, box, from.element_bytes), box);
+}
+
+void unpack(const void* from, const Patch& to, const Box& box) {
+  copy(Patch::packed(from, box, to.element_bytes), to, box);
+}
+
+void for_each_row(const Patch& from, const Box& box,
+                  const std::function<void(std::span<const std::byte>)>& visit) {
+  if (box.empty()) return;
+  const std::size_t bytes = box.extent(box.rank - 1) * from.element_bytes;
+  for_each_row(box, [&](const Point& row) {
+    visit({reinterpret_cast<const std::byte*>(from.at(row)), bytes});
+  });
+}
+
+void fill(const Patch& to, const Box& box, const void* value) {
+  copy(Patch{.origin = std::uintptr_t(value), .element_bytes = to.element_bytes}, to, box);
+}
+
+}  // namespace tessel::dense

@@ -1,0 +1,124 @@
+#include "data/dense/registry.h"
+
+#include "base/errors.h"
+
+namespace tessel::dense {
+namespace {
+
+constexpr std::ptrdiff_t kUnusedLayouts = 32;
+
+/// A smaller region's fullest tile can exceed the mean by the inverse of this.
+constexpr double kLeastLikeness = 0.7;
+
+std::int64_t fullest_tile(const Layout& layout) {
+  std::int64_t fullest = 0;
+  layout.for_each_overlap(layout.region().box(),
+                          [&](int, const Box& box) { fullest = std::max(fullest, box.size()); });
+  return fullest;
+}
+
+/// The share of the larger region's extent that the two have in common, from 0 to 1.
+double likeness(const Region& a, const Region& b) {
+  double of_a = 1, of_b = 1;
+  for (int d = 0; d < a.rank; ++d) {
+    const kernel::Range &x = a.ranges[d], &y = b.ranges[d];
+    const double x_length = double(x.count) * x.stride, y_length = double(y.count) * y.stride;
+    const double shared =
+        std::min(x.first + x_length, y.first + y_length) - double(std::max(x.first, y.first));
+    if (shared <= 0) return 0;
+    of_a *= shared / x_length;
+    of_b *= shared / y_length;
+  }
+  return std::min(of_a, of_b);
+}
+
+/// All that lies beyond the model's region falls to its outer tiles.
+bool stays_balanced(const Layout& model, const Region& region) {
+  constexpr double kMostGrowth = 1.5, kFewElements = 512;
+  return fullest_tile(model.carried_to(region)) <= kMostGrowth * fullest_tile(model) + kFewElements;
+}
+
+bool can_be_model(const Registry::Entry& entry) {
+  return entry.model < 0 && !(entry.offered && entry.offered->is_replicated());
+}
+
+}  // namespace
+
+bool Registry::is_settled(const Region& region) const {
+  int of_its_rank = 0;
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.region.rank == region.rank &&
+           (++of_its_rank == kMostEntries || entry.region == region);
+  });
+}
+
+void Registry::settle(const Region& region, bool prefer_order) {
+  if (!is_settled(region) && checked_size(region)) entries_.push_back(decide(region, prefer_order));
+}
+
+void Registry::settle_in_layers(const Region& region, int layer_rank) {
+  constexpr double kMostImbalance = 2;
+  if (is_settled(region) || !checked_size(region)) return;
+  const int leading = region.rank - layer_rank;
+  const Region layer = region.factor(leading, layer_rank);
+  // A log of short rows is better cut between them: a checkpoint then finds one tile changed.
+  constexpr std::int64_t kLeastLayer = 1024;
+  if (layer.size() < kLeastLayer) return;
+  SharedLayout model = find(layer);
+  if (!model) model = make(decide(layer, false));  // Not settled, since an operator may yet choose.
+  if (double(fullest_tile(*model)) * tiles_ > kMostImbalance * layer.size()) return;
+  std::vector<Layout::Cut> cuts = model->cuts();
+  for (Layout::Cut& cut : cuts) cut.dimension += leading;
+  offer(Layout::from_cuts(region, cuts, false));
+}
+
+SharedLayout Registry::layout_of(const Region& region) {
+  settle(region);
+  return find(region);
+}
+
+SharedLayout Registry::offer(Layout layout) {
+  TESSEL_CHECK(layout.tiles() == tiles_, "a layout has the wrong number of tiles");
+  const Region region = layout.region();
+  if (!is_settled(region))
+    entries_.push_back({.region = region, .offered = std::make_shared<Layout>(std::move(layout))});
+  return find(region);
+}
+
+SharedLayout Registry::find(const Region& region) {
+  if (const auto made = std::ranges::find(made_, region, &Layout::region); made != made_.end())
+    return *made;
+  if (!is_settled(region)) return nullptr;
+  const auto entry = std::ranges::find(entries_, region, &Entry::region);
+  SharedLayout layout = make(entry == entries_.end() ? decide(region, false) : *entry);
+
+  const auto is_unused = [](const SharedLayout& made) { return made.use_count() == 1; };
+  while (std::ranges::count_if(made_, is_unused) >= kUnusedLayouts)
+    made_.erase(std::ranges::find_if(made_, is_unused));
+  return made_.emplace_back(std::move(layout));
+}
+
+Registry::Entry Registry::decide(const Region& region, bool prefer_order) {
+  int nearest = -1;
+  double greatest = kLeastLikeness;
+  for (int i = 0; i < std::ssize(entries_); ++i) {
+    if (entries_[i].region.rank != region.rank || !can_be_model(entries_[i])) continue;
+    if (const double like = likeness(entries_[i].region, region); like > greatest) {
+      nearest = i;
+      greatest = like;
+    }
+  }
+  if (nearest >= 0 && stays_balanced(*find(entries_[nearest].region), region))
+    return {.region = region, .model = nearest};
+  return {.region = region, .in_order = prefer_order};
+}
+
+SharedLayout Registry::make(const Entry& entry) {
+  if (entry.offered) return entry.offered;
+  return std::make_shared<Layout>(entry.model >= 0
+                                      ? find(entries_[entry.model].region)->carried_to(entry.region)
+                                  : entry.in_order ? Layout::in_order(entry.region, tiles_)
+                                                   : Layout::balanced(entry.region, tiles_));
+}
+
+}  // namespace tessel::dense

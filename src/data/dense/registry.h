@@ -1,0 +1,57 @@
+#pragma once
+
+#include <vector>
+
+#include "data/dense/layout.h"
+
+namespace tessel::dense {
+
+/// Gives equal regions one layout, and a region that mostly overlaps an earlier one a matching one.
+///
+/// A region's layout is settled once and for good, from the regions settled before it. That decides
+/// bits, so every worker must settle the same regions in the same order, whatever was fused, and
+/// the entries are part of a snapshot.
+class Registry {
+ public:
+  /// How to make a region's layout. Only an offered one costs memory in proportion to T.
+  struct Entry {
+    Region region;
+    bool in_order = false;
+    int model = -1;  // The entry whose cuts it borrows, if any.
+    SharedLayout offered;
+  };
+
+  /// Once a rank has so many entries, they settle the layouts of all its other regions too.
+  static constexpr int kMostEntries = 256;
+
+  explicit Registry(int tiles) : tiles_(tiles) {}
+
+  int tiles() const { return tiles_; }
+
+  /// These three change nothing if the region's layout is settled already.
+  void settle(const Region& region, bool prefer_order = false);
+  SharedLayout layout_of(const Region& region);
+  SharedLayout offer(Layout layout);
+
+  /// Cuts every layer, the last `layer_rank` dimensions, as a region of that shape is cut, so that
+  /// all tiles share the work on one. Settles nothing if a layer is too small to share evenly.
+  void settle_in_layers(const Region& region, int layer_rank);
+
+  /// Null if the region's layout is not settled.
+  SharedLayout find(const Region& region);
+
+  /// Oldest first. The list only grows.
+  const std::vector<Entry>& entries() const { return entries_; }
+  void restore(std::vector<Entry> entries) { entries_ = std::move(entries); }
+
+ private:
+  bool is_settled(const Region& region) const;
+  Entry decide(const Region& region, bool prefer_order);
+  SharedLayout make(const Entry& entry);
+
+  int tiles_;
+  std::vector<Entry> entries_;
+  std::vector<SharedLayout> made_;  // All that are in use, so that one region has one pointer.
+};
+
+}  // namespace tessel::dense

@@ -1,0 +1,145 @@
+// The table of a reduction along dimensions.
+#include <algorithm>
+
+#include "base/errors.h"
+#include "data/dense/patch.h"
+#include "data/reductions/table.h"
+
+namespace tessel::reductions {
+namespace {
+
+using dense::Box;
+using dense::Point;
+
+/// Whether `inner` is one stretch of the row-major order of `outer`.
+bool is_contiguous(const Box& inner, const Box& outer) {
+  Point last{};
+  for (int d = 0; d < inner.rank; ++d) last[d] = inner.high[d] - 1;
+  return outer.offset_of(last) - outer.offset_of(inner.low) + 1 == inner.size();
+}
+
+/// Has a state for each position of a box of the target, in row-major order.
+class BoxTable : public Table {
+ public:
+  Kind kind() const override { return Kind::box; }
+
+  void begin(const Operation& operation, const Shape& shape) override {
+    bins_ = shape.bins;
+    keys_ = {.rank = static_cast<int>(shape.dimensions->size())};
+    if (shape.elements.empty()) return;
+    steps_ = {};
+    std::int64_t step = 1;
+    for (int k = keys_.rank - 1; k >= 0; --k) {
+      const int d = (*shape.dimensions)[k];
+      keys_.low[k] = shape.elements.low[d];
+      keys_.high[k] = shape.elements.high[d];
+      steps_[d] += std::exchange(step, step * keys_.extent(k));
+    }
+    TESSEL_CHECK(bins_->layout().region().box().contains(keys_),
+                 "a sweep's keys are outside its target");
+    origin_ = shape.elements.low;
+    states_.reserve(keys_.size() * operation.state_bytes());
+    operation.identity(states_.data(), keys_.size());
+  }
+
+  void add(const Operation& operation, const Box& block, const Elements& elements,
+           const std::int64_t*) override {
+    // A run is the trailing dimensions along which the key stays the same, or else a row.
+    Box starts = block;
+    std::int64_t run = 1;
+    const std::int64_t step = steps_[block.rank - 1];
+    for (int d = block.rank - 1; d >= 0 && (d == block.rank - 1 || (step == 0 && steps_[d] == 0));
+         --d) {
+      run *= block.extent(d);
+      starts.high[d] = starts.low[d] + 1;
+    }
+    if (elements.mask || step > 1 || run < kShortRun)
+      return add_one_by_one(operation, block, elements);
+
+    thread_local std::vector<const char*> inputs;
+    const std::vector<std::uint32_t>& input_bytes = operation.plan->input_bytes;
+    inputs.assign(elements.inputs, elements.inputs + input_bytes.size());
+    const auto accumulate =
+        step == 0 ? operation.reducer->accumulate : operation.reducer->accumulate_each;
+    dense::for_each_row(starts, [&](const Point& start) {
+      accumulate(operation.context, states_.data() + slot_of(start) * operation.state_bytes(),
+                 inputs.data(), run);
+      for (std::size_t i = 0; i < inputs.size(); ++i) inputs[i] += run * input_bytes[i];
+    });
+  }
+
+  void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
+    if (keys_.empty()) return;
+    const std::size_t bytes = operation.state_bytes();
+    const dense::Patch table = dense::Patch::packed(states_.data(), keys_, bytes);
+    bins_->layout().for_each_overlap(keys_, [&](int tile, const Box& shared) {
+      char* states = table.at(shared.low);
+      if (!is_contiguous(shared, keys_))
+        dense::pack(table, shared, states = arena.make<char>(shared.size() * bytes));
+      cut_for_tile(tile, shared, states, bytes, arena, pieces);
+    });
+  }
+
+ private:
+  static constexpr std::int64_t kShortRun = 8;
+
+  std::int64_t slot_of(const Point& position) const {
+    std::int64_t slot = 0;
+    for (int d = 0; d < dense::kMaxRank; ++d) slot += (position[d] - origin_[d]) * steps_[d];
+    return slot;
+  }
+
+  void add_one_by_one(const Operation& operation, const Box& block, const Elements& elements) {
+    thread_local KeyedSieve sieve;
+    thread_local std::vector<std::int64_t> all_slots;
+    all_slots.resize(elements.count);
+    const std::int64_t length = block.extent(block.rank - 1), step = steps_[block.rank - 1];
+    std::int64_t* next = all_slots.data();
+    dense::for_each_row(block, [&](const Point& start) {
+      for (std::int64_t i = 0, slot = slot_of(start); i < length; ++i) *next++ = slot + i * step;
+    });
+    const std::int64_t* slots = all_slots.data();
+    const Elements kept = sieve.keep(*operation.plan, elements, slots);
+    if (kept.count > 0)
+      operation.reducer->accumulate_at(operation.context, states_.data(), slots, kept.inputs,
+                                       kept.count);
+  }
+
+  /// `states` are those of `shared`, packed.
+  void cut_for_tile(int tile, const Box& shared, const char* states, std::size_t bytes,
+                    Arena& arena, std::vector<Piece>& pieces) const {
+    const Box box = bins_->layout().box(tile);
+    const bool dense = is_contiguous(shared, box);
+    std::uint16_t* offsets = dense ? nullptr : arena.make<std::uint16_t>(shared.size());
+    std::int64_t last_bin = -1;
+    const auto add_stretch = [&](std::int64_t begin, std::int64_t length) {
+      for (const std::int64_t end = begin + length; begin < end;) {
+        const std::int64_t bin = bins_->first_bin(tile) + begin / Bins::kKeys;
+        const auto first = static_cast<std::int32_t>(begin % Bins::kKeys);
+        const std::int64_t count = std::min(end - begin, Bins::kKeys - first);
+        if (bin != std::exchange(last_bin, bin))
+          pieces.push_back({{.bin = bin, .first = dense ? first : -1}, offsets, states});
+        pieces.back().label.count += count;
+        if (!dense)
+          for (std::int64_t i = 0; i < count; ++i) *offsets++ = first + i;
+        states += count * bytes;
+        begin += count;
+      }
+    };
+    if (dense) return add_stretch(box.offset_of(shared.low), shared.size());
+    dense::for_each_row(shared, [&](const Point& start) {
+      add_stretch(box.offset_of(start), shared.extent(shared.rank - 1));
+    });
+  }
+
+  const Bins* bins_ = nullptr;
+  Box keys_;
+  Point origin_{}, steps_{};  // From a position of the sweep to its state.
+  dense::Buffer states_;
+};
+
+}  // namespace
+
+std::unique_ptr<Table> make_box_table() { return std::make_unique<BoxTable>(); }
+
+}  // namespace tessel::reductions

@@ -1,0 +1,161 @@
+// The table of a keyed reduction whose keys are few enough to have a place each.
+#include <algorithm>
+#include <cstring>
+
+#include "data/reductions/copying.h"
+#include "data/reductions/table.h"
+
+namespace tessel::reductions {
+namespace {
+
+/// Has a place for every key, in row-major order. Only the groups of keys that are `ready_` have
+/// states, and only states that are not the identity are sent, unless they are most of a bin.
+class FullTable : public Table {
+ public:
+  void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
+    for (std::int64_t bin = 0; bin < bins_->count(); ++bin) {
+      bins_->find_stretches(bin, stretches_);
+      const std::size_t keys = stretches_.back().offset + stretches_.back().count,
+                        bytes = identity_.size();
+      const std::size_t enough = 1 + keys * bytes / (bytes + kListingBytes);
+      list_changed(enough);
+      if (changed_.empty()) continue;
+      pieces.push_back(changed_.size() < enough ? listed_piece(arena)
+                                                : dense_piece(operation, keys, arena));
+      pieces.back().label.bin = bin;
+    }
+  }
+
+ protected:
+  static constexpr std::int64_t kGroup = kernel::kKeysPerGroup;
+
+  void use(const Operation& operation, const Bins& bins, char* states, bool ready) {
+    bins_ = &bins;
+    states_ = states;
+    ready_.assign(dense::divide_up(bins.keys(), kGroup), ready);
+    identity_.resize(operation.state_bytes());
+    operation.identity(identity_.data());
+  }
+
+  void make_ready(const Operation& operation, std::int64_t group) {
+    operation.identity(states_ + group * kGroup * operation.state_bytes(),
+                       std::min(kGroup, bins_->keys() - group * kGroup));
+    ready_[group] = true;
+  }
+  const char* ready() const { return ready_.data(); }
+
+ private:
+  /// Listing a key costs about as much time as sending and combining this many bytes.
+  static constexpr std::size_t kListingBytes = 32;
+
+  /// Lists the keys of the stretches whose states are not the identity, but stops soon after it
+  /// has `enough`.
+  void list_changed(std::size_t enough) {
+    changed_.clear();
+    with_size(identity_.size(), [&](auto bytes) {
+      const char *states = states_, *identity = identity_.data();
+      for (const auto [first, count, offset] : stretches_) {
+        for (std::int64_t group = first / kGroup; group * kGroup < first + count; ++group) {
+          if (!ready_[group]) continue;
+          std::int64_t found[kGroup], *next = found;
+          const std::int64_t end = std::min(first + count, (group + 1) * kGroup);
+          for (std::int64_t key = std::max(first, group * kGroup); key < end; ++key) {
+            *next = key;
+            next += std::memcmp(states + key * bytes, identity, bytes) != 0;
+          }
+          changed_.insert(changed_.end(), found, next);
+          if (changed_.size() >= enough) return;
+        }
+      }
+    });
+  }
+
+  Piece listed_piece(Arena& arena) const {
+    const std::size_t count = changed_.size();
+    auto* offsets = arena.make<std::uint16_t>(count);
+    const Bins::Stretch* stretch = stretches_.data();
+    for (std::size_t i = 0; i < count; ++i) {
+      while (changed_[i] >= stretch->first_key + stretch->count) ++stretch;
+      offsets[i] = static_cast<std::uint16_t>(changed_[i] - stretch->first_key + stretch->offset);
+    }
+    char* states = arena.make<char>(count * identity_.size());
+    gather(states, states_, changed_.data(), count, identity_.size());
+    return {{.count = static_cast<std::int32_t>(count)}, offsets, states};
+  }
+
+  Piece dense_piece(const Operation& operation, std::size_t keys, Arena& arena) {
+    const std::size_t bytes = identity_.size();
+    char* packed = stretches_.size() > 1 ? arena.make<char>(keys * bytes) : nullptr;
+    for (const auto [first, count, offset] : stretches_) {
+      for (std::int64_t group = first / kGroup; group * kGroup < first + count; ++group)
+        if (!ready_[group]) make_ready(operation, group);
+      if (packed) std::memcpy(packed + offset * bytes, states_ + first * bytes, count * bytes);
+    }
+    return {{.first = 0, .count = static_cast<std::int32_t>(keys)},
+            nullptr,
+            packed ? packed : states_ + stretches_.front().first_key * bytes};
+  }
+
+  const Bins* bins_ = nullptr;
+  char* states_ = nullptr;
+  std::vector<char> ready_;  // For each group.
+  std::vector<char> identity_;
+  std::vector<Bins::Stretch> stretches_;  // Of the bin being cut,
+  std::vector<std::int64_t> changed_;     // and its keys that matter.
+};
+
+/// A group of states is set up when one of them is first touched, so untouched ones cost nothing.
+class DirectTable : public FullTable {
+ public:
+  Kind kind() const override { return Kind::direct; }
+
+  void begin(const Operation& operation, const Shape& shape) override {
+    memory_.reserve(shape.bins->keys() * operation.state_bytes());
+    use(operation, *shape.bins, memory_.data(), false);
+  }
+
+  void add(const Operation& operation, const dense::Box&, const Elements& elements,
+           const std::int64_t* keys) override {
+    thread_local KeyedSieve sieve;
+    const Elements kept = sieve.keep(*operation.plan, elements, keys);
+    for (std::int64_t done = 0;; make_ready(operation, keys[done] / kGroup)) {
+      done = operation.reducer->accumulate_while_ready(operation.context, memory_.data(), keys,
+                                                       ready(), kept.inputs, done, kept.count);
+      if (done == kept.count) return;
+    }
+  }
+
+ private:
+  dense::Buffer memory_;
+};
+
+class StrandTable : public FullTable {
+ public:
+  Kind kind() const override { return Kind::strand; }
+
+  void begin(const Operation& part, const Shape& shape) override {
+    whole_ = *shape.whole;
+    state_.reserve(whole_.state_bytes());
+    whole_.identity(state_.data());
+    use(part, *shape.bins, state_.data() + whole_.plan->strands[0].offset, true);
+  }
+
+  void add(const Operation& part, const dense::Box&, const Elements& elements,
+           const std::int64_t*) override {
+    thread_local Sieve sieve;
+    const Elements kept = sieve.keep(*whole_.plan, elements);
+    if (kept.count > 0)
+      whole_.reducer->accumulate(part.context, state_.data(), kept.inputs, kept.count);
+  }
+
+ private:
+  Operation whole_;
+  dense::Buffer state_;
+};
+
+}  // namespace
+
+std::unique_ptr<Table> make_direct_table() { return std::make_unique<DirectTable>(); }
+std::unique_ptr<Table> make_strand_table() { return std::make_unique<StrandTable>(); }
+
+}  // namespace tessel::reductions

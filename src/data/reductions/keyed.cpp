@@ -1,0 +1,169 @@
+#include "data/reductions/keyed.h"
+
+#include <algorithm>
+#include <set>
+
+#include "comm/collectives/setup.h"
+#include "data/reductions/copying.h"
+#include "data/reductions/courier.h"
+#include "data/reductions/table.h"
+
+namespace tessel::reductions {
+namespace {
+
+/// A reduction along dimensions may be nearly local. From this much result for each worker, it pays
+/// to ask whether it is: whether nobody has more than a few owners to serve.
+constexpr double kAskFromBytes = 16 << 10;
+constexpr std::int64_t kFewOwners = 16;
+
+std::unique_ptr<Table> make_table(Table::Kind kind) {
+  if (kind == Table::Kind::box) return make_box_table();
+  if (kind == Table::Kind::strand) return make_strand_table();
+  return kind == Table::Kind::direct ? make_direct_table() : make_hashed_table();
+}
+
+/// If a few workers owned all the keys, everyone would serve few owners, and flood them.
+bool is_large_and_spread(const Bins& bins, const Operation& operation, int workers) {
+  if (double(bins.keys()) * operation.state_bytes() < kAskFromBytes * workers) return false;
+  const int tiles = bins.layout().tiles();
+  for (int tile = 0; tile < tiles; ++tile)
+    if (bins.keys_in(tile) > 2.0 * bins.keys() / tiles) return false;
+  return true;
+}
+
+bool all_serve_few(collectives::Team& team, const Courier& courier, std::span<const Piece> pieces) {
+  std::set<int> owners;
+  for (const Piece& piece : pieces) owners.insert(courier.owner_of(piece));
+  team.count_round();
+  return collectives::max_of_all(team, std::ssize(owners)) <= kFewOwners;
+}
+
+/// The sorted pieces whose label has `value` for `member`.
+template <class Value>
+std::span<const Piece> those_with(std::span<const Piece> pieces, Value Piece::Label::*member,
+                                  std::type_identity_t<Value> value) {
+  return std::ranges::equal_range(pieces, value, {},
+                                  [&](const Piece& piece) { return piece.label.*member; });
+}
+
+}  // namespace
+
+Keyed::Keyed(collectives::Team& team, Operation operation, std::optional<Operation> whole)
+    : team_(&team), operation_(operation), whole_(whole), merger_(std::make_unique<Merger>()) {}
+Keyed::Keyed(Keyed&&) noexcept = default;
+Keyed::~Keyed() = default;
+
+void Keyed::begin(dense::SharedLayout target, const Source& source) {
+  if (!bins_ || &bins_->layout() != target.get()) bins_ = std::make_unique<Bins>(std::move(target));
+  replicated_ = source.replicated;
+  by_dimensions_ = !source.dimensions.empty();
+  tables_.resize(source.boxes.size());
+  for (std::size_t i = 0; i < tables_.size(); ++i) {
+    const Table::Shape shape{bins_.get(), source.boxes[i], &source.dimensions, whole_};
+    const Table::Kind kind = Table::kind_for(operation_, shape);
+    if (shape.elements.empty()) {
+      tables_[i].reset();
+      continue;
+    }
+    if (!tables_[i] || tables_[i]->kind() != kind) tables_[i] = make_table(kind);
+    tables_[i]->begin(operation_, shape);
+  }
+}
+
+void Keyed::add(const kernel::Context& context, int tile, const dense::Box& block,
+                const Elements& elements, const std::int64_t* keys) {
+  tables_[tile - team_->own_tiles().begin]->add({operation_.plan, operation_.reducer, &context},
+                                                block, elements, keys);
+}
+
+void Keyed::deliver(collectives::Team& team, std::span<const Delivery> deliveries) {
+  if (deliveries.empty()) return;
+  Arena arena;
+  std::vector<Piece> pieces, complete;
+  std::vector<Courier::Cargo> cargoes;
+  bool travels = false, may_go_directly = team.routes().stages().size() > 1;
+  for (const auto [keyed, target] : deliveries) {
+    keyed->cut(static_cast<int>(cargoes.size()), arena, keyed->replicated_ ? complete : pieces);
+    cargoes.push_back({keyed->operation_, keyed->bins_.get()});
+    if (keyed->replicated_) continue;
+    travels = true;
+    may_go_directly &=
+        keyed->by_dimensions_ && is_large_and_spread(*keyed->bins_, keyed->operation_, team.size());
+  }
+
+  Courier courier(team, std::move(cargoes), *deliveries.front().reduction->merger_, arena);
+  if (travels) {
+    team.count_round();
+    if (may_go_directly && all_serve_few(team, courier, pieces))
+      courier.carry_directly(pieces);
+    else
+      courier.carry(pieces);
+  }
+  pieces.insert(pieces.end(), complete.begin(), complete.end());
+  sort_pieces(pieces);
+  for (int i = 0; i < std::ssize(deliveries); ++i)
+    deliveries[i].reduction->finalize(those_with(pieces, &Piece::Label::reduction, i),
+                                      *deliveries[i].target);
+}
+
+void Keyed::cut(int number, Arena& arena, std::vector<Piece>& pieces) {
+  for (std::size_t i = 0; i < tables_.size(); ++i) {
+    if (!tables_[i]) continue;
+    const std::size_t earlier = pieces.size();
+    tables_[i]->cut(operation_, arena, pieces);
+    for (Piece& piece : std::span(pieces).subspan(earlier)) {
+      piece.label.reduction = number;
+      piece.label.source = team_->own_tiles().begin + static_cast<int>(i);
+    }
+  }
+}
+
+void Keyed::finalize(std::span<const Piece> pieces, dense::Array& target) {
+  const std::size_t bytes = target.element_bytes();
+  for (const dense::Tile& tile : target.tiles()) {
+    if (tile.box.empty()) continue;
+    // A copy of tile 0 can be filled here only if this worker has all the elements.
+    const int number = replicated_ && target.layout().is_replicated() ? 0 : tile.number;
+    const std::int64_t keys = bins_->keys_in(number);
+    if (keys == 0) continue;
+    dense::Buffer packed;
+    if (target.format().has_ghosts()) packed.reserve(keys * bytes);
+    char* results = packed.data() ? packed.data() : tile.patch.at(tile.box.low);
+    for (std::int64_t done = 0, bin = bins_->first_bin(number); done < keys;
+         done += Bins::kKeys, ++bin)
+      finalize_bin(those_with(pieces, &Piece::Label::bin, bin), std::min(Bins::kKeys, keys - done),
+                   results + done * bytes);
+    if (packed.data()) dense::unpack(results, tile.patch, tile.box);
+  }
+}
+
+void Keyed::finalize_bin(std::span<const Piece> pieces, std::int64_t keys, char* results) {
+  if (operation_.plan->exact) return finalize_exact_bin(pieces, keys, results);
+  const Piece all = pieces.empty() ? Piece() : merger_->merge(operation_, pieces);
+  const std::int64_t count = all.label.count;
+  const std::size_t bytes = operation_.plan->result_bytes;
+  if (count < keys) {
+    scratch_.resize(std::max(scratch_.size(), operation_.state_bytes()));
+    operation_.identity(scratch_.data());
+    operation_.finalize(scratch_.data(), results);
+    repeat_first(results, keys, bytes);
+  }
+  if (count == 0) return;
+  if (all.is_dense())
+    return operation_.finalize(all.states, results + all.label.first * bytes, count);
+  scratch_.resize(std::max(scratch_.size(), count * bytes));
+  operation_.finalize(all.states, scratch_.data(), count);
+  scatter(results, scratch_.data(), all.offsets, count, bytes);
+}
+
+/// Order and grouping do not matter, so the pieces go straight into a state for every key.
+void Keyed::finalize_exact_bin(std::span<const Piece> pieces, std::int64_t keys, char* results) {
+  const bool in_place = operation_.plan->result_is_state;
+  if (!in_place) scratch_.resize(std::max(scratch_.size(), keys * operation_.state_bytes()));
+  char* const states = in_place ? results : scratch_.data();
+  operation_.identity(states, keys);
+  for (const Piece& piece : pieces) combine_into(operation_, states, 0, piece);
+  if (!in_place) operation_.finalize(states, results, keys);
+}
+
+}  // namespace tessel::reductions

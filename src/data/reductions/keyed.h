@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "comm/collectives/team.h"
+#include "data/dense/array.h"
+#include "data/reductions/operation.h"
+
+namespace tessel::reductions {
+
+class Arena;
+class Bins;
+class Merger;
+class Table;
+struct Piece;
+
+/// A reduction by key or along dimensions, from the sweep that fills a table for each tile to the
+/// delivery of the results.
+///
+/// Within a tile a key's elements are taken in the order given. The tiles that touched it then
+/// combine along the fixed tree. Calls that name different tiles may run on different threads.
+class Keyed {
+ public:
+  /// If there is a `whole`, it takes the elements, and the keys are the parts of its one strand.
+  Keyed(collectives::Team& team, Operation operation, std::optional<Operation> whole = {});
+  Keyed(Keyed&&) noexcept;
+  ~Keyed();
+
+  struct Source {
+    /// The sweep's positions for each of this worker's tiles, in order.
+    std::vector<dense::Box> boxes;
+    /// Every worker gives all the elements to its first tile, so nothing need be sent.
+    bool replicated = false;
+    /// The sweep's dimensions whose positions are the target's; or none, if keys come in columns.
+    std::vector<int> dimensions;
+  };
+  void begin(dense::SharedLayout target, const Source& source);
+
+  /// The Group stage. `keys` are row-major positions in the target, or null if there is no such
+  /// column.
+  void add(const kernel::Context& context, int tile, const dense::Box& block,
+           const Elements& elements, const std::int64_t* keys);
+
+  struct Delivery {
+    Keyed* reduction;
+    dense::Array* target;  // Has the layout given to `begin`.
+  };
+  /// The Deliver step: writes every element of the targets. All share one set of messages.
+  static void deliver(collectives::Team& team, std::span<const Delivery> deliveries);
+
+ private:
+  /// Appends the pieces of all this worker's tiles.
+  void cut(int number, Arena& arena, std::vector<Piece>& pieces);
+  /// Finalizes into this worker's tiles. Takes all of this reduction's pieces, sorted.
+  void finalize(std::span<const Piece> pieces, dense::Array& target);
+  void finalize_bin(std::span<const Piece> pieces, std::int64_t keys, char* results);
+  void finalize_exact_bin(std::span<const Piece> pieces, std::int64_t keys, char* results);
+
+  collectives::Team* team_;
+  Operation operation_;
+  std::optional<Operation> whole_;
+  std::unique_ptr<Bins> bins_;
+  std::unique_ptr<Merger> merger_;
+  bool replicated_ = false, by_dimensions_ = false;
+  std::vector<std::unique_ptr<Table>> tables_;
+  std::vector<char> scratch_;
+};
+
+}  // namespace tessel::reductions

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "data/dense/box.h"
+#include "data/reductions/bins.h"
+#include "data/reductions/operation.h"
+#include "data/reductions/piece.h"
+
+namespace tessel::reductions {
+
+/// One tile's states of a keyed reduction. A table is used again if the next sweep wants its kind.
+class Table {
+ public:
+  enum class Kind {
+    box,     // Keys are dimensions of the sweep: a state for each that the tile has.
+    direct,  // Keys are computed, and few beside the tile's elements: a place for each.
+    hashed,  // Keys are computed, and many: a state for each that occurs.
+    strand,  // Keys are the parts of an array in the one state of a whole reduction.
+  };
+  struct Shape {
+    const Bins* bins;
+    dense::Box elements;  // The tile's positions in the sweep.
+    const std::vector<int>* dimensions;
+    std::optional<Operation> whole;
+  };
+
+  static Kind kind_for(const Operation& operation, const Shape& shape);
+  virtual ~Table() = default;
+
+  virtual Kind kind() const = 0;
+  virtual void begin(const Operation& operation, const Shape& shape) = 0;
+  virtual void add(const Operation& operation, const dense::Box& block, const Elements& elements,
+                   const std::int64_t* keys) = 0;
+  /// Appends its states as pieces with no source or reduction yet, at most one for each bin. They
+  /// point into the table or the arena.
+  virtual void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) = 0;
+};
+
+std::unique_ptr<Table> make_box_table();
+std::unique_ptr<Table> make_direct_table();
+std::unique_ptr<Table> make_hashed_table();
+std::unique_ptr<Table> make_strand_table();
+
+/// Leaves out what the mask does, of both the elements and their keys.
+class KeyedSieve {
+ public:
+  Elements keep(const plan::Reduction& reduction, const Elements& elements,
+                const std::int64_t*& keys);
+
+ private:
+  Sieve sieve_;
+  std::vector<std::int64_t> keys_;
+};
+
+}  // namespace tessel::reductions

@@ -1,0 +1,53 @@
+#include "data/sparse/array.h"
+
+#include <algorithm>
+
+#include "comm/collectives/setup.h"
+
+namespace tessel::sparse {
+
+Array::Array(Sorted sorted)
+    : shape_(sorted.shape),
+      element_(sorted.element),
+      nonzeros_(sorted.count),
+      sorted_(std::move(sorted)) {}
+
+const Sorted& Array::sorted(collectives::Team& team) {
+  if (!sorted_)
+    sorted_ = sort_entries(team, shape_, element_, operator_->entries(team), adding(element_),
+                           Zeros::keep);
+  return *sorted_;
+}
+
+Sorted Array::take_sorted(collectives::Team& team) && {
+  sorted(team);
+  return std::move(*sorted_);
+}
+
+bool Array::has_keys_of(collectives::Team& team, Array& other) {
+  if (skeleton_ == other.skeleton_) return true;
+  if (nonzeros_ != other.nonzeros_ || shape_ != other.shape_) return false;
+  const Sorted &own = sorted(team), &others = other.sorted(team);
+  const bool alike = std::ranges::equal(own.tiles, others.tiles, &EntryList::has_keys_of);
+  if (collectives::max_of_all(team, !alike)) return false;
+  // Keeping the older lets any number of arrays come to agree.
+  skeleton_ = other.skeleton_ =
+      skeleton_->serial < other.skeleton_->serial ? skeleton_ : other.skeleton_;
+  return true;
+}
+
+void Array::keep_sorted(collectives::Team& team) {
+  sorted(team);
+  keeps_sorted_ = true;
+}
+
+const std::shared_ptr<const Operator>& Array::as_operator(collectives::Team& team,
+                                                          dense::Registry& registry) {
+  if (operator_) return operator_;
+  sorted(team);
+  Sorted entries = keeps_sorted_ ? Sorted(*sorted_) : std::move(*sorted_);
+  if (!keeps_sorted_) sorted_.reset();
+  return operator_ = std::make_shared<Operator>(team, std::move(entries), registry);
+}
+
+}  // namespace tessel::sparse

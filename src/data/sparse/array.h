@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "data/dense/registry.h"
+#include "data/sparse/products/operator.h"
+#include "data/sparse/queries/skeleton.h"
+#include "data/sparse/sorted.h"
+
+namespace tessel::sparse {
+
+/// A distributed array that stores only its nonzero elements, which never change.
+///
+/// It has two forms, and makes either from the other when asked: sorted, for queries, and an
+/// operator, for products. Each depends only on the values and on T (and the operator on its sides'
+/// layouts), so no result depends on which came first. Functions that take a team are collective.
+class Array {
+ public:
+  explicit Array(Sorted sorted);
+
+  const Shape& shape() const { return shape_; }
+  const Type& element() const { return element_; }
+  std::int64_t nonzeros() const { return nonzeros_; }
+
+  /// Valid until the next `as_operator`.
+  const Sorted& sorted(collectives::Team& team);
+  /// From now on the sorted form is never dropped, so `kept` needs no team. For checkpoints.
+  void keep_sorted(collectives::Team& team);
+  const Sorted& kept() const { return sorted_.value(); }
+
+  /// Leaves it fit only to be destroyed.
+  Sorted take_sorted(collectives::Team& team) &&;
+
+  const std::shared_ptr<Skeleton>& skeleton() const { return skeleton_; }
+  /// The skeleton must be that of an array with the same shape and keys.
+  void share(std::shared_ptr<Skeleton> skeleton) { skeleton_ = std::move(skeleton); }
+  /// If so then the two share a skeleton from now on, and asking again costs nothing.
+  bool has_keys_of(collectives::Team& team, Array& other);
+
+  /// For f32 and f64 over two regions. It takes the place of the sorted form, which is kept beside
+  /// it only if it is asked for again.
+  const std::shared_ptr<const Operator>& as_operator(collectives::Team& team,
+                                                     dense::Registry& registry);
+  /// Null before `as_operator`.
+  const Operator* prepared() const { return operator_.get(); }
+
+ private:
+  Shape shape_;
+  Type element_;
+  std::int64_t nonzeros_;
+  std::optional<Sorted> sorted_;
+  std::shared_ptr<Skeleton> skeleton_ = std::make_shared<Skeleton>();
+  bool keeps_sorted_ = false;
+  std::shared_ptr<const Operator> operator_;
+};
+
+}  // namespace tessel::sparse

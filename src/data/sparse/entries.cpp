@@ -1,0 +1,183 @@
+#include "data/sparse/entries.h"
+
+#include <algorithm>
+#include <cstring>
+#include <functional>
+#include <utility>
+
+#include "comm/transport/message_reader.h"
+
+namespace tessel::sparse {
+namespace {
+
+template <class Part>
+bool all_parts_zero(const std::byte* value, std::size_t bytes) {
+  for (std::size_t at = 0; at < bytes; at += sizeof(Part)) {
+    Part part;
+    std::memcpy(&part, value + at, sizeof part);
+    if (part != 0) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+dense::Point Coordinates::position_of(Key key) const {
+  dense::Point position = rows_.position_at(key.row);
+  if (columns_.rank > 0)
+    std::copy_n(columns_.position_at(key.column).begin(), columns_.rank, &position[rows_.rank]);
+  return position;
+}
+
+Key Coordinates::key_of(const dense::Point& position) const {
+  dense::Point rest{};
+  std::copy_n(position.begin() + rows_.rank, columns_.rank, rest.begin());
+  return {rows_.offset_of(position), columns_.offset_of(rest)};
+}
+
+EntryList::EntryList(std::size_t element_bytes, LargeVector<Run> runs,
+                     LargeVector<std::int64_t> columns, LargeVector<std::byte> values)
+    : element_bytes_(element_bytes),
+      runs_(std::move(runs)),
+      columns_(std::move(columns)),
+      values_(std::move(values)) {
+  std::size_t kept = 0;
+  for (const Run run : runs_) {
+    if (kept > 0 && runs_[kept - 1].row == run.row)
+      runs_[kept - 1].end = run.end;
+    else
+      runs_[kept++] = run;
+  }
+  runs_.resize(kept);
+}
+
+void EntryList::reserve(std::size_t entries, std::size_t runs) {
+  runs_.reserve(runs);
+  columns_.reserve(entries);
+  values_.reserve(entries * element_bytes_);
+}
+
+void EntryList::append(std::int64_t row, std::span<const std::int64_t> columns,
+                       const void* values) {
+  if (columns.empty()) return;
+  if (runs_.empty() || runs_.back().row != row) runs_.push_back({row, size(), size()});
+  runs_.back().end += columns.size();
+  const std::size_t first = size();
+  columns_.resize(first + columns.size());
+  values_.resize(size() * element_bytes_);
+  std::ranges::copy(columns, &columns_[first]);
+  std::copy_n(static_cast<const std::byte*>(values), columns.size() * element_bytes_, value(first));
+}
+
+void EntryList::append(const EntryList& from) {
+  for (const Run& run : from.runs()) append(from, run);
+}
+
+void EntryList::surround(std::size_t begin, std::size_t end, const EntryList& others,
+                         std::size_t earlier) {
+  LargeVector<Run> runs;
+  runs.reserve(runs_.size() + others.runs_.size() + 1);
+  const auto add = [&](const Run& run) {
+    const std::size_t at = runs.empty() ? 0 : runs.back().end;
+    runs.push_back({run.row, at, at + run.size()});
+  };
+  others.for_each_run(0, earlier, add);
+  for_each_run(begin, end, add);
+  others.for_each_run(earlier, others.size(), add);
+
+  const auto splice = [&](auto& own, const auto& theirs, std::size_t width) {
+    const std::size_t kept = (end - begin) * width, before = earlier * width;
+    own.resize(std::max(own.size(), kept + theirs.size()));
+    if (begin != earlier && kept > 0)
+      std::memmove(&own[before], &own[begin * width], kept * sizeof own[0]);
+    own.resize(kept + theirs.size());
+    std::copy(theirs.begin(), theirs.begin() + before, own.begin());
+    std::copy(theirs.begin() + before, theirs.end(), own.begin() + before + kept);
+  };
+  splice(columns_, others.columns_, 1);
+  splice(values_, others.values_, element_bytes_);
+  *this = EntryList(element_bytes_, std::move(runs), std::move(columns_), std::move(values_));
+}
+
+void EntryList::drop_zeros(const Type& element) {
+  const ZeroTest is_zero = zero_test(element);
+  std::size_t kept = 0;
+  const auto sift = [&](auto bytes, auto test) {
+    for (Run& run : runs_) {
+      for (std::size_t i = std::exchange(run.begin, kept); i < run.end; ++i) {
+        if (test(value(i), bytes)) continue;
+        if (kept < i) {
+          columns_[kept] = columns_[i];
+          std::memcpy(value(kept), value(i), bytes);
+        }
+        ++kept;
+      }
+      run.end = kept;
+    }
+  };
+  if (element.kind == Type::Kind::f64)
+    sift(std::integral_constant<std::size_t, 8>(),
+         [](auto... at) { return all_parts_zero<double>(at...); });
+  else
+    sift(element_bytes_, is_zero);
+  if (kept == size()) return;
+  std::erase_if(runs_, [](const Run& run) { return run.size() == 0; });
+  columns_.resize(kept);
+  values_.resize(kept * element_bytes_);
+}
+
+bool EntryList::is_sorted() const {
+  const auto rises = [&](const Run& run) {
+    const auto in_run = columns(run);
+    return std::ranges::adjacent_find(in_run, std::greater_equal{}) == in_run.end();
+  };
+  return std::ranges::is_sorted(runs_, {}, &Run::row) && std::ranges::all_of(runs_, rises);
+}
+
+std::size_t EntryList::image_bytes() const {
+  return sizeof(std::size_t) + runs_.size() * sizeof(Run) + size() * sizeof(std::int64_t) +
+         values_.size();
+}
+
+void EntryList::write_image(std::span<std::byte> image) const {
+  const std::size_t run_count = runs_.size();
+  auto next = image.begin();
+  for (const std::span<const std::byte> part :
+       {std::span<const std::byte>(std::as_bytes(std::span(&run_count, 1))), std::as_bytes(runs()),
+        std::as_bytes(columns()), std::span(values_)})
+    next = std::ranges::copy(part, next).out;
+}
+
+EntryList EntryList::from_image(std::span<const std::byte> image, std::size_t element_bytes) {
+  transport::MessageReader reader(image, "a list of entries");
+  const auto take = [&](auto& values, std::size_t count, std::size_t bytes_each) {
+    const auto bytes = reader.take_bytes(count, bytes_each);
+    values.resize(bytes.size() / sizeof values[0]);
+    std::ranges::copy(bytes, reinterpret_cast<std::byte*>(values.data()));
+  };
+  EntryList list(element_bytes);
+  take(list.runs_, reader.take<std::size_t>(), sizeof(Run));
+  std::size_t entries = 0;
+  for (const Run& run : list.runs_) {
+    reader.expect(run.begin <= run.end && entries <= run.end);
+    entries = run.end;
+  }
+  take(list.columns_, entries, sizeof(std::int64_t));
+  take(list.values_, entries, element_bytes);
+  return list;
+}
+
+ZeroTest zero_test(const Type& element) {
+  switch (element.kind) {
+    case Type::Kind::f32:
+    case Type::Kind::c64:
+      return all_parts_zero<float>;
+    case Type::Kind::f64:
+    case Type::Kind::c128:
+      return all_parts_zero<double>;
+    default:
+      return all_parts_zero<unsigned char>;
+  }
+}
+
+}  // namespace tessel::sparse

@@ -1,0 +1,143 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/types/type.h"
+#include "data/dense/box.h"
+#include "data/sparse/large_vector.h"
+
+namespace tessel::sparse {
+
+/// An array of any rank, seen as a matrix. A row is a row-major position in the first `row_rank`
+/// dimensions and a column is one in the others, so the array may have more than 2^63 elements.
+struct Shape {
+  dense::Region region;
+  int row_rank = 1;
+
+  dense::Region row_region() const { return region.factor(0, row_rank); }
+  /// Of rank 0 and size 1, if the rows take every dimension.
+  dense::Region column_region() const { return region.factor(row_rank, region.rank - row_rank); }
+  /// Rounded, since it may be too large for an integer.
+  double size() const { return double(row_region().size()) * double(column_region().size()); }
+  bool operator==(const Shape&) const = default;
+};
+
+/// Where an entry lies. The order is row-major.
+struct Key {
+  std::int64_t row = 0, column = 0;
+  auto operator<=>(const Key&) const = default;
+};
+
+/// Converts between keys and positions in a shape's region.
+class Coordinates {
+ public:
+  explicit Coordinates(const Shape& shape)
+      : rows_(shape.row_region().box()), columns_(shape.column_region().box()) {}
+
+  dense::Point position_of(Key key) const;
+  Key key_of(const dense::Point& position) const;
+
+ private:
+  dense::Box rows_, columns_;
+};
+
+/// Entries in any order. Neighbours in one row make a run, which stores the row only once.
+class EntryList {
+ public:
+  struct Run {
+    std::int64_t row = 0;
+    std::size_t begin = 0, end = 0;  // Its entries' places in the list.
+    std::size_t size() const { return end - begin; }
+    bool operator==(const Run&) const = default;
+  };
+
+  explicit EntryList(std::size_t element_bytes = 0) : element_bytes_(element_bytes) {}
+  /// `runs` cover the entries in order.
+  EntryList(std::size_t element_bytes, LargeVector<Run> runs, LargeVector<std::int64_t> columns,
+            LargeVector<std::byte> values);
+
+  std::size_t element_bytes() const { return element_bytes_; }
+  std::size_t size() const { return columns_.size(); }
+  bool empty() const { return columns_.empty(); }
+  std::span<const Run> runs() const { return runs_; }
+  std::span<const std::int64_t> columns() const { return columns_; }
+  std::span<const std::int64_t> columns(const Run& run) const {
+    return columns().subspan(run.begin, run.size());
+  }
+  const std::byte* value(std::size_t i) const { return values_.data() + i * element_bytes_; }
+  std::byte* value(std::size_t i) { return values_.data() + i * element_bytes_; }
+  Key front() const { return {runs_.front().row, columns_.front()}; }
+  Key back() const { return {runs_.back().row, columns_.back()}; }
+
+  void reserve(std::size_t entries, std::size_t runs = 0);
+  void append(std::int64_t row, std::span<const std::int64_t> columns, const void* values);
+  void append(Key key, const void* value) { append(key.row, {&key.column, 1}, value); }
+  /// `part` is a run of `from`, or a piece of one.
+  void append(const EntryList& from, const Run& part) {
+    append(part.row, from.columns(part), from.value(part.begin));
+  }
+  void append(const EntryList& from);
+  void drop_zeros(const Type& element);
+  /// Keeps only the entries begin <= i < end, and puts those of `others` around them, the first
+  /// `earlier` in front. It stays in its own memory, if there is room.
+  void surround(std::size_t begin, std::size_t end, const EntryList& others, std::size_t earlier);
+  /// Those begin <= i < end, as pieces of runs.
+  void for_each_run(std::size_t begin, std::size_t end, auto visit) const {
+    for (auto run = std::ranges::upper_bound(runs_, begin, {}, &Run::end); begin < end; ++run)
+      visit(Run{run->row, std::exchange(begin, run->end), std::min(run->end, end)});
+  }
+
+  /// Leaves only the keys.
+  LargeVector<std::byte> take_values() { return std::move(values_); }
+
+  /// Calls `visit(key, address of the value)` for each entry in turn.
+  template <class Visit>
+  void for_each(Visit&& visit) const {
+    for (const Run& run : runs_)
+      for (std::size_t i = run.begin; i < run.end; ++i) visit(Key{run.row, columns_[i]}, value(i));
+  }
+
+  /// A copy whose values have no bytes.
+  EntryList keys() const {
+    EntryList keys;
+    keys.runs_ = runs_;
+    keys.columns_ = columns_;
+    return keys;
+  }
+  /// Trades its values for others, one for each entry.
+  void swap_values(LargeVector<std::byte>& values, std::size_t element_bytes) {
+    values_.swap(values);
+    element_bytes_ = element_bytes;
+  }
+
+  bool has_keys_of(const EntryList& other) const {
+    return runs_ == other.runs_ && columns_ == other.columns_;
+  }
+  /// Whether the keys rise strictly.
+  bool is_sorted() const;
+
+  /// The list as plain bytes, and back. An image whose counts do not fit it is a WorldError.
+  std::size_t image_bytes() const;
+  void write_image(std::span<std::byte> image) const;
+  static EntryList from_image(std::span<const std::byte> image, std::size_t element_bytes);
+
+ private:
+  std::size_t element_bytes_;
+  LargeVector<Run> runs_;
+  LargeVector<std::int64_t> columns_;
+  LargeVector<std::byte> values_;
+};
+
+/// Where each of some entries is to go.
+using Bins = LargeVector<std::uint32_t>;
+
+/// Whether an element need not be stored. Both of a float's zeros count.
+using ZeroTest = bool (*)(const std::byte* value, std::size_t bytes);
+ZeroTest zero_test(const Type& element);
+
+}  // namespace tessel::sparse

@@ -1,0 +1,56 @@
+// Nonzeros on their way into panels.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "data/sparse/kernels/kernels.h"
+#include "data/sparse/large_vector.h"
+
+namespace tessel::sparse {
+
+/// Calls `work` with a zero of the element's type, which is f32 or f64.
+auto with_real(std::size_t element_bytes, auto work) {
+  return element_bytes == sizeof(float) ? work(0.0f) : work(0.0);
+}
+
+/// Minor indices, and their values.
+struct Nonzeros {
+  std::size_t element_bytes = 0;
+  LargeVector<std::uint32_t> minors;
+  LargeVector<std::byte> values;  // None if all are ones.
+
+  template <class Real>
+  const Real* values_as() const {
+    return values.empty() ? nullptr : reinterpret_cast<const Real*>(values.data());
+  }
+  double value(std::size_t i) const {
+    return with_real(element_bytes,
+                     [&]<class Real>(Real) -> double { return values_as<Real>()[i]; });
+  }
+  Factors view() const {
+    return {minors.data(), reinterpret_cast<const char*>(values.data()), minors.size()};
+  }
+};
+
+/// `size` of the nonzeros from `begin` on, which have one major index.
+struct Line {
+  std::uint32_t major, size;
+  std::size_t begin;
+};
+
+/// Lines, in panels. The majors of a panel span at most 65,536.
+struct Draft {
+  LargeVector<Line> lines;
+  std::vector<std::size_t> starts{0};  // Of the panels among the lines, and last their end.
+  std::size_t strips = 1;              // So many panels in a row share their majors.
+
+  std::size_t panels() const { return starts.size() - 1; }
+  std::span<const Line> operator[](std::size_t panel) const {
+    return std::span(lines).subspan(starts[panel], starts[panel + 1] - starts[panel]);
+  }
+  void end_panel() { starts.push_back(lines.size()); }
+};
+
+}  // namespace tessel::sparse

@@ -1,0 +1,244 @@
+// Positions get provisional numbers as they are met. Once the lines are in their final order, those
+// become slots.
+#include "data/sparse/filing/shard.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/radix_sort.h"
+#include "data/sparse/filing/numbering.h"
+#include "data/sparse/filing/repeats.h"
+#include "data/sparse/filing/strips.h"
+#include "data/sparse/filing/transpose.h"
+#include "data/sparse/placing/clusters.h"
+
+namespace tessel::sparse {
+namespace {
+
+using Run = EntryList::Run;
+constexpr std::uint32_t kBlock = dense::Blocks::kMostElements;
+
+/// For the positions that these lists have on one side.
+Numbering numbering_for(Side side, std::initializer_list<const EntryList*> lists) {
+  std::int64_t low = INT64_MAX, high = 0;
+  std::size_t uses = 0;
+  for (const EntryList* list : lists) {
+    if (!list) continue;
+    uses += side == Side::rows ? list->runs().size() : list->size();
+    for (const Run& run : list->runs()) {
+      low = std::min(low, side == Side::rows ? run.row : list->columns()[run.begin]);
+      high = std::max(high, side == Side::rows ? run.row : list->columns()[run.end - 1]);
+    }
+  }
+  return {std::min(low, high), high, uses};
+}
+
+/// The minors are the numbers of the entries' positions on `side`.
+Nonzeros nonzeros_of(EntryList& list, Side side, Numbering& numbering) {
+  Nonzeros nonzeros{list.element_bytes(), LargeVector<std::uint32_t>(list.size()),
+                    list.take_values()};
+  if (side == Side::columns)
+    numbering.number(list.columns(), nonzeros.minors.data());
+  else
+    for (const Run& run : list.runs())
+      std::fill_n(&nonzeros.minors[run.begin], run.size(), numbering(run.row));
+  drop_ones(nonzeros);
+  return nonzeros;
+}
+
+/// A panel for each of a tile's blocks, whose lines are rows.
+Draft rows_by_block(std::span<const Run> runs, Locator& locator, std::int64_t blocks) {
+  Draft draft;
+  draft.lines.reserve(runs.size());
+  for (const Run& run : runs)
+    draft.lines.push_back({Address(locator.place(run.row)), std::uint32_t(run.size()), run.begin});
+  radix_sort(draft.lines, [](const Line& line) { return line.major; });
+  std::size_t end = 0;
+  for (std::int64_t block = 0; block < blocks; ++block) {
+    for (; end < draft.lines.size() && draft.lines[end].major / kBlock == block; ++end)
+      draft.lines[end].major %= kBlock;
+    draft.starts.push_back(end);
+  }
+  return draft;
+}
+
+Draft draft_home(EntryList list, Nonzeros& nonzeros, Side side, const dense::Layout& layout,
+                 int tile) {
+  Locator locator(layout);
+  const std::int64_t blocks = addressable_blocks(layout.box(tile)).count();
+  if (side == Side::rows) return rows_by_block(list.runs(), locator, blocks);
+  LargeVector<Address> addresses(list.size());
+  std::ranges::transform(list.columns(), addresses.begin(),
+                         [&](std::int64_t column) { return Address(locator.place(column)); });
+  list = EntryList();
+  return transpose(nonzeros, std::move(addresses), blocks);
+}
+
+/// Once the majors are final.
+void cut_into_panels(Draft& draft) {
+  constexpr std::uint32_t kPanelRows = 1024;
+  for (std::size_t i = 1; i < draft.lines.size(); ++i)
+    if (draft.lines[i].major / kPanelRows != draft.lines[i - 1].major / kPanelRows)
+      draft.starts.push_back(i);
+  draft.end_panel();
+}
+
+/// Gives final numbers to provisional ones. Those that are not fixed follow the order of first use.
+class Renumbering {
+ public:
+  explicit Renumbering(std::size_t count) : final_(count, kNone) {}
+
+  void fix(std::uint32_t number, std::uint32_t final) { final_[number] = final; }
+  void apply(std::uint32_t& number) {
+    std::uint32_t& final = final_[number];
+    if (final == kNone) final = next_++;
+    number = final;
+  }
+  void apply_to_minors(const Draft& draft, Nonzeros& nonzeros) {
+    for (const Line& line : draft.lines)
+      for (std::uint32_t& minor : std::span(&nonzeros.minors[line.begin], line.size)) apply(minor);
+  }
+
+ private:
+  static constexpr std::uint32_t kNone = UINT32_MAX;
+  LargeVector<std::uint32_t> final_;
+  std::uint32_t next_ = 0;
+};
+
+/// Numbers factors in the order in which the home panels use them.
+Nonzeros in_order_of_use(const Nonzeros& factors, const Draft& home, Nonzeros& pattern) {
+  if (factors.minors.empty()) return {};
+  Renumbering numbers(factors.minors.size());
+  numbers.apply_to_minors(home, pattern);
+  Nonzeros ordered = factors;
+  const std::size_t bytes = factors.element_bytes;
+  for (std::uint32_t i = 0; i < factors.minors.size(); ++i) {
+    std::uint32_t place = i;
+    numbers.apply(place);
+    ordered.minors[place] = factors.minors[i];
+    std::memcpy(&ordered.values[place * bytes], &factors.values[i * bytes], bytes);
+  }
+  return ordered;
+}
+
+enum class SlotOrder {
+  first_use,  // Keeps the slots that a line touches in few cache lines.
+  travel,     // Keeps what order the positions have, and lets messages be copied whole.
+};
+
+/// Turns one side's provisional numbers into slots. `renumber` must apply a Renumbering to them
+/// all.
+TravelOrder assign_slots(Numbering numbering, const dense::Layout& layout, SlotOrder order,
+                         auto renumber) {
+  TravelOrder travel(layout, numbering.positions());
+  if (!layout.is_replicated() && order == SlotOrder::travel &&
+      std::ranges::is_sorted(travel.numbers))
+    return travel;
+  Renumbering slots(travel.numbers.size());
+  for (std::uint32_t i = 0; i < travel.numbers.size(); ++i)
+    if (layout.is_replicated() || order == SlotOrder::travel)
+      slots.fix(travel.numbers[i], layout.is_replicated() ? travel.addresses[i] : i);
+  renumber(slots);
+  if (layout.is_replicated()) return {};
+  for (std::uint32_t& number : travel.numbers) slots.apply(number);
+  return travel;
+}
+
+/// The last few blocks that have nonzeros, and no slot of another tile's position.
+std::vector<std::int64_t> interior_blocks(const Draft& home, const Nonzeros& nonzeros,
+                                          const Nonzeros& factors, const TravelOrder& slots,
+                                          int tile) {
+  // They are copied, so there should be no more than take as long as a message on a network does.
+  constexpr std::size_t kMostBlocks = 4, kEnoughNonzeros = 40'000;
+  const auto own = std::ranges::find(slots.owners, tile, &TravelOrder::Owner::tile);
+  if (own == slots.owners.end() || slots.owners.size() == 1) return {};
+  std::vector<char> is_own(slots.numbers.size());
+  for (std::size_t i = own->begin; i < own->end; ++i) is_own[slots.numbers[i]] = true;
+  const auto is_interior = [&](const Line& line) {
+    return std::ranges::all_of(
+        std::span(&nonzeros.minors[line.begin], line.size), [&](std::uint32_t minor) {
+          return is_own[factors.minors.empty() ? minor : factors.minors[minor]];
+        });
+  };
+  std::vector<std::int64_t> blocks;
+  std::size_t count = 0;
+  for (std::size_t block = home.panels();
+       block-- > 0 && blocks.size() < kMostBlocks && count < kEnoughNonzeros;) {
+    if (home[block].empty() || !std::ranges::all_of(home[block], is_interior)) continue;
+    blocks.insert(blocks.begin(), block);
+    for (const Line& line : home[block]) count += line.size;
+  }
+  return blocks;
+}
+
+/// A shard before it is filed.
+struct Drafts {
+  Nonzeros at_home, factors, of_guests;
+  Draft home, whole_rows, cut_rows;
+
+  bool has_factors() const { return !factors.minors.empty(); }
+
+  void add_home(EntryList list, Side side, const dense::Layout& layout, int tile,
+                Numbering& minors) {
+    at_home = nonzeros_of(list, side == Side::rows ? Side::columns : Side::rows, minors);
+    factors = factor_out_values(at_home, minors.positions().size());
+    home = draft_home(std::move(list), at_home, side, layout, tile);
+    factors = in_order_of_use(factors, home, at_home);
+  }
+
+  void renumber_home(Renumbering& slots) {
+    if (!has_factors()) slots.apply_to_minors(home, at_home);
+    for (std::uint32_t& minor : factors.minors) slots.apply(minor);
+  }
+
+  /// `slots` are those of the side that is not home.
+  Shard file(const TravelOrder& slots, int tile) && {
+    std::vector<std::int64_t> interior = interior_blocks(home, at_home, factors, slots, tile);
+    cut_into_strips(home, at_home);
+    cut_into_panels(whole_rows);
+    cut_into_panels(cut_rows);
+    return {Panels(at_home, home, LineOrder::by_length), std::move(factors),
+            Panels(of_guests, whole_rows, LineOrder::as_given),
+            Panels(of_guests, cut_rows, LineOrder::as_given), std::move(interior)};
+  }
+};
+
+}  // namespace
+
+Shard build_shard(const Placement& placement, int tile, EntryList home, EntryList guests,
+                  const std::vector<std::int64_t>& cut, Slots& slots) {
+  const std::optional<Side> side = home_of(placement.policy);
+  const bool by_rows = side == Side::rows;
+  Numbering rows = numbering_for(Side::rows, {&guests, by_rows ? nullptr : &home});
+  Numbering columns = numbering_for(Side::columns, {&guests, by_rows ? &home : nullptr});
+
+  Drafts drafts;
+  if (!home.empty())
+    drafts.add_home(std::move(home), *side, by_rows ? *placement.rows : *placement.columns, tile,
+                    by_rows ? columns : rows);
+  const std::vector<Run> runs = side ? std::vector(guests.runs().begin(), guests.runs().end())
+                                     : in_local_order(guests, placement.columns->region());
+  for (const Run& run : runs)
+    (side || std::ranges::binary_search(cut, run.row) ? drafts.cut_rows : drafts.whole_rows)
+        .lines.push_back({rows(run.row), std::uint32_t(run.size()), run.begin});
+  drafts.of_guests = nonzeros_of(guests, Side::columns, columns);
+  guests = EntryList();
+
+  const bool square = placement.rows->region() == placement.columns->region();
+  const SlotOrder order = square || drafts.has_factors() ? SlotOrder::travel : SlotOrder::first_use;
+  slots.rows = assign_slots(std::move(rows), *placement.rows, side ? order : SlotOrder::first_use,
+                            [&](Renumbering& numbers) {
+                              for (Draft* draft : {&drafts.whole_rows, &drafts.cut_rows})
+                                for (Line& line : draft->lines) numbers.apply(line.major);
+                              if (!by_rows) drafts.renumber_home(numbers);
+                            });
+  slots.columns =
+      assign_slots(std::move(columns), *placement.columns, order, [&](Renumbering& numbers) {
+        for (const Draft* draft : {&drafts.whole_rows, &drafts.cut_rows})
+          numbers.apply_to_minors(*draft, drafts.of_guests);
+        if (by_rows) drafts.renumber_home(numbers);
+      });
+  return std::move(drafts).file(by_rows ? slots.columns : slots.rows, tile);
+}
+
+}  // namespace tessel::sparse

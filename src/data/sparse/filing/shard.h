@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "data/sparse/filing/panels.h"
+#include "data/sparse/links/travel_order.h"
+#include "data/sparse/placing/placement.h"
+
+namespace tessel::sparse {
+
+/// One tile's nonzeros.
+struct Shard {
+  /// Panels for each of the tile's blocks on the home side, or none. Majors are offsets in the
+  /// block, and minors are slots of the other side.
+  Panels home;
+  /// If there are any, the minors of `home` are instead the numbers of these, and its values ones.
+  /// See repeats.h.
+  Nonzeros factors;
+  /// Guests, whose majors are row slots and whose minors are column slots: the rows that this tile
+  /// has all of, and pieces of other rows.
+  Panels whole_rows, cut_rows;
+  /// Some of the blocks, in order, whose nonzeros touch only the tile's own positions. They are the
+  /// work that can overlap an exchange.
+  std::vector<std::int64_t> interior;
+
+  FormatCounts counts() const {
+    return home.counts() + whole_rows.counts() + cut_rows.counts() +
+           FormatCounts{.bytes = std::int64_t(factors.minors.size() * sizeof(std::uint32_t) +
+                                              factors.values.size())};
+  }
+};
+
+/// A tile's slots on each side, numbered as its shard does. None on a replicated side.
+struct Slots {
+  TravelOrder rows, columns;
+};
+
+/// Files the entries of a tile's two bins. `cut` lists, in order, the rows that may have entries on
+/// other tiles too; it matters only to a placement without a home.
+Shard build_shard(const Placement& placement, int tile, EntryList home, EntryList guests,
+                  const std::vector<std::int64_t>& cut, Slots& slots);
+
+}  // namespace tessel::sparse

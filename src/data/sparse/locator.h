@@ -1,0 +1,68 @@
+// From row-major positions to tiles and blocks. Set-up asks this about every nonzero, so it keeps
+// recent answers and avoids division.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "data/dense/blocks.h"
+#include "data/dense/layout.h"
+#include "data/sparse/large_vector.h"
+
+namespace tessel::sparse {
+
+/// A position within its tile, as its block times Blocks::kMostElements, plus its offset there.
+using Address = std::uint32_t;
+
+/// Throws a UserError if the tile is too large for addresses.
+dense::Blocks addressable_blocks(const dense::Box& tile);
+
+class Locator {
+ public:
+  explicit Locator(const dense::Layout& layout);
+
+  int owner(std::int64_t position) {
+    const std::int64_t line = line_of(position);
+    Run& run = recent_[line & (recent_.size() - 1)];
+    if (!run.contains(position)) find_owner(position, run);
+    return run.owner;
+  }
+
+  /// The order in which positions travel: the owner is in the upper half, and the address in the
+  /// lower.
+  std::uint64_t place(std::int64_t position) {
+    Run& run = recent_[line_of(position) & (recent_.size() - 1)];
+    if (!run.contains(position) || run.address == kUnknown) find_address(position, run);
+    return std::uint64_t(run.owner) << 32 | (run.address + Address(position - run.first));
+  }
+
+ private:
+  static constexpr Address kUnknown = UINT32_MAX;
+
+  /// Consecutive positions with one owner, and if their address is known, in one block.
+  struct Run {
+    std::int64_t first = 0, end = 0;
+    int owner = 0;
+    Address address = kUnknown;
+    bool contains(std::int64_t position) const { return position >= first && position < end; }
+  };
+
+  /// Only picks a place among the recent runs, so it need not be exact.
+  std::int64_t line_of(std::int64_t position) const {
+    return std::int64_t((double(position) + 0.5) * per_line_);
+  }
+  const dense::Blocks& blocks_of(int tile);
+  void find_owner(std::int64_t position, Run& run);
+  void find_address(std::int64_t position, Run& run);
+
+  const dense::Layout& layout_;
+  dense::Box whole_;
+  double per_line_;
+  LargeVector<Run> recent_;
+  int last_owner_ = 0;
+  dense::Box last_box_;
+  std::vector<int> place_of_tile_;  // In `blocks_`, or -1.
+  std::vector<dense::Blocks> blocks_;
+};
+
+}  // namespace tessel::sparse

@@ -1,0 +1,187 @@
+#include "data/sparse/placing/placement.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "comm/collectives/setup.h"
+#include "data/sparse/locator.h"
+#include "data/sparse/placing/clusters.h"
+#include "data/sparse/placing/sample.h"
+#include "data/sparse/placing/slot_sample.h"
+
+namespace tessel::sparse {
+namespace {
+
+using collectives::Team;
+using dense::Layout;
+using dense::SharedLayout;
+
+// Costs, in readings of one nonzero. journal/sparse-placement.md has their measurements.
+constexpr double kSlotCost = 2, kRemoteSlotCost = 3;
+/// The second product of a least-squares solver is this much cheaper in a round trip.
+constexpr double kRoundTripShare = 0.5;
+
+/// A side this short rides in a round for less than its own messages would cost.
+constexpr std::int64_t kMostReplicated = 2048;
+/// A side this many times shorter than the other is no home.
+constexpr double kLopsided = 16;
+
+/// A layout for each Side.
+using Layouts = std::array<SharedLayout, 2>;
+int index(Side side) { return int(side); }
+
+bool is_square(const Shape& shape) { return shape.row_region() == shape.column_region(); }
+
+bool is_far_shorter(const Shape& shape, Side side) {
+  const double length = double(region_of(shape, side).size());
+  return length * length * kLopsided < shape.size();
+}
+
+void add_slots(Team& team, const SlotSample& sample, const Layout& layout,
+               const SlotSample::TileOf& tile_of, Estimate& estimate) {
+  const std::vector<SlotSample::Slot> slots = sample.slots(team, tile_of);
+  std::array<std::int64_t, 2> counts{std::ssize(slots), 0};
+  for (Locator locator(layout); const auto& [position, tile] : slots)
+    counts[1] += locator.owner(position) != tile;
+  collectives::combine_each(team, std::span<std::int64_t>(counts), std::plus{});
+  estimate.slots += double(counts[0] * sample.rate());
+  estimate.remote_slots += double(counts[1] * sample.rate());
+}
+
+/// Ignores guests, which change the slots little. `clusters` is only for that policy.
+Estimate estimate(Team& team, const Sorted& matrix, const std::array<SlotSample, 2>& samples,
+                  Policy policy, const Layouts& layouts, const Bins& clusters) {
+  Estimate estimate{policy};
+  const std::optional<Side> home = home_of(policy);
+  Locator homes(*layouts[index(home.value_or(Side::rows))]);
+  const auto tile_of = [&](Key key, std::size_t number) {
+    return home ? homes.owner(position_of(key, *home)) : int(clusters[number]);
+  };
+  for (const SlotSample& sample : samples)
+    if (sample.side() != home)
+      add_slots(team, sample, *layouts[index(sample.side())], tile_of, estimate);
+  estimate.cost = double(matrix.count) * (home ? 1 : kRoundTripShare) + kSlotCost * estimate.slots +
+                  kRemoteSlotCost * estimate.remote_slots;
+  return estimate;
+}
+
+/// Whether a square matrix has next to nothing to send, whichever side is its home.
+bool is_nearly_diagonal(Team& team, const Sorted& matrix) {
+  constexpr std::int64_t kSample = 8192, kOneIn = 200;
+  const Layout layout = Layout::balanced(matrix.shape.row_region(), team.tiles());
+  Locator locator(layout);
+  const auto crosses = sample_entries<int>(
+      matrix, kSample, [&](const EntryList& list, const auto& run, std::size_t i) {
+        return locator.owner(run.row) != locator.owner(list.columns()[i]);
+      });
+  return collectives::sum_of_all(team, std::ranges::count(crosses, 1)) * kOneIn <=
+         std::min(kSample, matrix.count);
+}
+
+/// The policies that might be best. Every worker has all of a replicated side, so it is no home.
+std::vector<Policy> candidates(Team& team, const Sorted& matrix, const Layouts& layouts) {
+  const auto can_be_home = [&](Side side) {
+    const SharedLayout& layout = layouts[index(side)];
+    return !(layout && layout->is_replicated()) && !is_far_shorter(matrix.shape, side);
+  };
+  std::vector<Policy> policies;
+  if (can_be_home(Side::rows)) policies.push_back(Policy::with_rows);
+  if (!policies.empty() && is_square(matrix.shape) && is_nearly_diagonal(team, matrix))
+    return policies;
+  if (can_be_home(Side::columns)) policies.push_back(Policy::with_columns);
+  const bool shares_columns = matrix.count / 8 >= matrix.shape.column_region().size();
+  if (policies.empty() || (shares_columns && !is_square(matrix.shape)))
+    policies.push_back(Policy::clustered);
+  return policies;
+}
+
+/// Fills in the layouts that are missing with those that suit `policy`.
+Layouts completed(Team& team, const Sorted& matrix, Policy policy, Layouts layouts) {
+  const std::optional<Side> home = home_of(policy);
+  if (home && !layouts[index(*home)]) {
+    layouts[index(*home)] = std::make_shared<Layout>(weighted_layout(team, matrix, *home));
+    if (is_square(matrix.shape)) layouts.fill(SharedLayout(layouts[index(*home)]));
+  }
+  for (const Side side : {Side::rows, Side::columns}) {
+    if (layouts[index(side)]) continue;
+    const dense::Region region = region_of(matrix.shape, side);
+    const bool replicate = home && team.tiles() > 1 && region.size() > 0 &&
+                           region.size() <= kMostReplicated && is_far_shorter(matrix.shape, side);
+    layouts[index(side)] =
+        std::make_shared<Layout>(replicate ? Layout::replicated(region, team.tiles())
+                                           : Layout::balanced(region, team.tiles()));
+  }
+  return layouts;
+}
+
+struct Choice {
+  Policy policy;
+  Layouts layouts;  // Those that would suit it, if they were worked out.
+  Bins clusters;
+  std::vector<Estimate> estimates;
+};
+
+/// Tries each policy with layouts of its own, so the choice does not depend on which exist.
+Choice cheapest(Team& team, const Sorted& matrix, const std::vector<Policy>& policies) {
+  Choice best{policies.front()};
+  if (policies.size() == 1) return best;
+  const std::array samples{SlotSample(matrix, Side::rows, team.tiles()),
+                           SlotSample(matrix, Side::columns, team.tiles())};
+  for (double least = INFINITY; const Policy policy : policies) {
+    const Layouts layouts = completed(team, matrix, policy, {});
+    if (policy == Policy::clustered) best.clusters = cluster_rows(team, matrix);
+    const double cost =
+        best.estimates.emplace_back(estimate(team, matrix, samples, policy, layouts, best.clusters))
+            .cost;
+    // A later policy must be clearly better, since these are estimates.
+    if (cost < 0.95 * least) {
+      least = cost;
+      best.policy = policy;
+      best.layouts = layouts;
+    }
+  }
+  if (best.policy != Policy::clustered) best.clusters = Bins();
+  return best;
+}
+
+}  // namespace
+
+std::string to_string(Policy policy) {
+  switch (policy) {
+    case Policy::with_columns:
+      return "with their columns";
+    case Policy::with_rows:
+      return "with their rows";
+    default:
+      return "in clusters of whole rows";
+  }
+}
+
+Placement place(Team& team, const Sorted& matrix, dense::Registry& registry,
+                std::optional<Policy> forced) {
+  Layouts layouts{registry.find(matrix.shape.row_region()),
+                  registry.find(matrix.shape.column_region())};
+  Choice choice =
+      cheapest(team, matrix, forced ? std::vector{*forced} : candidates(team, matrix, layouts));
+  for (std::size_t i = 0; i < layouts.size(); ++i)
+    if (!layouts[i]) layouts[i] = choice.layouts[i];
+  layouts = completed(team, matrix, choice.policy, layouts);
+  for (SharedLayout& layout : layouts) layout = registry.offer(*layout);
+
+  Placement placement{choice.policy,
+                      layouts[index(Side::rows)],
+                      layouts[index(Side::columns)],
+                      {},
+                      std::move(choice.estimates)};
+  if (const std::optional<Side> home = home_of(choice.policy)) {
+    placement.bins = send_home(team, matrix, *home, *layouts[index(*home)]);
+  } else {
+    placement.bins =
+        placement.estimates.empty() ? cluster_rows(team, matrix) : std::move(choice.clusters);
+    for (std::uint32_t& bin : placement.bins) bin = bin_of(bin, kGuests);
+  }
+  return placement;
+}
+
+}  // namespace tessel::sparse

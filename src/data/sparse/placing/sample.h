@@ -1,0 +1,57 @@
+// Placement is decided from samples of the nonzeros that depend only on the matrix.
+#pragma once
+
+#include <algorithm>
+#include <cstring>
+#include <vector>
+
+#include "comm/collectives/setup.h"
+#include "data/sparse/sorted.h"
+
+namespace tessel::sparse {
+
+/// Scatters nearby numbers far apart.
+inline std::uint64_t scramble(std::uint64_t number) {
+  number = (number ^ number >> 31) * 0x9e3779b97f4a7c15;
+  return number ^ number >> 29;
+}
+
+/// Picks about `wanted` of all the entries, one from each of as many equal runs. Returns
+/// `describe(list, run, place in list)` of those that this worker has.
+template <class Value>
+std::vector<Value> sample_entries(const Sorted& matrix, std::int64_t wanted, auto describe) {
+  const std::int64_t stride = std::max<std::int64_t>(1, matrix.count / wanted);
+  const auto pick = [&](std::int64_t i) { return i * stride + std::int64_t(scramble(i) % stride); };
+  std::vector<Value> values;
+  std::int64_t first = matrix.before, next = first / stride;
+  if (pick(next) < first) ++next;
+  for (std::int64_t picked = pick(next); const EntryList& list : matrix.tiles) {
+    for (const EntryList::Run& run : list.runs())
+      for (; picked < first + std::int64_t(run.end); picked = pick(++next))
+        values.push_back(describe(list, run, std::size_t(picked - first)));
+    first += list.size();
+  }
+  return values;
+}
+
+/// Returns all workers' values on rank 0, and nothing elsewhere.
+template <class Value>
+std::vector<Value> assemble(collectives::Team& team, std::vector<Value> values) {
+  const std::vector<Bytes> gathered = collectives::gather(team, std::as_bytes(std::span(values)));
+  values.clear();
+  for (const Bytes& bytes : gathered) {
+    const auto* begin = reinterpret_cast<const Value*>(bytes.data());
+    values.insert(values.end(), begin, begin + bytes.size() / sizeof(Value));
+  }
+  return values;
+}
+
+/// Returns rank 0's values everywhere.
+template <class Value>
+std::vector<Value> announce(collectives::Team& team, const std::vector<Value>& values) {
+  const Bytes bytes = collectives::broadcast(team, 0, std::as_bytes(std::span(values)));
+  const auto* begin = reinterpret_cast<const Value*>(bytes.data());
+  return {begin, begin + bytes.size() / sizeof(Value)};
+}
+
+}  // namespace tessel::sparse

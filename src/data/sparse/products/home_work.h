@@ -1,0 +1,82 @@
+// The part of a product that needs no messages, done a block at a time within a sweep.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <vector>
+
+#include "data/dense/buffer.h"
+#include "data/sparse/filing/shard.h"
+#include "data/sparse/links/link.h"
+
+namespace tessel::sparse {
+
+/// Multiplies by one tile's nonzeros at home, a block at a time, for a product whose vector is on
+/// the home side.
+class HomeFeeder {
+ public:
+  /// Adds its sums to `slots`.
+  HomeFeeder(const Shard& shard, const Link::Owner& owner, std::size_t element_bytes, char* slots);
+
+  void begin() {
+    next_ = 0;
+    set_aside_ = 0;
+  }
+  /// A block that comes early is copied, and waits its turn. Interior blocks are set aside.
+  void feed(std::int64_t block, const char* column);
+  bool has_every_block() const { return next_ == shard_.home.blocks(); }
+
+  bool has_set_aside() const { return set_aside_ > 0; }
+  /// Changes only the slots of the tile's own positions.
+  void feed_set_aside();
+
+ private:
+  void feed_next(const char* column);
+  void update(std::int64_t block, const char* column, char* sums) const;
+  std::size_t bytes_of(std::int64_t block) const { return owner_.sizes[block] * element_bytes_; }
+  char* interior_column(std::size_t i) const;
+
+  const Shard& shard_;
+  const Link::Owner& owner_;
+  std::size_t element_bytes_;
+  const Kernels& kernels_;
+  char* slots_;
+  dense::Buffer by_factor_, interior_;
+  std::int64_t next_ = 0;
+  std::map<std::int64_t, std::vector<char>> early_;
+  std::size_t set_aside_ = 0;
+};
+
+/// The same for a product whose result is on the home side.
+class HomeEmitter {
+ public:
+  /// Takes its vector from `slots`.
+  HomeEmitter(const Shard& shard, const Link::Owner& owner, std::size_t element_bytes,
+              const char* slots);
+
+  /// Comes after the slots change.
+  void take_slots();
+  /// Unless `adds` is set, the column is zeros.
+  void emit(std::int64_t block, char* column, bool adds) const;
+
+  /// Blocks of the result can be kept until the next one. Different blocks may be at once.
+  void make_room_to_keep();
+  void forget() { std::ranges::fill(is_kept_, false); }
+  void keep(std::int64_t block, const char* column);
+  bool recall(std::int64_t block, char* column) const;
+  /// Keeping an element moves about as many bytes as two nonzeros do.
+  bool is_worth_keeping() const {
+    return shard_.home.counts().nonzeros() > 2 * owner_.blocks.box().size();
+  }
+
+ private:
+  const Shard& shard_;
+  const Link::Owner& owner_;
+  std::size_t element_bytes_, block_bytes_;
+  const Kernels& kernels_;
+  const char* slots_;
+  dense::Buffer by_factor_, kept_;
+  std::vector<char> is_kept_;  // For each block, once there is room.
+};
+
+}  // namespace tessel::sparse

@@ -1,0 +1,186 @@
+#include "data/sparse/products/operator.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "comm/collectives/setup.h"
+#include "data/sparse/links/transfer.h"
+#include "data/sparse/ship.h"
+
+namespace tessel::sparse {
+namespace {
+
+using collectives::Team;
+
+/// The rows that clustering may cut. There are at most a few for each tile.
+std::vector<std::int64_t> long_rows(Team& team, const Sorted& matrix) {
+  std::vector<std::int64_t> rows;
+  for (const EntryList& list : matrix.tiles)
+    for (const EntryList::Run& run : list.runs())
+      if (std::int64_t(run.size()) >= matrix.longest_whole_row(team.tiles()))
+        rows.push_back(run.row);
+  return collectives::concatenate(team, rows);
+}
+
+std::vector<std::int64_t> positions_in(const dense::Box& block, const dense::Box& whole) {
+  std::vector<std::int64_t> positions;
+  dense::for_each_row(block, [&](const dense::Point& first) {
+    for (std::int64_t i = 0; i < block.extent(block.rank - 1); ++i)
+      positions.push_back(whole.offset_of(first) + i);
+  });
+  return positions;
+}
+
+/// Slots do not remember their positions. They get them back as they would a vector's elements.
+class SlotFinder {
+ public:
+  SlotFinder(Team& team, const Link& link) : spread_(team, link, sizeof(std::int64_t)) {
+    const dense::Box whole = link.layout->region().box();
+    spread_.begin();
+    for (int tile = 0; tile < std::ssize(link.owners); ++tile) {
+      const Link::Owner& owner = link.owners[tile];
+      for (std::int64_t block = 0; block < owner.blocks.count(); ++block)
+        if (link.layout->is_replicated() || !link.copies->owners[tile].in_block(block).empty())
+          spread_.pack(
+              tile, block,
+              reinterpret_cast<const char*>(positions_in(owner.blocks[block], whole).data()));
+    }
+    spread_.send();
+    spread_.wait();
+    for (int tile = 0; tile < std::ssize(link.owners); ++tile) spread_.unpack(tile);
+  }
+
+  std::int64_t position(int tile, std::uint32_t slot) const {
+    return reinterpret_cast<const std::int64_t*>(spread_.slots(tile))[slot];
+  }
+
+ private:
+  Spread spread_;
+};
+
+std::string describe_layout(const dense::Layout& layout) {
+  if (layout.is_replicated()) return "copied on every process, and summed in a reduction round";
+  if (layout == dense::Layout::balanced(layout.region(), layout.tiles())) return "cut evenly";
+  return "cut by work";
+}
+
+}  // namespace
+
+Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
+                   std::optional<Policy> forced)
+    : element_bytes_(size_of(matrix.element)) {
+  const Recycling recycling;
+  Placement placement = place(team, matrix, registry, forced);
+  policy_ = placement.policy;
+  estimates_ = placement.estimates;
+  const std::vector<std::int64_t> cut =
+      home() ? std::vector<std::int64_t>() : long_rows(team, matrix);
+  std::vector<EntryList> bins =
+      ship(team, element_bytes_, std::move(matrix.tiles), std::move(placement.bins), kBinsPerTile);
+
+  std::vector<TravelOrder> rows, columns;
+  for (int i = 0; i < team.own_tiles().size(); ++i) {
+    Slots slots;
+    shards_.push_back(build_shard(placement, team.own_tiles().begin + i,
+                                  std::move(bins[bin_of(i, kHome)]),
+                                  std::move(bins[bin_of(i, kGuests)]), cut, slots));
+    rows.push_back(std::move(slots.rows));
+    columns.push_back(std::move(slots.columns));
+  }
+  rows_ = Link(team, placement.rows, rows);
+  columns_ = Link(team, placement.columns, columns);
+  count(team);
+}
+
+void Operator::count(Team& team) {
+  Counts own{.remote_slots = rows_.remote_slots + columns_.remote_slots};
+  for (std::size_t i = 0; const Shard& shard : shards_) {
+    own.formats = own.formats + shard.counts();
+    own.fullest_tile = std::max(own.fullest_tile, shard.counts().nonzeros());
+    own.guests += shard.counts().nonzeros() - shard.home.counts().nonzeros();
+    own.in_cut_rows += shard.cut_rows.counts().nonzeros();
+    own.slots += rows_.slot_counts[i] + columns_.slot_counts[i];
+    ++i;
+  }
+  counts_ = collectives::combine_all(team, own, [](const Counts& a, const Counts& b) {
+    return Counts{a.formats + b.formats, std::max(a.fullest_tile, b.fullest_tile),
+                  a.guests + b.guests,   a.in_cut_rows + b.in_cut_rows,
+                  a.slots + b.slots,     a.remote_slots + b.remote_slots};
+  });
+}
+
+double Operator::imbalance() const {
+  const std::int64_t nonzeros = counts_.formats.nonzeros();
+  return nonzeros == 0 ? 1
+                       : double(counts_.fullest_tile) * rows_.layout->tiles() / double(nonzeros);
+}
+
+std::string Operator::describe() const {
+  const FormatCounts& formats = counts_.formats;
+  const double nonzeros = double(std::max<std::int64_t>(1, formats.nonzeros()));
+  std::string text = fmt::format("nonzeros live {}", to_string(policy_));
+  if (estimates_.empty()) text += ", the plain choice for a matrix of this shape";
+  for (const char* joint = ", the cheapest estimate: "; const Estimate& estimate : estimates_)
+    text += fmt::format("{}{:.2f} a nonzero {}", std::exchange(joint, "; "),
+                        estimate.cost / nonzeros, to_string(estimate.policy));
+  text += fmt::format("\nthe fullest of {} tiles has {:.2f} x the mean", rows_.layout->tiles(),
+                      imbalance());
+  if (counts_.in_cut_rows > 0)
+    text +=
+        fmt::format("; {} nonzeros of heavy rows or columns are shared out", counts_.in_cut_rows);
+  text += fmt::format("\nvectors over the rows are {}; over the columns, {}",
+                      describe_layout(*rows_.layout), describe_layout(*columns_.layout));
+  text += fmt::format("\na product sends {} values between tiles", counts_.remote_slots);
+  text += fmt::format("\n{:.1f} bytes a nonzero, empty lines left out", formats.bytes / nonzeros);
+  const std::pair<std::int64_t, const char*> shares[] = {
+      {formats.dense, "dense lines"},
+      {formats.banded, "bands"},
+      {formats.single, "long lines"},
+      {formats.grouped, "short lines, 8 abreast"},
+      {formats.points, "single points"}};
+  for (const char* joint = ": "; const auto& [count, name] : shares)
+    if (count > 0)
+      text +=
+          fmt::format("{}{:.0f}% in {}", std::exchange(joint, "; "), 100 * count / nonzeros, name);
+  if (formats.without_values > 0)
+    text += fmt::format("\n{:.0f}% share their values with others",
+                        100 * formats.without_values / nonzeros);
+  return text + "\n";
+}
+
+EntryList Operator::entries(Team& team) const {
+  const SlotFinder rows(team, rows_), columns(team, columns_);
+  EntryList list(element_bytes_);
+  const auto add = [&](Key key, double value) {
+    const auto narrow = float(value);
+    list.append(key, element_bytes_ == sizeof narrow ? static_cast<const void*>(&narrow) : &value);
+  };
+  for (int tile = 0; tile < std::ssize(shards_); ++tile) {
+    const Shard& shard = shards_[tile];
+    const Nonzeros& factors = shard.factors;
+    for (std::int64_t block = 0; block < shard.home.blocks(); ++block) {
+      const Link& side = link(*home());
+      const auto majors =
+          positions_in(side.owners[tile].blocks[block], side.layout->region().box());
+      for (const Panel& panel : shard.home.of_block(block))
+        shard.home.for_each(panel, [&](Nonzero nonzero) {
+          if (!factors.minors.empty())
+            nonzero = {nonzero.major, factors.minors[nonzero.minor], factors.value(nonzero.minor)};
+          add(home() == Side::rows
+                  ? Key{majors[nonzero.major], columns.position(tile, nonzero.minor)}
+                  : Key{rows.position(tile, nonzero.minor), majors[nonzero.major]},
+              nonzero.value);
+        });
+    }
+    for (const Panels* guests : {&shard.whole_rows, &shard.cut_rows})
+      for (const Panel& panel : *guests)
+        guests->for_each(panel, [&](const Nonzero& nonzero) {
+          add({rows.position(tile, nonzero.major), columns.position(tile, nonzero.minor)},
+              nonzero.value);
+        });
+  }
+  return list;
+}
+
+}  // namespace tessel::sparse

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "data/dense/array.h"
+#include "data/sparse/links/transfer.h"
+#include "data/sparse/products/home_work.h"
+#include "data/sparse/products/operator.h"
+
+namespace tessel::sparse {
+
+/// Calls `work(i)` for each 0 <= i < count, perhaps on several threads.
+using ForEachTile = std::function<void(int count, const std::function<void(int)>& work)>;
+
+/// y = A x or y = A^T x, computed over and over. Each time goes:
+///
+///   begin_feed;  feed each block of x;  multiply;  then any number of times: begin_emit, and emit
+///   blocks of y in any order.
+///
+/// Messages travel during whatever comes between `multiply` and `begin_emit`, and during the work
+/// on a shard's interior blocks.
+///
+/// `feed` and `emit` may run at once for different tiles; the rest are collective. Tiles count from
+/// this worker's first, and blocks are the dense::Blocks of a tile's box. A replicated vector is
+/// fed and emitted whole, as tile 0.
+class Product {
+ public:
+  Product(collectives::Team& team, std::shared_ptr<const Operator> matrix, bool transposed);
+
+  const std::shared_ptr<const Operator>& matrix() const { return matrix_; }
+
+  /// `last` says whether the sweep that feeds it will also emit its last result.
+  void begin_feed(Last last = Last::finished_with);
+  /// Fastest in rising order of blocks. Any that comes early is copied, and waits its turn.
+  void feed(int tile, std::int64_t block, const char* column);
+
+  /// A promise that `back`, the transposed product, will next be fed weights * y, or y if there are
+  /// no weights. It may spare a reading of the matrix, and changes no bit.
+  struct RoundTrip {
+    Product* back = nullptr;
+    const dense::Array* weights = nullptr;
+  };
+  bool can_round_trip() const { return !matrix_->home() && from_ == Side::columns; }
+  /// Starts the messages that make up the result.
+  void multiply(const ForEachTile& for_each_tile, RoundTrip round_trip);
+
+  void begin_emit(const ForEachTile& for_each_tile);
+  void emit(int tile, std::int64_t block, char* column);
+
+  /// Completes what the team still holds of this product, so that it can be destroyed in mid-job.
+  void settle();
+
+ private:
+  void work_ahead();
+  void apply_guests(int tile, RoundTrip round_trip);
+  void fetch_weights(const dense::Array& weights);
+  /// Whether the slots of the vector are needed this time.
+  bool spreads() const {
+    return spread_ && !(whole_rows_done_ && matrix_->counts().in_cut_rows == 0);
+  }
+
+  collectives::Team& team_;
+  std::shared_ptr<const Operator> matrix_;
+  const Kernels& kernels_;
+  Side from_, to_;
+  int tiles_;
+  bool feeds_home_, emits_home_;
+
+  std::optional<Spread> spread_;       // Unless all nonzeros are at home with the vector.
+  std::optional<Collect> collect_;     // Unless all are at home with the result.
+  std::vector<HomeFeeder> feeders_;    // By tile, if the vector is at home.
+  std::vector<HomeEmitter> emitters_;  // Or if the result is.
+  bool unpacked_ = true, collected_ = true;
+  int emissions_ = 0;           // Of this result.
+  bool emitted_again_ = false;  // Once some result has been, costly ones are kept.
+
+  bool whole_rows_done_ = false;  // By a round trip.
+  std::optional<Spread> weights_;
+  std::uint64_t weights_version_ = 0;
+};
+
+}  // namespace tessel::sparse

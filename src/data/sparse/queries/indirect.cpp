@@ -1,0 +1,182 @@
+#include "data/sparse/queries/indirect.h"
+
+#include <algorithm>
+#include <cstring>
+#include <map>
+
+#include "comm/collectives/setup.h"
+#include "comm/transport/message_reader.h"
+#include "data/sparse/ship.h"
+
+namespace tessel::sparse {
+namespace {
+
+using collectives::Team;
+using dense::Point;
+
+/// Calls `visit(number among this worker's tiles, position, key)` wherever `positions` names an
+/// element.
+void for_each_key(const dense::Array& positions, const Shape& shape, auto visit) {
+  if (shape.region.box().empty()) return;  // Any position is the stand-in for a failed check.
+  const std::int64_t columns = shape.column_region().size();
+  for (std::size_t t = 0; const dense::Tile& tile : positions.tiles()) {
+    const int last = tile.box.rank - 1;
+    for_each_row(tile.box, [&](Point at) {
+      for (; at[last] < tile.box.high[last]; ++at[last]) {
+        std::int64_t position;
+        std::memcpy(&position, tile.patch.at(at), sizeof position);
+        if (position >= 0) visit(t, at, Key{position / columns, position % columns});
+      }
+    });
+    ++t;
+  }
+}
+
+const std::byte* find(const EntryList& list, Key key) {
+  const auto run = std::ranges::lower_bound(list.runs(), key, {}, [&](const EntryList::Run& r) {
+    return Key{r.row, list.columns()[r.end - 1]};
+  });
+  if (run == list.runs().end() || run->row != key.row) return nullptr;
+  const auto columns = list.columns(*run);
+  const auto found = std::ranges::lower_bound(columns, key.column);
+  return *found == key.column ? list.value(run->begin + (found - columns.begin())) : nullptr;
+}
+
+struct Front {
+  Key key;
+  std::int64_t tile, last_row;
+};
+
+/// The first key of each tile that has any.
+std::vector<Front> fronts_of(Team& team, const Sorted& sorted) {
+  std::vector<Front> own;
+  for (int tile = team.own_tiles().begin; const EntryList& list : sorted.tiles) {
+    if (!list.empty()) own.push_back({list.front(), tile, list.back().row});
+    ++tile;
+  }
+  return collectives::concatenate(team, own);
+}
+
+}  // namespace
+
+void look_up(Team& team, const Sorted& source, const std::function<void(const Want&)>& ask) {
+  const std::size_t bytes = size_of(source.element);
+  const int first_tile = team.own_tiles().begin;
+  const auto fronts = fronts_of(team, source);
+  struct Wanted {
+    std::vector<Key> keys;
+    std::vector<void*> places;
+  };
+  std::map<int, Wanted> by_holder;
+  ask([&](Key key, void* place) {
+    std::memset(place, 0, bytes);
+    const auto after = std::ranges::upper_bound(fronts, key, {}, &Front::key);
+    if (after == fronts.begin()) return;
+    Wanted& wanted = by_holder[after[-1].tile];
+    wanted.keys.push_back(key);
+    wanted.places.push_back(place);
+  });
+
+  std::vector<Letter> requests, replies;
+  for (const auto& [tile, wanted] : by_holder)
+    requests.push_back(Letter::of(first_tile, tile, std::span(wanted.keys)));
+  for (const Letter& request : deliver(team, std::move(requests))) {
+    const auto keys = request.as<Key>();
+    Letter& reply = replies.emplace_back(request.to, request.from, Bytes(keys.size() * bytes));
+    for (std::size_t i = 0; i < keys.size(); ++i)
+      if (const std::byte* value = find(source.tiles[request.to - first_tile], keys[i]))
+        std::memcpy(&reply.bytes[i * bytes], value, bytes);
+  }
+  for (const Letter& reply : deliver(team, std::move(replies))) {
+    const std::vector<void*>& places = by_holder[reply.from].places;
+    transport::expect_framed(reply.bytes.size() == places.size() * bytes, "a reply to a look-up");
+    for (std::size_t i = 0; void* place : places)
+      std::memcpy(place, &reply.bytes[bytes * i++], bytes);
+  }
+}
+
+std::vector<EntryList> fetch_rows(Team& team, const Sorted& source,
+                                  const std::function<std::vector<std::int64_t>(int)>& rows_for) {
+  const int first_tile = team.own_tiles().begin;
+  const auto fronts = fronts_of(team, source);
+  std::vector<Letter> requests, replies;
+  for (int tile = 0; tile < team.own_tiles().size(); ++tile) {
+    const std::vector<std::int64_t> rows = rows_for(tile);
+    for (const Front& front : fronts) {
+      const std::span held(std::ranges::lower_bound(rows, front.key.row),
+                           std::ranges::upper_bound(rows, front.last_row));
+      if (!held.empty()) requests.push_back(Letter::of(first_tile + tile, front.tile, held));
+    }
+  }
+  for (const Letter& request : deliver(team, std::move(requests))) {
+    const EntryList& list = source.tiles[request.to - first_tile];
+    EntryList rows(list.element_bytes());
+    auto run = list.runs().begin();
+    for (const std::int64_t row : request.as<std::int64_t>()) {
+      if (run->row < row)
+        run = std::ranges::lower_bound(run, list.runs().end(), row, {}, &EntryList::Run::row);
+      if (run->row == row) rows.append(list, *run);
+    }
+    rows.write_image(
+        replies.emplace_back(request.to, request.from, Bytes(rows.image_bytes())).bytes);
+  }
+  std::vector fetched(team.own_tiles().size(), EntryList(size_of(source.element)));
+  for (const Letter& reply : deliver(team, std::move(replies))) {
+    EntryList rows = EntryList::from_image(reply.bytes, size_of(source.element));
+    EntryList& all = fetched[reply.to - first_tile];
+    if (all.empty()) {
+      all = std::move(rows);
+    } else {
+      all.append(rows);
+    }
+  }
+  return fetched;
+}
+
+void gather(Team& team, const Sorted& source, const dense::Array& positions, dense::Array& target) {
+  look_up(team, source, [&](const Want& want) {
+    for_each_key(positions, source.shape, [&](std::size_t t, const Point& at, Key key) {
+      want(key, target.tiles()[t].patch.at(at));
+    });
+  });
+  target.mark_written();
+}
+
+Sorted scatter(Team& team, const Sorted& old, const dense::Array& values,
+               const dense::Array& positions, Collisions collisions) {
+  // Each value travels behind its turn, so that it does not matter who held it.
+  using Turn = std::int64_t;
+  const std::size_t bytes = size_of(old.element);
+  Bytes record(sizeof(Turn) + bytes);
+  EntryList stores(record.size());
+  auto add = [&](Key key, Turn turn, const void* value) {
+    std::memcpy(record.data(), &turn, sizeof turn);
+    std::memcpy(record.data() + sizeof turn, value, bytes);
+    stores.append(key, record.data());
+  };
+  for (const EntryList& tile : old.tiles)
+    tile.for_each([&](Key key, const std::byte* value) { add(key, -1, value); });
+  const dense::Box all = positions.region().box();
+  if (!positions.layout().is_replicated() || team.rank() == 0)
+    for_each_key(positions, old.shape, [&](std::size_t t, const Point& at, Key key) {
+      add(key, all.offset_of(at), values.tiles()[t].patch.at(at));
+    });
+
+  const Merge sum = adding(old.element);
+  const Merge merge = [&](std::byte* earlier, const std::byte* later) {
+    if (collisions == Collisions::add) return sum(earlier + sizeof(Turn), later + sizeof(Turn));
+    Turn first, second;
+    std::memcpy(&first, earlier, sizeof first);
+    std::memcpy(&second, later, sizeof second);
+    if (second > first) std::memcpy(earlier, later, record.size());
+  };
+  const Sorted merged = sort_entries(team, old.shape, Type::small(Type::boolean(), record.size()),
+                                     std::move(stores), merge, Zeros::keep);
+  EntryList entries(bytes);
+  for (const EntryList& tile : merged.tiles)
+    tile.for_each(
+        [&](Key key, const std::byte* value) { entries.append(key, value + sizeof(Turn)); });
+  return sort_entries(team, old.shape, old.element, std::move(entries), sum);
+}
+
+}  // namespace tessel::sparse

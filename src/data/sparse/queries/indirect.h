@@ -1,0 +1,33 @@
+// Gathers from, and scatters to, a sparse array. Positions are as in data/dense/indirect.h.
+#pragma once
+
+#include "data/dense/array.h"
+#include "data/sparse/sorted.h"
+
+namespace tessel::sparse {
+
+/// Stores the value at each key that `ask` wants, at the address that it gives. Each request goes
+/// to the one tile that could hold its key.
+using Want = std::function<void(Key, void* place)>;
+void look_up(collectives::Team& team, const Sorted& source,
+             const std::function<void(const Want&)>& ask);
+
+/// For each of this worker's tiles, counted from 0, all the entries in the rows that it asks for in
+/// rising order.
+std::vector<EntryList> fetch_rows(collectives::Team& team, const Sorted& source,
+                                  const std::function<std::vector<std::int64_t>(int)>& rows_for);
+
+/// target[i] = source at positions[i].
+void gather(collectives::Team& team, const Sorted& source, const dense::Array& positions,
+            dense::Array& target);
+
+enum class Collisions {
+  last_wins,  // In row-major order of i.
+  add,        // In an order that depends only on the layout of `values`.
+};
+
+/// The entries of `old` after values[i] is stored at positions[i].
+Sorted scatter(collectives::Team& team, const Sorted& old, const dense::Array& values,
+               const dense::Array& positions, Collisions collisions);
+
+}  // namespace tessel::sparse

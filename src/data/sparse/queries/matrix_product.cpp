@@ -1,0 +1,153 @@
+#include "data/sparse/queries/matrix_product.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "data/sparse/queries/indirect.h"
+
+namespace tessel::sparse {
+namespace {
+
+using Run = EntryList::Run;
+
+/// One row of the result, dense over the columns that its tile can reach.
+template <class Number>
+class Accumulator {
+ public:
+  explicit Accumulator(std::size_t columns) : sums_(columns), touched_(columns / 64 + 1) {}
+
+  void touch(std::uint32_t column) {
+    std::uint64_t& word = touched_[column / 64];
+    if (word == 0) words_.push_back(column / 64);
+    word |= std::uint64_t{1} << column % 64;
+  }
+  void add(std::uint32_t column, Number term) { sums_[column] += term; }
+  void add_if_touched(std::uint32_t column, Number term) {
+    if (touched_[column / 64] >> column % 64 & 1) add(column, term);
+  }
+
+  /// Calls `visit(column, sum)` for each that was touched, in order, and starts the next row.
+  void drain(auto visit) {
+    std::ranges::sort(words_);
+    for (const std::uint32_t word : words_)
+      for (std::uint64_t bits = std::exchange(touched_[word], 0); bits != 0; bits &= bits - 1) {
+        const std::uint32_t column = 64 * word + std::countr_zero(bits);
+        visit(column, std::exchange(sums_[column], Number{}));
+      }
+    words_.clear();
+  }
+
+ private:
+  std::vector<Number> sums_;
+  std::vector<std::uint64_t> touched_;
+  std::vector<std::uint32_t> words_;  // Those of `touched_` that are not zero.
+};
+
+/// The run of each of these rows, which rise. It is empty if the list has none.
+std::vector<Run> runs_of(const EntryList& list, std::span<const std::int64_t> rows) {
+  std::vector<Run> runs;
+  auto run = list.runs().begin();
+  for (const std::int64_t row : rows)
+    runs.push_back(run != list.runs().end() && run->row == row ? *run++ : Run{row});
+  return runs;
+}
+
+std::vector<std::int64_t> rows_of(const EntryList& list) {
+  std::vector<std::int64_t> rows;
+  for (const Run& run : list.runs()) rows.push_back(run.row);
+  return rows;
+}
+
+/// What one tile multiplies.
+struct Share {
+  const EntryList& left;
+  const Skeleton::Slots& inner;  // Of the columns of `left`.
+  EntryList right;               // The rows at those slots.
+  std::optional<EntryList> wanted;
+};
+
+template <class Number>
+void multiply(const Share& share, EntryList& result) {
+  LargeVector<std::int64_t> reached(share.right.columns().begin(), share.right.columns().end());
+  if (share.wanted)
+    reached.insert(reached.end(), share.wanted->columns().begin(), share.wanted->columns().end());
+  const Skeleton::Slots columns = number_in_order(reached);
+  const std::vector<Run> rows = runs_of(share.right, share.inner.positions);
+  const std::vector<Run> wanted =
+      share.wanted ? runs_of(*share.wanted, rows_of(share.left)) : std::vector<Run>();
+  const auto* lefts = reinterpret_cast<const Number*>(share.left.value(0));
+  const auto* rights = reinterpret_cast<const Number*>(share.right.value(0));
+
+  // Room that stays untouched costs nothing, and growing would copy.
+  constexpr std::size_t kMostReserved = 1 << 26;
+  std::size_t terms = 0;
+  for (const std::uint32_t slot : share.inner.numbers) terms += rows[slot].size();
+  if (result.empty() && !share.wanted) result.reserve(std::min(terms, kMostReserved));
+
+  Accumulator<Number> sums(columns.positions.size());
+  const auto for_each_term = [&](const Run& run, auto visit) {
+    for (std::size_t e = run.begin; e < run.end; ++e) {
+      const Run row = rows[share.inner.numbers[e]];
+      const Number factor = lefts[e];
+      for (std::size_t f = row.begin; f < row.end; ++f)
+        visit(columns.numbers[f], factor * rights[f]);
+    }
+  };
+  std::vector<std::int64_t> found;
+  std::vector<Number> values;
+  for (auto keys = wanted.begin(); const Run& run : share.left.runs()) {
+    if (share.wanted) {
+      for (std::size_t f = keys->begin; f < keys->end; ++f)
+        sums.touch(columns.numbers[share.right.size() + f]);
+      ++keys;
+      for_each_term(run,
+                    [&](std::uint32_t column, Number term) { sums.add_if_touched(column, term); });
+    } else {
+      for_each_term(run, [&](std::uint32_t column, Number term) {
+        sums.touch(column);
+        sums.add(column, term);
+      });
+    }
+    found.clear();
+    values.clear();
+    sums.drain([&](std::uint32_t column, Number sum) {
+      if (sum != 0) {
+        found.push_back(columns.positions[column]);
+        values.push_back(sum);
+      }
+    });
+    result.append(run.row, found, values.data());
+  }
+}
+
+/// Integers wrap.
+auto multiplier_for(const Type& element) {
+  if (element.is_float()) return size_of(element) == 8 ? multiply<double> : multiply<float>;
+  return size_of(element) == 8 ? multiply<std::uint64_t> : multiply<std::uint32_t>;
+}
+
+}  // namespace
+
+Sorted multiply(collectives::Team& team, Array& left, Array& right, const Shape& result,
+                Array* wanted) {
+  const Sorted& lefts = left.sorted(team);
+  const std::vector<Skeleton::Slots>& inner =
+      left.skeleton()->slots(lefts, column_dimensions(left.shape()));
+  std::vector<EntryList> rights =
+      fetch_rows(team, right.sorted(team), [&](int tile) { return inner[tile].positions; });
+  std::vector<EntryList> keys;
+  if (wanted)
+    keys = fetch_rows(team, wanted->sorted(team),
+                      [&](int tile) { return rows_of(lefts.tiles[tile]); });
+
+  // A row that is shared between tiles comes out once from each, and is added up in their order.
+  EntryList entries(size_of(left.element()));
+  for (std::size_t t = 0; t < rights.size(); ++t)
+    multiplier_for(left.element())({lefts.tiles[t], inner[t], std::move(rights[t]),
+                                    wanted ? std::optional(std::move(keys[t])) : std::nullopt},
+                                   entries);
+  return sort_entries(team, result, left.element(), std::move(entries), adding(left.element()));
+}
+
+}  // namespace tessel::sparse

@@ -1,0 +1,135 @@
+#include "data/sparse/queries/skeleton.h"
+
+#include <algorithm>
+#include <atomic>
+#include <limits>
+#include <utility>
+
+#include "base/errors.h"
+#include "data/sparse/filing/numbering.h"
+
+namespace tessel::sparse {
+namespace {
+
+using Slots = Skeleton::Slots;
+
+Dimensions first_dimensions(int count) { return (1ul << count) - 1; }
+
+/// Calls `visit(entry, its row-major position along the dimensions)`.
+void for_each_position(const EntryList& list, const Shape& shape, Dimensions dimensions,
+                       auto visit) {
+  auto each = [&](auto position_of) {
+    std::size_t entry = 0;
+    list.for_each([&](Key key, const std::byte*) { visit(entry++, position_of(key)); });
+  };
+  if (dimensions.none()) return each([](Key) { return 0; });
+  if (dimensions == first_dimensions(shape.row_rank)) return each([](Key key) { return key.row; });
+  if (dimensions == column_dimensions(shape)) return each([](Key key) { return key.column; });
+  const Coordinates coordinates(shape);
+  const dense::Box box = box_along(shape, dimensions);
+  each([&](Key key) {
+    dense::Point position = coordinates.position_of(key);
+    for (int d = 0; d < box.rank; ++d) position[d] *= dimensions[d];
+    return box.offset_of(position);
+  });
+}
+
+Slots number_by_table(std::span<const std::int64_t> positions, std::int64_t low,
+                      std::int64_t high) {
+  Slots slots{{}, LargeVector<std::uint32_t>(positions.size())};
+  LargeVector<std::uint32_t> table(high - low + 1, 0);
+  for (const std::int64_t position : positions) table[position - low] = true;
+  for (std::int64_t position = low; position <= high; ++position)
+    if (std::exchange(table[position - low], slots.positions.size()))
+      slots.positions.push_back(position);
+  std::ranges::transform(positions, slots.numbers.begin(),
+                         [&](std::int64_t at) { return table[at - low]; });
+  return slots;
+}
+
+Slots number_by_sorting(std::span<const std::int64_t> positions, std::int64_t low,
+                        std::int64_t high) {
+  Slots slots{{}, LargeVector<std::uint32_t>(positions.size())};
+  Numbering as_seen(low, high, positions.size());
+  as_seen.number(positions, slots.numbers.data());
+  slots.positions.assign(as_seen.positions().begin(), as_seen.positions().end());
+  std::ranges::sort(slots.positions);
+  std::vector<std::uint32_t> in_order(slots.positions.size());
+  for (std::uint32_t slot = 0; slot < in_order.size(); ++slot)
+    in_order[as_seen(slots.positions[slot])] = slot;
+  for (std::uint32_t& number : slots.numbers) number = in_order[number];
+  return slots;
+}
+
+Slots number(const EntryList& list, const Shape& shape, Dimensions dimensions) {
+  if (dimensions == column_dimensions(shape)) return number_in_order(list.columns());
+  LargeVector<std::int64_t> positions(list.size());
+  for_each_position(list, shape, dimensions,
+                    [&](std::size_t entry, std::int64_t position) { positions[entry] = position; });
+  return number_in_order(positions);
+}
+
+Slots find_lines(const EntryList& list, const Shape& shape, Dimensions dimensions) {
+  Slots lines;
+  if (dimensions == first_dimensions(shape.row_rank)) {
+    for (const EntryList::Run& run : list.runs()) {
+      lines.positions.push_back(run.row);
+      lines.numbers.push_back(run.end);
+    }
+    return lines;
+  }
+  for_each_position(list, shape, dimensions, [&](std::size_t entry, std::int64_t position) {
+    if (!lines.positions.empty() && lines.positions.back() == position) return;
+    if (entry > 0) lines.numbers.push_back(entry);
+    lines.positions.push_back(position);
+  });
+  if (!list.empty()) lines.numbers.push_back(list.size());
+  return lines;
+}
+
+const std::vector<Slots>& remember(std::vector<Slots>& known, const Sorted& entries,
+                                   Dimensions dimensions, auto make) {
+  for (const EntryList& list : std::span(entries.tiles).subspan(known.size())) {
+    if (list.size() > std::numeric_limits<std::uint32_t>::max())
+      throw UserError("a tile has over 4 billion nonzeros of one array; use more `--tiles`");
+    known.push_back(make(list, entries.shape, dimensions));
+  }
+  return known;
+}
+
+}  // namespace
+
+std::uint64_t Skeleton::next_serial() {
+  static std::atomic<std::uint64_t> latest = 0;
+  return ++latest;
+}
+
+const std::vector<Slots>& Skeleton::slots(const Sorted& entries, Dimensions dimensions) {
+  return remember(slots_[dimensions.to_ulong()], entries, dimensions, number);
+}
+
+const std::vector<Slots>& Skeleton::lines(const Sorted& entries, Dimensions dimensions) {
+  return remember(lines_[dimensions.to_ulong()], entries, dimensions, find_lines);
+}
+
+Slots number_in_order(std::span<const std::int64_t> positions) {
+  constexpr std::int64_t kTablePerPosition = 4;
+  if (positions.empty()) return {};
+  const auto [low, high] = std::ranges::minmax(positions);
+  return high - low < kTablePerPosition * std::ssize(positions)
+             ? number_by_table(positions, low, high)
+             : number_by_sorting(positions, low, high);
+}
+
+Dimensions column_dimensions(const Shape& shape) {
+  return first_dimensions(shape.region.rank) ^ first_dimensions(shape.row_rank);
+}
+
+dense::Box box_along(const Shape& shape, Dimensions dimensions) {
+  dense::Box box = shape.region.box();
+  for (int d = 0; d < box.rank; ++d)
+    if (!dimensions[d]) box.high[d] = 1;
+  return box;
+}
+
+}  // namespace tessel::sparse

@@ -1,0 +1,196 @@
+#include "data/sparse/sorted.h"
+
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+
+#include "comm/collectives/setup.h"
+#include "data/sparse/ship.h"
+
+namespace tessel::sparse {
+namespace {
+
+using collectives::Team;
+using Run = EntryList::Run;
+
+template <class Part>
+Merge adding_parts(std::size_t bytes) {
+  return [bytes](std::byte* earlier, const std::byte* later) {
+    for (std::size_t at = 0; at < bytes; at += sizeof(Part)) {
+      Part sum, term;
+      std::memcpy(&sum, earlier + at, sizeof sum);
+      std::memcpy(&term, later + at, sizeof term);
+      sum += term;
+      std::memcpy(earlier + at, &sum, sizeof sum);
+    }
+  };
+}
+
+/// What others need to know of the lists of some consecutive workers.
+struct Summary {
+  std::int64_t count = 0, in_last_row = 0;
+  Key front, back;
+  std::int64_t sorted = true;  // If their lists are.
+};
+
+Summary summary_of(const EntryList& list) {
+  if (list.empty()) return {};
+  return {std::int64_t(list.size()), std::int64_t(list.runs().back().size()), list.front(),
+          list.back()};
+}
+
+Summary followed_by(const Summary& a, const Summary& b) {
+  if (a.count == 0 || b.count == 0) return a.count == 0 ? b : a;
+  return {a.count + b.count, b.in_last_row + (a.back.row == b.back.row ? a.in_last_row : 0),
+          a.front, b.back, a.sorted && b.sorted && a.back < b.front};
+}
+
+/// The first keys of the second and later workers' shares, estimated from a sample.
+std::vector<Key> choose_splitters(Team& team, const EntryList& list, std::int64_t count) {
+  constexpr std::int64_t kSamplesPerWorker = 64;
+  const std::size_t stride = count / (kSamplesPerWorker * team.size()) + 1;
+  std::vector<Key> sample;
+  std::size_t next = team.rank() * std::size_t{2654435761} % stride;
+  for (const Run& run : list.runs())
+    for (; next < run.end; next += stride) sample.push_back({run.row, list.columns()[next]});
+
+  std::vector<Key> all, splitters(team.size() - 1);
+  for (const Bytes& bytes : collectives::gather(team, std::as_bytes(std::span(sample)))) {
+    const auto* first = reinterpret_cast<const Key*>(bytes.data());
+    all.insert(all.end(), first, first + bytes.size() / sizeof(Key));
+  }
+  std::ranges::sort(all);
+  for (std::size_t i = 0; i < splitters.size() && !all.empty(); ++i)
+    splitters[i] = all[(i + 1) * all.size() / team.size()];
+  collectives::broadcast_in_place(team, 0, std::as_writable_bytes(std::span(splitters)));
+  return splitters;
+}
+
+std::vector<EntryList> only(EntryList list) {
+  std::vector<EntryList> lists;
+  lists.push_back(std::move(list));
+  return lists;
+}
+
+/// Gives each worker a range of keys.
+EntryList split_by_key(Team& team, EntryList list, std::int64_t count) {
+  if (team.size() == 1) return list;
+  const std::vector<Key> splitters = choose_splitters(team, list, count);
+  Bins bins;
+  bins.reserve(list.size());
+  list.for_each([&](Key key, const std::byte*) {
+    const auto rank = std::ranges::upper_bound(splitters, key) - splitters.begin();
+    bins.push_back(team.ownership().tiles_of(int(rank)).begin);
+  });
+  const std::size_t element_bytes = list.element_bytes();
+  return std::move(ship(team, element_bytes, only(std::move(list)), std::move(bins)).front());
+}
+
+/// Sorts the runs by row, and then each row by itself. Both keep the order of equal keys.
+EntryList sort_and_merge(const EntryList& list, const Merge& merge) {
+  std::vector<Run> runs(list.runs().begin(), list.runs().end());
+  std::ranges::stable_sort(runs, {}, &Run::row);
+  EntryList sorted(list.element_bytes());
+  sorted.reserve(list.size());
+  std::vector<std::pair<std::int64_t, std::size_t>> in_row;
+  for (auto run = runs.begin(); run != runs.end();) {
+    const std::int64_t row = run->row;
+    for (in_row.clear(); run != runs.end() && run->row == row; ++run)
+      for (std::size_t i = run->begin; i < run->end; ++i) in_row.emplace_back(list.columns()[i], i);
+    if (!std::ranges::is_sorted(in_row)) std::ranges::sort(in_row);
+    for (const auto& [column, i] : in_row) {
+      if (!sorted.empty() && sorted.back() == Key{row, column})
+        merge(sorted.value(sorted.size() - 1), list.value(i));
+      else
+        sorted.append({row, column}, list.value(i));
+    }
+  }
+  return sorted;
+}
+
+/// Rows are cut into pieces of the longest whole length. A piece goes where its first entry would
+/// if all were dealt out evenly. Calls `visit(piece, tile)`.
+void for_each_piece(const EntryList& list, const Summary& earlier, std::int64_t count,
+                    std::int64_t length, int tiles, auto visit) {
+  for (const Run& run : list.runs()) {
+    const std::int64_t begin = run.begin, end = run.end;
+    const std::int64_t skipped =
+        begin == 0 && earlier.back.row == run.row ? earlier.in_last_row % length : 0;
+    for (std::int64_t first = begin - skipped; first < end; first += length)
+      visit(Run{run.row, std::size_t(std::max(first, begin)),
+                std::size_t(std::min(first + length, end))},
+            int((earlier.count + first) * tiles / count));
+  }
+}
+
+void deal(Team& team, EntryList list, Sorted& sorted) {
+  const Summary earlier = collectives::combine_earlier(team, summary_of(list), followed_by);
+  sorted.count = collectives::sum_of_all(team, std::ssize(list));
+  const std::size_t element_bytes = list.element_bytes();
+  Bins bins(list.size());
+  for_each_piece(
+      list, earlier, sorted.count, sorted.longest_whole_row(team.tiles()), team.tiles(),
+      [&](const Run& piece, int tile) { std::fill_n(&bins[piece.begin], piece.size(), tile); });
+  sorted.tiles = ship(team, element_bytes, only(std::move(list)), std::move(bins));
+
+  const std::int64_t held = sorted.held();
+  sorted.before = collectives::exclusive_sums(team, {&held, 1}).front();
+}
+
+}  // namespace
+
+std::int64_t Sorted::held() const {
+  std::int64_t held = 0;
+  for (const EntryList& tile : tiles) held += tile.size();
+  return held;
+}
+
+std::int64_t Sorted::longest_whole_row(int tiles) const {
+  return tiles == 1 ? count + 1 : std::max<std::int64_t>(8, count / (8 * std::int64_t{tiles}));
+}
+
+Merge adding(const Type& element) {
+  const std::size_t bytes = size_of(element);
+  switch (element.kind) {
+    case Type::Kind::boolean:
+      return [](std::byte* earlier, const std::byte* later) { *earlier |= *later; };
+    case Type::Kind::i32:
+      return adding_parts<std::uint32_t>(bytes);
+    case Type::Kind::i64:
+      return adding_parts<std::uint64_t>(bytes);
+    case Type::Kind::f32:
+    case Type::Kind::c64:
+      return adding_parts<float>(bytes);
+    case Type::Kind::f64:
+    case Type::Kind::c128:
+      return adding_parts<double>(bytes);
+    default:
+      return [bytes](std::byte* earlier, const std::byte* later) {
+        std::memcpy(earlier, later, bytes);
+      };
+  }
+}
+
+Sorted sort_entries(Team& team, const Shape& shape, const Type& element, EntryList entries,
+                    const Merge& merge, Zeros zeros) {
+  Summary own = summary_of(entries);
+  own.sorted = entries.is_sorted();
+  if (const Summary all = collectives::combine_all(team, own, followed_by); !all.sorted) {
+    entries = split_by_key(team, std::move(entries), all.count);
+    entries = sort_and_merge(entries, merge);
+  }
+  if (zeros == Zeros::drop) entries.drop_zeros(element);
+  Sorted sorted{shape, element};
+  deal(team, std::move(entries), sorted);
+  return sorted;
+}
+
+Sorted without_zeros(Team& team, Sorted sorted) {
+  EntryList all = std::move(sorted.tiles.front());
+  for (const EntryList& tile : std::span(sorted.tiles).subspan(1)) all.append(tile);
+  all.drop_zeros(sorted.element);
+  deal(team, std::move(all), sorted);
+  return sorted;
+}
+
+}  // namespace tessel::sparse

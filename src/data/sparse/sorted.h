@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "comm/collectives/team.h"
+#include "data/sparse/entries.h"
+
+namespace tessel::sparse {
+
+/// The canonical form of a sparse array: its entries in row-major order, each key once, dealt to
+/// the tiles in nearly equal runs. Who holds what depends only on the keys and on T.
+struct Sorted {
+  Shape shape;
+  Type element;
+  std::int64_t count = 0;        // Of all tiles.
+  std::vector<EntryList> tiles;  // This worker's.
+  std::int64_t before = 0;       // The count on all lower ranks.
+
+  /// The count on this worker.
+  std::int64_t held() const;
+  /// No row this long or shorter is shared between tiles.
+  std::int64_t longest_whole_row(int tiles) const;
+};
+
+/// Folds a later value for a key into the earlier one.
+using Merge = std::function<void(std::byte* earlier, const std::byte* later)>;
+/// Adds numbers, and takes the `or` of booleans. Of other types the later value wins.
+Merge adding(const Type& element);
+
+enum class Zeros { drop, keep };
+
+/// Takes entries held anywhere. Those with one key are merged in the order of their holders' ranks
+/// and then of the list. Entries that are in order already move only to even out the tiles.
+Sorted sort_entries(collectives::Team& team, const Shape& shape, const Type& element,
+                    EntryList entries, const Merge& merge, Zeros zeros = Zeros::drop);
+
+Sorted without_zeros(collectives::Team& team, Sorted sorted);
+
+}  // namespace tessel::sparse

@@ -1,0 +1,86 @@
+// The first half of binding.h: which written argument goes to which parameter.
+#include <algorithm>
+
+#include "front/check/binding.h"
+#include "front/check/expressions.h"
+#include "front/check/names.h"
+#include "front/check/regions.h"
+
+namespace tessel::check {
+namespace {
+
+using Kind = syntax::TypeExpr::Kind;
+using Parameters = std::span<const syntax::Parameter>;
+
+Whole check_argument(Context& context, const syntax::Parameter& parameter, const Syntax& written) {
+  if (parameter.type.kind == Kind::array) return check_whole(context, written);
+  if (parameter.type.kind == Kind::region)
+    return {check_region(context, written), {}, written.span};
+  if (parameter.type.kind != Kind::function)
+    return {check_value(context, written), {}, written.span};
+  if (written.kind != Syntax::Kind::name)
+    throw Mistake("wrong-kind", written.span, "`{}` must be the name of a function",
+                  parameter.name.text)
+        .help("declare one with `fn`, and pass its name without arguments");
+  return {look_up(context, name_of(written), Wanted::callable).entity, {}, written.span};
+}
+
+std::vector<std::string> names_of(Parameters parameters) {
+  std::vector<std::string> names;
+  for (const syntax::Parameter& parameter : parameters) names.push_back(parameter.name.text);
+  return names;
+}
+
+void add_pointers(Signature& signature, Parameters parameters) {
+  for (const syntax::Parameter& parameter : parameters) signature.parameters.push_back(&parameter);
+}
+
+}  // namespace
+
+Signature signature_of(FunctionName function) {
+  Signature signature{function.syntax->name, function.syntax->generics, {}, function.module};
+  add_pointers(signature, function.syntax->parameters);
+  return signature;
+}
+
+Signature signature_of(ReductionName reduction) {
+  Signature signature{reduction.syntax->name, reduction.syntax->generics, {}, reduction.module};
+  add_pointers(signature, reduction.syntax->parameters);
+  add_pointers(signature, reduction.syntax->inputs);
+  return signature;
+}
+
+Arguments check_arguments(Context& context, const syntax::Name& callee, Parameters parameters,
+                          std::span<const Syntax> written, Span call, std::string_view noun) {
+  const std::vector<std::string> names = names_of(parameters);
+  const std::string listing =
+      names.empty() ? "" : fmt::format("its {}s are `{}`", noun, fmt::join(names, "`, `"));
+  Arguments arguments(parameters.size());
+  for (std::size_t i = 0; i < written.size(); ++i) {
+    const Syntax& argument = written[i];
+    const bool named = argument.kind == Syntax::Kind::named;
+    const std::size_t slot = named ? std::ranges::find(names, argument.text) - names.begin() : i;
+    if (named && slot == names.size())
+      throw Mistake("argument-name", argument.span, "`{}` has no {} called `{}`", callee.text, noun,
+                    argument.text)
+          .help(argument.text == "axis" && noun == "input"
+                    ? "name the dimension in brackets: `[i in Rows] y = sum[j in Columns](A[i, j])`"
+                    : suggest(argument.text, names, listing));
+    if (slot >= names.size())
+      throw Mistake("argument-count", argument.span, "`{}` takes {}, but is given {}", callee.text,
+                    counted(names.size(), std::string(noun)), written.size())
+          .help(listing);
+    if (arguments[slot])
+      throw Mistake("argument-name", argument.span, "`{}` is given twice", names[slot]);
+    arguments[slot] =
+        check_argument(context, parameters[slot], named ? argument.operands[0] : argument);
+  }
+  for (std::size_t i = 0; i < parameters.size(); ++i)
+    if (!arguments[i] && !parameters[i].default_value)
+      throw Mistake("argument-count", call, "`{}` is not given its {} `{}`", callee.text, noun,
+                    names[i])
+          .help(listing);
+  return arguments;
+}
+
+}  // namespace tessel::check

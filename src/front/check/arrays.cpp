@@ -1,0 +1,256 @@
+#include "front/check/arrays.h"
+
+#include <algorithm>
+
+#include "front/check/conversions.h"
+#include "front/check/expressions.h"
+#include "front/check/facts.h"
+#include "front/check/names.h"
+#include "front/check/nests.h"
+#include "front/check/regions.h"
+#include "front/check/types.h"
+
+namespace tessel::check {
+namespace {
+
+using Kind = Syntax::Kind;
+
+/// A product of named regions is kept, since its names say how to read the array.
+Region lasting_region(const Context& context, const Region& region, ArrayId array) {
+  auto is_named = [&](const Expr& part) { return is_cheap(part) && is_stable(context, part); };
+  if (is_named(region.box)) return region;
+  Region lasting{make(Op::region_of, region.box.type, {}, array.value)};
+  int first = 0;
+  for (int rank : factors_of(region)) {
+    const Expr& part = region.parts[lasting.parts.size()];
+    lasting.parts.push_back(
+        rank_of(part) == rank && is_named(part) ? part : axes(lasting.box, first, rank));
+    first += rank;
+  }
+  return lasting;
+}
+
+/// Whether a read's subscripts may have been translated from another shape's.
+bool is_reshaped(const Context& context, const Syntax& read) {
+  if (read.kind == Kind::subscript || read.is(Kind::binary, "@"))
+    return is_reshaped(context, read.operands[0]);
+  const Symbol* symbol =
+      read.kind == Kind::name ? find_symbol(context, read.text, Wanted::anything) : nullptr;
+  const ArrayView* view = symbol ? std::get_if<ArrayView>(&symbol->entity) : nullptr;
+  return !symbol || (view && view->shape);
+}
+
+BorderRule border_like(Context& context, const Syntax& model, const Type& element) {
+  const ArrayView array = as_array(context, check_entity(context, model), model.span);
+  BorderRule border = context.arrays[array.id].border;
+  if (border.value && border.value->op != Op::literal)
+    throw Mistake("bad-border", model.span, "only a border that is a plain number can be copied")
+        .help("give this array's border as a number, or `clamp`, `wrap` or `reflect`");
+  if (border.value)
+    border.value = coerce(context, with_span(*border.value, model.span), element, "the border");
+  return border;
+}
+
+/// NumPy's `A @ x`. An array of integers could be a direction for each element.
+void refuse_matrix_product(const Context& context, const Entity& left, const Syntax& shift) {
+  const Syntax& right = shift.operands[1];
+  if (!std::holds_alternative<ArrayView>(left) || right.kind != Syntax::Kind::name) return;
+  const Symbol* symbol = find_symbol(context, right.text, Wanted::anything);
+  const ArrayView* array = symbol ? std::get_if<ArrayView>(&symbol->entity) : nullptr;
+  if (!array) return;
+  if (const Type& element = context.program.arrays[array->id].element;
+      element.is_float() || element.is_complex())
+    throw Mistake("wrong-kind", shift.span, "`@` shifts an array; it does not multiply")
+        .help("write the product as a sum: `[i in Rows] y = sum[j in Columns](A[i, j] * x[j])`");
+}
+
+}  // namespace
+
+ArrayId new_array(Context& context, const syntax::Name& name, Type element, const Region& region,
+                  BorderRule border, Storage storage) {
+  require_fixed(context, region, name.span);
+  require_storable(context, Type::tuple({element}), name.span);
+  const ArrayId array = context.program.arrays.add(
+      {name.text, std::move(element), region.rank(), factors_of(region), storage, name.span});
+  context.arrays.add(
+      {lasting_region(context, region, array), numbers_of(context, region.box), std::move(border)});
+  return array;
+}
+
+ArrayId new_opaque_array(Context& context, tree::Array array, BorderRule border) {
+  ArrayFacts facts{{make(Op::region_of, Type::region(array.rank), {}, context.arrays.size())},
+                   {},
+                   std::move(border)};
+  for (int rank : array.factors) {
+    facts.region.parts.push_back(axes(facts.region.box, facts.numbers.size(), rank));
+    for (int d = 0; d < rank; ++d) facts.numbers.push_back(++context.last_number);
+  }
+  context.arrays.add(std::move(facts));
+  return context.program.arrays.add(std::move(array));
+}
+
+ArrayId declare_array(Context& context, const syntax::Name& name, Type element,
+                      const Region& region, BorderRule border, Storage storage) {
+  const ArrayId array = new_array(context, name, std::move(element), region, border, storage);
+  emit(context, tree::DeclareArray{array, box_of(region, name.span), border.kind, border.value},
+       name.span);
+  return array;
+}
+
+BorderRule check_border(Context& context, const syntax::TypeExpr& array, const Type& element) {
+  if (!array.border) return {};
+  const Syntax& written = *array.border;
+  if (written.is(Kind::name, "clamp")) return {Border::clamp};
+  if (written.is(Kind::name, "wrap")) return {Border::wrap};
+  if (written.is(Kind::name, "reflect")) return {Border::reflect};
+  if (written.kind == Kind::call && written.operands.size() == 2 &&
+      written.operands[0].is(Kind::name, "like"))
+    return border_like(context, written.operands[1], element);
+  if (written.kind == Kind::name && !find_symbol(context, written.text, Wanted::anything))
+    throw Mistake("bad-border", written.span, "there is no border called `{}`", written.text)
+        .help(suggest(written.text, {"clamp", "wrap", "reflect"},
+                      "a border is a value, `clamp`, `wrap`, `reflect` or `like(array)`"));
+  Temporarily nests(context.nests, {});
+  Expr value = coerce(context, check_value(context, written), element, "the border");
+  require_uniform(context, value, "a border");
+  return {Border::constant, std::move(value)};
+}
+
+Storage storage_of(const syntax::TypeExpr& array) {
+  if (!array.storage) return Storage::automatic;
+  return array.storage->text == "sparse" ? Storage::sparse : Storage::dense;
+}
+
+std::string border_key(Context& context, const BorderRule& border) {
+  if (!border.value) return std::to_string(int(border.kind));
+  return border.value->op == Op::literal ? fmt::format("={}", numbers_of(context, *border.value)[0])
+                                         : "computed";
+}
+
+const Type& element_type(const Context& context, const ArrayView& array) {
+  return context.program.arrays[array.id].element;
+}
+
+Region region_of(const Context& context, const ArrayView& array) {
+  return array.shape ? Region::whole(*array.shape) : context.arrays[array.id].region;
+}
+
+Expr element_at(const Context& context, ArrayId array, std::vector<Expr> subscripts, Span span) {
+  return with_span(
+      make(Op::element, context.program.arrays[array].element, std::move(subscripts), array.value),
+      span);
+}
+
+Expr read_view(Context& context, const ArrayView& array, std::vector<Expr> subscripts, Span span) {
+  if (!array.shape) return element_at(context, array.id, std::move(subscripts), span);
+  for (const Expr& subscript : subscripts) spend(context, node_count(subscript), span);
+  const Expr& shape = *array.shape;
+  Expr position = make(
+      Op::select, Type::integer(),
+      list(contains(context, shape, subscripts), flatten(context, shape, subscripts), integer(-1)));
+  position = within(std::move(position), integer(0), volume(shape),
+                    "a subscript is outside the reshaped array", span);
+  return element_at(context, array.id,
+                    unflatten(context, context.arrays[array.id].region.box, position), span);
+}
+
+Expr subscript_array(Context& context, const ArrayView& array, std::vector<Expr> subscripts,
+                     const Syntax& written) {
+  const std::size_t rank = region_of(context, array).rank();
+  if (subscripts.size() == rank)
+    return read_view(context, array, std::move(subscripts), written.span);
+  const bool small = element_type(context, array).kind == Type::Kind::small;
+  throw Mistake("subscript-count", written.span, "{} has {}, but is given {}",
+                quote(context, written.operands[0].span), counted(rank, "dimension"),
+                counted(subscripts.size(), "subscript"))
+      .see(context.program.arrays[array.id].span, "it is declared here")
+      .help(small ? "subscript the array first and its element after, as in `a[c][k]`"
+            : subscripts.size() == 1
+                ? "write `a[i, j]`; `unflatten(n, Grid)` turns a row-major position into an index"
+                : "");
+}
+
+Expr check_shift(Context& context, const Syntax& written) {
+  const Syntax& shifted = written.operands[0];
+  const Entity entity = check_entity(context, shifted);
+  refuse_matrix_product(context, entity, written);
+  const Expr* earlier = std::get_if<Expr>(&entity);
+  const bool again = earlier && earlier->op == Op::element && !is_reshaped(context, shifted);
+  const ArrayView array =
+      again ? ArrayView{ArrayId(earlier->id)} : as_array(context, entity, shifted.span);
+  std::vector<Expr> subscripts =
+      again ? earlier->operands : implicit_subscripts(context, array, shifted.span);
+  auto distances = per_dimension(context, check_value(context, written.operands[1]),
+                                 subscripts.size(), "a direction");
+  for (std::size_t d = 0; d < subscripts.size(); ++d)
+    subscripts[d] = on_integers(Op::add, std::move(subscripts[d]), std::move(distances[d]));
+  return read_view(context, array, std::move(subscripts), written.span);
+}
+
+ArrayView as_array(const Context& context, const Entity& entity, Span span) {
+  if (const ArrayView* array = std::get_if<ArrayView>(&entity)) return *array;
+  throw Mistake("not-an-array", span, "{} is {}, but a distributed array is needed here",
+                quote(context, span), describe(entity))
+      .help("declare one, as in `var a: [Grid] f64 = ...`, and use its name");
+}
+
+Whole check_whole(Context& context, const Syntax& written, const std::optional<Region>& over) {
+  Pushed nest(context.nests);
+  if (over) close_nest(context, *nest, *over, written.span);
+  Entity entity = check_entity(context, written);
+  return {std::move(entity), *nest, written.span};
+}
+
+std::optional<Region> region_of(const Context& context, const Whole& whole) {
+  if (const ArrayView* array = std::get_if<ArrayView>(&whole.entity))
+    return region_of(context, *array);
+  return std::holds_alternative<Expr>(whole.entity) ? whole.nest.region : std::nullopt;
+}
+
+Type element_type(const Context& context, const Whole& whole) {
+  if (const Expr* value = std::get_if<Expr>(&whole.entity)) return value->type;
+  return element_type(context, as_array(context, whole.entity, whole.span));
+}
+
+void fill_array(Context& context, ArrayId array, Whole whole) {
+  const Region region = context.arrays[array].region;
+  if (const auto own = region_of(context, whole); own && own->rank() != region.rank())
+    throw Mistake("rank-mismatch", whole.span, "{} has {}, but must have {}",
+                  quote(context, whole.span), counted(own->rank(), "dimension"), region.rank());
+  Pushed nest(context.nests);
+  close_nest(context, *nest, region, whole.span);
+  if (whole.nest.region && std::holds_alternative<Expr>(whole.entity))
+    nest->indices = whole.nest.indices;
+  const Type element = context.program.arrays[array].element;
+  Expr value = coerce(context, value_of(context, std::move(whole.entity), whole.span), element,
+                      "each element");
+  store(context, *nest,
+        element_at(context, array, read_variables(context, nest->indices), whole.span),
+        std::move(value), whole.span);
+}
+
+ArrayId to_array(Context& context, Whole whole) {
+  const auto region = region_of(context, whole);
+  if (!region || std::holds_alternative<ArrayView>(whole.entity))
+    if (const ArrayView view = as_array(context, whole.entity, whole.span); !view.shape)
+      return view.id;
+  const ArrayId array =
+      declare_array(context, {"", whole.span}, element_type(context, whole), *region);
+  fill_array(context, array, std::move(whole));
+  return array;
+}
+
+void require_same_region(Context& context, const Expr& found, const Expr& wanted,
+                         const std::string& what, Span span) {
+  const Numbers ours = numbers_of(context, found), theirs = numbers_of(context, wanted);
+  if (ours == theirs) return;
+  Expr same = boolean(true);
+  for (int d = 0; d < rank_of(found); ++d)
+    if (ours[d] != theirs[d])
+      same = both(std::move(same),
+                  builtin("range_equal", Type::boolean(), list(axis(found, d), axis(wanted, d))));
+  const tree::Text text = {{what + " is over ", found}, {", but must be over ", wanted}};
+  emit(context, tree::If{negation(std::move(same)), {{tree::Fail{text}, span}}}, span);
+}
+
+}  // namespace tessel::check

@@ -1,0 +1,55 @@
+// Distributed arrays: declaring them, reading them, and making them from expressions.
+#pragma once
+
+#include "front/check/context.h"
+
+namespace tessel::check {
+
+/// Makes an array without declaring it, as a parameter or the result of a call.
+ArrayId new_array(Context& context, const syntax::Name& name, Type element, const Region& region,
+                  BorderRule border = {}, Storage storage = Storage::automatic);
+/// The same, when nothing is known of its region but the ranks of its factors.
+ArrayId new_opaque_array(Context& context, tree::Array array, BorderRule border);
+ArrayId declare_array(Context& context, const syntax::Name& name, Type element,
+                      const Region& region, BorderRule border = {},
+                      Storage storage = Storage::automatic);
+
+BorderRule check_border(Context& context, const syntax::TypeExpr& array, const Type& element);
+Storage storage_of(const syntax::TypeExpr& array);
+/// Equal for borders that are evidently the same.
+std::string border_key(Context& context, const BorderRule& border);
+
+const Type& element_type(const Context& context, const ArrayView& array);
+Region region_of(const Context& context, const ArrayView& array);
+
+Expr element_at(const Context& context, ArrayId array, std::vector<Expr> subscripts, Span span);
+Expr read_view(Context& context, const ArrayView& array, std::vector<Expr> subscripts, Span span);
+Expr subscript_array(Context& context, const ArrayView& array, std::vector<Expr> subscripts,
+                     const Syntax& written);
+Expr check_shift(Context& context, const Syntax& written);
+
+ArrayView as_array(const Context& context, const Entity& entity, Span span);
+
+/// An expression that may stand for a whole array, such as `a + b`, checked but not yet computed.
+struct Whole {
+  Entity entity;
+  Nest nest;  // Has the region of the first array that a value read without subscripts, if any.
+  Span span;
+};
+/// If the region that it must have is known, pass that as `over`.
+Whole check_whole(Context& context, const Syntax& written,
+                  const std::optional<Region>& over = std::nullopt);
+std::optional<Region> region_of(const Context& context, const Whole& whole);
+Type element_type(const Context& context, const Whole& whole);
+
+/// Stores `whole` in `array`, at every index of the array.
+void fill_array(Context& context, ArrayId array, Whole whole);
+
+/// The array that `whole` names, or else a new one that holds it.
+ArrayId to_array(Context& context, Whole whole);
+
+/// Stops the program with "`what` is over ..., but must be over ..." if the two differ.
+void require_same_region(Context& context, const Expr& found, const Expr& wanted,
+                         const std::string& what, Span span);
+
+}  // namespace tessel::check

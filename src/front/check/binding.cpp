@@ -1,0 +1,204 @@
+#include "front/check/binding.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "front/check/conversions.h"
+#include "front/check/expressions.h"
+#include "front/check/facts.h"
+#include "front/check/generics.h"
+#include "front/check/names.h"
+#include "front/check/regions.h"
+#include "front/check/types.h"
+#include "front/tree/walk.h"
+
+namespace tessel::check {
+namespace {
+
+using Kind = syntax::TypeExpr::Kind;
+
+/// Text is bound when the instance is made, like a function, so it never has to be copied.
+bool is_passed_at_run_time(const Expr& value) { return value.type.kind != Type::Kind::string; }
+
+Entity bind_value(Context& context, const syntax::Parameter& parameter,
+                  std::optional<Whole> argument, std::int64_t trial) {
+  if (parameter.inout)
+    throw Mistake("bad-signature", parameter.name.span, "only a distributed array can be `inout`")
+        .help("return the new value instead");
+  if (!argument && parameter.default_value)
+    argument =
+        Whole{check_entity(context, *parameter.default_value), {}, parameter.default_value->span};
+  if (parameter.type.kind == Kind::region)
+    return as_region(context, std::move(argument->entity), argument->span);
+  if (parameter.type.kind == Kind::function) return std::move(argument->entity);
+  const Type type = check_type(context, parameter.type);
+  if (!argument && type.is_integer()) return convert(context, integer(trial), type);
+  if (!argument)
+    return type.kind == Type::Kind::string
+               ? zero_of(type)
+               : read_variable(context,
+                               new_variable(context, parameter.name, type, Origin::variable));
+  Expr value = coerce(context, value_of(context, std::move(argument->entity), argument->span), type,
+                      fmt::format("`{}`", parameter.name.text));
+  if (!is_passed_at_run_time(value) && value.op != Op::literal && value.op != Op::variable)
+    throw Mistake("not-a-value", value.span,
+                  "text that is passed on must be in quotes, or be a `param`");
+  return value;
+}
+
+void require_in_place(const Context& context, const syntax::Parameter& parameter,
+                      const Whole& argument, bool fits) {
+  const ArrayView* view = std::get_if<ArrayView>(&argument.entity);
+  if (fits && context.arrays[view->id].access == ArrayFacts::Access::writable) return;
+  throw Mistake("bad-inout", argument.span,
+                "`{}` is `inout`, so it needs a `var` array of exactly its type",
+                parameter.name.text)
+      .see(parameter.type.span, "its type")
+      .help("copy this into such an array first");
+}
+
+ArrayView bind_array(Context& context, const Signature& signature,
+                     const syntax::Parameter& parameter, std::optional<Whole> argument) {
+  const Type element = check_type(context, parameter.type.parts[0]);
+  const Region region = check_extent(context, *parameter.type.extent);
+  const Expr box = box_of(region, parameter.type.extent->span);
+  const BorderRule border = check_border(context, parameter.type, element);
+  if (!argument && parameter.default_value)
+    argument = check_whole(context, *parameter.default_value, region);
+  if (!argument) return {new_array(context, parameter.name, element, region, border)};
+
+  if (const auto own = region_of(context, *argument)) {
+    if (own->rank() != region.rank())
+      throw Mistake("rank-mismatch", argument->span, "`{}` must have {}, but this has {}",
+                    parameter.name.text, counted(region.rank(), "dimension"), own->rank());
+    require_fixed(context, region, argument->span);
+    require_same_region(
+        context, own->box, box,
+        fmt::format("the argument `{}` of `{}`", parameter.name.text, signature.name.text),
+        argument->span);
+  }
+  const ArrayView* view = std::get_if<ArrayView>(&argument->entity);
+  const std::string wanted = border_key(context, border);
+  const bool fits =
+      view && !view->shape && element_type(context, *view) == element &&
+      (!parameter.type.border ||
+       (wanted != "computed" && wanted == border_key(context, context.arrays[view->id].border)));
+  if (parameter.inout) require_in_place(context, parameter, *argument, fits);
+  if (fits) return *view;
+  const ArrayId copy = declare_array(context, {"", argument->span}, element, region, border,
+                                     storage_of(parameter.type));
+  fill_array(context, copy, std::move(*argument));
+  return {copy};
+}
+
+/// In `axpy(inout y, a, y)` the second `y` keeps the values that it had at the call.
+void copy_if_also_changed(Context& context, const Signature& signature, Binding& binding,
+                          Span use) {
+  std::set<ArrayId> changed;
+  for (std::size_t i = 0; i < binding.arguments.size(); ++i)
+    if (signature.parameters[i]->inout)
+      changed.insert(std::get<ArrayView>(binding.arguments[i]).id);
+  for (std::size_t i = 0; i < binding.arguments.size(); ++i) {
+    ArrayView* view = std::get_if<ArrayView>(&binding.arguments[i]);
+    if (!view || signature.parameters[i]->inout || !changed.contains(view->id)) continue;
+    const ArrayFacts facts = context.arrays[view->id];
+    if (facts.border.value && facts.border.value->op != Op::literal)
+      continue;  // Is reported later.
+    const ArrayId copy =
+        declare_array(context, {"", use}, element_type(context, *view), facts.region, facts.border,
+                      context.program.arrays[view->id].storage);
+    fill_array(context, copy, {*view, {}, use});
+    view->id = copy;
+  }
+}
+
+std::string key_of(Context& context, const Entity& entity) {
+  return match(
+      entity,
+      [&](const Expr& value) {
+        return is_passed_at_run_time(value) ? type_key(value.type)
+                                            : std::to_string(numbers_of(context, value)[0]);
+      },
+      [&](const ArrayView& view) {
+        const tree::Array& array = context.program.arrays[view.id];
+        return fmt::format("[{}]{} {} {}", fmt::join(array.factors, ","), type_key(array.element),
+                           int(array.storage), border_key(context, context.arrays[view.id].border));
+      },
+      [&](const Region& region) {
+        std::string key = fmt::format("region {}", fmt::join(factors_of(region), ","));
+        for (const Region::Mask& mask : region.masks)
+          key += fmt::format(" where {} {}", mask.first, key_of(context, ArrayView{mask.array}));
+        return key;
+      },
+      [](const Type& type) { return type_key(type); },
+      [](const Builtin& builtin) { return builtin.name; },
+      [](const Broken&) { return std::string(); },
+      [](const auto& declared) { return fmt::format("{}", fmt::ptr(declared.syntax)); });
+}
+
+void replace_reads(Expr& expr, VariableId variable, const Expr& value) {
+  if (expr.op == Op::variable && expr.id == variable.value) expr = with_span(value, expr.span);
+  for_each_child(expr, [&](Expr& child) { replace_reads(child, variable, value); });
+}
+
+}  // namespace
+
+Binding bind_arguments(Context& context, const Signature& signature, Arguments arguments, Span use,
+                       std::int64_t trial) {
+  Binding binding{std::vector<Entity>(arguments.size())};
+  deduce_generics(context, signature, arguments, binding, use, trial != 0);
+  Temporarily names(context.names, {signature.module, {binding.generics}});
+  Temporarily nests(context.nests, {});
+  // Arrays come last, since their regions may use any other parameter.
+  for (const bool arrays : {false, true}) {
+    for (std::size_t i = 0; i < arguments.size(); ++i) {
+      const syntax::Parameter& parameter = *signature.parameters[i];
+      if ((parameter.type.kind == Kind::array) != arrays) continue;
+      binding.arguments[i] =
+          arrays ? bind_array(context, signature, parameter, std::move(arguments[i]))
+                 : bind_value(context, parameter, std::move(arguments[i]), trial);
+      declare(context, parameter.name, binding.arguments[i]);
+    }
+  }
+  copy_if_also_changed(context, signature, binding, use);
+  for (const Entity& argument : binding.arguments) binding.key += key_of(context, argument) + ";";
+  for (const auto& [name, generic] : binding.generics)
+    binding.key += key_of(context, generic.entity) + ";";
+  binding.names = context.names;
+  return binding;
+}
+
+std::vector<Expr> values_of(const Binding& binding) {
+  std::vector<Expr> values;
+  for (const Entity& argument : binding.arguments) {
+    if (const Expr* value = std::get_if<Expr>(&argument); value && is_passed_at_run_time(*value))
+      values.push_back(*value);
+    if (const Region* region = std::get_if<Region>(&argument)) values.push_back(region->box);
+  }
+  return values;
+}
+
+Instance* find_instance(Context& context, std::multimap<InstanceKey, Instance>& instances,
+                        const InstanceKey& key, const std::vector<Expr>& values) {
+  auto agrees = [&](VariableId parameter, const Expr& value) {
+    const auto pinned = context.variables[parameter].pinned;
+    return !pinned || pinned == demand_constant(context, value);
+  };
+  for (auto [entry, end] = instances.equal_range(key); entry != end; ++entry)
+    if (std::ranges::equal(entry->second.parameters, values, agrees)) return &entry->second;
+  return nullptr;
+}
+
+void substitute_pinned(const Context& context, tree::Block& block,
+                       const std::vector<VariableId>& parameters) {
+  for (VariableId parameter : parameters) {
+    const auto pinned = context.variables[parameter].pinned;
+    if (!pinned || context.program.variables[parameter].type != Type::integer()) continue;
+    for_each_statement(block, [&](tree::Stmt& statement) {
+      for_each_expression(statement,
+                          [&](Expr& expr) { replace_reads(expr, parameter, integer(*pinned)); });
+    });
+  }
+}
+
+}  // namespace tessel::check

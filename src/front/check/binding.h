@@ -1,0 +1,61 @@
+// Matching the arguments of a use to the parameters of a function or a reduction.
+#pragma once
+
+#include <span>
+
+#include "front/check/arrays.h"
+
+namespace tessel::check {
+
+struct Signature {
+  const syntax::Name& name;
+  const std::vector<syntax::Name>& generics;
+  std::vector<syntax::Parameter const*> parameters;
+  Module* module;
+};
+Signature signature_of(FunctionName function);
+/// Its parameters, and then its inputs.
+Signature signature_of(ReductionName reduction);
+
+/// One for each parameter; empty if it takes its default.
+using Arguments = std::vector<std::optional<Whole>>;
+
+/// Checks a call's arguments, by position or by name. `noun` is what messages call them.
+Arguments check_arguments(Context& context, const syntax::Name& callee,
+                          std::span<const syntax::Parameter> parameters,
+                          std::span<const Syntax> written, Span call,
+                          std::string_view noun = "argument");
+
+struct Binding {
+  /// Where a generic region is to be found: in these dimensions of this array parameter.
+  struct RegionSource {
+    std::string name;
+    std::size_t parameter;
+    int first;
+    std::vector<int> factors;
+  };
+  std::vector<Entity> arguments;  // Converted, and with array expressions computed.
+  Scope generics;
+  std::vector<RegionSource> regions;
+  Names names;      // The signature's names, standing for the caller's things.
+  std::string key;  // Equal for uses that can share an instance, apart from pinned values.
+};
+
+/// Works out the generics and makes each argument fit, emitting checks of regions where needed.
+/// Arguments that are missing and have no default are made up, with integers equal to `trial`; that
+/// serves to check a declaration that is never used.
+Binding bind_arguments(Context& context, const Signature& signature, Arguments arguments, Span use,
+                       std::int64_t trial = 0);
+
+/// The values among the arguments, in order, as an instance receives them.
+std::vector<Expr> values_of(const Binding& binding);
+
+/// An instance under `key` whose pinned parameters agree with `values`.
+Instance* find_instance(Context& context, std::multimap<InstanceKey, Instance>& instances,
+                        const InstanceKey& key, const std::vector<Expr>& values);
+
+/// Writes in the values of those parameters that are pinned.
+void substitute_pinned(const Context& context, tree::Block& block,
+                       const std::vector<VariableId>& parameters);
+
+}  // namespace tessel::check

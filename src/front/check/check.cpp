@@ -1,0 +1,57 @@
+#include "front/check/check.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/file.h"
+#include "front/check/effects.h"
+#include "front/check/modules.h"
+#include "front/check/statements.h"
+#include "front/check/tidy.h"
+#include "front/tree/sparseness.h"
+
+namespace tessel::check {
+namespace {
+
+void stop_if_mistaken(Context& context) {
+  if (context.diagnostics.empty()) return;
+  std::ranges::stable_sort(context.diagnostics, {},
+                           [](const Diagnostic& diagnostic) { return diagnostic.labels[0].span; });
+  std::string all;
+  for (const Diagnostic& diagnostic : context.diagnostics)
+    all += (all.empty() ? "" : "\n") + render(context.program.sources, diagnostic);
+  all.pop_back();
+  throw UserError(all);
+}
+
+}  // namespace
+
+tree::Program load_program(const std::filesystem::path& path,
+                           const std::optional<Settings>& settings) {
+  std::string text;
+  try {
+    text = read_file(path);
+  } catch (const WorldError& error) {
+    throw UserError(fmt::format("error: cannot read the program: {}", error.what()));
+  }
+  return check_program(path, std::move(text), settings);
+}
+
+tree::Program check_program(const std::string& name, std::string text,
+                            const std::optional<Settings>& settings) {
+  Context context{.settings = settings};
+  context.out = &context.program.main;
+  const std::vector<Module*> modules = parse_modules(context, {name, std::move(text)});
+  stop_if_mistaken(context);  // A statement that was skipped would make its users look wrong.
+  for (Module* module : modules) check_module(context, *module);
+  for (Module* module : modules) check_unused(context, *module);
+  stop_if_mistaken(context);
+  resolve_unknown_sizes(context);
+  check_aliasing(context);
+  stop_if_mistaken(context);
+  tidy(context.program);
+  tree::find_arrays_built_sparse(context.program);
+  return std::move(context.program);
+}
+
+}  // namespace tessel::check

@@ -1,0 +1,205 @@
+// The checker's state: the program so far, what is known about it, and where checking has got to.
+#pragma once
+
+#include <deque>
+#include <set>
+#include <span>
+#include <utility>
+
+#include "front/check/check.h"
+#include "front/check/entities.h"
+#include "front/check/mistake.h"
+
+namespace tessel::check {
+
+/// Gives a variable another value until the end of the C++ scope.
+template <class T>
+class Temporarily {
+ public:
+  Temporarily(T& place, std::type_identity_t<T> value)
+      : place_(place), saved_(std::exchange(place, std::move(value))) {}
+  ~Temporarily() { place_ = std::move(saved_); }
+  Temporarily(const Temporarily&) = delete;
+
+ private:
+  T& place_;
+  T saved_;
+};
+
+/// Keeps an entry on a stack until the end of the C++ scope.
+template <class T>
+class Pushed {
+ public:
+  explicit Pushed(std::deque<T>& stack, T entry = {})
+      : stack_(stack), entry_(stack.emplace_back(std::move(entry))) {}
+  ~Pushed() { stack_.pop_back(); }
+  Pushed(const Pushed&) = delete;
+  T& operator*() const { return entry_; }
+  T* operator->() const { return &entry_; }
+
+ private:
+  std::deque<T>& stack_;
+  T& entry_;
+};
+
+struct Bounds {
+  std::int64_t least, most;
+};
+
+/// Equal numbers mean equal values. A region has one for each dimension.
+using Numbers = std::vector<int>;
+
+struct VariableFacts {
+  enum class Origin { constant, variable, index, counter, argument, launch };
+  Origin origin = Origin::constant;
+  Numbers numbers;
+  std::optional<Bounds> bounds;
+  /// Of an integer or a region, if it is short: a constant's value, what the first caller passed
+  /// as an argument, or a launch parameter's default.
+  std::optional<Expr> definition;
+  /// The value that some small array's length has relied on.
+  std::optional<std::int64_t> pinned;
+  bool passed_recursively = false;  // Then it is too late to pin it.
+};
+
+struct BorderRule {
+  Border kind = Border::none;
+  std::optional<Expr> value;
+};
+
+struct ArrayFacts {
+  enum class Access { writable, constant, parameter };
+  Region region;  // Made of constants, so it is right wherever the array can be named.
+  Numbers numbers;
+  BorderRule border;
+  Access access = Access::writable;
+};
+
+/// The indices of a parallel statement or a reduction that is being checked.
+struct Nest {
+  /// Until it has a region a nest is open: it adopts that of the first array read in it.
+  std::optional<Region> region;
+  std::vector<VariableId> indices;
+  std::vector<Expr> mask;
+  /// Where an array without subscripts is read: `indices`, except in a reduction along an index.
+  std::vector<VariableId> position;
+  /// For each index, the outer one whose name it took, if all did.
+  std::vector<VariableId> replaced;
+  bool is_reduction = false;
+  bool names_indices = false;
+  bool has_adopted = false;  // No region was written, so all arrays read whole must agree.
+  /// A use, and the declaration, of a name that has a value for each index of a block.
+  std::optional<std::pair<Span, Span>> element_read;
+  std::optional<Span> doubtful_read;  // An array read here, though declared over an outer region.
+};
+
+/// What a function gives back: nothing, a value, or an array.
+struct Result {
+  std::optional<Type> type;  // Of the value or the elements.
+  int rank = 0;              // Of the array.
+  std::vector<int> factors;
+  BorderRule border;
+  Storage storage = Storage::automatic;
+};
+
+/// The body that is being checked: the main program's, a function's or a reduction step's.
+struct Routine {
+  std::string name;              // Empty for the main program.
+  std::optional<Result> result;  // Unknown until the first `return`, if it was not declared.
+  std::optional<Region> result_region;
+  ArrayId first_array;  // Earlier arrays are not its own.
+  bool is_step = false;
+  int loops = 0;
+  bool under_mask = false;  // Inside an `if` that differs from element to element.
+};
+
+struct Names {
+  Module* module = nullptr;
+  std::deque<Scope> scopes;  // Inside the module's own.
+};
+
+/// A function or reduction, checked for one combination of types.
+struct Instance {
+  std::uint32_t id = 0;
+  std::vector<VariableId> parameters;
+  std::optional<Result> result;
+  bool finished = false, called_recursively = false;
+};
+using InstanceKey = std::pair<const void*, std::string>;  // The declaration, and the types.
+
+struct Context {
+  tree::Program program;
+  IdVector<VariableId, VariableFacts> variables;
+  IdVector<ArrayId, ArrayFacts> arrays;
+  std::map<std::string, int> numbering;
+  int last_number = 0;
+  std::multimap<InstanceKey, Instance> functions, reductions;
+  std::set<InstanceKey> known_impure;
+  /// For each `?`, the input that gives its size, once one does.
+  std::map<VariableId, std::optional<tree::Measure>> unknown_sizes;
+  /// Each dimension of an input that a `?` is the size of.
+  std::vector<tree::Measure> size_uses;
+  std::optional<Settings> settings;
+  bool lengths_may_vary = false;  // Some small array's length comes from a parameter or a generic.
+  std::vector<Diagnostic> diagnostics;
+  std::size_t failures = 0;  // Statements that were abandoned, with or without a diagnostic.
+  std::map<std::string, Module> modules;
+  Module* prelude = nullptr;
+
+  Names names;
+  Routine routine;
+  std::deque<Nest> nests;
+  tree::Block* out = nullptr;
+  bool sizes_may_be_unknown = false;
+  struct Use {
+    Span span;
+    bool generic;
+  };
+  std::deque<Use> uses;  // The calls that led to the body being checked, outermost first.
+
+  int depth = 0;
+  std::size_t work = 0;
+};
+
+template <class Node>
+void emit(Context& context, Node node, Span span) {
+  context.out->push_back({std::move(node), span});
+}
+
+/// The statements that `check` emits.
+template <class Check>
+tree::Block collect(Context& context, Check check) {
+  tree::Block block;
+  Temporarily out(context.out, &block);
+  check();
+  return block;
+}
+
+/// Records a mistake found while checking `statement`. One in the library is laid at the user's
+/// call.
+void report(Context& context, Mistake mistake, Span statement);
+
+/// Whether checking should stop, because of too many mistakes or too much work.
+bool is_exhausted(const Context& context);
+
+/// Counts work, so that no program makes the checker take unbounded time or memory.
+void spend(Context& context, std::size_t work, Span span);
+
+/// A call, or an instance, takes as much of the stack as this many plain expressions.
+constexpr int kLevelsPerCall = 4;
+
+/// One more level of the checker's recursion, which is bounded so that the stack cannot overflow.
+[[nodiscard]] Temporarily<int> deeper(Context& context, Span span, int levels = 1);
+
+/// The program's own words at `span`, in backquotes; or "this" if they are many.
+std::string quote(const Context& context, Span span);
+
+/// The sizes of the program's tables, so that a trial can be undone.
+struct Mark {
+  explicit Mark(const Context& context);
+  void roll_back(Context& context) const;
+
+  std::size_t variables, arrays, functions, reductions, externs;
+};
+
+}  // namespace tessel::check

@@ -1,0 +1,231 @@
+// `let`, `var`, `param`, `region` and `direction`.
+#include <algorithm>
+
+#include "front/check/arrays.h"
+#include "front/check/conversions.h"
+#include "front/check/expressions.h"
+#include "front/check/facts.h"
+#include "front/check/names.h"
+#include "front/check/nests.h"
+#include "front/check/regions.h"
+#include "front/check/statements.h"
+#include "front/check/types.h"
+
+namespace tessel::check {
+namespace {
+
+using Kind = syntax::Declare::Kind;
+using Role = Symbol::Role;
+
+/// Short enough to compute again at each use, which keeps `let k = i + 1` a shift.
+bool is_formula(const Context& context, const Expr& value) {
+  constexpr std::size_t kLongestFormula = 32;
+  return is_stable(context, value) && node_count(value) <= kLongestFormula;
+}
+
+void name_array(Context& context, const syntax::Name& name, ArrayId array, Kind kind) {
+  context.program.arrays[array].name = name.text;
+  context.program.arrays[array].span = name.span;
+  if (kind == Kind::let) context.arrays[array].access = ArrayFacts::Access::constant;
+  declare(context, name, ArrayView{array});
+}
+
+/// Outside a prefix, a value that differs by element makes an array. Inside one it stays a value.
+enum class Place { anywhere, under_prefix, whole_array };
+
+void name_value(Context& context, const syntax::Name& name, Expr value, Kind kind, Place place) {
+  if (value.type.kind == Type::Kind::string) {
+    if (kind != Kind::let || !is_cheap(value))
+      throw Mistake("not-a-value", name.span, "text cannot be kept in a variable")
+          .help("it can be a `param`, or a `let` of text in quotes");
+    return declare(context, name, std::move(value));
+  }
+  const bool varies = find_free_index(context, value) || place == Place::whole_array ||
+                      (place == Place::under_prefix && kind == Kind::var);
+  if (!varies)
+    return declare(context, name,
+                   define(context, name, std::move(value),
+                          kind == Kind::var ? Origin::variable : Origin::constant));
+  if (context.nests.empty()) require_uniform(context, value, "this");
+  if (place == Place::under_prefix && kind == Kind::let && is_formula(context, value))
+    return declare(context, name, std::move(value), Role::per_element);
+  Expr element = store_hidden(context, context.nests.back(), name, std::move(value));
+  const ArrayId array(element.id);
+  if (place == Place::whole_array) return name_array(context, name, array, kind);
+  if (kind == Kind::let) context.arrays[array].access = ArrayFacts::Access::constant;
+  declare(context, name, std::move(element), Role::per_element);
+}
+
+void bind_pattern(Context& context, const Syntax& pattern, Expr value, Kind kind, Place place) {
+  if (pattern.kind == Syntax::Kind::name)
+    return name_value(context, name_of(pattern), std::move(value), kind, place);
+  if (value.op != Op::make_tuple && !is_cheap(value)) value = hold(context, std::move(value));
+  std::vector<Expr> fields = take_apart(context, pattern, std::move(value));
+  for (std::size_t i = 0; i < fields.size(); ++i)
+    if (pattern.operands[i].text != "_")
+      bind_pattern(context, pattern.operands[i], std::move(fields[i]), kind, place);
+}
+
+syntax::Name only_name(const Syntax& pattern) {
+  if (pattern.kind != Syntax::Kind::name)
+    throw Mistake("bad-pattern", pattern.span, "only a tuple can be taken apart")
+        .help("give this one name");
+  return name_of(pattern);
+}
+
+/// `nonzero(A)` follows A, so a region that is named keeps a copy of the pattern.
+void declare_region(Context& context, const syntax::Name& name, Region region) {
+  for (Region::Mask& mask : region.masks) {
+    if (context.program.arrays[mask.array].name.empty() ||
+        context.arrays[mask.array].access != ArrayFacts::Access::writable)
+      continue;
+    Region source = context.arrays[mask.array].region;
+    source.masks = {{mask.array}};
+    Nest nest;
+    close_nest(context, nest, std::move(source), name.span);
+    Expr kept = std::exchange(nest.mask, {})[0];
+    mask.array = ArrayId(store_hidden(context, nest, {"", name.span}, std::move(kept)).id);
+  }
+  declare(context, name, name_region(context, name, std::move(region)));
+}
+
+void declare_typed_array(Context& context, const syntax::Declare& written) {
+  const syntax::TypeExpr& type = *written.type;
+  const syntax::Name name = only_name(written.pattern);
+  Temporarily nests(context.nests, {});
+  const Region region = check_extent(context, *type.extent);
+  box_of(region, type.extent->span);
+  const Type element = check_type(context, type.parts[0]);
+  const ArrayId array = declare_array(context, name, element, region,
+                                      check_border(context, type, element), storage_of(type));
+  if (written.value)
+    fill_array(context, array, check_whole(context, *written.value, context.arrays[array].region));
+  name_array(context, name, array, written.kind);
+}
+
+void declare_typed_value(Context& context, const syntax::Declare& written, Place place) {
+  const Type type = check_type(context, *written.type);
+  if (written.value) {
+    Expr value = coerce(context, check_value(context, *written.value), type,
+                        quote(context, written.pattern.span));
+    return bind_pattern(context, written.pattern, std::move(value), written.kind, place);
+  }
+  const syntax::Name name = only_name(written.pattern);
+  if (type.kind == Type::Kind::string)
+    return name_value(context, name, zero_of(type), written.kind, place);
+  if (place == Place::under_prefix) {
+    const Nest& nest = context.nests.back();
+    const ArrayId array = declare_array(context, name, type, *nest.region);
+    return declare(context, name,
+                   element_at(context, array, read_variables(context, nest.indices), name.span),
+                   Role::per_element);
+  }
+  const VariableId variable = new_variable(context, name, type, Origin::variable);
+  emit(context, tree::Declare{variable}, name.span);
+  declare(context, name, read_variable(context, variable));
+}
+
+void declare_inferred(Context& context, const syntax::Declare& written, Place place) {
+  std::optional<Pushed<Nest>> nest;
+  if (place == Place::anywhere) nest.emplace(context.nests);
+  const Syntax& source = *written.value;
+  Entity entity = check_entity(context, source);
+  if (Region* region = std::get_if<Region>(&entity)) {
+    if (written.kind == Kind::var)
+      throw Mistake("not-a-value", written.pattern.span, "a region cannot change")
+          .help("declare it with `region`");
+    return declare_region(context, only_name(written.pattern), std::move(*region));
+  }
+  const ArrayView* view = std::get_if<ArrayView>(&entity);
+  if (view && source.kind == Syntax::Kind::call && written.pattern.kind == Syntax::Kind::name) {
+    if (!view->shape) return name_array(context, name_of(written.pattern), view->id, written.kind);
+    if (written.kind == Kind::let) return declare(context, name_of(written.pattern), *view);
+  }
+  Expr value = value_of(context, std::move(entity), source.span);
+  // Whatever `let h = 1 / n` is for, it is not meant to be 0.
+  if (value.op == Op::divide && integer_literal(value.operands[0]) == 1)
+    require_unrounded(value, Type::real());
+  if (nest && (*nest)->region) place = Place::whole_array;
+  if (place == Place::anywhere) nest.reset();
+  bind_pattern(context, written.pattern, std::move(value), written.kind, place);
+}
+
+void declare_parameter(Context& context, const syntax::Declare& written) {
+  const syntax::Name name = name_of(written.pattern);
+  std::optional<Expr> value;
+  if (written.value) value = check_value(context, *written.value);
+  const Type type = written.type ? check_type(context, *written.type) : value->type;
+  if (value)
+    value = coerce(context, std::move(*value), type, fmt::format("the default of `{}`", name.text));
+  for (const tree::Parameter& other : context.program.parameters)
+    if (const tree::Variable& earlier = context.program.variables[other.variable];
+        earlier.name == name.text)
+      throw Mistake("duplicate-name", name.span, "there are two parameters called `{}`", name.text)
+          .see(earlier.span, "the other one");
+  const VariableId variable =
+      new_variable(context, name, type, Origin::launch, value ? &*value : nullptr);
+  context.program.parameters.push_back({variable, !value});
+  emit(context, tree::Declare{variable, std::move(value)}, name.span);
+  declare(context, name, read_variable(context, variable));
+}
+
+/// A direction is written out at each use, so that the compiler sees the width of a shift.
+void declare_direction(Context& context, const syntax::Declare& written) {
+  std::vector<Expr> distances =
+      to_integers(context, check_value(context, *written.value), "a direction");
+  for (Expr& distance : distances) {
+    require_uniform(context, distance, "a direction");
+    distance = hold(context, std::move(distance));
+  }
+  declare(context, name_of(written.pattern), one_or_tuple(std::move(distances)), Role::direction);
+}
+
+}  // namespace
+
+Expr hold(Context& context, Expr value) {
+  if (is_formula(context, value)) return value;
+  if (value.op == Op::make_tuple) {
+    for (Expr& field : value.operands) field = hold(context, std::move(field));
+    return value;
+  }
+  const syntax::Name name{"", value.span};
+  if (!find_free_index(context, value)) return define(context, name, std::move(value));
+  if (context.nests.empty() || !context.nests.back().region)
+    require_uniform(context, value, "this");
+  return store_hidden(context, context.nests.back(), name, std::move(value));
+}
+
+std::vector<Expr> take_apart(Context& context, const Syntax& pattern, Expr value) {
+  if (value.type.kind != Type::Kind::tuple || value.type.fields.size() != pattern.operands.size())
+    throw Mistake("bad-pattern", pattern.span, "{} cannot be taken apart into {}",
+                  a_value_of(value.type), counted(pattern.operands.size(), "name"))
+        .help(value.type.kind == Type::Kind::tuple
+                  ? "give one name for each field, and `_` for those that are not needed"
+                  : "");
+  return spread(context, std::move(value));
+}
+
+void check_declare(Context& context, const syntax::Declare& declare, Span span) {
+  const Kind kind = declare.kind;
+  if ((kind == Kind::param || kind == Kind::input) && !at_top_level(context))
+    throw Mistake("misplaced", declare.pattern.span,
+                  "this can only be declared at the top level of a file")
+        .help(kind == Kind::input ? "elsewhere, declare a `var` and write `read a from \"path\"`"
+                                  : "move it out of the braces");
+  if ((kind == Kind::region || kind == Kind::direction) && declare.type)
+    throw Mistake("misplaced", declare.type->span, "this declaration takes no type");
+  Temporarily sizes(context.sizes_may_be_unknown,
+                    at_top_level(context) && (kind == Kind::region || kind == Kind::input));
+  const Place place = context.nests.empty() ? Place::anywhere : Place::under_prefix;
+  if (kind == Kind::param) return declare_parameter(context, declare);
+  if (kind == Kind::input) return check_input(context, declare, span);
+  if (kind == Kind::direction) return declare_direction(context, declare);
+  if (kind == Kind::region)
+    return declare_region(context, name_of(declare.pattern), check_extent(context, *declare.value));
+  if (!declare.type) return declare_inferred(context, declare, place);
+  if (declare.type->kind == syntax::TypeExpr::Kind::array)
+    return declare_typed_array(context, declare);
+  declare_typed_value(context, declare, place);
+}
+
+}  // namespace tessel::check

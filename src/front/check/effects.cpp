@@ -1,0 +1,173 @@
+#include "front/check/effects.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "front/tree/walk.h"
+
+namespace tessel::check {
+namespace {
+
+std::string effect_of(const Context& context, const tree::Stmt& statement, VariableId first_own) {
+  using Text = std::string;
+  return match(
+      statement.node,
+      [&](const tree::Assign& assign) {
+        const VariableId variable(root_of(assign.target).id);
+        return variable >= first_own
+                   ? ""
+                   : fmt::format("changes `{}`", context.program.variables[variable].name);
+      },
+      [&](const tree::Call& call) {
+        return fmt::format("calls `{}`, which has effects or uses arrays",
+                           context.program.functions[call.function].name);
+      },
+      [](const tree::Loop& loop) { return Text(loop.iterate ? "counts iterations" : ""); },
+      [](const tree::Print&) { return Text("prints"); },
+      [](const tree::Return& result) { return Text(result.array ? "returns an array" : ""); },
+      []<class Node>(const Node&) {
+        return Text(requires(Node node) { node.array; } ? "uses a distributed array" : "");
+      });
+}
+
+bool breaks(const tree::Block& block) {
+  return std::ranges::any_of(block, [](const tree::Stmt& statement) {
+    const auto* branch = std::get_if<tree::If>(&statement.node);
+    return std::holds_alternative<tree::Break>(statement.node) ||
+           (branch && (breaks(branch->then) || breaks(branch->otherwise)));
+  });
+}
+
+/// The arrays that a function names, itself or through its calls.
+struct Footprint {
+  std::set<ArrayId> used, written;
+  bool operator==(const Footprint&) const = default;
+};
+using Footprints = IdVector<tree::FunctionId, Footprint>;
+
+void add_call(const Context& context, const tree::Call& call, const Footprints& known,
+              Footprint& footprint) {
+  const auto& parameters = context.program.functions[call.function].array_parameters;
+  const Footprint& callee = known[call.function];
+  auto as_caller_sees = [&](ArrayId array) {
+    const auto place = std::ranges::find(parameters, array);
+    return place == parameters.end() ? array : call.arrays[place - parameters.begin()];
+  };
+  for (ArrayId array : callee.used) footprint.used.insert(as_caller_sees(array));
+  for (ArrayId array : callee.written) footprint.written.insert(as_caller_sees(array));
+}
+
+/// Leaves out its local arrays, which are new in each call.
+Footprint footprint_of(const Context& context, const tree::Function& function,
+                       const Footprints& known) {
+  Footprint footprint;
+  std::set<ArrayId> local;
+  for_each_statement(function.body, [&](const tree::Stmt& statement) {
+    for_each_expression(statement,
+                        [&](const Expr& expr) { add_arrays_read(expr, footprint.used); });
+    match(
+        statement.node, [&](const tree::Parallel& store) { footprint.written.insert(store.array); },
+        [&](const tree::Read& read) { footprint.written.insert(read.array); },
+        [&](const tree::Write& write) { footprint.used.insert(write.array); },
+        [&](const tree::DeclareArray& declare) { local.insert(declare.array); },
+        [&](const tree::Call& call) {
+          add_call(context, call, known, footprint);
+          if (call.result_array) local.insert(*call.result_array);
+        },
+        [](const auto&) {});
+  });
+  footprint.used.insert(footprint.written.begin(), footprint.written.end());
+  for (ArrayId array : local) {
+    footprint.used.erase(array);
+    footprint.written.erase(array);
+  }
+  return footprint;
+}
+
+void check_call(const Context& context, const tree::Call& call, const Footprint& callee,
+                Span span) {
+  const tree::Function& function = context.program.functions[call.function];
+  const auto& parameters = function.array_parameters;
+  auto writes = [&](ArrayId array) { return callee.written.contains(array); };
+  for (std::size_t i = 0; i < parameters.size(); ++i) {
+    const ArrayId array = call.arrays[i];
+    const bool by_own_name = callee.used.contains(array) && !std::ranges::count(parameters, array);
+    bool clash = by_own_name && (writes(array) || writes(parameters[i]));
+    for (std::size_t j = 0; j < parameters.size(); ++j)
+      clash |= j != i && call.arrays[j] == array && writes(parameters[j]);
+    if (clash)
+      throw Mistake("aliased-array", span,
+                    "`{}` changes `{}` while it also knows it by another name", function.name,
+                    context.program.arrays[array].name)
+          .note(by_own_name ? "it is an argument, and the function also uses it directly"
+                            : "it is passed twice")
+          .help("pass a copy, made with `let`");
+  }
+}
+
+}  // namespace
+
+std::optional<Effect> find_effect(const Context& context, const tree::Block& block,
+                                  VariableId first_own) {
+  std::optional<Effect> first;
+
+  for_each_statement(block, [&](const tree::Stmt& statement) {
+    if (std::string doing = effect_of(context, statement, first_own); !first && !doing.empty())
+      first = {statement.span, std::move(doing)};
+    for_each_expression(statement, [&](const Expr& expr) {
+      if (const Expr* found = first ? nullptr : find_expr(expr, is_distributed))
+        first = {found->op == Op::region_of ? statement.span : found->span,
+                 found->op == Op::reduce ? "reduces over a region" : "uses a distributed array"};
+    });
+  });
+  return first;
+}
+
+void add_arrays_read(const Expr& expr, std::set<ArrayId>& arrays) {
+  if (expr.op == Op::element) arrays.emplace(expr.id);
+  for_each_child(expr, [&](const Expr& child) { add_arrays_read(child, arrays); });
+}
+
+const Expr& root_of(const Expr& target) {
+  return target.op == Op::field || target.op == Op::small_element ? root_of(target.operands[0])
+                                                                  : target;
+}
+
+bool always_returns(const tree::Block& block) {
+  return std::ranges::any_of(block, [](const tree::Stmt& statement) {
+    return match(
+        statement.node, [](const tree::Return&) { return true; },
+        [](const tree::Fail&) { return true; },
+        [](const tree::If& branch) {
+          return always_returns(branch.then) && always_returns(branch.otherwise);
+        },
+        [](const tree::Loop& loop) {
+          return !loop.counter && !loop.condition && !breaks(loop.body);
+        },
+        [](const auto&) { return false; });
+  });
+}
+
+void check_aliasing(Context& context) {
+  const auto& functions = context.program.functions;
+  Footprints footprints{std::vector<Footprint>(functions.size())};
+  for (bool changed = true; std::exchange(changed, false);) {
+    for (std::size_t i = functions.size(); i-- > 0;) {  // Callees mostly come after their callers.
+      Footprint footprint = footprint_of(context, functions.items[i], footprints);
+      changed |= footprint != footprints.items[i];
+      footprints.items[i] = std::move(footprint);
+    }
+  }
+  auto visit = [&](const tree::Stmt& statement) {
+    try {
+      if (const auto* call = std::get_if<tree::Call>(&statement.node))
+        check_call(context, *call, footprints[call->function], statement.span);
+    } catch (Mistake& mistake) {
+      report(context, std::move(mistake), statement.span);
+    }
+  };
+  for_each_statement(context.program.main, visit);
+  for (const tree::Function& function : functions) for_each_statement(function.body, visit);
+}
+
+}  // namespace tessel::check

@@ -1,0 +1,332 @@
+#include "front/check/expressions.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/kernel/scalar.h"
+#include "base/types/values.h"
+#include "front/check/arrays.h"
+#include "front/check/calls.h"
+#include "front/check/conversions.h"
+#include "front/check/excerpts.h"
+#include "front/check/facts.h"
+#include "front/check/names.h"
+#include "front/check/nests.h"
+#include "front/check/operators.h"
+#include "front/check/reduction_uses.h"
+#include "front/check/regions.h"
+#include "front/check/types.h"
+
+namespace tessel::check {
+namespace {
+
+using Kind = Syntax::Kind;
+
+Expr check_string(const Syntax& string) {
+  std::string text;
+  for (const Syntax& piece : string.operands) {
+    if (piece.kind == Kind::hole)
+      throw Mistake("text-with-values", piece.span, "values cannot be put into this text")
+          .help("they can in `print`, `assert` and the path of a file");
+    text += piece.text;
+  }
+  if (text.size() >= Type::kStringBytes)
+    throw Mistake("value-too-large", string.span, "a `string` holds at most {} bytes",
+                  Type::kStringBytes - 1);
+  Expr literal{.type = {Type::Kind::string}, .value = Bytes(Type::kStringBytes)};
+  std::memcpy(literal.value.data(), text.data(), text.size());
+  return literal;
+}
+
+Entity check_name(Context& context, const Syntax& name) {
+  const Symbol& symbol = look_up(context, name_of(name), Wanted::anything);
+  if (symbol.role == Symbol::Role::per_element && !context.nests.empty())
+    context.nests.back().element_read = {name.span, symbol.span};
+  if (const Expr* value = std::get_if<Expr>(&symbol.entity))
+    spend(context, node_count(*value), name.span);
+  if (const Region* region = std::get_if<Region>(&symbol.entity))
+    spend(context, node_count(region->box), name.span);
+  return symbol.entity;
+}
+
+Expr check_tuple(Context& context, const Syntax& written) {
+  std::vector<Expr> fields;
+  std::vector<std::string> names;
+  for (const Syntax& field : written.operands) {
+    const bool named = field.kind == Kind::named;
+    if (named != (written.operands[0].kind == Kind::named) ||
+        (named && std::ranges::count(names, field.text)))
+      throw Mistake("field-names", field.span,
+                    "a tuple's fields need different names, or none at all");
+    if (named) names.push_back(field.text);
+    fields.push_back(check_value(context, named ? field.operands[0] : field));
+  }
+  Expr tuple = tuple_of(std::move(fields));
+  tuple.type.field_names = std::move(names);
+  require_storable(context, tuple.type, written.span);
+  return tuple;
+}
+
+Expr check_field(Context& context, const Syntax& written) {
+  Expr tuple = check_value(context, written.operands[0]);
+  const auto& names = tuple.type.field_names;
+  const std::size_t count = tuple.type.kind == Type::Kind::tuple ? tuple.type.fields.size() : 0;
+  std::size_t field =
+      names.empty() ? count : std::ranges::find(names, written.text) - names.begin();
+  std::from_chars(written.text.data(), written.text.data() + written.text.size(), field);
+  if (field < count) return field_of(std::move(tuple), field);
+  const std::string listing =
+      !names.empty() ? fmt::format("its fields are `{}`", fmt::join(names, "`, `"))
+      : count > 0    ? fmt::format("its fields are numbered from 0 to {}", count - 1)
+      : written.text == "shape" || written.text == "size"
+          ? fmt::format("write `{}(a)`", written.text)
+      : written.text == "T" ? std::string(kHowToTranspose)
+                            : "only tuples and records have fields";
+  const bool is_array =
+      tuple.op == Op::element && count == 0 && written.operands[0].kind == Syntax::Kind::name;
+  throw Mistake("unknown-field", written.span, "{} has no field `{}`",
+                is_array ? "an array" : a_value_of(tuple.type), written.text)
+      .help(suggest(written.text, names, listing));
+}
+
+Expr subscript_value(Context& context, Expr value, const Syntax& subscript) {
+  if (value.type.kind == Type::Kind::small)
+    return subscript_small(context, std::move(value), check_integer(context, subscript));
+  if (value.type.kind != Type::Kind::tuple)
+    throw Mistake("subscript-count", subscript.span, "{} takes no subscript",
+                  a_value_of(value.type));
+  const auto field = integer_literal(check_integer(context, subscript));
+  if (!field || std::uint64_t(*field) >= value.type.fields.size())
+    throw Mistake("unknown-field", subscript.span,
+                  "a tuple's subscript must be a number from 0 to {}", value.type.fields.size() - 1)
+        .help("to choose while the program runs, use a small array: `[a, b, c]`");
+  return field_of(std::move(value), *field);
+}
+
+Expr check_subscript(Context& context, const Syntax& written) {
+  const Syntax& bracket = written.operands[1];
+  Entity base = check_entity(context, written.operands[0]);
+  if (std::holds_alternative<ReductionName>(base))
+    throw Mistake("argument-count", written.span, "this reduction has no input")
+        .help("as in `sum[Grid](x)`");
+  if (bracket.kind == Kind::fill)
+    throw Mistake("subscript-count", bracket.span, "subscripts are separated by commas");
+  if (const ArrayView* array = std::get_if<ArrayView>(&base)) {
+    std::vector<Expr> subscripts;
+    for (const Syntax& item : bracket.operands) {
+      Expr value = check_value(context, item);
+      if (value.type == Type::boolean())
+        throw Mistake("type-mismatch", item.span, "a subscript must be an `int`, not a mask")
+            .help("a mask goes in brackets before the statement: `[Grid where a < 0] a = 0`");
+      for (Expr& subscript : to_integers(context, std::move(value), "a subscript"))
+        subscripts.push_back(std::move(subscript));
+    }
+    return subscript_array(context, *array, std::move(subscripts), written);
+  }
+  Expr value = value_of(context, std::move(base), written.operands[0].span);
+  for (const Syntax& item : bracket.operands)
+    value = subscript_value(context, std::move(value), item);
+  return value;
+}
+
+Expr make_small(Context& context, std::vector<Entity> items, const Syntax& written) {
+  std::vector<Expr> elements;
+  Expr widest;
+  for (std::size_t i = 0; i < items.size(); ++i) {
+    const Expr& element =
+        elements.emplace_back(value_of(context, std::move(items[i]), written.operands[i].span));
+    const auto type = i == 0 ? element.type : common_type(widest, element);
+    if (!type)
+      throw Mistake("branch-types", element.span,
+                    "the elements of a small array have different types")
+          .label("this is " + a_value_of(element.type))
+          .see(elements[0].span, "this is " + a_value_of(elements[0].type));
+    const bool adaptable = is_adaptable(element) && (i == 0 || is_adaptable(widest));
+    widest = adaptable ? zero_of(*type) : Expr{Op::variable, *type};
+  }
+  for (Expr& element : elements) element = convert(context, std::move(element), widest.type);
+  const Type type = Type::small(widest.type, elements.size());
+  require_storable(context, type, written.span);
+  return make(Op::make_small, type, std::move(elements));
+}
+
+/// A region if any item is one, and else a small array.
+Entity check_bracket(Context& context, const Syntax& bracket) {
+  if (declares_indices_or_mask(context, bracket)) return check_masked_region(context, bracket);
+  std::vector<Entity> items;
+  for (const Syntax& item : bracket.operands) items.push_back(check_entity(context, item));
+  if (std::ranges::none_of(items,
+                           [](const Entity& item) { return std::holds_alternative<Region>(item); }))
+    return make_small(context, std::move(items), bracket);
+  std::vector<Region> regions;
+  for (std::size_t i = 0; i < items.size(); ++i)
+    regions.push_back(region_or_slice(context, std::move(items[i]), bracket.operands[i].span));
+  return multiply_regions(std::move(regions), bracket.span);
+}
+
+Expr check_fill(Context& context, const Syntax& fill) {
+  Expr element = check_value(context, fill.operands[0]);
+  const Type type = Type::small(element.type, check_length(context, fill.operands[1]));
+  require_storable(context, type, fill.span);
+  return make(Op::fill_small, type, list(std::move(element)));
+}
+
+Entity check_binary(Context& context, const Syntax& written) {
+  if (written.text == "and" || written.text == "or") return check_logical(context, written);
+  if (written.text == "@") return check_shift(context, written);
+  if (is_region_operator(written.text)) return check_region_operator(context, written);
+  Expr left = check_value(context, written.operands[0]);
+  return apply_binary(context, written.text, std::move(left),
+                      check_value(context, written.operands[1]), written.span);
+}
+
+Entity check_literal(const Syntax& written) {
+  if (written.kind == Kind::integer) return integer(written.integer);
+  if (written.kind == Kind::real) return real(written.real);
+  if (written.kind == Kind::boolean) return boolean(written.integer);
+  if (written.kind == Kind::string) return check_string(written);
+  return Expr{.type = {Type::Kind::c128}, .value = to_bytes(kernel::c128{0, written.real})};
+}
+
+Entity dispatch(Context& context, const Syntax& written) {
+  switch (written.kind) {
+    case Kind::name:
+      return check_name(context, written);
+    case Kind::unary:
+      return apply_unary(context, written.text, check_value(context, written.operands[0]),
+                         written.span);
+    case Kind::binary:
+      return check_binary(context, written);
+    case Kind::conditional:
+      return check_conditional(context, written);
+    case Kind::call:
+      return check_call(context, written);
+    case Kind::scan:
+      return check_scan(context, written);
+    case Kind::subscript:
+      return check_subscript(context, written);
+    case Kind::field:
+      return check_field(context, written);
+    case Kind::tuple:
+      return check_tuple(context, written);
+    case Kind::bracket:
+      return check_bracket(context, written);
+    case Kind::fill:
+      return check_fill(context, written);
+    case Kind::unknown_size:
+    case Kind::named:
+    case Kind::clause:
+      throw Mistake("misplaced", written.span, "{} has no meaning here",
+                    quote(context, written.span))
+          .help(written.kind == Kind::unknown_size
+                    ? "a size that comes from an input is written `0..?`"
+                    : "");
+    default:
+      return check_literal(written);
+  }
+}
+
+}  // namespace
+
+Entity check_entity(Context& context, const Syntax& written) {
+  const auto depth = deeper(context, written.span);
+  Entity entity = dispatch(context, written);
+  if (Expr* value = std::get_if<Expr>(&entity);
+      value && (value->op != Op::within && value->op != Op::nonzero))
+    value->span = written.span;
+  return entity;
+}
+
+Expr value_of(Context& context, Entity entity, Span span) {
+  if (Expr* value = std::get_if<Expr>(&entity)) return std::move(*value);
+  if (const ArrayView* array = std::get_if<ArrayView>(&entity))
+    return read_view(context, *array, implicit_subscripts(context, *array, span), span);
+  const bool is_region = std::holds_alternative<Region>(entity);
+  throw Mistake("not-a-value", span, "{} is {}, but a value is needed here", quote(context, span),
+                describe(entity))
+      .help(is_region ? "part of an array is named in brackets before the statement or the "
+                        "reduction's input: `[0..5] a = b`, `mean[0..5](a)`"
+                      : "");
+}
+
+Expr check_value(Context& context, const Syntax& written) {
+  return value_of(context, check_entity(context, written), written.span);
+}
+
+Expr check_integer(Context& context, const Syntax& written) {
+  return coerce(context, check_value(context, written), Type::integer(),
+                quote(context, written.span));
+}
+
+std::vector<Expr> to_integers(Context& context, Expr value, std::string_view what) {
+  if (value.type.kind != Type::Kind::tuple)
+    return list(coerce(context, std::move(value), Type::integer(), what));
+  std::vector<Expr> all;
+  const Span span = value.span;
+  for (Expr& field : spread(context, std::move(value)))
+    for (Expr& part : to_integers(context, with_span(std::move(field), span), what))
+      all.push_back(std::move(part));
+  return all;
+}
+
+void require_uniform(const Context& context, const Expr& value, std::string_view what) {
+  if (find_free_index(context, value))
+    throw Mistake("not-uniform", value.span,
+                  "{} must be one value, but this differs from element to element", what)
+        .help("reduce it to one, as with `max[Grid](...)` or `any[Grid](...)`");
+}
+
+Expr subscript_small(Context& context, Expr small, Expr subscript) {
+  const std::int64_t length = small.type.length;
+  const auto bounds = bounds_of(context, subscript);
+  if (bounds && bounds->least >= 0 && bounds->most < length)
+    return element_of(std::move(small), std::move(subscript));
+  const Span span = subscript.span;
+  if (integer_literal(subscript) && !context.lengths_may_vary)
+    throw Mistake("out-of-range", span, "{} has no element {}", a_value_of(small.type),
+                  *integer_literal(subscript))
+        .help(fmt::format("its subscripts run from 0 to {}", length - 1));
+  return element_of(std::move(small), within(std::move(subscript), integer(0), integer(length),
+                                             "a subscript is outside its small array", span));
+}
+
+namespace {
+
+Expr value_to_show(Context& context, const Syntax& written, ArraysInText arrays) {
+  const Span span = written.span;
+  const bool shows_wholes = arrays == ArraysInText::shown && context.nests.empty();
+  Whole whole =
+      shows_wholes ? check_whole(context, written) : Whole{check_entity(context, written)};
+  if (shows_wholes && region_of(context, whole))
+    return excerpt_of(context, to_array(context, std::move(whole)), span);
+  if (const Region* region = std::get_if<Region>(&whole.entity)) return box_of(*region, span);
+  Expr value = value_of(context, std::move(whole.entity), span);
+  if (arrays == ArraysInText::refused || context.nests.empty()) return value;
+  // Under a prefix, what differs from index to index is shown for the prefix's region.
+  const Nest& prefix = context.nests.back();
+  if (!find_free_index(context, value) || find_free_index(context, value, prefix.indices))
+    return value;
+  return excerpt_of(context,
+                    ArrayId(store_hidden(context, prefix, {"", span}, std::move(value)).id), span);
+}
+
+}  // namespace
+
+tree::Text check_text(Context& context, const Syntax& written, ArraysInText arrays) {
+  auto show = [&](const Syntax& shown, const std::string& format, Span span) {
+    Expr value = value_to_show(context, shown, arrays);
+    require_uniform(context, value, "what is put into text");
+    if (const auto problem = check_format(value.type, format))
+      throw Mistake("bad-format", span, "{}", *problem)
+          .help("formats are like `.3f`, `10.2e` and `>6`");
+    return tree::TextPiece{"", std::move(value), format};
+  };
+  if (written.kind != Kind::string) return {show(written, "", written.span)};
+  tree::Text text;
+  for (const Syntax& piece : written.operands)
+    text.push_back(piece.kind == Kind::hole ? show(piece.operands[0], piece.text, piece.span)
+                                            : tree::TextPiece{piece.text});
+  return text;
+}
+
+}  // namespace tessel::check

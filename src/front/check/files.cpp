@@ -1,0 +1,156 @@
+// `input`, `output`, `read` and `write`, and the sizes (`?`) that come from files.
+#include "front/check/arrays.h"
+#include "front/check/expressions.h"
+#include "front/check/facts.h"
+#include "front/check/names.h"
+#include "front/check/nests.h"
+#include "front/check/regions.h"
+#include "front/check/statements.h"
+#include "front/check/types.h"
+#include "front/tree/walk.h"
+
+namespace tessel::check {
+namespace {
+
+tree::Text check_path(Context& context, const Syntax& written) {
+  tree::Text path = check_text(context, written);
+  if (path.empty() ||
+      (written.kind != Syntax::Kind::string && path[0].value->type.kind != Type::Kind::string))
+    throw Mistake("type-mismatch", written.span, "a path must be text that is not empty")
+        .help("as in `\"snapshot{step}.npy\"`");
+  return path;
+}
+
+/// A small array is written as an array of its shape, and a scalar as an array of one element.
+ArrayId array_to_write(Context& context, const Syntax& written) {
+  Whole whole = check_whole(context, written);
+  if (const Expr* scalar = std::get_if<Expr>(&whole.entity); scalar && !whole.nest.region) {
+    std::vector<Region> ranges;
+    for (const Type* type = &scalar->type; type->kind == Type::Kind::small; type = &type->fields[0])
+      ranges.push_back(Region::whole(range(integer(0), integer(type->length))));
+    if (ranges.empty()) ranges.push_back(Region::whole(range(integer(0), integer(1))));
+    close_nest(context, whole.nest, multiply_regions(std::move(ranges), written.span),
+               written.span);
+    Expr element = hold(context, *scalar);
+    for (VariableId index : whole.nest.indices)
+      if (element.type.kind == Type::Kind::small)
+        element = element_of(std::move(element), read_variable(context, index));
+    whole.entity = std::move(element);
+  }
+  return to_array(context, std::move(whole));
+}
+
+/// Whether the file is sure to say how long one dimension is, even if it has one for each factor.
+bool is_decisive(const Context& context, const tree::Measure& measure) {
+  const std::vector<int>& factors = context.program.arrays[measure.array].factors;
+  int first = 0;
+  for (int rank : factors)
+    if (std::exchange(first, first + rank) == measure.dimension && rank == 1) return true;
+  return factors.size() == 1;
+}
+
+void offer_sizes(Context& context, const Region& region, ArrayId array, const tree::File& file) {
+  for (int d = 0; d < region.rank(); ++d) {
+    const Expr origin = origin_of_range(context, axis(region.box, d));
+    if (origin.op != Op::range || origin.operands[1].op != Op::variable ||
+        integer_literal(origin.operands[0]) != 0)
+      continue;
+    const tree::Measure measure{VariableId(origin.operands[1].id), file, array, d};
+    const auto known = context.unknown_sizes.find(measure.variable);
+    if (known == context.unknown_sizes.end()) continue;
+    context.size_uses.push_back(measure);
+    // The file is measured where the `?` is, so its path must be known there.
+    auto is_later = [&](const Expr& expr) {
+      return expr.op == Op::variable && expr.id >= measure.variable.value;
+    };
+    bool usable = true;
+    for (const tree::TextPiece& piece : file.path)
+      usable &=
+          !piece.value || (is_stable(context, *piece.value) && !find_expr(*piece.value, is_later));
+    if (usable && (!known->second ||
+                   (!is_decisive(context, *known->second) && is_decisive(context, measure))))
+      known->second = measure;
+  }
+}
+
+std::string describe_size(const Context& context, const tree::Measure& measure) {
+  const tree::Array& array = context.program.arrays[measure.array];
+  if (array.rank == 1) return fmt::format("the length of `{}`", array.name);
+  if (array.rank > 2 && array.factors.size() != 2)
+    return fmt::format("that of dimension {} of `{}`", measure.dimension, array.name);
+  return fmt::format("the number of {0} of `{1}`; is `{1}` transposed?",
+                     measure.dimension == 0 ? "rows" : "columns", array.name);
+}
+
+/// When two files disagree about a size, either may be the wrong one, so messages name both.
+void note_size_origins(Context& context) {
+  for (const tree::Measure& use : context.size_uses) {
+    const auto& giver = context.unknown_sizes.at(use.variable);
+    if (!giver || giver->array == use.array) continue;
+    tree::Array& array = context.program.arrays[use.array];
+    array.size_origins.resize(array.rank);
+    array.size_origins[use.dimension] = describe_size(context, *giver);
+  }
+}
+
+}  // namespace
+
+void check_input(Context& context, const syntax::Declare& input, Span span) {
+  const syntax::TypeExpr& type = *input.type;
+  const syntax::Name name = name_of(input.pattern);
+  if (type.kind != syntax::TypeExpr::Kind::array)
+    throw Mistake("bad-file-type", type.span, "an input must be a distributed array")
+        .help("write `[0..n] f64`; for one value, use `param`");
+  const tree::File file =
+      input.value ? tree::File{"", check_path(context, *input.value)} : tree::File{name.text};
+  const Region region = check_extent(context, *type.extent);
+  box_of(region, type.extent->span);
+  const Type element = check_type(context, type.parts[0]);
+  const ArrayId array = declare_array(context, name, element, region,
+                                      check_border(context, type, element), storage_of(type));
+  offer_sizes(context, region, array, file);
+  emit(context, tree::Read{array, file}, span);
+  declare(context, name, ArrayView{array});
+}
+
+void check_output(Context& context, const syntax::Output& output, Span span) {
+  Temporarily nests(context.nests, {});
+  emit(context, tree::Write{array_to_write(context, output.value), {output.name.text}}, span);
+}
+
+void check_transfer(Context& context, const syntax::Transfer& transfer, Span span) {
+  Temporarily nests(context.nests, {});
+  if (transfer.write)
+    return emit(context,
+                tree::Write{array_to_write(context, transfer.array),
+                            {"", check_path(context, transfer.path)}},
+                span);
+  const ArrayView view =
+      as_array(context, check_entity(context, transfer.array), transfer.array.span);
+  require_writable(context, view.id, transfer.array.span);
+  if (view.shape)
+    throw Mistake("bad-file-type", transfer.array.span,
+                  "a file cannot be read into a reshaped array")
+        .help("read it in its own shape, and reshape that");
+  emit(context, tree::Read{view.id, {"", check_path(context, transfer.path)}}, span);
+}
+
+void resolve_unknown_sizes(Context& context) {
+  if (context.failures == 0) note_size_origins(context);
+  for_each_statement(context.program.main, [&](tree::Stmt& statement) {
+    auto* measure = std::get_if<tree::Measure>(&statement.node);
+    if (!measure) return;
+    if (const auto& known = context.unknown_sizes.at(measure->variable))
+      *measure = *known;
+    else
+      report(
+          context,
+          Mistake("unknown-size", statement.span, "no input gives this size")
+              .note(
+                  "the input's path, if it has one, may use only constants declared before the `?`")
+              .help("declare an `input` over this region"),
+          statement.span);
+  });
+}
+
+}  // namespace tessel::check

@@ -1,0 +1,252 @@
+#include "front/check/functions.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "front/check/conversions.h"
+#include "front/check/effects.h"
+#include "front/check/expressions.h"
+#include "front/check/facts.h"
+#include "front/check/names.h"
+#include "front/check/regions.h"
+#include "front/check/statements.h"
+#include "front/check/types.h"
+
+namespace tessel::check {
+namespace {
+
+using Kind = syntax::TypeExpr::Kind;
+
+ArrayId receive_array(Context& context, tree::Function& function, const syntax::Name& name,
+                      ArrayId argument) {
+  tree::Array array = context.program.arrays[argument];
+  array.name = name.text;
+  array.span = name.span;
+  function.array_parameters.push_back(
+      new_opaque_array(context, std::move(array), context.arrays[argument].border));
+  return function.array_parameters.back();
+}
+
+Expr receive_value(Context& context, tree::Function& function, const syntax::Name& name,
+                   const Expr& argument) {
+  function.parameters.push_back(
+      new_variable(context, name, argument.type, Origin::argument, &argument));
+  return read_variable(context, function.parameters.back());
+}
+
+/// `box`, divided into factors of these ranks.
+Region factored(const Expr& box, const std::vector<int>& factors) {
+  Region region{box};
+  int first = 0;
+  for (int rank : factors)
+    region.parts.push_back(axes(box, std::exchange(first, first + rank), rank));
+  return region;
+}
+
+Entity receive(Context& context, tree::Function& function, const syntax::Parameter& parameter,
+               const Entity& argument) {
+  if (const ArrayView* view = std::get_if<ArrayView>(&argument)) {
+    const ArrayId array = receive_array(context, function, parameter.name, view->id);
+    if (!parameter.inout) context.arrays[array].access = ArrayFacts::Access::parameter;
+    return ArrayView{array};
+  }
+  if (const Region* passed = std::get_if<Region>(&argument)) {
+    Region region = factored(receive_value(context, function, parameter.name, passed->box),
+                             factors_of(*passed));
+    for (const Region::Mask& mask : passed->masks)
+      region.masks.push_back(
+          {receive_array(context, function, {"", parameter.name.span}, mask.array), mask.first});
+    return region;
+  }
+  const Expr* value = std::get_if<Expr>(&argument);
+  return value && value->type.kind != Type::Kind::string
+             ? receive_value(context, function, parameter.name, *value)
+             : argument;
+}
+
+/// The caller has made sure that each array is over the region that its parameter names.
+void declare_parameters(Context& context, tree::Function& function, const syntax::Function& written,
+                        const Binding& binding) {
+  Scope& scope = context.names.scopes.emplace_back(binding.generics);
+  std::vector<Entity> received;
+  for (std::size_t i = 0; i < written.parameters.size(); ++i) {
+    received.push_back(receive(context, function, written.parameters[i], binding.arguments[i]));
+    declare(context, written.parameters[i].name, received.back());
+  }
+  for (const Binding::RegionSource& source : binding.regions) {
+    const Expr whole = region_of(context, std::get<ArrayView>(received[source.parameter])).box;
+    const int rank = std::reduce(source.factors.begin(), source.factors.end());
+    scope[source.name].entity =
+        factored(define(context, {source.name, written.name.span}, axes(whole, source.first, rank)),
+                 source.factors);
+  }
+  for (std::size_t i = 0; i < received.size(); ++i) {
+    const ArrayView* view = std::get_if<ArrayView>(&received[i]);
+    if (!view) continue;
+    const Region region = settle(context, check_extent(context, *written.parameters[i].type.extent),
+                                 written.name.span);
+    context.arrays[view->id].numbers = numbers_of(context, region.box);
+    context.arrays[view->id].region = region;
+  }
+  for (ArrayId array : function.array_parameters) {
+    const auto first = std::ranges::find(function.array_parameters, context.arrays[array].numbers,
+                                         [&](ArrayId id) { return context.arrays[id].numbers; });
+    function.known.push_back({context.arrays[array].border.kind,
+                              std::size_t(first - function.array_parameters.begin())});
+  }
+  context.routine.first_array = ArrayId(context.arrays.size());
+}
+
+void declare_result(Context& context, const syntax::TypeExpr& type) {
+  if (type.kind == Kind::region) return;  // Its rank comes from the first `return`.
+  Result result{check_type(context, type.kind == Kind::array ? type.parts[0] : type)};
+  if (type.kind == Kind::array) {
+    const Region region = settle(context, check_extent(context, *type.extent), type.span);
+    box_of(region, type.extent->span);
+    result = {result.type, region.rank(), factors_of(region),
+              check_border(context, type, *result.type), storage_of(type)};
+    context.routine.result_region = region;
+  }
+  context.routine.result = std::move(result);
+}
+
+void check_instance(Context& context, FunctionName function, const Binding& binding,
+                    Instance& instance, bool may_be_pure) {
+  const syntax::Function& written = *function.syntax;
+  const tree::FunctionId id(instance.id);
+  const VariableId first_own(context.variables.size());
+  Temporarily names(context.names, {function.module});
+  Temporarily routine(context.routine, {written.name.text});
+  Temporarily nests(context.nests, {});
+  Temporarily sizes(context.sizes_may_be_unknown, false);
+  tree::Function checked{written.name.text, written.name.span};
+  checked.body = collect(context, [&] {
+    declare_parameters(context, checked, written, binding);
+    if (written.result) declare_result(context, *written.result);
+  });
+  auto gives_value = [&] {
+    return instance.result && instance.result->type && instance.result->rank == 0;
+  };
+  instance.parameters = checked.parameters;
+  instance.result = context.routine.result;
+  checked.pure = may_be_pure && checked.array_parameters.empty() && gives_value();
+  context.program.functions[id] = checked;  // For recursive calls.
+
+  for (tree::Stmt& statement : check_body(context, written.body, written.name.span))
+    checked.body.push_back(std::move(statement));
+  instance.result = context.routine.result;
+  checked.pure = may_be_pure && checked.array_parameters.empty() && gives_value() &&
+                 !find_effect(context, checked.body, first_own);
+  if (gives_value()) checked.result = *instance.result->type;
+  substitute_pinned(context, checked.body, checked.parameters);
+  context.program.functions[id] = std::move(checked);
+}
+
+void return_array(Context& context, Whole whole, Span span) {
+  Routine& routine = context.routine;
+  const Region region = routine.result_region ? *routine.result_region : *region_of(context, whole);
+  if (!routine.result)
+    routine.result = {element_type(context, whole), region.rank(), factors_of(region)};
+  const Result& result = *routine.result;
+  const ArrayView* view = std::get_if<ArrayView>(&whole.entity);
+  if (const int rank = region_of(context, whole)->rank(); rank != result.rank)
+    throw Mistake("rank-mismatch", whole.span, "the result must have {}, but this has {}",
+                  counted(result.rank, "dimension"), rank);
+  if (view)
+    require_same_region(context, region_of(context, *view).box, region.box,
+                        fmt::format("the result of `{}`", routine.name), span);
+  const bool as_it_is = view && !view->shape && view->id >= routine.first_array &&
+                        element_type(context, *view) == *result.type &&
+                        result.border.kind == Border::none && result.storage == Storage::automatic;
+  const ArrayId array = as_it_is ? view->id
+                                 : declare_array(context, {"", span}, *result.type, region,
+                                                 result.border, result.storage);
+  if (!as_it_is) fill_array(context, array, std::move(whole));
+  emit(context, tree::Return{std::nullopt, array}, span);
+}
+
+void return_value(Context& context, Entity entity, Span span) {
+  Routine& routine = context.routine;
+  const Region* region = std::get_if<Region>(&entity);
+  Expr value =
+      region ? with_span(box_of(*region, span), span) : value_of(context, std::move(entity), span);
+  require_uniform(context, value, "a result");
+  if (value.type.kind == Type::Kind::string)
+    throw Mistake("not-a-value", span, "text cannot be a result");
+  if (!routine.result) routine.result = {value.type};
+  emit(context,
+       tree::Return{coerce(context, std::move(value), *routine.result->type,
+                           fmt::format("the result of `{}`", routine.name))},
+       span);
+}
+
+}  // namespace
+
+const Instance& instantiate(Context& context, FunctionName function, const Binding& binding,
+                            Span use) {
+  const InstanceKey key{function.syntax, binding.key};
+  if (Instance* known = find_instance(context, context.functions, key, values_of(binding))) {
+    known->called_recursively |= !known->finished;
+    for (VariableId parameter : known->parameters)
+      context.variables[parameter].passed_recursively |= !known->finished;
+    return *known;
+  }
+  const auto depth = deeper(context, use, kLevelsPerCall);
+  Pushed in_use(context.uses, {use, !function.syntax->generics.empty()});
+  const Mark before(context);
+  const bool may_be_pure = !context.known_impure.contains(key);
+  Instance& instance =
+      context.functions.emplace(key, Instance{context.program.functions.add({}).value})->second;
+  try {
+    check_instance(context, function, binding, instance, may_be_pure);
+  } catch (Mistake& mistake) {
+    report(context, std::move(mistake), use);
+    before.roll_back(context);
+    throw Mistake();
+  }
+  instance.finished = true;
+  const tree::Function& checked = context.program.functions[tree::FunctionId(instance.id)];
+  const bool gives_value = instance.result->type && instance.result->rank == 0;
+  if (!may_be_pure || !instance.called_recursively || checked.pure || !gives_value ||
+      !checked.array_parameters.empty())
+    return instance;
+  // Its recursive calls were checked on the wrong guess that it is pure.
+  context.known_impure.insert(key);
+  before.roll_back(context);
+  return instantiate(context, function, binding, use);
+}
+
+void check_return(Context& context, const syntax::Return& statement, Span span) {
+  Routine& routine = context.routine;
+  if (routine.name.empty()) throw Mistake("misplaced", span, "`return` is outside any function");
+  if (!routine.result && !statement.value) routine.result = Result{};
+  if (routine.result && routine.result->type.has_value() != statement.value.has_value())
+    throw Mistake("bad-return", span, "`{}` {}", routine.name,
+                  statement.value ? "has no result" : "must return a result");
+  if (!statement.value) return emit(context, tree::Return{}, span);
+
+  Temporarily nests(context.nests, {});
+  if (routine.result && routine.result->rank == 0)
+    return return_value(context, check_entity(context, *statement.value), statement.value->span);
+  Whole whole = check_whole(context, *statement.value, routine.result_region);
+  if (region_of(context, whole)) return return_array(context, std::move(whole), span);
+  if (routine.result) as_array(context, whole.entity, whole.span);
+  return_value(context, std::move(whole.entity), whole.span);
+}
+
+tree::Block check_body(Context& context, const syntax::Block& body, Span name) {
+  const std::size_t failures = context.failures;
+  tree::Block block = check_block(context, body);
+  const bool sound = context.failures == failures;
+  if (!context.routine.result && !sound) throw Mistake();
+  if (!context.routine.result) context.routine.result = Result{};
+  if (sound && context.routine.result->type && !always_returns(block))
+    report(context,
+           Mistake("missing-return", name, "`{}` can end without returning a result",
+                   context.routine.name)
+               .help("end every path with `return`"),
+           name);
+  return block;
+}
+
+}  // namespace tessel::check

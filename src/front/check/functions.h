@@ -1,0 +1,17 @@
+// A function's body is checked once for each combination of types that it is called with.
+#pragma once
+
+#include "front/check/binding.h"
+
+namespace tessel::check {
+
+/// The instance for these arguments. It is unfinished if the call is recursive.
+const Instance& instantiate(Context& context, FunctionName function, const Binding& binding,
+                            Span use);
+
+void check_return(Context& context, const syntax::Return& statement, Span span);
+
+/// Checks the statements of the current routine, which must return a result if it has one.
+tree::Block check_body(Context& context, const syntax::Block& body, Span name);
+
+}  // namespace tessel::check

@@ -1,0 +1,152 @@
+#include "front/check/generics.h"
+
+#include <algorithm>
+
+#include "front/check/conversions.h"
+#include "front/check/regions.h"
+
+namespace tessel::check {
+namespace {
+
+using Kind = syntax::TypeExpr::Kind;
+
+class Deduction {
+ public:
+  Deduction(Context& context, const Signature& signature, Binding& binding)
+      : context_(context), signature_(signature), binding_(binding) {}
+
+  /// An array decides a type outright. Values decide it as they would in a sum.
+  void from_type(const syntax::TypeExpr& pattern, const Expr& sample, bool outright) {
+    const Type& type = sample.type;
+    if (pattern.kind == Kind::name && is_open(pattern.name))
+      return offer(pattern.name, sample, outright);
+    const bool small = pattern.kind == Kind::small && type.kind == Type::Kind::small;
+    if (small && pattern.extent->kind == Syntax::Kind::name && is_open(pattern.extent->text)) {
+      decide(pattern.extent->text, integer(type.length));
+      context_.lengths_may_vary = true;
+    }
+    if (small || (pattern.kind == Kind::tuple && type.kind == Type::Kind::tuple &&
+                  pattern.parts.size() == type.fields.size()))
+      for (std::size_t i = 0; i < pattern.parts.size(); ++i)
+        from_type(pattern.parts[i], {Op::variable, type.fields[i]}, outright);
+  }
+
+  void from_region(std::size_t parameter, const Syntax& bracket, const Region& region,
+                   Span argument) {
+    const std::vector<int> ranks = ranks_of_items(bracket, region, argument);
+    int first = 0;
+    for (std::size_t i = 0; i < ranks.size(); first += ranks[i++]) {
+      if (!is_open_region(bracket.operands[i])) continue;
+      const Region part = part_of(region, first, ranks[i]);
+      decide(bracket.operands[i].text, part);
+      binding_.regions.push_back({bracket.operands[i].text, parameter, first, factors_of(part)});
+    }
+  }
+
+  void finish(Span use, bool trial) {
+    for (const auto& [name, sample] : samples_) decide(name, sample.type);
+    for (const syntax::Name& generic : signature_.generics) {
+      if (trial) decide(generic.text, Type::real());
+      if (is_open(generic.text))
+        throw Mistake("undecided-generic", use, "the arguments do not say what `{}` is",
+                      generic.text)
+            .see(generic.span, "declared here")
+            .help(
+                "a generic must appear by itself in a parameter's type: `x: T`, `a: [R] f64` or "
+                "`v: f64[N]`");
+    }
+  }
+
+ private:
+  bool is_open(const std::string& name) const {
+    return std::ranges::count(signature_.generics, name, &syntax::Name::text) &&
+           !binding_.generics.contains(name);
+  }
+  bool is_open_region(const Syntax& item) const {
+    return item.kind == Syntax::Kind::name && is_open(item.text);
+  }
+  void decide(const std::string& name, Entity entity) {
+    binding_.generics.try_emplace(name, Symbol{std::move(entity), signature_.name.span});
+  }
+
+  void offer(const std::string& name, const Expr& value, bool outright) {
+    if (outright) return decide(name, value.type);
+    Expr sample = is_adaptable(value) ? zero_of(value.type) : Expr{Op::variable, value.type};
+    const auto [earlier, first] = samples_.try_emplace(name, sample);
+    if (const auto type = common_type(earlier->second, sample); type && !first)
+      earlier->second = is_adaptable(sample) && is_adaptable(earlier->second)
+                            ? zero_of(*type)
+                            : Expr{Op::variable, *type};
+  }
+
+  static Region part_of(const Region& region, int first, int rank) {
+    if (rank == region.rank()) return region;
+    Region part{axes(region.box, first, rank)};
+    int at = 0;
+    for (const Expr& candidate : region.parts) {
+      if (at >= first && at + rank_of(candidate) <= first + rank) part.parts.push_back(candidate);
+      at += rank_of(candidate);
+    }
+    if (part.parts.empty() || rank_of(product(part.parts)) != rank) return Region::whole(part.box);
+    return {product(part.parts), part.parts};
+  }
+
+  /// One open generic takes the dimensions that are left. Several follow the argument's factors.
+  std::vector<int> ranks_of_items(const Syntax& bracket, const Region& region, Span argument) {
+    const std::size_t count = bracket.operands.size();
+    const auto open = std::ranges::count_if(
+        bracket.operands, [&](const Syntax& item) { return is_open_region(item); });
+    if (open == 0) return {};
+    if (count == 1) return {region.rank()};
+    if (factors_of(region).size() == count) return factors_of(region);
+    if (std::size_t(region.rank()) == count) return std::vector(count, 1);
+    std::vector<int> ranks;
+    int left = region.rank();
+    for (const Syntax& item : bracket.operands)
+      left -= ranks.emplace_back(open == 1 && !is_open_region(item) ? rank_of_item(item) : 0);
+    if (open > 1 || left < 1)
+      throw Mistake("rank-mismatch", argument, "this array's {} cannot be shared out as {}",
+                    counted(region.rank(), "dimension"), quote(context_, bracket.span))
+          .help("declare it over a product of as many named regions");
+    std::ranges::replace(ranks, 0, left);
+    return ranks;
+  }
+
+  /// A range has one dimension whatever its bounds, which may use parameters that are not yet
+  /// bound.
+  int rank_of_item(const Syntax& item) {
+    if (item.is(Syntax::Kind::binary, "..")) return 1;
+    Temporarily names(context_.names, {signature_.module, {binding_.generics}});
+    int rank = 0;
+    collect(context_, [&] { rank = check_region(context_, item).rank(); });
+    return rank;
+  }
+
+  Context& context_;
+  const Signature& signature_;
+  Binding& binding_;
+  std::map<std::string, Expr> samples_;
+};
+
+}  // namespace
+
+void deduce_generics(Context& context, const Signature& signature, const Arguments& arguments,
+                     Binding& binding, Span use, bool trial) {
+  Deduction deduction(context, signature, binding);
+  for (std::size_t i = 0; i < arguments.size() && !signature.generics.empty(); ++i) {
+    if (!arguments[i]) continue;
+    const syntax::TypeExpr& type = signature.parameters[i]->type;
+    const Whole& argument = *arguments[i];
+    if (type.kind == Kind::array) {
+      const auto region = region_of(context, argument);
+      if (!region) as_array(context, argument.entity, argument.span);
+      deduction.from_type(type.parts[0], {Op::variable, element_type(context, argument)}, true);
+      deduction.from_region(i, *type.extent, *region, argument.span);
+    } else if (const Expr* value = std::get_if<Expr>(&argument.entity)) {
+      deduction.from_type(type, *value, false);
+    }
+  }
+  deduction.finish(use, trial);
+}
+
+}  // namespace tessel::check

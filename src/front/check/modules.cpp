@@ -1,0 +1,166 @@
+#include "front/check/modules.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/file.h"
+#include "base/overloaded.h"
+#include "front/check/calls.h"
+#include "front/check/names.h"
+#include "front/check/reductions.h"
+#include "front/check/statements.h"
+#include "front/check/types.h"
+#include "front/syntax/parse.h"
+
+namespace tessel::check {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Visible everywhere without an import.
+constexpr std::string_view kPreludes[] = {"reductions", "math", "quantiles"};
+
+SourceFile library_source(const syntax::Name& name) {
+  std::vector<std::string> names;
+  for (const EmbeddedFile& file : library_files()) {
+    names.push_back(fs::path(file.name).stem());
+    if (names.back() == name.text)
+      return {fmt::format("stdlib/{}", file.name), std::string(file.text), true};
+  }
+  throw Mistake("bad-import", name.span, "the library has no part called `{}`", name.text)
+      .help(suggest(
+          name.text, names,
+          fmt::format("to import a file of your own, write `import \"{}.tsl\"`", name.text)));
+}
+
+SourceFile imported_source(const Context& context, const syntax::Name& name) {
+  const fs::path path =
+      fs::path(context.program.sources[name.span.file].name).parent_path() / name.text;
+  try {
+    if (std::error_code error; fs::is_regular_file(path, error))
+      return {path.lexically_normal(), read_file(path)};
+  } catch (const WorldError&) {  // Reported below, with the place of the import.
+  }
+  throw Mistake("bad-import", name.span, "the file {} cannot be read", path.string())
+      .note("a path starts from the folder of the file that imports it");
+}
+
+class Loader {
+ public:
+  explicit Loader(Context& context) : context_(context) {}
+
+  Module& load(SourceFile source, Span import) {
+    std::error_code error;
+    const fs::path canonical =
+        source.library ? fs::path() : fs::weakly_canonical(source.name, error);
+    const auto [entry, is_new] = context_.modules.try_emplace(
+        canonical.empty() ? fmt::format("{}{}", source.library, source.name) : canonical.string());
+    Module& module = entry->second;
+    if (!is_new && !std::ranges::count(order, &module))
+      throw Mistake("bad-import", import, "this file imports itself, directly or through others")
+          .help("move what they share into a file of its own");
+    if (!is_new) return module;
+    const bool needs_preludes =
+        !source.library || !std::ranges::count(kPreludes, fs::path(source.name).stem().string());
+    module.syntax =
+        syntax::parse(context_.program.sources, context_.program.sources.add(std::move(source)),
+                      context_.diagnostics);
+    for (const syntax::Stmt& statement : module.syntax)
+      if (const auto* node = std::get_if<syntax::Import>(&statement.node))
+        add_import(module, *node);
+    if (needs_preludes) add_preludes(module);
+    order.push_back(&module);
+    return module;
+  }
+
+  std::vector<Module*> order;
+
+ private:
+  void add_import(Module& module, const syntax::Import& import) {
+    try {
+      Module& other = load(
+          import.is_path ? imported_source(context_, import.name) : library_source(import.name),
+          import.name.span);
+      module.imports.push_back(&other);
+      for (Module* indirect : other.imports)
+        if (!std::ranges::count(module.imports, indirect)) module.imports.push_back(indirect);
+    } catch (Mistake& mistake) {
+      report(context_, std::move(mistake), import.name.span);
+    }
+  }
+
+  /// They come last, so that anything imported hides them.
+  void add_preludes(Module& module) {
+    for (std::string_view name : kPreludes) {
+      Module* prelude = &load(library_source({std::string(name)}), {});
+      std::erase(module.imports, prelude);
+      module.imports.push_back(prelude);
+      if (name == kPreludes[0]) context_.prelude = prelude;
+    }
+  }
+
+  Context& context_;
+};
+
+/// Calls `visit` with the name and the entity of each function, reduction and record.
+template <class Visit>
+void for_each_definition(Context& context, Module& module, Visit visit) {
+  context.names = {&module};
+  for (const syntax::Stmt& statement : module.syntax) {
+    try {
+      match(
+          statement.node,
+          [&](const syntax::Function& node) {
+            visit(node.name, FunctionName{&node, &module});
+          },
+          [&](const syntax::Reduction& node) {
+            visit(node.name, ReductionName{&node, &module});
+          },
+          [&](const syntax::Record& node) {
+            visit(node.name, RecordName{&node, &module});
+          },
+          [](const auto&) {});
+    } catch (Mistake& mistake) {
+      report(context, std::move(mistake), statement.span);
+    }
+  }
+}
+
+bool is_used(const std::multimap<InstanceKey, Instance>& instances, const void* declaration) {
+  const auto first = instances.lower_bound({declaration, ""});
+  return first != instances.end() && first->first.first == declaration;
+}
+
+}  // namespace
+
+std::vector<Module*> parse_modules(Context& context, SourceFile main) {
+  Loader loader(context);
+  loader.load(std::move(main), {});
+  return loader.order;
+}
+
+void check_module(Context& context, Module& module) {
+  for_each_definition(context, module, [&](const syntax::Name& name, Entity entity) {
+    declare(context, name, std::move(entity));
+  });
+  for (const syntax::Stmt& statement : module.syntax) check_statement(context, statement);
+}
+
+void check_unused(Context& context, Module& module) {
+  if (module.syntax.empty() || context.program.sources[module.syntax[0].span.file].library) return;
+  auto check =
+      Overloaded{[&](const syntax::Name&, RecordName record) { check_record(context, record); },
+                 [&](const syntax::Name&, ReductionName reduction) {
+                   if (!is_used(context.reductions, reduction.syntax))
+                     check_unused(context, reduction);
+                 },
+                 [&](const syntax::Name&, FunctionName function) {
+                   if (is_used(context.functions, function.syntax)) return;
+                   const Mark before(context);
+                   check_unused(context, function);
+                   before.roll_back(context);
+                 }};
+  collect(context, [&] { for_each_definition(context, module, check); });
+}
+
+}  // namespace tessel::check

@@ -1,0 +1,25 @@
+// Files and their imports.
+#pragma once
+
+#include "base/embedded.h"
+#include "front/check/context.h"
+
+namespace tessel {
+
+/// The files of stdlib/.
+std::span<const EmbeddedFile> library_files();
+
+}  // namespace tessel
+
+namespace tessel::check {
+
+/// Parses a program and all that it imports. Each file comes after those that it imports.
+std::vector<Module*> parse_modules(Context& context, SourceFile main);
+
+/// Emits a file's statements. Its functions, reductions and records are visible throughout it.
+void check_module(Context& context, Module& module);
+
+/// Looks for mistakes in the declarations that the program never used.
+void check_unused(Context& context, Module& module);
+
+}  // namespace tessel::check

@@ -1,0 +1,175 @@
+#include "front/check/names.h"
+
+#include <cmath>
+#include <numbers>
+
+#include "base/overloaded.h"
+#include "front/check/builtins.h"
+
+namespace tessel::check {
+namespace {
+
+const Scope& builtin_scope() {
+  static const Scope scope = [] {
+    Scope all;
+    using enum Type::Kind;
+    for (Type::Kind kind : {boolean, i32, i64, f32, f64, c64, c128, string})
+      all[to_string(Type{kind})] = {Type{kind}};
+    all["inf"] = {real(INFINITY)};
+    all["nan"] = {real(NAN)};
+    all["pi"] = {real(std::numbers::pi)};
+    for (const std::string& name : builtin_names()) all[name] = {Builtin{name}};
+    return all;
+  }();
+  return scope;
+}
+
+std::vector<const Scope*> visible_scopes(const Context& context) {
+  std::vector<const Scope*> scopes;
+  for (auto scope = context.names.scopes.rbegin(); scope != context.names.scopes.rend(); ++scope)
+    scopes.push_back(&*scope);
+  scopes.push_back(&context.names.module->scope);
+  for (const Module* module : context.names.module->imports) scopes.push_back(&module->scope);
+  scopes.push_back(&builtin_scope());
+  return scopes;
+}
+
+bool suits(const Entity& entity, Wanted wanted) {
+  return match(
+      entity, [&](const Broken&) { return true; }, [&](const Type&) { return true; },
+      [&](const RecordName&) { return true; },
+      [&](const Expr&) { return wanted == Wanted::anything; },
+      [&](const ArrayView&) { return wanted == Wanted::anything; },
+      [&](const Region&) { return wanted == Wanted::anything; },
+      [&](const auto&) { return wanted != Wanted::type; });
+}
+
+const syntax::Declare* declaration_at_top(const Module& module, std::string_view name) {
+  for (const syntax::Stmt& statement : module.syntax)
+    if (const auto* declare = std::get_if<syntax::Declare>(&statement.node))
+      if (declare->pattern.text == name) return declare;
+  return nullptr;
+}
+
+std::string cure_for_unknown(const Context& context, const std::string& name, Wanted wanted) {
+  static const std::map<std::string_view, std::string_view> kHabits = {
+      {"float", "f64"},
+      {"double", "f64"},
+      {"real", "f64"},
+      {"float64", "f64"},
+      {"float32", "f32"},
+      {"i64", "int"},
+      {"len", "size"},
+      {"argmin", "min_at"},
+      {"argmax", "max_at"},
+      {"pow", "x^y"},
+      {"cumsum", "scan sum"},
+      {"mod", "x % y"},
+      {"True", "true"},
+      {"False", "false"},
+      {"prod", "product"},
+      {"fabs", "abs"},
+      {"clip", "clamp"},
+      {"maximum", "max"},
+      {"minimum", "min"},
+      {"range", "0..n"},
+      {"percentile", "quantile(x, p / 100.0)"},
+      {"diff", "x@1 - x"},
+      {"std", "sqrt(variance(x))"},
+      {"rms", "sqrt(mean(x^2))"},
+      {"nanmean", "mean[Grid where not is_nan(x)](x)"},
+      {"nansum", "sum[Grid where not is_nan(x)](x)"},
+      {"nanmedian", "median"},
+      {"convolve", "sum[k in Taps](w[k] * x[i - k])"},
+      {"bincount", "sum[R per key](x)"}};
+  if (name == "zeros" || name == "ones" || name == "full" || name == "empty" ||
+      name.ends_with("_like"))
+    return "declare an array, as in `var a: [0..n] f64` for zeros, and add `= 1` for ones";
+  if (name == "arange" || name == "linspace" || name == "meshgrid")
+    return "declare an array, and compute it from its index: `[i in 0..n] x = i * step`";
+  if (name == "transpose") return kHowToTranspose;
+  if (name == "sort" || name == "argsort")
+    return "the library does not sort; `median`, `quantile` and `top_k` tell about ranks";
+  if (name.ends_with("fft"))
+    return "the library has no FFT; a few frequencies are sums, as in `sum[t in Times](x[t] * "
+           "exp(-1i * omega * t))`";
+  if (kHabits.contains(name)) return fmt::format("did you mean `{}`?", kHabits.at(name));
+  if (name == "cg" || name == "lsqr" || name == "bicgstab") return "add `import solvers`";
+  if (name == "index")
+    return "only `accumulate` sees `index`; elsewhere name one, as in `[i in Rays]`";
+  if (wanted == Wanted::anything && !context.nests.empty() && (name == "i" || name == "j"))
+    return "an index is named in brackets, as in `[i in Rows] y = sum[j in Columns](A[i, j])`";
+  std::vector<std::string> candidates;
+  for (const Scope* scope : visible_scopes(context))
+    for (const auto& [candidate, symbol] : *scope)
+      if (suits(symbol.entity, wanted)) candidates.push_back(candidate);
+  return suggest(name, candidates,
+                 wanted == Wanted::anything ? "declare it first, with `let` or `var`" : "");
+}
+
+}  // namespace
+
+void declare(Context& context, const syntax::Name& name, Entity entity, Symbol::Role role) {
+  if (name.text == "_") return;
+  Scope& scope =
+      context.names.scopes.empty() ? context.names.module->scope : context.names.scopes.back();
+  const auto [place, added] =
+      scope.try_emplace(name.text, Symbol{std::move(entity), name.span, role});
+  if (!added)
+    throw Mistake("duplicate-name", name.span, "`{}` is declared twice", name.text)
+        .see(place->second.span, "the other declaration")
+        .help("rename one of them; to change a `var`, just assign to it");
+}
+
+void declare_broken(Context& context, const Syntax& pattern) {
+  for (const Syntax& part : pattern.operands) declare_broken(context, part);
+  Scope& scope =
+      context.names.scopes.empty() ? context.names.module->scope : context.names.scopes.back();
+  if (pattern.kind == Syntax::Kind::name)
+    scope.try_emplace(pattern.text, Symbol{Broken{}, pattern.span});
+}
+
+const Symbol* find_symbol(const Context& context, std::string_view name, Wanted wanted) {
+  for (const Scope* scope : visible_scopes(context))
+    if (const auto found = scope->find(name);
+        found != scope->end() && suits(found->second.entity, wanted))
+      return &found->second;
+  return nullptr;
+}
+
+const Symbol& look_up(const Context& context, const syntax::Name& name, Wanted wanted) {
+  if (const Symbol* symbol = find_symbol(context, name.text, wanted)) {
+    if (std::holds_alternative<Broken>(symbol->entity)) throw Mistake();
+    return *symbol;
+  }
+  const char* const noun = wanted == Wanted::type ? "type" : "function";
+  const Symbol* other = find_symbol(context, name.text, Wanted::anything);
+  if (other && !std::holds_alternative<Builtin>(other->entity))
+    throw Mistake("wrong-kind", name.span, "`{}` is {}, not a {}", name.text,
+                  describe(other->entity), noun)
+        .help(wanted == Wanted::callable
+                  ? "subscripts go in square brackets, and a product needs `*`"
+                  : "");
+  if (const syntax::Declare* later = declaration_at_top(*context.names.module, name.text))
+    throw Mistake("used-too-early", name.span, "`{}` is used before it is declared", name.text)
+        .see(later->pattern.span, "it is declared here")
+        .help(context.routine.name.empty()
+                  ? "move the declaration up"
+                  : fmt::format("declare it before the first use of `{}`", context.routine.name));
+  throw Mistake("unknown-name", name.span, "there is no {} called `{}`",
+                wanted == Wanted::anything ? "value" : noun, name.text)
+      .help(cure_for_unknown(context, name.text, wanted));
+}
+
+std::string describe(const Entity& entity) {
+  using Text = std::string;
+  return match(
+      entity, [](const Expr& value) { return a_value_of(value.type); },
+      [](const ArrayView&) { return Text("an array"); },
+      [](const Region&) { return Text("a region"); }, [](const Type&) { return Text("a type"); },
+      [](const RecordName&) { return Text("a type"); },
+      [](const ReductionName&) { return Text("a reduction"); },
+      [](const auto&) { return Text("a function"); });
+}
+
+}  // namespace tessel::check

@@ -1,0 +1,310 @@
+#include "front/check/nests.h"
+
+#include <algorithm>
+
+#include "front/check/arrays.h"
+#include "front/check/conversions.h"
+#include "front/check/expressions.h"
+#include "front/check/facts.h"
+#include "front/check/names.h"
+#include "front/check/regions.h"
+
+namespace tessel::check {
+namespace {
+
+using Kind = Syntax::Kind;
+
+bool is_pattern(const Syntax& written) {
+  return written.kind == Kind::name ||
+         (written.kind == Kind::tuple && std::ranges::all_of(written.operands, is_pattern));
+}
+
+/// `i in R` declares an index, unless `i` is a direction.
+bool declares_index(const Context& context, const Syntax& item) {
+  if (!item.is(Kind::binary, "in") || !is_pattern(item.operands[0])) return false;
+  const Syntax& pattern = item.operands[0];
+  const Symbol* symbol = find_symbol(context, pattern.text, Wanted::anything);
+  if (!symbol) return true;
+  const Expr* value = std::get_if<Expr>(&symbol->entity);
+  auto is_int = [](const Type& type) { return type.is_integer(); };
+  if (symbol->role == Symbol::Role::plain && value && value->type.kind == Type::Kind::tuple &&
+      std::ranges::all_of(value->type.fields, is_int) && !find_free_index(context, *value))
+    throw Mistake("ambiguous-in", item.span,
+                  "this could declare an index `{0}`, or mean the edge in direction `{0}`",
+                  pattern.text)
+        .see(symbol->span, "a tuple of that name is declared here")
+        .help("for an index, choose another name; for an edge, declare the tuple with `direction`");
+  return symbol->role != Symbol::Role::direction;
+}
+
+/// The indices that a name stands for, if it stands for nothing else.
+std::vector<VariableId> indices_named(const Context& context, const Syntax& written) {
+  std::vector<VariableId> indices;
+  if (written.kind == Kind::tuple) {
+    for (const Syntax& part : written.operands) {
+      const auto more = indices_named(context, part);
+      if (more.empty()) return {};
+      indices.insert(indices.end(), more.begin(), more.end());
+    }
+    return indices;
+  }
+  const Symbol* symbol =
+      written.kind == Kind::name ? find_symbol(context, written.text, Wanted::anything) : nullptr;
+  const Expr* value = symbol ? std::get_if<Expr>(&symbol->entity) : nullptr;
+  if (!value) return {};
+  for (const Expr& part :
+       value->op == Op::make_tuple ? std::span(value->operands) : std::span(value, 1)) {
+    if (part.op != Op::variable || context.variables[VariableId(part.id)].origin != Origin::index)
+      return {};
+    indices.emplace_back(part.id);
+  }
+  return indices;
+}
+
+void name_indices(Context& context, const Syntax& pattern, std::span<const VariableId> indices,
+                  std::span<const Expr> parts) {
+  if (pattern.kind == Kind::name) {
+    for (VariableId index : indices) context.program.variables[index].name = pattern.text;
+    return declare(context, name_of(pattern),
+                   one_or_tuple(read_variables(context, {indices.begin(), indices.end()})));
+  }
+  const bool by_dimension = pattern.operands.size() == indices.size();
+  if (!by_dimension && (pattern.operands.size() != parts.size() || parts.empty()))
+    throw Mistake("rank-mismatch", pattern.span, "this names {}, but the region has {}",
+                  pattern.operands.size() == 1 ? "1 index"
+                                               : fmt::format("{} indices", pattern.operands.size()),
+                  counted(indices.size(), "dimension"))
+        .help("give one name for each dimension, or one name for the whole index");
+  for (std::size_t i = 0; i < pattern.operands.size(); ++i) {
+    const std::size_t count = by_dimension ? 1 : rank_of(parts[i]);
+    name_indices(context, pattern.operands[i], indices.first(count), {});
+    indices = indices.subspan(count);
+  }
+}
+
+struct Item {
+  const Syntax* pattern;
+  Region region;
+  std::vector<VariableId> replaced;
+};
+
+/// In `sum[j](a)`, with `j` an index of the nest around, the reduction runs along that dimension.
+std::optional<std::vector<Item>> items_along(const Context& context,
+                                             std::span<const Syntax> written) {
+  if (!context.nests.back().is_reduction || context.nests.size() < 2) return std::nullopt;
+  const Nest& outer = context.nests.end()[-2];
+  std::vector<Item> items;
+  for (const Syntax& name : written) {
+    const auto indices = indices_named(context, name);
+    std::vector<Expr> ranges;
+    for (VariableId index : indices) {
+      const auto place = std::ranges::find(outer.indices, index);
+      if (place == outer.indices.end()) return std::nullopt;
+      ranges.push_back(axis(outer.region->box, place - outer.indices.begin()));
+    }
+    if (ranges.empty()) return std::nullopt;
+    items.push_back({&name, Region::whole(product(std::move(ranges))), indices});
+  }
+  return items;
+}
+
+/// The regions are checked outside the nest that they are to close.
+std::vector<Item> check_items(Context& context, std::span<const Syntax> written) {
+  std::vector<Item> items;
+  Temporarily nests(context.nests, {});
+  for (const Syntax& item : written) {
+    if (declares_index(context, item))
+      items.push_back({&item.operands[0], check_region(context, item.operands[1]),
+                       indices_named(context, item.operands[0])});
+    else
+      items.push_back({nullptr, region_or_slice(context, check_entity(context, item), item.span)});
+    if (items.back().replaced.size() != std::size_t(items.back().region.rank()))
+      items.back().replaced.clear();
+  }
+  return items;
+}
+
+void close_with_items(Context& context, Nest& nest, const std::vector<Item>& items, Span span) {
+  std::vector<Region> regions;
+  for (const Item& item : items) regions.push_back(item.region);
+  close_nest(context, nest, multiply_regions(std::move(regions), span), span);
+  std::span<const VariableId> rest = nest.indices;
+  for (const Item& item : items) {
+    if (item.pattern)
+      name_indices(context, *item.pattern, rest.first(item.region.rank()), item.region.parts);
+    nest.names_indices |= item.pattern != nullptr;
+    nest.replaced.insert(nest.replaced.end(), item.replaced.begin(), item.replaced.end());
+    rest = rest.subspan(item.region.rank());
+  }
+  if (nest.replaced.size() != nest.indices.size()) nest.replaced.clear();
+}
+
+/// The nests whose indices an array without subscripts may use, innermost first.
+std::vector<const Nest*> visible_nests(const Context& context) {
+  std::vector<const Nest*> nests;
+  for (auto nest = context.nests.rbegin(); nest != context.nests.rend(); ++nest) {
+    if (nest->region) nests.push_back(&*nest);
+    if (!nest->is_reduction) break;
+  }
+  return nests;
+}
+
+std::vector<VariableId> match_by_names(const Context& context, const Region& region) {
+  std::vector<VariableId> all;
+  for (const Expr& part : region.parts) {
+    std::vector<VariableId> found;
+    for (const Nest* nest : visible_nests(context))
+      if (found.empty()) found = indices_over(*nest, part);
+    if (found.empty() || std::ranges::count(all, found[0])) return {};
+    all.insert(all.end(), found.begin(), found.end());
+  }
+  return all;
+}
+
+}  // namespace
+
+void close_nest(Context& context, Nest& nest, Region region, Span span) {
+  require_fixed(context, region, span);
+  for (int d = 0; d < region.rank(); ++d) {
+    const Expr range = axis(region.box, d);
+    nest.indices.push_back(
+        new_variable(context, {"", span}, Type::integer(), Origin::index, &range));
+  }
+  nest.position = nest.indices;
+  for (const Region::Mask& mask : region.masks) {
+    const auto first = nest.indices.begin() + mask.first;
+    Expr kept = element_at(
+        context, mask.array,
+        read_variables(context, {first, first + context.program.arrays[mask.array].rank}), span);
+    const Type type = kept.type;
+    add_mask(nest, type == Type::boolean()
+                       ? std::move(kept)
+                       : compare(Op::not_equal, std::move(kept), zero_of(type)));
+  }
+  region.masks.clear();
+  nest.region = std::move(region);
+}
+
+const Syntax* check_domain(Context& context, const Syntax& bracket) {
+  if (bracket.kind != Kind::bracket)
+    as_region(context, check_entity(context, bracket), bracket.span);
+  const auto clauses = std::ranges::find(bracket.operands, Kind::clause, &Syntax::kind);
+  const std::span written(bracket.operands.begin(), clauses);
+  const auto along = items_along(context, written);
+  const std::vector<Item> items = along ? *along : check_items(context, written);
+  Nest& nest = context.nests.back();
+  close_with_items(context, nest, items, bracket.span);
+  if (along) {
+    nest.position = context.nests.end()[-2].position;
+    for (std::size_t d = 0; d < nest.indices.size(); ++d)
+      std::ranges::replace(nest.position, nest.replaced[d], nest.indices[d]);
+    nest.names_indices = false;
+  }
+  const Syntax* key = nullptr;
+  for (const Syntax& clause : std::span(clauses, bracket.operands.end())) {
+    if (clause.text == "where")
+      add_mask(nest, coerce(context, check_value(context, clause.operands[0]), Type::boolean(),
+                            "a mask"));
+    else if (std::exchange(key, &clause.operands[0]) || !nest.is_reduction)
+      throw Mistake("misplaced", clause.span, "only a reduction has a key, and only one")
+          .help("as in `[Buckets] counts = sum[Grid per (z, bin)](1)`");
+  }
+  return key;
+}
+
+bool declares_indices_or_mask(const Context& context, const Syntax& bracket) {
+  return std::ranges::any_of(bracket.operands, [&](const Syntax& item) {
+    return item.kind == Kind::clause || declares_index(context, item);
+  });
+}
+
+Region check_masked_region(Context& context, const Syntax& bracket) {
+  Pushed scope(context.names.scopes);
+  Pushed nest(context.nests);
+  check_domain(context, bracket);
+  nest->region = settle(context, *nest->region, bracket.span);
+  Region region = *nest->region;
+  if (nest->mask.empty()) return region;
+  Expr condition = std::move(nest->mask[0]);
+  nest->mask.clear();
+  region.masks = {
+      {ArrayId(store_hidden(context, *nest, {"", bracket.span}, std::move(condition)).id)}};
+  return region;
+}
+
+tree::Domain domain_of(const Nest& nest) { return {nest.indices, nest.region->box, nest.mask}; }
+
+Expr index_seen(Context& context, const Nest& nest) {
+  std::vector<Expr> index = read_variables(context, nest.indices);
+  return index.size() == 1 ? index[0] : flatten(context, nest.region->box, std::move(index));
+}
+
+void add_mask(Nest& nest, Expr condition) {
+  nest.mask = list(nest.mask.empty() ? std::move(condition)
+                                     : both(std::move(nest.mask[0]), std::move(condition)));
+}
+
+std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, Span span) {
+  if (context.nests.empty())
+    throw Mistake("array-as-value", span, "{} is a whole array, but one value is needed here",
+                  quote(context, span))
+        .help("give it subscripts, or reduce it, as with `max(a)` or `sum[Grid](a)`");
+  const Region region = region_of(context, array);
+  Nest& nest = context.nests.back();
+  if (!nest.region) {
+    close_nest(context, nest, region, span);
+    nest.has_adopted = true;
+  } else if (nest.has_adopted && nest.region->rank() == region.rank()) {
+    require_same_region(context, region.box, nest.region->box,
+                        "with no region written in brackets, " + quote(context, span), span);
+  }
+  const std::vector<VariableId> by_names = match_by_names(context, region);
+  const bool same_rank = int(nest.position.size()) == region.rank();
+  if (same_rank && !by_names.empty() && nest.position == nest.indices &&
+      std::ranges::any_of(
+          by_names, [&](VariableId index) { return !std::ranges::count(nest.indices, index); }))
+    nest.doubtful_read = span;
+  if (same_rank) return read_variables(context, nest.position);
+  if (!by_names.empty()) return read_variables(context, by_names);
+  throw Mistake("rank-mismatch", span, "{} has {}, but the index here has {}", quote(context, span),
+                counted(region.rank(), "dimension"), nest.position.size())
+      .help("name the indices and give it subscripts, as in `[(i, j) in Grid] a = profile[j]`");
+}
+
+std::vector<VariableId> indices_over(const Nest& nest, const Expr& part) {
+  std::vector<VariableId> found;
+  auto first = nest.indices.begin();
+  for (const Expr& candidate : nest.region->parts) {
+    if (part.op == Op::variable && candidate.op == Op::variable && candidate.id == part.id) {
+      if (!found.empty()) return {};
+      found.assign(first, first + rank_of(candidate));
+    }
+    first += rank_of(candidate);
+  }
+  return found;
+}
+
+void store(Context& context, const Nest& nest, Expr target, Expr value, Span span) {
+  for (const Expr* expr :
+       {&std::as_const(value), &std::as_const(target), nest.mask.empty() ? &value : &nest.mask[0]})
+    if (const Expr* index = find_free_index(context, *expr, nest.indices))
+      throw Mistake("outer-index", index->span,
+                    "a whole array cannot depend on an index of the statement around it")
+          .note("it is computed once, not once for each element")
+          .help("move it out of that statement, or give it a dimension for that index");
+  spend(context, node_count(nest.region->box) + (nest.mask.empty() ? 0 : node_count(nest.mask[0])),
+        span);
+  emit(context,
+       tree::Parallel{domain_of(nest), ArrayId(target.id), std::move(target.operands),
+                      std::move(value)},
+       span);
+}
+
+Expr store_hidden(Context& context, const Nest& nest, const syntax::Name& name, Expr value) {
+  const ArrayId array = declare_array(context, name, value.type, *nest.region);
+  const Expr element = element_at(context, array, read_variables(context, nest.indices), name.span);
+  store(context, nest, element, std::move(value), name.span);
+  return element;
+}
+
+}  // namespace tessel::check

@@ -1,0 +1,179 @@
+#include "front/check/operators.h"
+
+#include "base/kernel/arithmetic.h"
+#include "base/types/values.h"
+#include "front/check/conversions.h"
+#include "front/check/types.h"
+
+namespace tessel::check {
+namespace {
+
+using Operation = std::string_view;
+
+[[noreturn]] void refuse(Operation operation, const Expr& left, const Expr& right, Span span) {
+  const bool flags = left.type == Type::boolean() || right.type == Type::boolean();
+  const char* help =
+      flags && (operation == "&" || operation == "|") ? "write `and` or `or`"
+      : flags ? "`int(flag)` is 1 or 0, and `count(flags)` counts those that are true"
+      : operation == "%" && left.type.kind == Type::Kind::string
+          ? "a value goes inside the text, as in `\"{x:5.2f}\"`"
+      : left.type.is_complex() || right.type.is_complex() ? "take `real(z)`, `imag(z)` or `abs(z)`"
+                                                          : "";
+  throw Mistake("operand-types", span, "`{}` cannot take {} and {}", operation,
+                a_value_of(left.type), a_value_of(right.type))
+      .help(help);
+}
+
+std::optional<double> real_literal(const Expr& value) {
+  if (value.op != Op::literal || value.type != Type::real()) return std::nullopt;
+  return from_bytes<double>(value.value.data());
+}
+
+template <class T>
+Expr fold(Op op, const Expr& left, const Expr& right) {
+  const T x = from_bytes<T>(left.value.data()), y = from_bytes<T>(right.value.data());
+  const T result = op == Op::add        ? kernel::add(x, y)
+                   : op == Op::subtract ? kernel::subtract(x, y)
+                   : op == Op::multiply ? kernel::multiply(x, y)
+                                        : kernel::divide(x, y);
+  return {.type = left.type, .value = to_bytes(result)};
+}
+
+Expr checked_divisor(Expr divisor, Span span) {
+  if (!divisor.type.is_integer()) return divisor;
+  if (integer_literal(divisor) == 0)
+    throw Mistake("division-by-zero", span, "this divides by zero");
+  if (divisor.op == Op::literal) return divisor;
+  const Type type = divisor.type;
+  Expr check = make(Op::nonzero, type, list(std::move(divisor)));
+  check.name = "division by zero";
+  return with_span(std::move(check), span);
+}
+
+/// Such a division is not folded, so that `require_unrounded` can see it.
+bool may_round(const Expr& dividend, const Expr& divisor) {
+  const auto x = integer_literal(dividend), y = integer_literal(divisor);
+  return x && y && kernel::remainder(*x, *y) != 0;
+}
+
+Expr arithmetic(Op op, Expr left, Expr right, Span span) {
+  const Type type = left.type;
+  if (op == Op::divide) right = checked_divisor(std::move(right), span);
+  if (op == Op::divide && type.is_integer() && may_round(left, right))
+    return make(op, type, list(std::move(left), std::move(right)));
+  if (type == Type::integer()) return on_integers(op, std::move(left), std::move(right));
+  if (left.op == Op::literal && right.op == Op::literal && is_adaptable(left))
+    return type.is_complex() ? fold<kernel::c128>(op, left, right) : fold<double>(op, left, right);
+  return make(op, type, list(std::move(left), std::move(right)));
+}
+
+Expr power(Context& context, Expr base, Expr exponent, Span span) {
+  const auto whole = integer_literal(exponent);
+  if (whole && *whole < 0 && base.type.is_integer())
+    base = convert(context, std::move(base), Type::real());
+  if (whole && integer_literal(base) && is_adaptable(base))
+    return integer(kernel::power(*integer_literal(base), *whole));
+  if (whole && real_literal(base)) return real(kernel::power(*real_literal(base), *whole));
+  if (whole == 2 && is_cheap(base)) return arithmetic(Op::multiply, base, base, span);
+  const Type type = exponent.type.is_integer() ? base.type : *common_type(base, exponent);
+  exponent =
+      convert(context, std::move(exponent), exponent.type.is_integer() ? Type::integer() : type);
+  return builtin("power", type, list(convert(context, std::move(base), type), std::move(exponent)));
+}
+
+Expr shift(Context& context, Operation operation, Expr value, Expr count) {
+  const auto x = integer_literal(value), y = integer_literal(count);
+  if (x && y && is_adaptable(value))
+    return integer(operation == "<<" ? kernel::shift_left(*x, *y) : kernel::shift_right(*x, *y));
+  const Type type = value.type;
+  return builtin(operation == "<<" ? "shift_left" : "shift_right", type,
+                 list(std::move(value), convert(context, std::move(count), Type::integer())));
+}
+
+Expr on_scalars(Context& context, Operation operation, Expr left, Expr right, Span span) {
+  static const std::map<Operation, Op> kArithmetic = {
+      {"+", Op::add}, {"-", Op::subtract}, {"*", Op::multiply}, {"/", Op::divide}};
+  const bool equality = operation == "==" || operation == "!=";
+  const auto type = common_type(left, right);
+  if (!type || !(equality || type->is_number())) refuse(operation, left, right, span);
+  for (const Expr* operand : {&left, &right}) require_unrounded(*operand, *type);
+  if (operation == "^") return power(context, std::move(left), std::move(right), span);
+  const bool on_bits =
+      operation == "&" || operation == "|" || operation == "<<" || operation == ">>";
+  if (on_bits ? !type->is_integer()
+              : type->is_complex() && !equality && !kArithmetic.contains(operation))
+    refuse(operation, left, right, span);
+  if (operation == "<<" || operation == ">>")
+    return shift(context, operation, std::move(left), std::move(right));
+
+  left = convert(context, std::move(left), *type);
+  right = convert(context, std::move(right), *type);
+  if (kArithmetic.contains(operation))
+    return arithmetic(kArithmetic.at(operation), std::move(left), std::move(right), span);
+  if (operation == "%")
+    return builtin("remainder", *type,
+                   list(std::move(left), checked_divisor(std::move(right), span)));
+  if (on_bits)
+    return builtin(operation == "&" ? "bit_and" : "bit_or", *type,
+                   list(std::move(left), std::move(right)));
+  if (operation[0] == '>') std::swap(left, right);
+  const Op op = equality                ? (operation == "==" ? Op::equal : Op::not_equal)
+                : operation.size() == 1 ? Op::less
+                                        : Op::less_equal;
+  return compare(op, std::move(left), std::move(right));
+}
+
+Expr tuples_equal(Context& context, Expr left, Expr right, Span span) {
+  return share(context, list(std::move(left), std::move(right)), [&](std::vector<Expr> pair) {
+    auto x = spread(context, std::move(pair[0])), y = spread(context, std::move(pair[1]));
+    Expr all = boolean(true);
+    for (std::size_t i = 0; i < x.size(); ++i)
+      all =
+          both(std::move(all), apply_binary(context, "==", std::move(x[i]), std::move(y[i]), span));
+    return all;
+  });
+}
+
+Expr on_composites(Context& context, Operation operation, Expr left, Expr right, Span span) {
+  const bool alike = common_type(left, right).has_value();
+  if (alike && left.type.kind == Type::Kind::tuple && (operation == "==" || operation == "!=")) {
+    Expr equal = tuples_equal(context, std::move(left), std::move(right), span);
+    return operation == "==" ? std::move(equal) : negation(std::move(equal));
+  }
+  const bool is_arithmetic = Operation("+-*/%^").find(operation) != Operation::npos;
+  if (!is_arithmetic || !(alike || left.type.is_number() || right.type.is_number()))
+    refuse(operation, left, right, span);
+  return map_parts(
+      context, list(std::move(left), std::move(right)), [&](std::vector<Expr> pair, std::size_t) {
+        return apply_binary(context, operation, std::move(pair[0]), std::move(pair[1]), span);
+      });
+}
+
+}  // namespace
+
+Expr apply_unary(Context& context, Operation operation, Expr operand, Span span) {
+  if (operation == "not")
+    return negation(coerce(context, std::move(operand), Type::boolean(), "the operand of `not`"));
+  if (is_composite(operand.type))
+    return map_parts(context, list(std::move(operand)), [&](std::vector<Expr> part, std::size_t) {
+      return apply_unary(context, operation, std::move(part[0]), span);
+    });
+  const Type type = operand.type;
+  if (!type.is_number())
+    throw Mistake("operand-types", span, "`-` cannot take {}", a_value_of(type));
+  if (operand.op != Op::literal || !is_adaptable(operand))
+    return make(Op::negate, type, list(std::move(operand)));
+  if (type.is_integer()) return integer(kernel::negate(*integer_literal(operand)));
+  if (type.is_float()) return real(-*real_literal(operand));
+  return {.type = type,
+          .value = to_bytes(kernel::negate(from_bytes<kernel::c128>(operand.value.data())))};
+}
+
+Expr apply_binary(Context& context, Operation operation, Expr left, Expr right, Span span) {
+  const bool composite = is_composite(left.type) || is_composite(right.type);
+  return with_span((composite ? on_composites : on_scalars)(context, operation, std::move(left),
+                                                            std::move(right), span),
+                   span);
+}
+
+}  // namespace tessel::check

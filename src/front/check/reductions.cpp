@@ -1,0 +1,226 @@
+#include "front/check/reductions.h"
+
+#include "front/check/effects.h"
+#include "front/check/facts.h"
+#include "front/check/functions.h"
+#include "front/check/names.h"
+#include "front/check/types.h"
+#include "front/tree/walk.h"
+
+namespace tessel::check {
+namespace {
+
+using Step = syntax::Reduction::Step;
+
+void require_complete(const syntax::Reduction& written) {
+  const char* missing = !written.state        ? "state"
+                        : !written.accumulate ? "accumulate"
+                        : !written.combine    ? "combine"
+                                              : nullptr;
+  if (missing)
+    throw Mistake("missing-step", written.name.span, "`{}` has no `{}`", written.name.text, missing)
+        .note(
+            "a reduction needs `state { ... }`, `accumulate { ... }` and `combine(right) { ... }`");
+}
+
+bool mentions(const tree::Block& block, VariableId variable) {
+  bool found = false;
+  auto reads = [&](const Expr& expr) {
+    return expr.op == Op::variable && expr.id == variable.value;
+  };
+  for_each_statement(block, [&](const tree::Stmt& statement) {
+    for_each_expression(statement,
+                        [&](const Expr& expr) { found = found || find_expr(expr, reads); });
+  });
+  return found;
+}
+
+class Steps {
+ public:
+  Steps(Context& context, const syntax::Reduction& written)
+      : context_(context),
+        written_(written),
+        checked_{written.name.text, written.name.span, written.commutative} {}
+
+  tree::Reduction check(const Binding& binding) {
+    receive(binding);
+    declare_state();
+    if (written_.identity)
+      checked_.identity = check_step(*written_.identity, Result{}, checked_.state);
+    check_accumulation();
+    checked_.right =
+        new_variable(context_, *written_.combine->argument, state_type(), Origin::argument);
+    checked_.combine = check_step(*written_.combine, Result{}, checked_.state, checked_.right);
+    check_finalize();
+    return std::move(checked_);
+  }
+
+ private:
+  Type state_type() const { return context_.program.variables[checked_.state].type; }
+
+  void receive(const Binding& binding) {
+    for (std::size_t i = 0; i < binding.arguments.size(); ++i) {
+      const bool is_input = i >= written_.parameters.size();
+      const syntax::Name& name =
+          (is_input ? written_.inputs[i - written_.parameters.size()] : written_.parameters[i])
+              .name;
+      const Expr* value = std::get_if<Expr>(&binding.arguments[i]);
+      if (!value && !is_input &&
+          written_.parameters[i].type.kind == syntax::TypeExpr::Kind::function) {
+        declare(context_, name, binding.arguments[i]);
+        continue;
+      }
+      if (!value || value->type.kind == Type::Kind::string)
+        throw Mistake("bad-signature", name.span, "`{}` cannot be {}", name.text,
+                      describe(binding.arguments[i]))
+            .note(
+                "a reduction's inputs are one element's values; its parameters are values or "
+                "functions");
+      const VariableId variable =
+          new_variable(context_, name, value->type, Origin::argument, is_input ? nullptr : value);
+      (is_input ? checked_.inputs : checked_.parameters).push_back(variable);
+      if (!is_input) declare(context_, name, read_variable(context_, variable));
+    }
+  }
+
+  void declare_state() {
+    const Type type = check_type(context_, *written_.state);
+    checked_.state =
+        new_variable(context_, {"state", written_.state->span}, type, Origin::variable);
+    const Expr state = read_variable(context_, checked_.state);
+    for (std::size_t i = 0; i < type.fields.size(); ++i)
+      declare(context_, written_.state->field_names[i], field_of(state, i));
+    context_.names.scopes.back().try_emplace("state", Symbol{state, written_.state->span});
+  }
+
+  /// Declares a name for one step, which may not hide a field or a parameter.
+  void declare_in_step(const syntax::Name& name, VariableId variable) {
+    declare(context_, name, read_variable(context_, variable));
+  }
+
+  tree::Block check_step(const Step& step, std::optional<Result> result, VariableId first_own,
+                         std::optional<VariableId> argument = std::nullopt) {
+    Pushed scope(context_.names.scopes, context_.names.scopes.back());
+    Temporarily routine(context_.routine,
+                        {.name = step.name.text, .result = std::move(result), .is_step = true});
+    if (argument) declare_in_step(*step.argument, *argument);
+    tree::Block block = check_body(context_, step.body, step.name.span);
+    if (const auto effect = find_effect(context_, block, first_own))
+      report(context_,
+             Mistake("impure-step", effect->span, "`{}` {}", step.name.text, effect->doing)
+                 .note("a step runs on any process, any number of times, and all but `finalize` "
+                       "may change the state")
+                 .help("bring values in as inputs or parameters, and out as the result"),
+             step.name.span);
+    if (context_.routine.result->type) checked_.result = *context_.routine.result->type;
+    substitute_pinned(context_, block, checked_.parameters);
+    return block;
+  }
+
+  void check_accumulation() {
+    Pushed scope(context_.names.scopes, context_.names.scopes.back());
+    for (std::size_t i = 0; i < checked_.inputs.size(); ++i)
+      declare_in_step(written_.inputs[i].name, checked_.inputs[i]);
+    const VariableId index =
+        new_variable(context_, {"index", written_.name.span}, Type::integer(), Origin::argument);
+    scope->try_emplace("index", Symbol{read_variable(context_, index), written_.name.span});
+    checked_.accumulate = check_step(*written_.accumulate, Result{}, checked_.state);
+    if (const auto& run = written_.accumulate_run) {
+      const VariableId length =
+          new_variable(context_, *run->argument, Type::integer(), Origin::argument);
+      checked_.accumulate_run = {length, check_step(*run, Result{}, checked_.state, length)};
+    }
+    checked_.sees_index =
+        mentions(checked_.accumulate, index) ||
+        (checked_.accumulate_run && mentions(checked_.accumulate_run->body, index));
+    if (checked_.sees_index) checked_.inputs.push_back(index);
+  }
+
+  /// Without a `finalize`, the result is the state's only field, or else the whole state.
+  void check_finalize() {
+    if (!written_.finalize) {
+      Expr result = read_variable(context_, checked_.state);
+      if (result.type.fields.size() == 1) result = field_of(std::move(result), 0);
+      checked_.result = result.type;
+      checked_.finalize = {{tree::Return{std::move(result)}, written_.name.span}};
+      return;
+    }
+    checked_.finalize =
+        check_step(*written_.finalize, std::nullopt, VariableId(context_.variables.size()));
+    if (checked_.result == Type{} || checked_.result.kind == Type::Kind::region)
+      throw Mistake("missing-return", written_.finalize->name.span,
+                    "`finalize` must return a value");
+  }
+
+  Context& context_;
+  const syntax::Reduction& written_;
+  tree::Reduction checked_;
+};
+
+bool try_instance(Context& context, ReductionName reduction, std::int64_t trial) {
+  const std::size_t failures = context.failures;
+  const Span span = reduction.syntax->name.span;
+  const Signature signature = signature_of(reduction);
+  try {
+    instantiate(
+        context, reduction,
+        bind_arguments(context, signature, Arguments(signature.parameters.size()), span, trial),
+        span);
+  } catch (Mistake& mistake) {
+    report(context, std::move(mistake), span);
+  }
+  return context.failures == failures;
+}
+
+}  // namespace
+
+tree::Reduction check_steps(Context& context, ReductionName reduction, const Binding& binding,
+                            Span use) {
+  const syntax::Reduction& written = *reduction.syntax;
+  const auto depth = deeper(context, use, kLevelsPerCall);
+  Pushed in_use(context.uses, {use, !written.generics.empty()});
+  Temporarily names(context.names, {reduction.module, {binding.generics}});
+  Temporarily nests(context.nests, {});
+  Temporarily sizes(context.sizes_may_be_unknown, false);
+  try {
+    require_complete(written);
+    return Steps(context, written).check(binding);
+  } catch (Mistake& mistake) {
+    report(context, std::move(mistake), use);
+    throw Mistake();
+  }
+}
+
+tree::ReductionId instantiate(Context& context, ReductionName reduction, const Binding& binding,
+                              Span use) {
+  const syntax::Reduction& written = *reduction.syntax;
+  const InstanceKey key{&written, binding.key};
+  std::vector<Expr> parameters = values_of(
+      {{binding.arguments.begin(), binding.arguments.begin() + written.parameters.size()}});
+  if (const Instance* known = find_instance(context, context.reductions, key, parameters))
+    return tree::ReductionId(known->id);
+
+  tree::Reduction checked = check_steps(context, reduction, binding, use);
+  Instance instance{0, checked.parameters};
+  instance.id = context.program.reductions.add(std::move(checked)).value;
+  return tree::ReductionId(context.reductions.emplace(key, std::move(instance))->second.id);
+}
+
+void check_unused(Context& context, ReductionName reduction) {
+  const syntax::Reduction& written = *reduction.syntax;
+  for (const syntax::Parameter* parameter : signature_of(reduction).parameters)
+    if (parameter->type.kind == syntax::TypeExpr::Kind::function ||
+        parameter->type.kind == syntax::TypeExpr::Kind::region)
+      return;
+  // Small sizes let a few random inputs fill the state. Guesses that do not suit it are no mistake.
+  const std::size_t reported = context.diagnostics.size();
+  for (const std::int64_t trial : {3, 16}) {
+    context.diagnostics.resize(reported);
+    const Mark before(context);
+    if (try_instance(context, reduction, trial)) return;
+    before.roll_back(context);
+  }
+  if (!written.generics.empty()) context.diagnostics.resize(reported);
+}
+
+}  // namespace tessel::check

@@ -1,0 +1,18 @@
+// A reduction's steps are checked once for each combination of types that it is used with.
+#pragma once
+
+#include "front/check/binding.h"
+
+namespace tessel::check {
+
+tree::ReductionId instantiate(Context& context, ReductionName reduction, const Binding& binding,
+                              Span use);
+
+/// A new instance, with variables of its own, that is not added to the program.
+tree::Reduction check_steps(Context& context, ReductionName reduction, const Binding& binding,
+                            Span use);
+
+/// Makes one instance of a reduction that nothing uses, so that its laws can still be tested.
+void check_unused(Context& context, ReductionName reduction);
+
+}  // namespace tessel::check

@@ -1,0 +1,179 @@
+// The built-in functions that measure, make and reshape regions and arrays.
+#include "front/check/arrays.h"
+#include "front/check/builtins.h"
+#include "front/check/expressions.h"
+#include "front/check/facts.h"
+#include "front/check/regions.h"
+
+namespace tessel::check {
+namespace {
+
+/// Wherever these functions take a region, an array stands for its own.
+Expr box_from(Context& context, Entity entity, Span span) {
+  const ArrayView* array = std::get_if<ArrayView>(&entity);
+  Expr box = array ? region_of(context, *array).box
+                   : box_of(as_region(context, std::move(entity), span), span);
+  spend(context, 8 * node_count(box) * rank_of(box), span);
+  return box;
+}
+
+Expr box_argument(const BuiltinCall& call, std::size_t i) {
+  return box_from(call.context, check_entity(call.context, call.arguments[i]),
+                  call.arguments[i].span);
+}
+
+ArrayView array_argument(const BuiltinCall& call) {
+  return as_array(call.context, check_entity(call.context, call.arguments[0]),
+                  call.arguments[0].span);
+}
+
+/// The dimension that the second argument names.
+Expr chosen_axis(const BuiltinCall& call, const Expr& box) {
+  const auto dimension = integer_literal(check_integer(call.context, call.arguments[1]));
+  if (!dimension || *dimension < 0 || *dimension >= rank_of(box))
+    throw Mistake("out-of-range", call.arguments[1].span,
+                  "the dimension must be written as a number from 0 to {}", rank_of(box) - 1);
+  return axis(box, *dimension);
+}
+
+Expr measure(const char* name, const Expr& range) {
+  return builtin(name, Type::integer(), {range});
+}
+
+/// Of one dimension, or a tuple for all.
+BuiltinRule measuring(const char* name) {
+  return {1, 2, [=](const BuiltinCall& call) {
+            const Expr box = box_argument(call, 0);
+            if (call.arguments.size() == 2) return measure(name, chosen_axis(call, box));
+            std::vector<Expr> all;
+            for (int d = 0; d < rank_of(box); ++d) all.push_back(measure(name, axis(box, d)));
+            return one_or_tuple(std::move(all));
+          }};
+}
+
+Entity size(const BuiltinCall& call) {
+  Entity entity = check_entity(call.context, call.arguments[0]);
+  const Expr* value = std::get_if<Expr>(&entity);
+  if (value && value->type.kind == Type::Kind::small && call.arguments.size() == 1)
+    return integer(value->type.length);
+  const Expr box = box_from(call.context, std::move(entity), call.arguments[0].span);
+  return volume(call.arguments.size() == 2 ? chosen_axis(call, box) : box);
+}
+
+Expr grown(const Context& context, const Expr& along, const Expr& count) {
+  const Expr origin = origin_of_range(context, along);
+  if (origin.op == Op::range && is_stable(context, origin))
+    return range(on_integers(Op::subtract, origin.operands[0], count),
+                 on_integers(Op::add, origin.operands[1], count));
+  auto index_at = [&](Expr position) {
+    return builtin("range_index", Type::integer(), list(along, std::move(position)));
+  };
+  const Expr all = range(index_at(on_integers(Op::subtract, integer(0), count)),
+                         index_at(on_integers(Op::add, volume(along), count)));
+  return builtin("range_by", Type::region(1), {all, measure("range_stride", along)});
+}
+
+Entity grow(const BuiltinCall& call) {
+  const Expr box = box_argument(call, 0);
+  auto counts = per_dimension(call.context, check_value(call.context, call.arguments[1]),
+                              rank_of(box), "a width", true);
+  std::vector<Expr> ranges;
+  for (int d = 0; d < rank_of(box); ++d) {
+    spend(call.context, node_count(counts[d]), call.span);
+    if (call.name == "shrink")
+      counts[d] = on_integers(Op::subtract, integer(0), std::move(counts[d]));
+    ranges.push_back(integer_literal(counts[d]) == 0
+                         ? axis(box, d)
+                         : grown(call.context, axis(box, d), counts[d]));
+  }
+  return Region::whole(product(std::move(ranges)));
+}
+
+Entity intersect(const BuiltinCall& call) {
+  const Expr first = box_argument(call, 0), second = box_argument(call, 1);
+  if (rank_of(first) != rank_of(second))
+    throw Mistake("rank-mismatch", call.span, "these regions have {} and {} dimensions",
+                  rank_of(first), rank_of(second));
+  std::vector<Expr> ranges;
+  for (int d = 0; d < rank_of(first); ++d)
+    ranges.push_back(builtin("range_meet", Type::region(1), list(axis(first, d), axis(second, d))));
+  return Region::whole(product(std::move(ranges)));
+}
+
+std::vector<Expr> index_argument(const BuiltinCall& call, std::size_t i, const Expr& box) {
+  return per_dimension(call.context, check_value(call.context, call.arguments[i]), rank_of(box),
+                       "an index");
+}
+
+Entity holds(const BuiltinCall& call) {
+  const Expr box = box_argument(call, 0);
+  return contains(call.context, box, index_argument(call, 1, box));
+}
+
+Entity to_position(const BuiltinCall& call) {
+  const Expr box = box_argument(call, 1);
+  return flatten(call.context, box, index_argument(call, 0, box));
+}
+
+Entity to_index(const BuiltinCall& call) {
+  Expr position = check_integer(call.context, call.arguments[0]);
+  const Expr box = box_argument(call, 1);
+  position = within(std::move(position), integer(0), volume(box),
+                    "a position is outside its region", call.span);
+  return one_or_tuple(unflatten(call.context, box, position));
+}
+
+Entity reshape(const BuiltinCall& call) {
+  Context& context = call.context;
+  Whole whole = check_whole(context, call.arguments[0]);
+  const ArrayView* view = std::get_if<ArrayView>(&whole.entity);
+  const ArrayId array = view ? view->id : to_array(context, std::move(whole));
+  const Expr shape =
+      name_region(context, {"", call.span}, Region::whole(box_argument(call, 1))).box;
+  const Expr box = context.arrays[array].region.box;
+  const tree::Text text = {{"an array over ", box},
+                           {" cannot be reshaped to ", shape},
+                           {", which has a different size"}};
+  emit(
+      context,
+      tree::If{compare(Op::not_equal, volume(box), volume(shape)), {{tree::Fail{text}, call.span}}},
+      call.span);
+  return ArrayView{array, shape};
+}
+
+Entity nonzero(const BuiltinCall& call) {
+  const ArrayId array = to_array(call.context, check_whole(call.context, call.arguments[0]));
+  const Type& element = call.context.program.arrays[array].element;
+  if (!element.is_number() && element != Type::boolean())
+    throw Mistake("operand-types", call.span, "`nonzero` cannot take an array of `{}`",
+                  to_string(element));
+  Region region = call.context.arrays[array].region;
+  region.masks = {{array}};
+  return region;
+}
+
+}  // namespace
+
+void add_region_builtins(BuiltinRules& rules) {
+  rules["size"] = {1, 2, size};
+  rules["shape"] = measuring("range_count");
+  rules["low"] = measuring("range_first");
+  rules["high"] = measuring("range_end");
+  rules["stride"] = measuring("range_stride");
+  rules["rank"] = {1, 1,
+                   [](const BuiltinCall& call) { return integer(rank_of(box_argument(call, 0))); }};
+  rules["axis"] = {2, 2, [](const BuiltinCall& call) {
+                     return Region::whole(chosen_axis(call, box_argument(call, 0)));
+                   }};
+  rules["region_of"] = {
+      1, 1, [](const BuiltinCall& call) { return region_of(call.context, array_argument(call)); }};
+  rules["grow"] = rules["shrink"] = {2, 2, grow};
+  rules["intersect"] = {2, 2, intersect};
+  rules["contains"] = {2, 2, holds};
+  rules["flatten"] = {2, 2, to_position};
+  rules["unflatten"] = {2, 2, to_index};
+  rules["reshape"] = {2, 2, reshape};
+  rules["nonzero"] = {1, 1, nonzero};
+}
+
+}  // namespace tessel::check

@@ -1,0 +1,44 @@
+// Regions and the operators that make them.
+#pragma once
+
+#include "front/check/context.h"
+
+namespace tessel::check {
+
+bool is_region_operator(std::string_view operation);
+Region check_region_operator(Context& context, const Syntax& written);
+
+Region as_region(const Context& context, Entity entity, Span span);
+Region check_region(Context& context, const Syntax& written);
+
+/// The region that a bracket stands for, even if its items are all single indices.
+Region check_extent(Context& context, const Syntax& bracket);
+
+/// Inside a bracket an index stands for the region that holds only it.
+Region region_or_slice(Context& context, Entity entity, Span span);
+Region multiply_regions(std::vector<Region> regions, Span span);
+
+/// The region as a value. Throws if it has a mask.
+Expr box_of(const Region& region, Span span);
+
+/// The same region, no longer affected by assignments. Throws if it depends on an index.
+Region settle(Context& context, Region region, Span span);
+/// Declares a constant that holds the region.
+Region name_region(Context& context, const syntax::Name& name, Region region);
+void require_fixed(const Context& context, const Region& region, Span span);
+
+/// One int for each of `rank` dimensions. With `broadcast`, one int stands for all.
+std::vector<Expr> per_dimension(Context& context, Expr value, int rank, std::string_view what,
+                                bool broadcast = false);
+
+/// Between an index and its row-major position in a box. Neither checks its argument.
+Expr flatten(Context& context, const Expr& box, std::vector<Expr> index);
+std::vector<Expr> unflatten(Context& context, const Expr& box, const Expr& position);
+
+/// Whether the box holds the index.
+Expr contains(Context& context, const Expr& box, std::vector<Expr> index);
+
+/// The ranks of the regions that make up `region`, as tree::Array::factors wants them.
+std::vector<int> factors_of(const Region& region);
+
+}  // namespace tessel::check

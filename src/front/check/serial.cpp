@@ -1,0 +1,117 @@
+#include "front/check/serial.h"
+
+#include <algorithm>
+
+#include "front/check/effects.h"
+#include "front/check/facts.h"
+#include "front/check/nests.h"
+#include "front/check/reductions.h"
+#include "front/tree/walk.h"
+
+namespace tessel::check {
+namespace {
+
+constexpr std::int64_t kMostIndices = 1024;
+
+bool has_few_indices(const Context& context, const Nest& nest) {
+  std::int64_t count = 1;
+  for (VariableId index : nest.indices) {
+    const auto bounds = context.variables[index].bounds;
+    if (!bounds || (count *= bounds->most - bounds->least + 1) > kMostIndices) return false;
+  }
+  return true;
+}
+
+bool returns(const tree::Block& block) {
+  bool found = false;
+  for_each_statement(block, [&](const tree::Stmt& statement) {
+    found |= std::holds_alternative<tree::Return>(statement.node);
+  });
+  return found;
+}
+
+/// Leaving `accumulate` is going on to the next element, except from inside a loop of its own.
+void continue_instead_of_return(tree::Block& block) {
+  for (tree::Stmt& statement : block) {
+    if (std::holds_alternative<tree::Return>(statement.node)) statement.node = tree::Continue{};
+    if (auto* branch = std::get_if<tree::If>(&statement.node)) {
+      continue_instead_of_return(branch->then);
+      continue_instead_of_return(branch->otherwise);
+    }
+  }
+}
+
+/// Moves expressions into a function: each variable that they read becomes a parameter.
+struct Closure {
+  Expr adopt(Expr expr) {
+    if (expr.op == Op::variable) {
+      const auto [entry, is_new] = renamed.try_emplace(VariableId(expr.id));
+      if (is_new) {
+        entry->second = parameters.emplace_back(
+            new_variable(context, {"", expr.span}, expr.type, Origin::argument));
+        arguments.push_back(expr);
+      }
+      expr.id = entry->second.value;
+    }
+    for (Expr& operand : expr.operands) operand = adopt(std::move(operand));
+    return expr;
+  }
+
+  Context& context;
+  std::map<VariableId, VariableId> renamed;
+  std::vector<VariableId> parameters;
+  std::vector<Expr> arguments;
+};
+
+void append(tree::Block& block, tree::Block more) {
+  std::ranges::move(more, std::back_inserter(block));
+}
+
+}  // namespace
+
+bool is_serial(const Context& context, const Nest& nest, const Binding& binding) {
+  if (context.routine.name.empty() || !(context.routine.is_step || has_few_indices(context, nest)))
+    return false;
+  std::vector<Expr> all = values_of(binding);
+  all.push_back(nest.region->box);
+  all.insert(all.end(), nest.mask.begin(), nest.mask.end());
+  return std::ranges::none_of(all,
+                              [](const Expr& expr) { return find_expr(expr, is_distributed); });
+}
+
+std::optional<Expr> fold_serially(Context& context, ReductionName reduction, const Nest& nest,
+                                  const Binding& binding, Span span) {
+  tree::Reduction steps = check_steps(context, reduction, binding, span);
+  continue_instead_of_return(steps.accumulate);
+  if (returns(steps.identity) || returns(steps.accumulate)) return std::nullopt;
+  Closure closure{context};
+  for (VariableId index : nest.indices)
+    closure.renamed[index] = new_variable(context, {"", span}, Type::integer(), Origin::counter);
+  std::vector<Expr> values = values_of(binding);
+  if (steps.sees_index) values.push_back(index_seen(context, nest));
+
+  tree::Block trip;
+  auto value = values.begin();
+  for (VariableId parameter : steps.parameters) {
+    closure.parameters.push_back(parameter);
+    closure.arguments.push_back(*value++);
+  }
+  for (VariableId input : steps.inputs)
+    trip.push_back({tree::Declare{input, closure.adopt(*value++)}, span});
+  append(trip, std::move(steps.accumulate));
+  for (const Expr& mask : nest.mask)
+    trip = {{tree::If{closure.adopt(mask), std::move(trip)}, span}};
+  for (int d = nest.region->rank(); d-- > 0;) {
+    tree::Loop::Counter counter{closure.renamed[nest.indices[d]],
+                                closure.adopt(axis(nest.region->box, d))};
+    trip = {{tree::Loop{.counter = std::move(counter), .body = std::move(trip)}, span}};
+  }
+  tree::Block body = {{tree::Declare{steps.state}, span}};
+  for (tree::Block* part : {&steps.identity, &trip, &steps.finalize})
+    append(body, std::move(*part));
+  const tree::FunctionId id = context.program.functions.add(
+      {steps.name, steps.span, true, closure.parameters, {}, steps.result, std::move(body)});
+  return with_span(make(Op::call, steps.result, std::move(closure.arguments), id.value), span);
+}
+
+}  // namespace tessel::check

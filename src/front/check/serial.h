@@ -1,0 +1,16 @@
+// Reductions that one process runs alone, as a loop in a pure function.
+#pragma once
+
+#include "front/check/binding.h"
+
+namespace tessel::check {
+
+/// Whether a fold should be such a loop. It must read no distributed array, and be either in a
+/// reduction's step, or in a function and over few indices. The function then stays pure.
+bool is_serial(const Context& context, const Nest& nest, const Binding& binding);
+
+/// A call that folds over `nest`. Nothing if a step returns from where a loop cannot.
+std::optional<Expr> fold_serially(Context& context, ReductionName reduction, const Nest& nest,
+                                  const Binding& binding, Span span);
+
+}  // namespace tessel::check

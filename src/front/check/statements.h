@@ -1,0 +1,39 @@
+// Checking statements. Under a prefix `[R]` the innermost nest is that prefix's; elsewhere there
+// is none.
+#pragma once
+
+#include "front/check/context.h"
+
+namespace tessel::check {
+
+/// Emits one statement, or reports its mistake.
+void check_statement(Context& context, const syntax::Stmt& statement);
+
+/// Its names have a scope of their own.
+tree::Block check_block(Context& context, const syntax::Block& block);
+
+inline bool at_top_level(const Context& context) { return context.names.scopes.empty(); }
+
+// declarations.cpp
+void check_declare(Context& context, const syntax::Declare& declare, Span span);
+/// The same value, computed now if need be, so that it is cheap and later stores leave it alone.
+Expr hold(Context& context, Expr value);
+/// The fields of `value`, one for each part of the tuple `pattern`.
+std::vector<Expr> take_apart(Context& context, const Syntax& pattern, Expr value);
+
+// assignments.cpp
+void check_assign(Context& context, const syntax::Assign& assign, Span span);
+void require_writable(const Context& context, ArrayId array, Span span);
+
+// parallel.cpp
+void check_prefixed(Context& context, const syntax::Prefixed& prefixed);
+void check_masked_if(Context& context, const syntax::If& branch, Expr condition);
+
+// files.cpp
+void check_input(Context& context, const syntax::Declare& input, Span span);
+void check_output(Context& context, const syntax::Output& output, Span span);
+void check_transfer(Context& context, const syntax::Transfer& transfer, Span span);
+/// Completes the Measure of each `?`, once all inputs are known.
+void resolve_unknown_sizes(Context& context);
+
+}  // namespace tessel::check

@@ -1,0 +1,65 @@
+#include "front/check/tidy.h"
+
+#include <map>
+#include <set>
+
+#include "front/tree/walk.h"
+
+namespace tessel::check {
+namespace {
+
+using Renaming = std::map<std::uint32_t, std::uint32_t>;
+
+class Tidier {
+ public:
+  explicit Tidier(tree::Program& program) : program_(program) {}
+
+  void tidy(tree::Block& block) {
+    for_each_statement(block, [&](tree::Stmt& statement) {
+      Renaming renaming;
+      if (auto* store = std::get_if<tree::Parallel>(&statement.node))
+        claim(store->domain, renaming);
+      for_each_expression(statement, [&](tree::Expr& expr) { tidy(expr, renaming); });
+    });
+  }
+
+ private:
+  void claim(tree::Domain& domain, Renaming& renaming) {
+    for (tree::VariableId& index : domain.indices) {
+      if (claimed_.insert(index).second) continue;
+      const tree::VariableId copy = program_.variables.add(program_.variables[index]);
+      renaming[index.value] = copy.value;
+      index = copy;
+    }
+  }
+
+  void tidy(tree::Expr& expr, const Renaming& outer) {
+    while (expr.op == tree::Op::convert && expr.operands[0].type == expr.type)
+      expr = tree::Expr(std::move(expr.operands[0]));
+    if (expr.op == tree::Op::variable && outer.contains(expr.id)) expr.id = outer.at(expr.id);
+    if (expr.op != tree::Op::reduce)
+      return for_each_child(expr, [&](tree::Expr& child) { tidy(child, outer); });
+    Renaming inner = outer;
+    claim(expr.reduce[0].domain, inner);
+    for_each_child(expr, [&](tree::Expr& child) { tidy(child, inner); });
+  }
+
+  tree::Program& program_;
+  std::set<tree::VariableId> claimed_;
+};
+
+}  // namespace
+
+void tidy(tree::Program& program) {
+  Tidier tidier(program);
+  tidier.tidy(program.main);
+  for (tree::Function& function : program.functions) tidier.tidy(function.body);
+  for (tree::Reduction& reduction : program.reductions) {
+    for (tree::Block* step :
+         {&reduction.identity, &reduction.accumulate, &reduction.combine, &reduction.finalize})
+      tidier.tidy(*step);
+    if (reduction.accumulate_run) tidier.tidy(reduction.accumulate_run->body);
+  }
+}
+
+}  // namespace tessel::check

@@ -1,0 +1,17 @@
+// Calls `extern fn`s, through libffi.
+#pragma once
+
+#include <span>
+
+#include "front/tree/program.h"
+
+namespace tessel::interpret {
+
+using ExternAddress = void (*)();
+
+/// Loads the function's library for good. Throws a UserError if it or the function is missing.
+ExternAddress find_extern(const Sources& sources, const tree::Extern& function);
+
+Bytes call_extern(const tree::Extern& function, ExternAddress address, std::span<Bytes> arguments);
+
+}  // namespace tessel::interpret

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "front/interpret/interpreter.h"
+
+namespace tessel::interpret {
+
+/// Readies every reduction of a program to be run without running the program.
+///
+/// Main's variables, which a reduction's steps may use, are declared in `interpreter`. They and the
+/// reductions' parameters get their real values if no array is needed for that, and otherwise small
+/// positive ones.
+std::vector<Reducer> prepare_reducers(const tree::Program& program, const Settings& settings,
+                                      Interpreter& interpreter);
+
+}  // namespace tessel::interpret

@@ -1,0 +1,202 @@
+// Executes statements.
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/files/reader.h"
+#include "base/files/writer.h"
+#include "base/kernel/ranges.h"
+#include "base/types/values.h"
+#include "front/interpret/interpreter.h"
+#include "front/interpret/scalars.h"
+#include "front/tree/sparseness.h"
+
+namespace tessel::interpret {
+
+using Flow = Interpreter::Flow;
+
+Flow Interpreter::execute(const tree::Block& block) {
+  for (const tree::Stmt& stmt : block)
+    if (const Flow flow = execute(stmt); flow != Flow::next) return flow;
+  return Flow::next;
+}
+
+Flow Interpreter::execute(const tree::Stmt& stmt) {
+  frame().reduced.clear();
+  return std::visit([&](const auto& node) { return run(node, stmt.span); }, stmt.node);
+}
+
+Flow Interpreter::run(const tree::Declare& stmt, Span) {
+  declare(stmt.variable, parameters_.contains(stmt.variable) ? parameters_[stmt.variable]
+                         : stmt.value                        ? evaluate(*stmt.value)
+                                      : Bytes(size_of(program_.variables[stmt.variable].type)));
+  return Flow::next;
+}
+
+Flow Interpreter::run(const tree::Assign& stmt, Span) {
+  const Bytes value = evaluate(stmt.value);
+  std::ranges::copy(value, locate(stmt.target));
+  return Flow::next;
+}
+
+Flow Interpreter::run(const tree::DeclareArray& stmt, Span span) {
+  const tree::Array& declared = program_.arrays[stmt.array];
+  Array made{.region = to_region(evaluate(stmt.region)),
+             .element_bytes = size_of(declared.element),
+             .storage = declared.storage,
+             .border = stmt.border,
+             .border_value = stmt.border_value ? evaluate(*stmt.border_value)
+                                               : Bytes(size_of(declared.element))};
+  const double bytes = double(files::volume(shape_of(made.region))) * made.element_bytes;
+  if (bytes > double(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE) / 2)
+    fail(span,
+         fmt::format("`{}` does not fit in memory: it needs {:.3g} GB", declared.name, bytes / 1e9),
+         "the interpreter stores every element, so use a smaller input, or leave out --interpret");
+  made.is_matrix = tree::is_matrix(declared.rank, declared.factors);
+  made.became_sparse = declared.starts_sparse;
+  made.elements.resize(std::size_t(bytes));
+  frame().arrays[stmt.array] = std::make_shared<Array>(std::move(made));
+  return Flow::next;
+}
+
+Flow Interpreter::run(const tree::Parallel& stmt, Span span) {
+  Array& target = *array(stmt.array);
+  std::vector<std::int64_t> positions;
+  Bytes values;
+  for_each_index(stmt.domain, [&](const Index&) {
+    const Bytes value = evaluate(stmt.value);
+    const Index index = integers(stmt.subscripts);
+    const auto position = position_in(target.region, index);
+    if (!position) fail_outside(span, stmt.array, index, /*reads=*/false);
+    positions.push_back(*position);
+    values.insert(values.end(), value.begin(), value.end());
+  });
+  for (std::size_t i = 0; i < positions.size(); ++i)
+    std::copy_n(&values[i * target.element_bytes], target.element_bytes, target.at(positions[i]));
+  for (const auto& [one, other] : tree::parents_of(program_, stmt))
+    target.became_sparse |= array(one)->is_sparse() && array(other)->is_sparse();
+  if (program_.arrays[stmt.array].made_by_formula &&
+      to_region(evaluate(stmt.domain.region)) == target.region)
+    target.became_sparse |=
+        tree::are_few_nonzeros(count_nonzeros(stmt.array), files::volume(shape_of(target.region)));
+  return Flow::next;
+}
+
+Flow Interpreter::run(const tree::If& stmt, Span) {
+  return execute(holds(stmt.condition) ? stmt.then : stmt.otherwise);
+}
+
+Flow Interpreter::run(const tree::Loop& stmt, Span) {
+  const auto& counter = stmt.counter;
+  const kernel::Range range = counter ? to_region(evaluate(counter->range))[0] : kernel::Range{};
+  for (std::int64_t trip = 0; !counter || trip < range.count; ++trip) {
+    if (counter) {
+      const std::int64_t position = counter->downward ? range.count - 1 - trip : trip;
+      declare(counter->variable, to_bytes(kernel::range_index(range, position)));
+    }
+    execute(stmt.prelude);
+    frame().reduced.clear();
+    if (stmt.condition && !holds(*stmt.condition)) break;
+    outcome_.iterations += stmt.iterate;
+    const Flow flow = execute(stmt.body);
+    if (flow == Flow::returned) return flow;
+    if (flow == Flow::broke) break;
+  }
+  return Flow::next;
+}
+
+Flow Interpreter::run(const tree::Call& stmt, Span span) {
+  const tree::Function& function = program_.functions[stmt.function];
+  const std::vector<Bytes> values = evaluate_all(stmt.values);
+  std::vector<std::shared_ptr<Array>> arrays;
+  for (tree::ArrayId id : stmt.arrays) arrays.push_back(array(id));
+
+  Frame& caller = frame();
+  const Activation activation(*this, span);
+  for (std::size_t i = 0; i < values.size(); ++i) declare(function.parameters[i], values[i]);
+  for (std::size_t i = 0; i < arrays.size(); ++i)
+    frame().arrays[function.array_parameters[i]] = arrays[i];
+  execute(function.body);
+  if (stmt.result) caller.variables[*stmt.result] = frame().result;
+  if (stmt.result_array) caller.arrays[*stmt.result_array] = frame().result_array;
+  return Flow::next;
+}
+
+Flow Interpreter::run(const tree::Return& stmt, Span) {
+  if (stmt.value) frame().result = evaluate(*stmt.value);
+  if (stmt.array) frame().result_array = array(*stmt.array);
+  return Flow::returned;
+}
+
+std::string Interpreter::show(const tree::Text& text) {
+  std::string shown;
+  for (const tree::TextPiece& piece : text) {
+    shown += piece.literal;
+    if (piece.value)
+      shown += format_value(piece.value->type, evaluate(*piece.value).data(), piece.format);
+  }
+  return shown;
+}
+
+Flow Interpreter::run(const tree::Print& stmt, Span) {
+  print_(show(stmt.text));
+  return Flow::next;
+}
+
+Flow Interpreter::run(const tree::Fail& stmt, Span span) { fail(span, show(stmt.text)); }
+
+files::Location Interpreter::input_location(const tree::File& file, tree::ArrayId array) {
+  if (!file.name.empty())
+    return files::find_input(file.name, settings_.input_directory, settings_.bindings);
+  files::Location location = files::locate(show(file.path), settings_.output_directory);
+  if (!std::ranges::count(outcome_.outputs, location.path))
+    location = files::locate(show(file.path), settings_.input_directory);
+  location.name = program_.arrays[array].name;
+  return location;
+}
+
+files::Declared Interpreter::describe(tree::ArrayId id, files::Shape shape) const {
+  const tree::Array& declared = program_.arrays[id];
+  return {declared.name, declared.element, std::move(shape), declared.factors,
+          declared.size_origins};
+}
+
+Flow Interpreter::run(const tree::Measure& stmt, Span) {
+  const auto declared = describe(stmt.array, files::Shape(program_.arrays[stmt.array].rank));
+  declare(stmt.variable, to_bytes(files::measure(input_location(stmt.file, stmt.array), declared,
+                                                 stmt.dimension)));
+  return Flow::next;
+}
+
+Flow Interpreter::run(const tree::Read& stmt, Span) {
+  Array& target = *array(stmt.array);
+  const files::Shape shape = shape_of(target.region);
+  files::Reader(input_location(stmt.file, stmt.array), describe(stmt.array, shape))
+      .read_run(0, files::volume(shape), target.elements.data());
+  target.became_sparse = target.is_matrix && 3 * count_nonzeros(stmt.array) <= files::volume(shape);
+  return Flow::next;
+}
+
+std::int64_t Interpreter::count_nonzeros(tree::ArrayId id) {
+  Array& counted = *array(id);
+  const files::ZeroTest is_zero(program_.arrays[id].element);
+  const std::int64_t size = files::volume(shape_of(counted.region));
+  std::int64_t nonzeros = 0;
+  for (std::int64_t i = 0; i < size; ++i) nonzeros += !is_zero(counted.at(i));
+  return nonzeros;
+}
+
+Flow Interpreter::run(const tree::Write& stmt, Span) {
+  const Array& source = *array(stmt.array);
+  const files::Location location =
+      stmt.file.name.empty()
+          ? files::locate(show(stmt.file.path), settings_.output_directory)
+          : files::place_output(stmt.file.name, settings_.output_directory, settings_.bindings);
+  files::write_array(location, describe(stmt.array, shape_of(source.region)),
+                     source.elements.data());
+  outcome_.outputs.push_back(location.path);
+  return Flow::next;
+}
+
+}  // namespace tessel::interpret

@@ -1,0 +1,239 @@
+// Parses expressions, by precedence climbing.
+#include <algorithm>
+#include <map>
+
+#include "front/syntax/grammar.h"
+
+namespace tessel::syntax {
+namespace {
+
+using Kind = Expr::Kind;
+using Nesting = Cursor::Nesting;
+
+constexpr int kMaxHeight = 400;
+
+enum Precedence {
+  kNone,
+  kEdge,
+  kMove,
+  kRange,
+  kOr,
+  kAnd,
+  kNot,
+  kCompare,
+  kBitOr,
+  kBitAnd,
+  kShift,
+  kSum,
+  kProduct,
+  kNegate,
+  kPower
+};
+
+/// No statement starts with an operator, so a line may. `of`, `at` and `by` are also names.
+Precedence binary_precedence(const Cursor& in) {
+  static const std::map<std::string_view, Precedence> kOperators = {
+      {"in", kEdge},    {"of", kEdge},   {"at", kMove},    {"by", kMove},    {"..", kRange},
+      {"or", kOr},      {"and", kAnd},   {"==", kCompare}, {"!=", kCompare}, {"<", kCompare},
+      {"<=", kCompare}, {">", kCompare}, {">=", kCompare}, {"|", kBitOr},    {"&", kBitAnd},
+      {"<<", kShift},   {">>", kShift},  {"+", kSum},      {"-", kSum},      {"*", kProduct},
+      {"/", kProduct},  {"%", kProduct}, {"^", kPower}};
+  if (in.peek().kind == Token::Kind::name && !in.continues_line()) return kNone;
+  const auto found = kOperators.find(in.peek().text);
+  return found == kOperators.end() ? kNone : found->second;
+}
+
+/// Unlike a braced list, this moves the operands.
+template <class... Operands>
+Expr node(Kind kind, Span span, std::string_view text, Operands... operands) {
+  std::vector<Expr> list;
+  (list.push_back(std::move(operands)), ...);
+  return make_expr(kind, span, std::string(text), std::move(list));
+}
+
+Expr parse_name(Cursor& in, std::string_view what) {
+  const Name name = in.expect_name(what);
+  return node(Kind::name, name.span, name.text);
+}
+
+Expr parse_argument(Cursor& in) {
+  if (in.peek().kind != Token::Kind::name || in.peek(1).text != "=") return parse_masked(in);
+  const Name name = in.expect_name("a name");
+  in.next();
+  Expr value = parse_masked(in);
+  return node(Kind::named, in.since(name.span), name.text, std::move(value));
+}
+
+Expr parse_parentheses(Cursor& in) {
+  const Span start = in.next().span;
+  if (in.at(")")) in.unexpected("a value");
+  std::vector<Expr> fields;
+  bool comma = false;
+  in.list_until(")", [&] {
+    fields.push_back(parse_argument(in));
+    comma |= in.at(",");
+  });
+  if (comma || fields[0].kind == Kind::named)
+    return make_expr(Kind::tuple, in.since(start), "", std::move(fields));
+  fields[0].span = in.since(start);
+  return std::move(fields[0]);
+}
+
+Expr parse_conditional(Cursor& in) {
+  const Span start = in.next().span;
+  Expr condition = parse_expr(in);
+  in.expect("then", "as a value, `if` is written `if condition then a else b`");
+  Expr if_true = parse_expr(in);
+  in.expect("else", "as a value, `if` needs both branches");
+  Expr if_false = parse_expr(in);
+  return node(Kind::conditional, in.since(start), "", std::move(condition), std::move(if_true),
+              std::move(if_false));
+}
+
+Expr parse_primary(Cursor& in) {
+  const Token& token = in.peek();
+  switch (token.kind) {
+    case Token::Kind::integer:
+    case Token::Kind::real:
+    case Token::Kind::imaginary:
+      return parse_number(in);
+    case Token::Kind::string:
+      return parse_string(in);
+    case Token::Kind::name:
+      return parse_name(in, "a name");
+    default:
+      break;
+  }
+  if (in.at("(")) return parse_parentheses(in);
+  if (in.at("[")) return parse_bracket(in);
+  if (in.at("if")) return parse_conditional(in);
+  if (in.accept("?")) return node(Kind::unknown_size, token.span, "");
+  if (in.accept("true") || in.accept("false"))
+    return {.kind = Kind::boolean, .span = token.span, .integer = token.text == "true"};
+  in.unexpected("a value");
+}
+
+Expr parse_direction(Cursor& in) {
+  const Span start = in.peek().span;
+  if (!in.accept("-")) return parse_primary(in);
+  Expr direction = parse_primary(in);
+  return node(Kind::unary, in.since(start), "-", std::move(direction));
+}
+
+Expr parse_postfix(Cursor& in) {
+  const Span start = in.peek().span;
+  Expr expr = parse_primary(in);
+  while (in.continues_line()) {
+    if (in.accept("(")) {
+      std::vector<Expr> operands;
+      operands.push_back(std::move(expr));
+      in.list_until(")", [&] { operands.push_back(parse_argument(in)); });
+      expr = make_expr(Kind::call, in.since(start), "", std::move(operands));
+    } else if (in.at("[")) {
+      Expr bracket = parse_bracket(in);
+      expr = node(Kind::subscript, in.since(start), "", std::move(expr), std::move(bracket));
+    } else if (in.accept(".")) {
+      const std::string field = in.peek().kind == Token::Kind::integer
+                                    ? std::string(in.next().text)
+                                    : in.expect_name("the name or number of a field").text;
+      expr = node(Kind::field, in.since(start), field, std::move(expr));
+    } else if (in.accept("@")) {
+      Expr direction = parse_direction(in);
+      expr = node(Kind::binary, in.since(start), "@", std::move(expr), std::move(direction));
+    } else {
+      break;
+    }
+  }
+  return expr;
+}
+
+Expr parse_above(Cursor& in, int floor);
+
+Expr parse_prefix(Cursor& in) {
+  const Token& first = in.peek();
+  if (in.accept("-") || in.accept("not")) {
+    Expr operand = parse_above(in, first.text == "-" ? kNegate : kNot);
+    return node(Kind::unary, in.since(first.span), first.text, std::move(operand));
+  }
+  const bool exclusive = in.at("exclusive") && in.peek(1).text == "scan";
+  const Token& after = in.peek(1 + exclusive);
+  if ((exclusive || in.at("scan")) && after.kind == Token::Kind::name && !after.starts_line) {
+    in.accept("exclusive");
+    in.next();
+    Expr use = parse_postfix(in);
+    return node(Kind::scan, in.since(first.span), exclusive ? "exclusive" : "", std::move(use));
+  }
+  return parse_postfix(in);
+}
+
+/// Takes operators that bind more tightly than `floor`.
+Expr parse_above(Cursor& in, int floor) {
+  Nesting nesting(in);
+  const Span start = in.peek().span;
+  Expr left = parse_prefix(in);
+  for (Precedence level, last = kNone; (level = binary_precedence(in)) > floor; last = level) {
+    const Token& operation = in.next();
+    if (level == kCompare && last == kCompare)
+      fail("chained-comparison", "comparisons cannot be chained", operation.span,
+           "write `a < b and b < c`");
+    const bool groups_right = level == kPower || level == kEdge;
+    Expr right = parse_above(in, level - groups_right);
+    left = node(Kind::binary, in.since(start), operation.text, std::move(left), std::move(right));
+  }
+  return left;
+}
+
+Expr parse_clause(Cursor& in) {
+  const Token& word = in.next();
+  Expr value = parse_expr(in);
+  return node(Kind::clause, in.since(word.span), word.text, std::move(value));
+}
+
+}  // namespace
+
+Expr make_expr(Kind kind, Span span, std::string text, std::vector<Expr> operands) {
+  Expr expr{kind, span, std::move(text), std::move(operands)};
+  for (const Expr& operand : expr.operands) expr.height = std::max(expr.height, operand.height + 1);
+  if (expr.height > kMaxHeight)
+    fail("too-deep", "this expression is too long", span, "name some of its parts with `let`");
+  return expr;
+}
+
+Expr parse_expr(Cursor& in) { return parse_above(in, kNone); }
+
+Expr parse_masked(Cursor& in) {
+  Expr region = parse_expr(in);
+  if (!in.at("where")) return region;
+  Expr clause = parse_clause(in);
+  const Span span = in.since(region.span);
+  return node(Kind::bracket, span, "", std::move(region), std::move(clause));
+}
+
+Expr parse_bracket(Cursor& in) {
+  Nesting nesting(in, Nesting::Newlines::are_spaces);
+  const Span start = in.peek().span;
+  in.expect("[");
+  std::vector<Expr> items;
+  do {
+    items.push_back(parse_expr(in));
+  } while (in.accept(",") && !in.at("]"));
+  Kind kind = Kind::bracket;
+  if (items.size() == 1 && in.accept(";")) {
+    kind = Kind::fill;
+    items.push_back(parse_expr(in));
+  }
+  while (kind == Kind::bracket && (in.at("where") || in.at("per")))
+    items.push_back(parse_clause(in));
+  if (!in.accept("]")) in.unexpected("`,` or `]`");
+  return make_expr(kind, in.since(start), "", std::move(items));
+}
+
+Expr parse_pattern(Cursor& in) {
+  const Span start = in.peek().span;
+  if (!in.accept("(")) return parse_name(in, "a name");
+  std::vector<Expr> parts;
+  in.list_until(")", [&] { parts.push_back(parse_pattern(in)); });
+  return make_expr(Kind::tuple, in.since(start), "", std::move(parts));
+}
+
+}  // namespace tessel::syntax

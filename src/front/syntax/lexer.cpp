@@ -1,0 +1,188 @@
+#include "front/syntax/lexer.h"
+
+#include <algorithm>
+#include <array>
+#include <optional>
+#include <set>
+#include <span>
+
+namespace tessel::syntax {
+namespace {
+
+using Kind = Token::Kind;
+
+constexpr std::array<std::string_view, 21> kKeywords = {
+    "and",   "assert", "break", "continue", "else", "false", "fn",
+    "for",   "if",     "in",    "iterate",  "let",  "not",   "or",
+    "print", "return", "then",  "true",     "var",  "where", "while"};
+constexpr std::array<std::string_view, 18> kPairs = {
+    "..", "->", "==", "!=", "<=", ">=", "<<", ">>", "+=",
+    "-=", "*=", "/=", "%=", "&&", "||", "**", ":=", "/*"};
+constexpr std::string_view kSingles = "()[]{},;:.=<>+-*/%^@?&|!";
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+bool is_digit(char c) { return c >= '0' && c <= '9'; }
+bool is_letter(char c) { return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || c == '_'; }
+bool is_word(char c) { return is_letter(c) || is_digit(c); }
+
+bool ends_operand(const Token& token) {
+  return token.kind == Kind::name || token.kind == Kind::integer || token.kind == Kind::real ||
+         token.text == ")" || token.text == "]";
+}
+
+/// Whether the tokens of a comment could follow Python's `//`: operands and operators in turn,
+/// with no word that is neither called nor among the `names` that the program has used.
+bool reads_as_divisor(std::span<const Token> tokens, const std::set<std::string_view>& names) {
+  bool after_operand = false;
+  for (std::size_t i = 0; tokens[i].kind != Kind::end; ++i) {
+    const Token& token = tokens[i];
+    const bool is_operator = token.kind == Kind::symbol || token.kind == Kind::keyword;
+    const bool is_called = tokens[i + 1].text == "(" && tokens[i + 1].span.begin == token.span.end;
+    if (is_operator ? i == 0 && token.text != "(" : after_operand || !ends_operand(token))
+      return false;
+    if (token.kind == Kind::name && !is_called && !names.contains(token.text)) return false;
+    if (token.text == "{") return after_operand;
+    after_operand = ends_operand(token);
+  }
+  return after_operand;
+}
+
+class Lexer {
+ public:
+  Lexer(std::string_view text, Span within)
+      : text_(text.substr(0, within.end)), file_(within.file), at_(within.begin) {
+    if (text_.substr(at_).starts_with(kByteOrderMark)) at_ += kByteOrderMark.size();
+  }
+
+  std::vector<Token> run() {
+    std::vector<Token> tokens;
+    do {
+      if (const auto slashes = tokens.empty() ? std::nullopt : division(tokens.back()))
+        tokens.push_back(*slashes);
+      const bool starts_line = skip_space();
+      const std::uint32_t begin = at_;
+      const Kind kind = scan(!tokens.empty() && tokens.back().text == ".");
+      tokens.push_back({kind, text_.substr(begin, at_ - begin), {file_, begin, at_}, starts_line});
+      if (kind == Kind::name) names_.insert(tokens.back().text);
+      prints_ = tokens.back().text == "print" || (prints_ && !starts_line);
+    } while (tokens.back().kind != Kind::end);
+    return tokens;
+  }
+
+ private:
+  char peek(std::size_t ahead = 0) const {
+    return at_ + ahead < text_.size() ? text_[at_ + ahead] : '\0';
+  }
+  template <class Test>
+  void skip_while(Test test) {
+    while (at_ < text_.size() && test(text_[at_])) ++at_;
+  }
+
+  /// The `//` of `n // 2`, if one comes next. As a comment it would silently leave `n` whole.
+  std::optional<Token> division(const Token& last) const {
+    const std::uint32_t begin = at_ + (peek() == ' ');
+    if (!ends_operand(last) || text_.substr(begin, 2) != "//") return {};
+    const std::string_view rest = text_.substr(begin + 2);
+    const std::string_view line = rest.substr(0, rest.find('\n'));
+    const std::uint32_t length = std::min(line.size(), line.find("//"));
+    const std::vector<Token> comment = tokenize(line, {file_, 0, length});
+    // Bare numbers may be what is printed, or another value for a constant.
+    const bool is_remark = (prints_ || is_digit(last.text[0])) &&
+                           !std::ranges::count(comment, Kind::name, &Token::kind);
+    if (is_remark || !reads_as_divisor(comment, names_)) return {};
+    return Token{Kind::floor_division, text_.substr(begin, 2), {file_, begin, begin + 2}};
+  }
+
+  /// Returns whether a line ended.
+  bool skip_space() {
+    for (bool ended = false;; ++at_) {
+      if (peek() == '/' && peek(1) == '/') skip_while([](char c) { return c != '\n'; });
+      if (peek() != ' ' && peek() != '\t' && peek() != '\r' && peek() != '\n') return ended;
+      ended |= peek() == '\n';
+    }
+  }
+
+  Kind scan(bool after_dot) {
+    if (at_ == text_.size()) return Kind::end;
+    if (is_digit(peek()) && after_dot) {  // `pair.0.1` has two fields, not a fraction.
+      skip_while(is_digit);
+      return Kind::integer;
+    }
+    if (is_digit(peek())) return number();
+    if (is_letter(peek())) return word();
+    if (peek() == '"') return string();
+    if (std::ranges::count(kPairs, text_.substr(at_, 2))) {
+      at_ += 2;
+      return Kind::symbol;
+    }
+    if (kSingles.find(text_[at_++]) != std::string_view::npos) return Kind::symbol;
+    skip_while([](char c) { return (c & 0xc0) == 0x80; });
+    return Kind::stray;
+  }
+
+  Kind word() {
+    const std::size_t begin = at_;
+    skip_while(is_word);
+    return std::ranges::count(kKeywords, text_.substr(begin, at_ - begin)) ? Kind::keyword
+                                                                           : Kind::name;
+  }
+
+  /// Letters that touch a number stay in its token, so that `2x` is reported as a bad number.
+  Kind number() {
+    auto digits = [](char c) { return is_digit(c) || c == '_'; };
+    Kind kind = Kind::integer;
+    skip_while(digits);
+    if (peek() == '.' && peek(1) != '.') {
+      kind = Kind::real;
+      ++at_;
+      skip_while(digits);
+    }
+    const std::size_t sign = peek(1) == '+' || peek(1) == '-';
+    if ((peek() == 'e' || peek() == 'E') && is_digit(peek(1 + sign))) {
+      kind = Kind::real;
+      at_ += 1 + sign;
+    }
+    skip_while(is_word);
+    return text_[at_ - 1] == 'i' ? Kind::imaginary : kind;
+  }
+
+  Kind string() {
+    for (++at_; at_ < text_.size() && peek() != '\n'; ++at_) {
+      if (peek() == '"') {
+        ++at_;
+        return Kind::string;
+      }
+      const bool escape = peek() == '\\' && peek(1) != '\n' && at_ + 1 < text_.size();
+      if (escape || (peek() == '{' && peek(1) == '{')) {
+        ++at_;
+      } else if (peek() == '{') {
+        const std::size_t close = end_of_hole(text_, at_);
+        if (close != std::string_view::npos) at_ = close;
+      }
+    }
+    return Kind::unclosed_string;
+  }
+
+  std::string_view text_;
+  FileId file_;
+  std::uint32_t at_;
+  std::set<std::string_view> names_;
+  bool prints_ = false;  // Whether this line has had a `print`.
+};
+
+}  // namespace
+
+std::vector<Token> tokenize(std::string_view text, Span within) {
+  return Lexer(text, within).run();
+}
+
+std::size_t end_of_hole(std::string_view text, std::size_t open) {
+  bool quoted = false;
+  for (std::size_t at = open + 1; at < text.size() && text[at] != '\n' && text[at] != '{'; ++at) {
+    if (text[at] == '"') quoted = !quoted;
+    if (text[at] == '}' && !quoted) return at;
+  }
+  return std::string_view::npos;
+}
+
+}  // namespace tessel::syntax

@@ -1,0 +1,220 @@
+// A checked program: what the checker makes, the interpreter runs and the compiler lowers.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <variant>
+
+#include "front/tree/expr.h"
+
+namespace tessel::tree {
+
+/// A scalar, tuple, small array or region: one value, the same on every process.
+struct Variable {
+  std::string name;
+  Type type;
+  Span span;
+};
+
+/// A distributed array. Arrays are not values: expressions only name them.
+struct Array {
+  std::string name;  // Empty if the checker made it up.
+  Type element;
+  int rank = 0;
+  /// The ranks of the regions that it was declared over: {1, 3} for [Rays, Grid], and {3} for
+  /// [Grid] or [0..nx, 0..ny, 0..nz].
+  std::vector<int> factors;
+  Storage storage = Storage::automatic;
+  Span span;
+  /// Of an input: for each dimension, which other input gave its size. As in files::Declared.
+  std::vector<std::string> size_origins;
+  bool starts_sparse = false;  // Without an annotation; see sparseness.h.
+  /// Its only store is a formula that may give mostly zeros, and finds it all zeros; see
+  /// sparseness.h.
+  bool made_by_formula = false;
+};
+
+/// Text with values in it. A piece is `literal`, then `value` (if any) as `format` says.
+struct TextPiece {
+  std::string literal;
+  std::optional<Expr> value;
+  std::string format;
+};
+using Text = std::vector<TextPiece>;
+
+/// A file: the input or output called `name`, or if there is no name, the one at `path`.
+struct File {
+  std::string name;
+  Text path;
+};
+
+struct Stmt;
+using Block = std::vector<Stmt>;
+
+/// Gives a variable its first value, or zeros. A variable that no Assign targets is constant.
+struct Declare {
+  VariableId variable;
+  std::optional<Expr> value;
+};
+
+/// `target` is a variable under any number of `field` and `small_element`.
+struct Assign {
+  Expr target, value;
+};
+
+/// Makes an array of zeros. Its region never changes.
+struct DeclareArray {
+  ArrayId array;
+  Expr region;
+  Border border = Border::none;
+  std::optional<Expr> border_value;
+};
+
+/// Stores `value` in `array` at `subscripts`, for each index of the domain. All is read before any
+/// is written, and of colliding stores the last wins. Storing outside the array is an error.
+/// A store to a single element has a domain of one index.
+struct Parallel {
+  Domain domain;
+  ArrayId array;
+  std::vector<Expr> subscripts;
+  Expr value;
+};
+
+struct If {
+  Expr condition;
+  Block then, otherwise;
+};
+
+/// Each trip steps the counter, runs `prelude`, tests `condition` and runs `body`.
+struct Loop {
+  struct Counter {
+    VariableId variable;
+    Expr range;  // Evaluated once.
+    bool downward = false;
+  };
+  std::optional<Counter> counter;
+  Block prelude;  // Calls that the condition needs.
+  std::optional<Expr> condition;
+  Block body;
+  bool iterate = false;  // Written as `iterate`.
+};
+struct Break {};
+struct Continue {};
+
+/// Calls a function that is not pure. Arrays are passed by reference, and one that the function
+/// writes has no other name inside it. The call declares its results.
+struct Call {
+  FunctionId function;
+  std::vector<Expr> values;
+  std::vector<ArrayId> arrays;
+  std::optional<VariableId> result;
+  std::optional<ArrayId> result_array;
+};
+
+/// An array that is returned was declared by the function itself.
+struct Return {
+  std::optional<Expr> value;
+  std::optional<ArrayId> array;
+};
+
+struct Print {
+  Text text;
+};
+
+/// Ends the program with an error. `assert` is an If around one of these.
+struct Fail {
+  Text text;
+};
+
+/// Declares the int `variable` as the size of one dimension of the array that a file holds: the
+/// `?` in a region. The file has either a dimension for each of `array`'s or one for each factor.
+struct Measure {
+  VariableId variable;
+  File file;
+  ArrayId array;  // Not yet declared.
+  int dimension = 0;
+};
+struct Read {
+  ArrayId array;
+  File file;
+};
+struct Write {
+  ArrayId array;
+  File file;
+};
+
+struct Stmt {
+  std::variant<Declare, Assign, DeclareArray, Parallel, If, Loop, Break, Continue, Call, Return,
+               Print, Fail, Measure, Read, Write>
+      node;
+  Span span;
+};
+
+/// One instance of a function. Its variables and arrays are its own; it may also use main's.
+struct Function {
+  std::string name;
+  Span span;
+  /// A pure function may run for each element. It touches no distributed array, assigns only its
+  /// own variables, and has only Declare, Assign, If, Loop, Break, Continue, Return and Fail.
+  bool pure = false;
+  std::vector<VariableId> parameters;
+  std::vector<ArrayId> array_parameters;
+  Type result;
+  Block body;
+
+  /// What holds in every call, for each of `array_parameters`.
+  struct Known {
+    Border border;  // If none, it is not known: a function's result may keep a local array's.
+    std::size_t same_region_as;  // The first of them with this one's region.
+  };
+  std::vector<Known> known;
+};
+
+/// One instance of a reduction. Its steps are like the bodies of pure functions.
+struct Reduction {
+  std::string name;
+  Span span;
+  bool commutative = false;
+  std::vector<VariableId> parameters;
+  std::vector<VariableId> inputs;
+  /// Whether the last input is `index`: the element's index in a region of rank 1, and otherwise
+  /// its row-major position in the region.
+  bool sees_index = false;
+  VariableId state, right;  // Records of one type. The state is zeros before `identity`.
+  Type result;
+  Block identity, accumulate, combine, finalize;  // `finalize` returns the result.
+  struct Run {
+    VariableId length;
+    Block body;
+  };
+  std::optional<Run> accumulate_run;
+};
+
+struct Extern {
+  std::string library, symbol;
+  std::vector<Type> parameters;
+  Type result;
+  Span span;
+};
+
+/// Set at launch. Main has a Declare for it, whose value is the default; if it is set at launch,
+/// that value is used instead.
+struct Parameter {
+  VariableId variable;
+  bool required = false;
+};
+
+struct Program {
+  Sources sources;
+  IdVector<VariableId, Variable> variables;
+  IdVector<ArrayId, Array> arrays;
+  IdVector<FunctionId, Function> functions;
+  IdVector<ReductionId, Reduction> reductions;
+  std::vector<Extern> externs;
+  std::vector<Parameter> parameters;
+  Block main;
+  /// The launch settings that the checker looked at. With `sources` they decide all the rest.
+  std::map<std::string, std::string> fixed_settings;
+};
+
+}  // namespace tessel::tree

@@ -1,0 +1,98 @@
+// Visiting the parts of a checked tree. Each function serves both const and mutable trees.
+#pragma once
+
+#include <type_traits>
+
+#include "front/tree/program.h"
+
+namespace tessel::tree {
+
+/// The expressions directly inside `expr`, including those of a reduction.
+template <class AnyExpr, class Visit>
+void for_each_child(AnyExpr& expr, Visit&& visit) {
+  for (auto& operand : expr.operands) visit(operand);
+  for (auto& use : expr.reduce) {
+    visit(use.domain.region);
+    for (auto* list :
+         {&use.parameters, &use.domain.mask, &use.inputs, &use.keys, &use.key_region, &use.at})
+      for (auto& child : *list) visit(child);
+  }
+}
+
+/// The first expression, `expr` or inside it, that passes `test`.
+template <class Test>
+const Expr* find_expr(const Expr& expr, Test&& test) {
+  const Expr* found = test(expr) ? &expr : nullptr;
+  for_each_child(expr, [&](const Expr& child) {
+    if (!found) found = find_expr(child, test);
+  });
+  return found;
+}
+
+inline std::size_t node_count(const Expr& expr) {
+  std::size_t count = 1;
+  for_each_child(expr, [&](const Expr& child) { count += node_count(child); });
+  return count;
+}
+
+/// The expressions of a statement, but not those of the statements inside it.
+template <class AnyStmt, class Visit>
+void for_each_expression(AnyStmt& statement, Visit&& visit) {
+  auto optional = [&](auto& expr) {
+    if (expr) visit(*expr);
+  };
+  auto all = [&](auto& list) {
+    for (auto& expr : list) visit(expr);
+  };
+  auto text = [&](auto& pieces) {
+    for (auto& piece : pieces) optional(piece.value);
+  };
+  std::visit(
+      [&]<class Node>(Node& node) {
+        using Is = std::remove_const_t<Node>;
+        if constexpr (std::is_same_v<Is, Declare> || std::is_same_v<Is, Return>)
+          optional(node.value);
+        if constexpr (std::is_same_v<Is, Assign>) {
+          visit(node.target);
+          visit(node.value);
+        }
+        if constexpr (std::is_same_v<Is, DeclareArray>) {
+          visit(node.region);
+          optional(node.border_value);
+        }
+        if constexpr (std::is_same_v<Is, Parallel>) {
+          visit(node.domain.region);
+          all(node.domain.mask);
+          all(node.subscripts);
+          visit(node.value);
+        }
+        if constexpr (std::is_same_v<Is, If>) visit(node.condition);
+        if constexpr (std::is_same_v<Is, Loop>) {
+          if (node.counter) visit(node.counter->range);
+          optional(node.condition);
+        }
+        if constexpr (std::is_same_v<Is, Call>) all(node.values);
+        if constexpr (requires { node.text; }) text(node.text);
+        if constexpr (requires { node.file; }) text(node.file.path);
+      },
+      statement.node);
+}
+
+/// A statement and all those inside it, or all those of a block, in the order written.
+template <class Code, class Visit>
+void for_each_statement(Code& code, Visit&& visit) {
+  if constexpr (std::is_same_v<std::remove_const_t<Code>, Block>) {
+    for (auto& statement : code) for_each_statement(statement, visit);
+  } else {
+    visit(code);
+    if (auto* branch = std::get_if<If>(&code.node)) {
+      for_each_statement(branch->then, visit);
+      for_each_statement(branch->otherwise, visit);
+    } else if (auto* loop = std::get_if<Loop>(&code.node)) {
+      for_each_statement(loop->prelude, visit);
+      for_each_statement(loop->body, visit);
+    }
+  }
+}
+
+}  // namespace tessel::tree

@@ -1,1 +1,0 @@
-tessel_component(reductions tessel_arrays tessel_collectives tessel_plan)

@@ -1,0 +1,287 @@
+#include "tools/cli/command_line.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+
+#include "base/process.h"
+#include "base/version.h"
+#include "cluster/node/node.h"
+#include "tools/cli/commands.h"
+
+namespace tessel::cli {
+namespace {
+
+constexpr char kExamples[] = R"(Examples:
+  tessel run solver.tsl -n 8 --input data --output results --set steps=100
+  tessel run solver.tsl -n 8 --simulate-machines 2 --spares 1 --job job1
+  tessel explain solver.tsl
+
+`tessel COMMAND --help` tells more. Exit status: 0 done; 1 a mistake in the program, its inputs or
+the options; 75 stopped, refused or paused for too long; 70 a bug in Tessel.)";
+
+constexpr char kRunExamples[] = R"(Examples:
+  tessel run solver.tsl -n 8 --input data --params data/params.json --output results
+  tessel run solver.tsl -n 64 --hosts a,b,c --spares 1 --job job1     over ssh
+  tessel run solver.tsl --spares 1 --job job1                         in a Slurm allocation
+  tessel run solver.tsl -n 64 --machines 2 --job job1                 waits for `tessel node`
+
+The same command with the same --job attaches to the job if it is running, and otherwise resumes it.
+Results depend on the program, its inputs and the number of tiles, and on nothing else.)";
+
+constexpr char kExplainExamples[] = R"(Examples:
+  tessel explain solver.tsl                       passes, exchanges and rounds
+  tessel explain solver.tsl -n 8 --input data     also how the inputs are stored)";
+
+const CLI::Range positive(1, 100'000'000, "POSITIVE"), natural(0, 100'000'000, "NATURAL");
+
+/// Gives each option's value a name in the help, in place of its C++ type.
+template <class Value>
+CLI::Option* option(CLI::App& command, const char* name, const char* value_name, Value& value,
+                    const char* help) {
+  return command.add_option(name, value, help)
+      ->option_text(value_name)
+      ->multi_option_policy(CLI::MultiOptionPolicy::TakeLast);
+}
+
+void repeated(CLI::App& command, const char* name, const char* value_name,
+              std::vector<std::string>& values, const char* help) {
+  command.add_option(name, values, help)->option_text(value_name)->allow_extra_args(false);
+}
+
+void add_program(CLI::App& command, ProgramOptions& program) {
+  option(command, "PROGRAM", " ", program.path, "The .tsl file")->required();
+  option(command, "--params", "FILE.json", program.parameter_file,
+         "Parameters; those that the program does not declare are ignored");
+  repeated(command, "--set", "NAME=VALUE", program.settings, "A parameter; overrules --params");
+}
+
+void add_inputs(CLI::App& command, ProgramOptions& program) {
+  option(command, "--input", "DIR", program.input_directory, "`input A` is DIR/A.*");
+  repeated(command, "--bind", "NAME=PATH", program.bindings,
+           "The file of one input or output; PATH may end in :dataset");
+  command.add_flag("--no-fusion", program.no_fusion, "Fuse nothing; results are the same");
+}
+
+void add_machines(CLI::App& command, RunOptions& run) {
+  launch::Machines& machines = run.request.machines;
+  command.option_defaults()->group("Several machines");
+  auto* simulate = option(command, "--simulate-machines", "M", run.simulated_machines,
+                          "Run M simulated machines on this one");
+  auto* hosts = option(command, "--hosts", "A,B,...|@FILE", run.hosts, "Start nodes through ssh");
+  option(command, "--machines", "M", run.joining_machines, "Wait for M of `tessel node --join`")
+      ->check(positive)
+      ->excludes(simulate->check(positive)->excludes(hosts), hosts);
+  option(command, "--spares", "S", machines.spares, "Idle machines that replace lost ones")
+      ->check(natural);
+  option(command, "--ssh", "COMMAND", machines.ssh_command, "The ssh command, with its options");
+  option(command, "--scratch", "DIR", machines.scratch, "A local disk on each machine");
+  option(command, "--interface", "NAME|SUBNET", machines.interface, "The network to use");
+  option(command, "--ports", "FIRST-LAST", machines.ports, "Listen only on these ports");
+  command.add_option("--etcd", run.request.etcd_urls, "Use your site's etcd")
+      ->option_text("URL,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_flag("--simulated", machines.simulated, "Count nodes on one host as machines");
+}
+
+void add_checkpoints(CLI::App& command, RunOptions& run) {
+  launch::Request& request = run.request;
+  command.option_defaults()->group("Checkpoints");
+  option(command, "--checkpoint", "on|off", run.checkpoint, "On by default with several machines")
+      ->check(CLI::IsMember({"on", "off"}));
+  option(command, "--pause-limit", "SECONDS", run.pause_limit_s, "Give up a pause after (600)")
+      ->check(CLI::Range(0.0, 1e9));
+  command.add_flag("--allow-resize", request.allow_resize, "Resume with another -n");
+  command.add_flag("--accept-older", request.accept_older,
+                   "Resume from what is left if the latest checkpoint is lost");
+  option(command, "--archive", "DIR", request.archive,
+         "Also copy checkpoints to this shared directory, to resume on other machines");
+  option(command, "--archive-period", "SECONDS", run.archive_period_s, "How often (600)")
+      ->check(natural);
+  command.add_flag("--allow-memory-scratch", request.machines.allow_memory_scratch,
+                   "Accept scratch that a power cut would lose");
+}
+
+void add_options(CLI::App& command, RunOptions& run) {
+  launch::Request& request = run.request;
+  add_program(command, run.program);
+  option(command, "-n,--processes", "N", request.job.processes,
+         "By default one a machine, or under Slurm one a core")
+      ->check(positive);
+  option(command, "--tiles", "T", request.job.tiles, "By default one a process")->check(positive);
+  option(command, "--threads", "K", request.job.threads, "In each process (1)")->check(positive);
+  add_inputs(command, run.program);
+  option(command, "--output", "DIR", request.job.output_directory, "`output m` is DIR/m.npy");
+  option(command, "--job", "DIR", request.job_directory, "Holds the job's log, state and keys");
+  option(command, "--events", "FILE", request.events, "Append what happens, as JSON lines");
+  command.add_flag("--profile", request.job.profile, "Show time and messages by source line");
+  command.add_flag("-q,--quiet", request.quiet, "Show no progress");
+  command.add_flag("--interpret", run.interpret, "Use the slow reference interpreter");
+  add_machines(command, run);
+  add_checkpoints(command, run);
+  command.footer(kRunExamples);
+}
+
+void add_options(CLI::App& command, CheckOptions& check) {
+  add_program(command, check.program);
+  command.add_flag("--laws", check.laws, "Try each reduction's laws on random inputs");
+  command.footer("Example:\n  tessel check solver.tsl --laws");
+}
+
+void add_options(CLI::App& command, ExplainOptions& explain) {
+  add_program(command, explain.program);
+  add_inputs(command, explain.program);
+  option(command, "-n,--processes", "N", explain.processes, "With --input")->check(positive);
+  option(command, "--tiles", "T", explain.tiles, "With --input")->check(positive);
+  command.add_flag("--all", explain.all, "Also temporaries, and the versions for dense data");
+  command.add_flag("--json", explain.json, "For programs to read");
+  command.add_flag("--kernels", explain.kernels, "Show the generated C++");
+  command.footer(kExplainExamples);
+}
+
+void add_options(CLI::App& command, NodeOptions& node) {
+  option(command, "--join", "JOB_DIR", node.job_directory, "Or a copy of its keys and addresses")
+      ->required();
+  option(command, "--scratch", "DIR", node.scratch, "On a local disk; %n is the node's name");
+  option(command, "--name", "NAME", node.name, "By default the host's");
+  option(command, "--interface", "NAME|SUBNET", node.interface, "The network to use");
+  option(command, "--ports", "FIRST-LAST", node.ports, "Listen only on these ports");
+  option(command, "--slots", "N", node.slots, "Take up to N workers when another machine is lost")
+      ->check(natural);
+  option(command, "--patience", "SECONDS", node.patience_s, "Leave a silent job after (600)")
+      ->check(natural);
+  command.add_flag("--simulated", node.simulated, "Count as a machine although the host is shared");
+  command.add_flag("--allow-memory-scratch", node.allow_memory_scratch,
+                   "Accept scratch that a power cut would lose");
+}
+
+void add_options(CLI::App& command, DirectoryOptions& options) {
+  option(command, "DIRECTORY", " ", options.directory, "")->required();
+  command.add_flag("--json", options.json, "For programs to read");
+}
+
+void add_options(CLI::App& command, ReportOptions& options) {
+  option(command, "DIRECTORY", " ", options.directory, "The job's")->required();
+  option(command, "-o,--output", "FILE", options.page, "By default DIRECTORY/report.html");
+  command.footer(
+      "Example:\n  tessel run solver.tsl -n 8 --job job1 --profile && tessel report job1");
+}
+
+template <class Options>
+void add_command(CLI::App& app, ExitStatus& status, const char* name, const char* help,
+                 ExitStatus (*action)(Options)) {
+  const auto options = std::make_shared<std::decay_t<Options>>();
+  CLI::App& command = *app.add_subcommand(name, help)->footer("");
+  add_options(command, *options);
+  command.callback([options, action, &status] { status = action(*options); });
+}
+
+/// Of a command line that could not be parsed: what its writer is likely to have meant.
+std::string describe_misuse(const CLI::App& app, const CLI::ParseError& error) {
+  const auto chosen = app.get_subcommands();
+  const std::vector<std::string> extras = app.remaining(/*recurse=*/true);
+  const std::string first = extras.empty() ? "" : extras[0];
+  if (chosen.empty() && first.ends_with(".tsl"))
+    return fmt::format("a command comes first, as in `tessel run {}`", first);
+  if (chosen.empty())
+    return fmt::format(
+        "{}\nSee `tessel --help`.",
+        first.empty() ? error.what() : fmt::format("there is no command `{}`", first));
+  std::string problem = error.what();
+  if (dynamic_cast<const CLI::ExtrasError*>(&error) && !first.empty()) {
+    problem = first.starts_with('-') ? fmt::format("there is no option {}", first)
+                                     : fmt::format("`{}` was not expected", first);
+    if (chosen[0]->get_option_no_throw("--set"))
+      problem += ". A program's parameter is given as `--set NAME=VALUE`";
+  }
+  return fmt::format("{}\nSee `tessel {} --help`.", problem, chosen[0]->get_name());
+}
+
+/// Takes mpirun's `-np` for `-n`, and `tessel help run` for `tessel run --help`.
+std::vector<const char*> usual_spelling(int count, char** words) {
+  std::vector<const char*> arguments(words, words + count);
+  std::ranges::replace(arguments, std::string_view("-np"), "-n");
+  if (count > 1 && words[1] == std::string_view("help")) {
+    arguments.erase(arguments.begin() + 1);
+    arguments.push_back("--help");
+  }
+  return arguments;
+}
+
+ExitStatus parse_and_run(int count, char** words) {
+  CLI::App app("Tessel runs array programs on many processes and machines.", "tessel");
+  app.set_version_flag("--version", "tessel " + version());
+  app.require_subcommand(0, 1)->footer(kExamples);
+  app.get_formatter()->column_width(32);
+  ExitStatus status = ExitStatus::mistake;
+  add_command(app, status, "run", "Run a program, or attach to or resume its job", run_program);
+  add_command(app, status, "check", "Find a program's mistakes", check_program);
+  add_command(app, status, "explain", "Show what is fused, stored and sent", explain_program);
+  add_command(app, status, "status", "Show how a job is doing, given its directory", show_status);
+  add_command(app, status, "stop", "Save and stop a job, given its directory", stop_job);
+  add_command(app, status, "report", "Make a web page of a job's results", write_report);
+  add_command(app, status, "node", "Lend this machine to a job", run_node);
+  add_command(app, status, "verify", "Check the checkpoints in a scratch directory",
+              verify_scratch);
+  try {
+    app.parse(count, usual_spelling(count, words).data());
+  } catch (const CLI::Success& request) {
+    app.exit(request);
+    return ExitStatus::done;
+  } catch (const CLI::ParseError& error) {
+    throw UserError(describe_misuse(app, error));
+  }
+  if (app.get_subcommands().empty()) fmt::print(stderr, "{}", app.help());
+  return status;
+}
+
+ExitStatus failure(ExitStatus status, const std::string& message) {
+  complain(status, message);
+  return status;
+}
+
+}  // namespace
+
+void complain(ExitStatus status, std::string message) {
+  if (!message.ends_with('\n')) message += '\n';
+  if (!message.starts_with("error")) {
+    message.insert(0, status == ExitStatus::mistake ? "error: " : "tessel: ");
+  }
+  std::fflush(stdout);
+  std::fputs(message.c_str(), stderr);
+}
+
+ExitStatus run(int count, char** words) {
+  if (count == 2 && std::string_view(words[1]) == node::kZygoteWord) node::run_as_zygote();
+  if (count > 1 && std::string_view(words[1]) == "run") exit_when_interrupted();
+  // hwloc's plugins find graphics cards and such, and take longer to load than all of Tessel.
+  ::setenv("HWLOC_PLUGINS_PATH", "/nonexistent", /*overwrite=*/0);
+  // If a standard stream is closed, some file of ours would take its place and be printed into.
+  while (::fcntl(STDIN_FILENO, F_GETFD) < 0 || ::fcntl(STDOUT_FILENO, F_GETFD) < 0 ||
+         ::fcntl(STDERR_FILENO, F_GETFD) < 0) {
+    if (::open("/dev/null", O_RDWR) < 0) break;
+  }
+  try {
+    const ExitStatus status = parse_and_run(count, words);
+    if (status == ExitStatus::done && (std::fflush(stdout) != 0 || std::ferror(stdout))) {
+      throw WorldError("not all of the standard output could be written; is its disk full?");
+    }
+    return status;
+  } catch (const UserError& error) {
+    return failure(ExitStatus::mistake, error.what());
+  } catch (const WorldError& error) {
+    return failure(ExitStatus::try_later, error.what());
+  } catch (const std::system_error& error) {
+    return failure(ExitStatus::try_later, error.what());
+  } catch (const std::bad_alloc&) {
+    return failure(ExitStatus::try_later, "out of memory");
+  } catch (const std::exception& error) {
+    return failure(ExitStatus::bug, fmt::format("this is a bug in Tessel: {}", error.what()));
+  }
+}
+
+}  // namespace tessel::cli

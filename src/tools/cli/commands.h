@@ -1,0 +1,66 @@
+// Each subcommand: its options, and the function that does it. command_line.cpp fills them in.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/launch/request.h"
+
+namespace tessel::cli {
+
+struct ProgramOptions {
+  std::string path, parameter_file;
+  std::vector<std::string> settings, bindings;  // Each is NAME=VALUE.
+  std::string input_directory;
+  bool no_fusion = false;
+};
+
+struct RunOptions {
+  ProgramOptions program;
+  launch::Request request{.job = {.output_directory = ".", .processes = 0, .tiles = 0}};
+  int simulated_machines = 0, joining_machines = 0;
+  std::string hosts, checkpoint;
+  double pause_limit_s = 600;
+  int archive_period_s = 600;
+  bool interpret = false;
+};
+ExitStatus run_program(RunOptions options);
+
+struct CheckOptions {
+  ProgramOptions program;
+  bool laws = false;
+};
+ExitStatus check_program(const CheckOptions& options);
+
+struct ExplainOptions {
+  ProgramOptions program;
+  int tiles = 0, processes = 1;
+  bool all = false, json = false, kernels = false;
+};
+ExitStatus explain_program(const ExplainOptions& options);
+
+struct NodeOptions {
+  std::string job_directory, scratch, name, interface, ports;
+  int slots = 0, patience_s = 600;
+  bool simulated = false, allow_memory_scratch = false;
+};
+ExitStatus run_node(const NodeOptions& options);
+
+struct DirectoryOptions {
+  std::string directory;
+  bool json = false;
+};
+ExitStatus show_status(const DirectoryOptions& options);
+ExitStatus stop_job(const DirectoryOptions& options);
+ExitStatus verify_scratch(const DirectoryOptions& options);
+
+struct ReportOptions {
+  std::string directory, page;
+};
+ExitStatus write_report(const ReportOptions& options);
+
+/// Writes to standard error. A diagnostic with a source position speaks for itself; any other
+/// message is marked as Tessel's.
+void complain(ExitStatus status, std::string message);
+
+}  // namespace tessel::cli

@@ -1,0 +1,22 @@
+// What can be learnt about a program's files before a long job starts. Mistakes are UserErrors.
+#pragma once
+
+#include "base/files/location.h"
+#include "front/tree/program.h"
+
+namespace tessel::cli {
+
+/// A misspelt binding would quietly leave the real input or output at its usual path.
+void require_bound_names(const tree::Program& program, const files::Bindings& bindings);
+
+void require_writable_outputs(const tree::Program& program, const std::string& directory,
+                              const files::Bindings& bindings);
+
+/// Refuses the name of a file as the value of `option`, which is --input or --output.
+void require_directory(const std::string& option, const std::string& path);
+
+/// Whether the inputs are there, and none is in a format for sparse matrices.
+bool inputs_look_dense(const tree::Program& program, const std::string& directory,
+                       const files::Bindings& bindings);
+
+}  // namespace tessel::cli

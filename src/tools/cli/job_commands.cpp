@@ -1,0 +1,101 @@
+// The commands for a job that has been started, and for its machines.
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/file.h"
+#include "base/version.h"
+#include "cluster/checkpoint/verify.h"
+#include "cluster/launch/reception.h"
+#include "cluster/launch/status.h"
+#include "cluster/node/node.h"
+#include "tools/cli/program.h"
+#include "tools/report/page.h"
+
+namespace tessel::cli {
+namespace {
+
+/// A directory of this user's own on a disk that is local on most machines. Slurm's $TMPDIR would
+/// vanish with the allocation, and /tmp at a reboot.
+std::string default_scratch() {
+  const std::string path = fmt::format("/var/tmp/tessel-{}", ::getuid());
+  ::mkdir(path.c_str(), 0700);
+  struct stat status;
+  if (::lstat(path.c_str(), &status) != 0 || !S_ISDIR(status.st_mode) ||
+      status.st_uid != ::getuid()) {
+    throw UserError(path + " cannot be made, or is someone else's; name a disk with --scratch");
+  }
+  return path;
+}
+
+std::string node_name(const NodeOptions& options) {
+  if (!options.name.empty()) return options.name;
+  const char* slurm_name = std::getenv("SLURMD_NODENAME");
+  return slurm_name ? slurm_name : net::host_name();
+}
+
+void require_same_build(const std::string& job_directory, const std::string& name) {
+  std::string wanted;
+  std::getline(std::ifstream(job_directory + "/keys/version"), wanted);
+  if (wanted.empty() || wanted == version()) return;
+  throw UserError(fmt::format("the job is run by Tessel {}, but {} has {}; install the same build",
+                              wanted, name, version()));
+}
+
+}  // namespace
+
+ExitStatus run_node(const NodeOptions& options) {
+  const std::string name = node_name(options);
+  require_same_build(options.job_directory, name);
+  std::string scratch = options.scratch.empty() ? default_scratch() : options.scratch;
+  if (const auto mark = scratch.rfind("%n"); mark != std::string::npos)
+    scratch.replace(mark, 2, name);
+  return node::run({.job_directory = full_path(options.job_directory),
+                    .scratch = full_path(scratch),
+                    .name = name,
+                    .interface = options.interface,
+                    .ports = launch::ports_for_nodes(net::PortRange::parse(options.ports)),
+                    .slots = options.slots,
+                    .simulated = options.simulated,
+                    .allow_memory_scratch = options.allow_memory_scratch,
+                    .tidy = options.scratch.empty(),
+                    .patience = std::chrono::seconds(options.patience_s)});
+}
+
+ExitStatus show_status(const DirectoryOptions& options) {
+  const launch::Json status = launch::status_of(options.directory);
+  fmt::print("{}", options.json ? launch::to_line(status) : launch::status_text(status));
+  return ExitStatus::done;
+}
+
+ExitStatus stop_job(const DirectoryOptions& options) {
+  complain(ExitStatus::done, launch::stop(options.directory));
+  return ExitStatus::done;
+}
+
+ExitStatus write_report(const ReportOptions& options) {
+  const std::string path =
+      full_path(options.page.empty() ? options.directory + "/report.html" : options.page);
+  write_file_atomically(path, report::page_of(options.directory), Durability::cached);
+  fmt::print("{}\n", path);
+  return ExitStatus::done;
+}
+
+ExitStatus verify_scratch(const DirectoryOptions& options) {
+  const nlohmann::json found = checkpoint::verify(options.directory);
+  if (options.json) {
+    fmt::print("{}", launch::to_line(found));
+    return ExitStatus::done;
+  }
+  for (const nlohmann::json& each : found["checkpoints"]) {
+    fmt::print("job {}, iteration {}: {} tiles intact, {} damaged{}\n", each.value("job", ""),
+               each["iteration"].dump(), each["tiles"].size(), each["damaged"].size(),
+               each["recorded"] ? "" : " (not recorded as saved)");
+  }
+  if (found["checkpoints"].empty()) fmt::print("no checkpoints\n");
+  return ExitStatus::done;
+}
+
+}  // namespace tessel::cli

@@ -1,0 +1,118 @@
+#include "tools/cli/program.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/file.h"
+#include "base/types/values.h"
+#include "front/check/check.h"
+#include "tools/cli/file_checks.h"
+
+namespace tessel::cli {
+namespace {
+
+using Assignments = std::map<std::string, std::string>;
+
+Assignments split_assignments(const std::vector<std::string>& texts, const char* form) {
+  Assignments assignments;
+  for (const std::string& text : texts) {
+    const auto equals = text.find('=');
+    if (equals == 0 || equals == std::string::npos) {
+      throw UserError(fmt::format("`{}` should look like {}", text, form));
+    }
+    assignments[text.substr(0, equals)] = text.substr(equals + 1);
+  }
+  return assignments;
+}
+
+Assignments read_parameter_file(const std::string& path) {
+  if (path.empty()) return {};
+  nlohmann::json object;
+  try {
+    object = nlohmann::json::parse(read_file(path));
+  } catch (const WorldError& error) {
+    throw UserError(error.what());
+  } catch (const nlohmann::json::exception& error) {
+    const std::string_view why = error.what();
+    throw UserError(fmt::format("{} is not JSON:{}", path, why.substr(why.find(']') + 1)));
+  }
+  if (!object.is_object()) {
+    throw UserError(path + R"( should hold one object, such as {"steps": 100})");
+  }
+  Assignments values;
+  for (const auto& [name, value] : object.items()) {
+    values[name] = value.is_string() ? value.get<std::string>() : value.dump();
+  }
+  return values;
+}
+
+void require_declared(const Assignments& settings, const tree::Program& program) {
+  std::set<std::string> declared;
+  for (const auto& each : program.parameters)
+    declared.insert(program.variables[each.variable].name);
+  for (const auto& [name, value] : settings) {
+    if (declared.contains(name)) continue;
+    throw UserError(
+        fmt::format("--set {}={}: the program has no parameter `{}`; it has {}", name, value, name,
+                    declared.empty() ? "none" : fmt::format("{}", fmt::join(declared, ", "))));
+  }
+}
+
+/// Values are tried here, so that a bad one is reported before anything is compiled or started.
+Assignments declared_values(const Assignments& given, const tree::Program& program,
+                            Purpose purpose) {
+  Assignments values;
+  std::string missing;
+  for (const tree::Parameter& parameter : program.parameters) {
+    const tree::Variable& variable = program.variables[parameter.variable];
+    if (const auto found = given.find(variable.name); found != given.end()) {
+      parse_value(variable.name, variable.type, found->second);
+      values.insert(*found);
+    } else if (parameter.required && purpose == Purpose::run) {
+      missing += render(program.sources,
+                        {.code = "missing-parameter",
+                         .message = fmt::format("the parameter `{}` has no value", variable.name),
+                         .labels = {{variable.span, "it has no default"}},
+                         .help = fmt::format("add `--set {}=VALUE`, or put it in the --params file",
+                                             variable.name)});
+    }
+  }
+  if (!missing.empty()) throw UserError(missing);
+  return values;
+}
+
+}  // namespace
+
+LoadedProgram load(const ProgramOptions& options, Purpose purpose) {
+  const Assignments settings = split_assignments(options.settings, "--set NAME=VALUE");
+  require_directory("--input", options.input_directory);
+  Assignments given = settings;
+  given.merge(read_parameter_file(options.parameter_file));
+
+  const bool has_settings = purpose == Purpose::run || !given.empty();
+  LoadedProgram loaded{
+      .tree = check::load_program(options.path, has_settings ? std::optional(given) : std::nullopt),
+      .bindings = split_assignments(options.bindings, "--bind NAME=PATH"),
+      .input_directory =
+          full_path(options.input_directory.empty() ? "." : options.input_directory)};
+  require_declared(settings, loaded.tree);
+  require_bound_names(loaded.tree, loaded.bindings);
+  loaded.parameters = declared_values(given, loaded.tree, purpose);
+  for (auto& [name, path] : loaded.bindings) {
+    if (!path.starts_with('/')) path = full_path(".") + "/" + path;
+  }
+  return loaded;
+}
+
+std::string full_path(const std::string& path) {
+  if (path.empty()) return path;
+  std::filesystem::path whole;
+  for (const auto& part : std::filesystem::absolute(path)) {
+    if (!part.empty() && part != ".") whole /= part;
+  }
+  return whole;
+}
+
+}  // namespace tessel::cli

@@ -1,0 +1,59 @@
+// The commands that look at a program without running it.
+#include <fmt/format.h>
+
+#include "cluster/launch/run.h"
+#include "compiler/compiler.h"
+#include "front/interpret/laws.h"
+#include "tools/cli/file_checks.h"
+#include "tools/cli/program.h"
+
+namespace tessel::cli {
+namespace {
+
+void show(const std::string& text) {
+  fmt::print("{}{}", text, text.empty() || text.ends_with('\n') ? "" : "\n");
+}
+
+/// Storage is chosen from the inputs, so this runs the program's beginning.
+ExitStatus survey(const ExplainOptions& options, const compiler::Compiled& compiled) {
+  const LoadedProgram program = load(options.program, Purpose::run);
+  const launch::Ending ending = launch::run(
+      {.job = {.executable = compiler::build(compiled, compiler::Processors::this_machine),
+               .parameters = program.parameters,
+               .input_directory = program.input_directory,
+               .bindings = program.bindings,
+               .processes = options.processes,
+               .tiles = options.tiles,
+               .survey = true},
+       .program = options.program.path,
+       .quiet = true});
+  if (ending.status != ExitStatus::done) complain(ending.status, ending.message);
+  return ending.status;
+}
+
+}  // namespace
+
+ExitStatus check_program(const CheckOptions& options) {
+  const LoadedProgram program = load(options.program, Purpose::look);
+  if (options.laws) show(interpret::check_laws(program.tree, {.parameters = program.parameters}));
+  return ExitStatus::done;
+}
+
+ExitStatus explain_program(const ExplainOptions& options) {
+  const LoadedProgram program = load(options.program, Purpose::look);
+  const compiler::Compiled compiled =
+      compiler::compile(program.tree, {.fuse = !options.program.no_fusion});
+  if (options.kernels) show(compiler::dump_kernels(compiled));
+  if (options.kernels) return ExitStatus::done;
+  const auto detail = options.all ? compiler::Detail::all : compiler::Detail::brief;
+  const auto inputs = inputs_look_dense(program.tree, program.input_directory, program.bindings)
+                          ? compiler::Inputs::dense
+                          : compiler::Inputs::sparse;
+  show(options.json ? compiler::explain_json(compiled)
+                    : compiler::explain(compiled, detail, inputs));
+  const bool has_inputs = !options.program.input_directory.empty() || !program.bindings.empty();
+  if (has_inputs && !options.json) return survey(options, compiled);
+  return ExitStatus::done;
+}
+
+}  // namespace tessel::cli

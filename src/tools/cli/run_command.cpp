@@ -1,0 +1,135 @@
+// `tessel run`: from its options to a request for the launcher.
+#include <fmt/format.h>
+
+#include <cmath>
+#include <fstream>
+#include <sstream>
+
+#include "base/hash.h"
+#include "cluster/launch/display.h"
+#include "cluster/launch/launchers.h"
+#include "cluster/launch/run.h"
+#include "cluster/launch/scribe.h"
+#include "cluster/net/address.h"
+#include "compiler/compiler.h"
+#include "front/interpret/interpret.h"
+#include "tools/cli/file_checks.h"
+#include "tools/cli/forecast.h"
+#include "tools/cli/program.h"
+#include "tools/report/profile.h"
+
+namespace tessel::cli {
+namespace {
+
+using launch::Launcher;
+
+/// A list with commas, or @FILE with a host on each line and comments after #.
+std::vector<std::string> read_hosts(std::string text) {
+  if (text.starts_with('@')) {
+    std::ifstream file(text.substr(1));
+    if (!file) throw UserError("cannot read the list of hosts " + text.substr(1));
+    text.clear();
+    for (std::string line; std::getline(file, line);) text += line.substr(0, line.find('#')) + ",";
+  }
+  std::ranges::replace(text, ',', ' ');
+  std::istringstream words(text);
+  return {std::istream_iterator<std::string>(words), {}};
+}
+
+void choose_machines(RunOptions& options) {
+  launch::Machines& machines = options.request.machines;
+  job::Job& job = options.request.job;
+  const auto choose = [&](Launcher launcher, int count) {
+    machines.launcher = launcher;
+    machines.count = count;
+    if (count < 1) throw UserError("every machine would be a spare; lower --spares");
+  };
+  if (options.simulated_machines > 0) {
+    choose(Launcher::simulated, options.simulated_machines);
+    machines.simulated = true;
+  } else if (options.joining_machines > 0) {
+    choose(Launcher::user, options.joining_machines);
+  } else if (!options.hosts.empty()) {
+    machines.hosts = read_hosts(options.hosts);
+    choose(Launcher::ssh, std::ssize(machines.hosts) - machines.spares);
+  } else if (const auto allocation = launch::slurm_allocation()) {
+    choose(allocation->machines > 1 ? Launcher::slurm : Launcher::none,
+           allocation->machines - machines.spares);
+    options.request.default_processes =
+        machines.count * std::max(1, allocation->cores_each / job.threads);
+  } else if (machines.spares > 0) {
+    throw UserError("--spares needs --simulate-machines, --hosts, --machines or Slurm");
+  }
+  if (machines.launcher == Launcher::simulated && machines.count + machines.spares == 1) {
+    machines.launcher = Launcher::none;
+  }
+  if (machines.launcher == Launcher::simulated && machines.interface.empty()) {
+    machines.interface = net::kLoopback;
+  }
+  net::PortRange::parse(machines.ports);
+}
+
+void complete_request(RunOptions& options, const LoadedProgram& program) {
+  launch::Request& request = options.request;
+  request.program = options.program.path;
+  for (const SourceFile& source : program.tree.sources) {
+    if (!source.library) request.program_hash = hash_text(source.text, request.program_hash);
+    if (source.name == request.program) request.program_text = source.text;
+  }
+  request.expected_iterations = forecast_iterations(program);
+  request.job.parameters = program.parameters;
+  request.job.bindings = program.bindings;
+  request.job.input_directory = program.input_directory;
+  request.job.output_directory = full_path(request.job.output_directory);
+  request.job_directory = full_path(request.job_directory);
+  request.events = full_path(request.events);
+  request.archive = full_path(request.archive);
+  request.machines.scratch = full_path(request.machines.scratch);
+  if (!options.checkpoint.empty()) request.checkpoints = options.checkpoint == "on";
+  request.pause_limit = std::chrono::seconds(std::llround(std::ceil(options.pause_limit_s)));
+  request.archive_period = std::chrono::seconds(options.archive_period_s);
+}
+
+launch::Ending interpret_program(launch::Request request, const tree::Program& program) {
+  request.job_directory.clear();
+  launch::Scribe scribe(request);
+  launch::Display display(request);
+  scribe.event(launch::to_event(
+      {.kind = protocol::Event::Kind::started, .processes = 1, .machines = 1}, /*tiles=*/1));
+  const job::Job& job = request.job;
+  const interpret::Outcome outcome = interpret::run(
+      program, {job.parameters, job.input_directory, job.output_directory, job.bindings},
+      [&](std::string_view line) { display.print(std::string(line) + "\n"); });
+  const launch::Ending ending{
+      .summary = {.iterations = outcome.iterations, .outputs = outcome.outputs}};
+  scribe.end(ending);
+  return ending;
+}
+
+launch::Ending compile_and_run(RunOptions& options, const tree::Program& program) {
+  choose_machines(options);
+  launch::Request& request = options.request;
+  const Launcher launcher = request.machines.launcher;
+  const bool here = launcher == Launcher::none || launcher == Launcher::simulated;
+  request.job.executable = compiler::compile_and_build(
+      program, {.fuse = !options.program.no_fusion},
+      here ? compiler::Processors::this_machine : compiler::Processors::any);
+  return launch::run(request);
+}
+
+}  // namespace
+
+ExitStatus run_program(RunOptions options) {
+  const LoadedProgram program = load(options.program, Purpose::run);
+  require_directory("--output", options.request.job.output_directory);
+  complete_request(options, program);
+  require_writable_outputs(program.tree, options.request.job.output_directory, program.bindings);
+  const launch::Ending ending = options.interpret ? interpret_program(options.request, program.tree)
+                                                  : compile_and_run(options, program.tree);
+  if (ending.status != ExitStatus::done) complain(ending.status, ending.message);
+  if (options.request.job.profile && !ending.summary.steps.empty())
+    fmt::print(stderr, "{}", report::profile_table(ending.summary, launch::terminal_width()));
+  return ending.status;
+}
+
+}  // namespace tessel::cli

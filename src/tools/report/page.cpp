@@ -1,0 +1,132 @@
+#include "tools/report/page.h"
+
+#include <fmt/core.h>
+
+#include <deque>
+#include <fstream>
+
+#include "base/embedded.h"
+#include "base/errors.h"
+#include "cluster/launch/ledger.h"
+#include "tools/report/printed_series.h"
+#include "tools/report/profile.h"
+#include "tools/report/samples.h"
+
+namespace tessel {
+std::span<const EmbeddedFile> report_page_files();
+}
+
+namespace tessel::report {
+namespace {
+
+using nlohmann::json;
+
+/// A long job saves millions of times, so of a run of saves only every so many is kept.
+json events_of(const launch::Ledger& ledger) {
+  constexpr std::uintmax_t kBytesKept = 200'000;
+  std::error_code missing;
+  const std::uintmax_t step = 1 + std::filesystem::file_size(ledger.events(), missing) / kBytesKept;
+  std::ifstream file(ledger.events());
+  json events = json::array();
+  std::uintmax_t saves = 0;
+  for (std::string line; std::getline(file, line);) {
+    const json event = json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (!event.contains("event") || !event.contains("time")) continue;  // Torn by a crash.
+    saves = event["event"] == "saved" ? saves + 1 : 0;
+    if (saves > 2 && saves % step != 0 && step > 1) events.erase(events.size() - 1);
+    events.push_back(event);
+  }
+  return events;
+}
+
+json last_lines(const std::filesystem::path& log) {
+  constexpr std::size_t kLines = 200;
+  std::ifstream file(log);
+  std::deque<std::string> lines;
+  std::int64_t count = 0;
+  for (std::string line; std::getline(file, line); ++count) {
+    lines.push_back(line.substr(0, 1000));
+    if (lines.size() > kLines) lines.pop_front();
+  }
+  return {{"count", count}, {"last", lines}};
+}
+
+json profile_of(const job::Summary& summary) {
+  json rows = json::array();
+  for (const job::StepProfile& row : by_source_line(summary))
+    rows.push_back({{"file", row.file},
+                    {"kind", row.kind},
+                    {"lines", row.lines},
+                    {"source", row.source},
+                    {"calls", row.calls},
+                    {"mean_s", row.mean_s},
+                    {"max_s", row.max_s},
+                    {"waiting_s", row.waiting_s},
+                    {"messages", row.messages},
+                    {"sent_bytes", row.sent_bytes}});
+  return rows;
+}
+
+/// Of many outputs, such as a run of snapshots, the last ones.
+json outputs_of(const job::Summary& summary, const files::Bindings& bindings) {
+  constexpr std::size_t kMostFiles = 12;
+  json samples = json::array();
+  for (const std::string& path :
+       std::span(summary.outputs).last(std::min(kMostFiles, summary.outputs.size()))) {
+    std::vector<files::Location> arrays;  // An HDF5 file may hold several.
+    for (const auto& [name, text] : bindings)
+      if (auto bound = files::place_output(name, "", bindings); bound.path == path)
+        arrays.push_back(bound);
+    if (arrays.empty()) arrays.push_back({path});
+    for (const files::Location& array : arrays)
+      for (json& sample : sample_output(array)) samples.push_back(std::move(sample));
+  }
+  return samples;
+}
+
+json facts_of(const launch::Ledger& ledger) {
+  const auto description = ledger.description();
+  if (!description)
+    throw UserError(fmt::format("{} holds no job; give the directory of `tessel run --job DIR`",
+                                ledger.directory().string()));
+  const job::Summary summary = ledger.summary().value_or(job::Summary{});
+  const launch::RunState state = ledger.state().value_or(launch::RunState{});
+  std::ifstream log(ledger.log());
+  return {{"job", *description},
+          {"state", state.ended || ledger.has_keeper() ? state.state : "interrupted"},
+          {"reason", state.reason},
+          {"iteration", std::max(state.iteration, summary.iterations)},
+          {"events", events_of(ledger)},
+          {"series", printed_series(log)},
+          {"printed", last_lines(ledger.log())},
+          {"outputs", outputs_of(summary, description->value("bindings", files::Bindings{}))},
+          {"output_count", summary.outputs.size()},
+          {"profile", profile_of(summary)},
+          {"resumed_from", summary.resumed_from},
+          {"busy_s", summary.busy_s}};
+}
+
+/// Within a script element, `<` could end the element. In JSON it occurs only in strings.
+std::string for_a_script(const json& value) {
+  std::string text;
+  for (const char letter : value.dump(-1, ' ', false, json::error_handler_t::replace))
+    text += letter == '<' ? std::string_view("\\u003c") : std::string_view(&letter, 1);
+  return text;
+}
+
+void fill_in(std::string& page, std::string_view name, std::string_view text) {
+  const std::string mark = fmt::format("/* {} */", name);
+  if (const auto at = page.find(mark); at != page.npos) page.replace(at, mark.size(), text);
+}
+
+}  // namespace
+
+std::string page_of(const std::filesystem::path& job_directory) {
+  const auto parts = report_page_files();
+  std::string page(std::ranges::find(parts, "page.html", &EmbeddedFile::name)->text);
+  for (const EmbeddedFile& part : parts) fill_in(page, part.name, part.text);
+  fill_in(page, "facts", for_a_script(facts_of(launch::Ledger(job_directory))));
+  return page;
+}
+
+}  // namespace tessel::report
