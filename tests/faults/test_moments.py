@@ -72,7 +72,7 @@ def test_a_programs_own_error_is_reported_once_and_not_retried(tessel):
         "var a: [0..100] int\n"
         "iterate k in 0..500 {\n"
         '  print "{k}"\n'
-        "  [i in 0..100] a = a + i / (120 - k)\n"
+        "  [i in 0..100] a = a + i div (120 - k)\n"
         "}\n"
         "output a\n"
     )

@@ -50,7 +50,7 @@ def test_one_machine_says_that_nothing_is_saved(tessel, persistent):
 
 
 def test_lines_before_a_programs_error_are_printed(tessel):
-    program = tessel.write('var a: [0..9] int\nprint "before"\n[i in 0..9] a = 1 / (8 - i)\noutput a = a\n')
+    program = tessel.write('var a: [0..9] int\nprint "before"\n[i in 0..9] a = 1 div (8 - i)\noutput a = a\n')
     result = tessel("run", program, "-n", 3, status=1)
     assert result.stdout == "before\n"
     assert result.stderr.count("program.tsl:3") == 1

@@ -163,7 +163,7 @@ class Expressions:
         if may_leave and self.chance(0.5, "shifts"):
             return f"{index} + {self.shift(axis)}"
         if may_leave and axis.stride == 1 and self.chance(0.5, "strides"):
-            return self.pick(f"2 * {index}", f"3 * {index} - 1", f"{index} / 2", f"4 - {index}")
+            return self.pick(f"2 * {index}", f"3 * {index} - 1", f"{index} div 2", f"4 - {index}")
         return index
 
     def part_of(self, axes):
@@ -218,9 +218,9 @@ class Expressions:
 
 
 INTEGER_FORMS = 2 * ["(`<T>` + `<T>`)", "(`<T>` - `<T>`)", "(`<T>` * `<T>`)"] + [
-    "(2 * `<T>` / (`<T>` | 1))",
+    "(2 * `<T>` div (`<T>` | 1))",
     "(`<T>` % 7)",
-    "(2 * `<T>` / -3)",
+    "(2 * `<T>` div -3)",
     "min(`<T>`, `<T>`)",
     "max(`<T>`, `<T>`)",
     "abs(`<T>`)",

@@ -231,7 +231,7 @@ class Statements(Expressions):
         names = [name for name, _ in inner.indices]
         stray = ", ".join(names[:-1] + [f"{names[-1]} + int({number} % 5 == 0)"])
         forms = [
-            f"{array.name} = 100 / ({number} % 5)",
+            f"{array.name} = 100 div ({number} % 5)",
             f"{array.name} = [1, 2, 3, 4][{number} % 5]",
         ]
         forms += [f"{array.name}[{stray}] = 1", f"{array.name} += {array.name}[{stray}]"]

@@ -45,11 +45,11 @@ TWO_ARRAYS_AND_A_NUMBER = f"""
 reduction tally(bin: int) commutative {{
   state {{ seen: int; counts, doubled: i32[1024, 1024] }}
   accumulate {{
-    let (row, column) = (bin / 1024, bin % 1024)
+    let (row, column) = (bin div 1024, bin % 1024)
     seen += 1; counts[row, column] += 1; doubled[row, column] += 2
   }}
   combine(right) {{ seen += right.seen; counts += right.counts; doubled += right.doubled }}
-  finalize {{ return (counts[5, 7], doubled[1000, 3] - seen / {MILLION}) }}
+  finalize {{ return (counts[5, 7], doubled[1000, 3] - seen div {MILLION}) }}
 }}
 let (once, again) = tally[i in 0..{PROCESSES * MILLION}](i * 7 % {MILLION})
 print once, again

@@ -19,7 +19,7 @@ var history: [0..steps, 0..3] f64
 var marks: [0..7] Mark
 var nothing: [0..0] f64
 var waves: [0..9, 0..9] c128 = 1.0i
-[(i, j, k) in Cube] u = if (i / 10 + j / 10 + k / 10) % 2 == 0 then 1 else -1
+[(i, j, k) in Cube] u = if (i div 10 + j div 10 + k div 10) % 2 == 0 then 1 else -1
 print "</script><b>not markup</b>"
 iterate step in 0..steps {
   [Cube] u = (u@(1, 0, 0) + u@(-1, 0, 0) + sin(u)) / 4

@@ -20,7 +20,7 @@ def test_the_lowest_index_is_reported_whatever_the_order_of_blocks(tessel, crew)
     var a: [Grid] int
     [(x, y, z) in Grid] a = int((x == 2 and y == 590) or (x == 3 and y == 1) or x == 19)
     print "{sum(a)}"
-    [(x, y, z) in Grid where z > 6] a = 1 / (1 - a)
+    [(x, y, z) in Grid where z > 6] a = 1 div (1 - a)
     print "{sum(a)}"
     """
     assert "at index (2, 590, 7)" in fail(tessel, text, *crew).stderr
@@ -32,7 +32,7 @@ def test_nothing_follows_a_fault_that_one_process_found(tessel, crew, effect):
     text = f"""
     var a, b: [0..1000] int
     iterate k in 0..9 {{
-      [i in 0..1000] a += 7 / (i + 1000 * k - 3990)
+      [i in 0..1000] a += 7 div (i + 1000 * k - 3990)
       if k >= 3 {{ {effect} }}
     }}
     output a
@@ -46,7 +46,7 @@ def test_nothing_follows_a_fault_that_one_process_found(tessel, crew, effect):
 def test_an_earlier_fault_beats_a_lower_index(tessel):
     text = """
     var a: [0..1000] int
-    iterate k in 0..2 { [i in 0..1000] a += 7 / (i - (if k == 0 then 999 else 0)) }
+    iterate k in 0..2 { [i in 0..1000] a += 7 div (i - (if k == 0 then 999 else 0)) }
     output a
     """
     assert "at index 999" in fail(tessel, text, "-n", 4).stderr
@@ -96,7 +96,7 @@ def test_running_out_of_memory_under_ulimit_names_the_arrays(tessel, length, sta
 
 
 @pytest.mark.parametrize("how", [[], ["--interpret"]], ids=str)
-@pytest.mark.parametrize("statement", ["a[500, 20] = 0", "print a[500, 20]", "a[1, 1] = 1 / a[0, 0]; print sum(a)"])
+@pytest.mark.parametrize("statement", ["a[500, 20] = 0", "print a[500, 20]", "a[1, 1] = 1 div a[0, 0]; print sum(a)"])
 def test_a_statement_on_one_element_has_no_index_of_its_own(tessel, statement, how):
     assert "at index" not in fail(tessel, f"var a: [0..4, 0..4] int\n{statement}", *how).stderr
 

@@ -10,12 +10,12 @@ reduction picky(x: int) {
   state { total, other: int }
   identity { total = 0 }
   accumulate { total += x }
-  combine(right) { total += right.total; other = 1 / (total - bad_combine) }
-  finalize { return total + 0 * (1 / (total - bad_finalize)) }
+  combine(right) { total += right.total; other = 1 div (total - bad_combine) }
+  finalize { return total + 0 * (1 div (total - bad_finalize)) }
 }
 var a: [0..60] int
 [0..60] a = 1
-iterate k in 0..steps { let total = REDUCTION(a + k - k); [0..60] a = total / 60 }
+iterate k in 0..steps { let total = REDUCTION(a + k - k); [0..60] a = total div 60 }
 print "{sum(a)}"
 """
 

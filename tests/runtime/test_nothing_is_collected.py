@@ -29,12 +29,12 @@ print sum(a) + sum(b) + sum(flat) + sum(line)
 """
 
 CONSTRUCTS = {
-    "a far shift": "b = a@(n / 3, -n / 2)",
+    "a far shift": "b = a@(n div 3, -n div 2)",
     "a transpose": "[(i, j) in Grid] b = a[j, i]",
     "a reversal": "[i in Flat] flat = flat[n * n - 1 - i]",
     "a transpose of a flat array": "[(i, j) in Grid] b = flat[j * n + i]",
     "a shear": "[(i, j) in Grid] b = a[i + j, j]",
-    "a stride": "[(i, j) in Grid by 4] b = a[i / 4, j / 4] + a@(1, 1)",
+    "a stride": "[(i, j) in Grid by 4] b = a[i div 4, j div 4] + a@(1, 1)",
     "a flood": "[(i, j) in Grid] b = a[7, j] + a[i, 7]",
     "a diagonal": "[i in Line] line = a[i, i] + flat[i * (n + 1)]",
     "a gather": "b = flat[a]",

@@ -18,7 +18,7 @@ iterate k in 0..4 {
   [i in Short] y = sum[j in Long](A[i, j] * x[j])
   [Short] y = y@(1) + 2 * y@(-2)
   [i in Short] y += x[3000 * i + k] + x[(i * i * 997) % 40000]
-  [j in Long where j % 1000 == k] y[j / 1000 % 11] = x + j
+  [j in Long where j % 1000 == k] y[j div 1000 % 11] = x + j
   [Short] running = scan sum[Short](y)
   [Short] bins = sum[j in Long per j % 13](x)
   [Short] bins += sum[i in Short per i * i % 13](y)

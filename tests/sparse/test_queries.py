@@ -267,7 +267,7 @@ def test_a_vast_matrix_is_built_and_its_diagonal_used_without_an_annotation(tess
         var A: [Line, Line] f64
         [i in Line] A[i, i] = 2
         [i in 1..1000000] A[i, i - 1] = -1
-        [i in 0..2000000] A[i / 2, i / 2] += 1
+        [i in 0..2000000] A[i div 2, i div 2] += 1
         var x, diagonal: [Line] f64
         [i in Line] diagonal = A[i, i]
         iterate k in 0..2 { [i in Line] x = (4 - sum[j in Line where j != i](A[i, j] * x[j])) / diagonal }
@@ -285,8 +285,8 @@ VAST = {
     "[i in Line, j in Line] M = A / sqrt(x[i] * x[j])": 8,
     "M = if A >= 6 then 1 else 0": 2,
     "M = clamp(A, -3, 3)": 8,
-    "M = 0; [(i, j) in nonzero(A)] M[j, i / 2] = A": 16,
-    "[(i, j) in nonzero(A)] M[i / 8, j / 8] += A": 16,
+    "M = 0; [(i, j) in nonzero(A)] M[j, i div 2] = A": 16,
+    "[(i, j) in nonzero(A)] M[i div 8, j div 8] += A": 16,
     "[i in Line, j in Line] M = sum[k in Line](A[i, k] * A[j, k])": 128,
 }
 

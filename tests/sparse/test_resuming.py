@@ -29,7 +29,7 @@ iterate k in 0..4000 {
   [i in Rows] u = sum[j in Columns](A[i, j] * x[j]) + sum[j in Columns](C[i, j] * x[j])
   [j in 0..3] v = sum[i in Rows](D[i, j] * u[i])
   // Plans are kept for E while its pattern lasts, which is for 7 trips.
-  [(i, j) in nonzero(B)] E = if (i + j + k / 7) % 5 == 0 then 0 else sin(E + B * u[i])
+  [(i, j) in nonzero(B)] E = if (i + j + k div 7) % 5 == 0 then 0 else sin(E + B * u[i])
   [0..3] v = v + sum[(i, j) in nonzero(B) per (i + j) % 3](B * u[i])
   [j in Columns] x = sin(1 + v[1] + mean[i in Rows](E[i, j] * u[i]) + 5 * sum[i in Rows](A[i, j] * u[i]))
 }

@@ -4,7 +4,7 @@ if exists("b:current_syntax")
 endif
 
 syntax keyword tesselControl if then else for while iterate break continue return reverse
-syntax keyword tesselOperator and or not in of at by where per scan exclusive
+syntax keyword tesselOperator and or not div in of at by where per scan exclusive
 syntax keyword tesselDeclaration import param let var record direction extern fn region reduction inout
 syntax keyword tesselStatement input output read write from to print assert
 syntax keyword tesselStep state identity accumulate accumulate_run combine finalize

@@ -107,8 +107,7 @@ bool may_collide(const Context& context, const Nest& nest, const Expr& element) 
 void scatter(Context& context, const Nest& nest, Expr target, const std::string& operation,
              Expr value, Span span) {
   const bool adds = operation == "+" || operation == "-";
-  if (target.op != Op::element || operation == "%" ||
-      (operation == "/" && target.type.is_integer()))
+  if (target.op != Op::element || operation == "%")
     throw Mistake("colliding-update", span,
                   "several indices may update one element, and these updates cannot be combined")
         .help("`+=`, `-=` and `*=` on whole elements can; for others, use a reduction with `per`");

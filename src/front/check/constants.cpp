@@ -47,6 +47,19 @@ Constant of_pair(const Expr& value, std::int64_t x, std::int64_t y) {
   return std::nullopt;
 }
 
+template <class Operand>
+Constant of_operation(const Expr& value, Operand operand) {
+  const Constant x = value.operands.empty() ? std::nullopt : operand(value.operands[0]);
+  if (!x) return std::nullopt;
+  Constant result;
+  if (value.op == Op::convert || value.op == Op::nonzero || value.op == Op::within) result = x;
+  if (value.op == Op::negate) result = kernel::negate(*x);
+  if (value.operands.size() == 2)
+    if (const Constant y = operand(value.operands[1])) result = of_pair(value, *x, *y);
+  if (result && value.type.kind == Type::Kind::i32) result = std::int32_t(*result);
+  return result;
+}
+
 Constant count_of(Context& context, const Expr& range) {
   const Expr origin = origin_of_range(context, range);
   if (origin.op != Op::range) return std::nullopt;
@@ -65,17 +78,14 @@ Constant demand_constant(Context& context, const Expr& value) {
   if (value.op == Op::variable) return pin(context, VariableId(value.id), value.span);
   if (value.op == Op::builtin && value.name == "range_count")
     return count_of(context, value.operands[0]);
-  const Constant x =
-      value.operands.empty() ? std::nullopt : demand_constant(context, value.operands[0]);
-  if (!x) return std::nullopt;
-  Constant result;
-  if (value.op == Op::convert || value.op == Op::nonzero) result = x;
-  if (value.op == Op::negate) result = kernel::negate(*x);
-  if (value.operands.size() == 2)
-    if (const Constant y = demand_constant(context, value.operands[1]))
-      result = of_pair(value, *x, *y);
-  if (result && value.type.kind == Type::Kind::i32) result = std::int32_t(*result);
-  return result;
+  return of_operation(value, [&](const Expr& part) { return demand_constant(context, part); });
+}
+
+Constant written_constant(const Context& context, const Expr& value) {
+  if (!value.type.is_integer()) return std::nullopt;
+  if (value.op == Op::literal) return integer_literal(value);
+  if (value.op == Op::variable) return context.variables[VariableId(value.id)].written;
+  return of_operation(value, [&](const Expr& part) { return written_constant(context, part); });
 }
 
 }  // namespace tessel::check

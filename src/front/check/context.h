@@ -54,6 +54,7 @@ struct VariableFacts {
   Origin origin = Origin::constant;
   Numbers numbers;
   std::optional<Bounds> bounds;
+  std::optional<std::int64_t> written;  // Its value, if it is made of numbers alone.
   /// Of an integer or a region, if it is short: a constant's value, what the first caller passed
   /// as an argument, or a launch parameter's default.
   std::optional<Expr> definition;

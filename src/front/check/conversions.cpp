@@ -93,8 +93,8 @@ Expr convert_scalar(Expr value, const Type& to) {
 
 std::string cure_for_mismatch(const Type& from, const Type& to) {
   if (from.is_float() && to.is_integer())
-    return "round it with `int(floor(x))`; or if a variable should hold fractions, start it at "
-           "`0.0`";
+    return "`a div b` divides integers, and `int(floor(x))` rounds down; a variable that should "
+           "hold fractions starts at `0.0`";
   if (from.is_complex() && to.is_number()) return "take `real(z)`, `imag(z)` or `abs(z)`";
   if (from == Type::boolean() && to.is_number()) return "`int(flag)` is 1 or 0";
   if (from.is_number() && to == Type::boolean()) return "compare it, as in `x != 0`";
@@ -204,23 +204,11 @@ Expr convert(Context& context, Expr value, const Type& to) {
   return value;
 }
 
-void require_unrounded(const Expr& value, const Type& to) {
-  if (!value.type.is_integer() || to.is_integer()) return;
-  if (value.op == Op::divide)
-    throw Mistake("integer-division", value.span,
-                  "this divides integers, which rounds down, but is used as a fraction")
-        .help("to keep the fraction write `f64(a) / b` or `1.0 / b`; to round down, `f64(a / b)`");
-  if (value.op == Op::add || value.op == Op::subtract || value.op == Op::multiply ||
-      value.op == Op::negate)
-    for (const Expr& operand : value.operands) require_unrounded(operand, to);
-}
-
 Expr coerce(Context& context, Expr value, const Type& to, std::string_view what) {
   if (!converts_implicitly(value.type, to))
     throw Mistake("type-mismatch", value.span, "{} must be {}", what, a_value_of(to))
         .label("this is " + a_value_of(value.type))
         .help(cure_for_mismatch(value.type, to));
-  require_unrounded(value, to);
   if (to.kind == Kind::i32 && !fits_i32(value))
     throw Mistake("type-mismatch", value.span, "this number does not fit in an `i32`")
         .help("use `int`");

@@ -19,10 +19,6 @@ bool converts_implicitly(const Type& from, const Type& to);
 /// Between scalar types, or composite types of one shape.
 Expr convert(Context& context, Expr value, const Type& to);
 
-/// Throws if `value` is about to become a fraction unasked, though an integer division has already
-/// rounded it. In NumPy `1 / 2 * x` is half of x.
-void require_unrounded(const Expr& value, const Type& to);
-
 /// Converts implicitly or throws. `what` names the place that needs the value.
 Expr coerce(Context& context, Expr value, const Type& to, std::string_view what);
 

@@ -142,9 +142,6 @@ void declare_inferred(Context& context, const syntax::Declare& written, Place pl
     if (written.kind == Kind::let) return declare(context, name_of(written.pattern), *view);
   }
   Expr value = value_of(context, std::move(entity), source.span);
-  // Whatever `let h = 1 / n` is for, it is not meant to be 0.
-  if (value.op == Op::divide && integer_literal(value.operands[0]) == 1)
-    require_unrounded(value, Type::real());
   if (nest && (*nest)->region) place = Place::whole_array;
   if (place == Place::anywhere) nest.reset();
   bind_pattern(context, written.pattern, std::move(value), written.kind, place);

@@ -176,8 +176,8 @@ Entity check_binary(Context& context, const Syntax& written) {
   if (written.text == "@") return check_shift(context, written);
   if (is_region_operator(written.text)) return check_region_operator(context, written);
   Expr left = check_value(context, written.operands[0]);
-  return apply_binary(context, written.text, std::move(left),
-                      check_value(context, written.operands[1]), written.span);
+  Expr right = check_value(context, written.operands[1]);
+  return apply_binary(context, written.text, std::move(left), std::move(right), written.span);
 }
 
 Entity check_literal(const Syntax& written) {

@@ -64,6 +64,7 @@ VariableId new_variable(Context& context, const syntax::Name& name, Type type, O
     if (origin == Origin::constant) {
       facts.numbers = numbers_of(context, *value);
       facts.bounds = bounds_of(context, *value);
+      facts.written = written_constant(context, *value);
     }
     if ((type.is_integer() || type.kind == Type::Kind::region) &&
         (origin == Origin::launch || node_count(*value) <= kLongestDefinition))

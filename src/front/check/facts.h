@@ -32,6 +32,9 @@ std::optional<Bounds> bounds_of(const Context& context, const Expr& value);
 /// A range as it was first written, if constants lead back to that.
 Expr origin_of_range(const Context& context, Expr range);
 
+/// The value of an integer that is made of numbers and `let`s alone, whatever the launch settings.
+std::optional<std::int64_t> written_constant(const Context& context, const Expr& value);
+
 /// The value of an integer, if the text and the launch settings fix it. Pins what it relies on.
 std::optional<std::int64_t> demand_constant(Context& context, const Expr& value);
 

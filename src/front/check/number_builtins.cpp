@@ -2,6 +2,7 @@
 #include "front/check/builtins.h"
 #include "front/check/conversions.h"
 #include "front/check/expressions.h"
+#include "front/check/operators.h"
 
 namespace tessel::check {
 namespace {
@@ -78,6 +79,12 @@ Entity rounded(const BuiltinCall& call) {
   return type.is_integer() ? std::move(values[0]) : builtin(call.name, type, std::move(values));
 }
 
+Entity floor_quotient(const BuiltinCall& call) {
+  Expr dividend = check_value(call.context, call.arguments[0]);
+  Expr divisor = check_value(call.context, call.arguments[1]);
+  return apply_binary(call.context, "div", std::move(dividend), std::move(divisor), call.span);
+}
+
 Entity argument_of(const BuiltinCall& call) {
   Expr value = std::move(alike(call, kFloats | kComplex)[0]);
   const Type part = real_part(value.type);
@@ -112,6 +119,7 @@ void add_number_builtins(BuiltinRules& rules) {
   for (const char* name : {"abs", "real", "imag"}) rules[name] = plain(1, kNumbers, real_part);
   for (const char* name : {"is_nan", "is_inf", "is_finite"}) rules[name] = plain(1, kNumbers, flag);
   for (const char* name : {"bit_not", "bit_count"}) rules[name] = plain(1, kIntegers);
+  rules["div"] = {2, 2, floor_quotient};
   rules["clamp"] = plain(3, kReals);
   rules["sign"] = plain(1, kReals);
   rules["conj"] = plain(1, kNumbers);

@@ -1,8 +1,11 @@
 #include "front/check/operators.h"
 
+#include <limits>
+
 #include "base/kernel/arithmetic.h"
 #include "base/types/values.h"
 #include "front/check/conversions.h"
+#include "front/check/facts.h"
 #include "front/check/types.h"
 
 namespace tessel::check {
@@ -17,6 +20,7 @@ using Operation = std::string_view;
       : flags ? "`int(flag)` is 1 or 0, and `count(flags)` counts those that are true"
       : operation == "%" && left.type.kind == Type::Kind::string
           ? "a value goes inside the text, as in `\"{x:5.2f}\"`"
+      : operation == "div" ? "it takes integers; for floats, write `floor(x / y)`"
       : left.type.is_complex() || right.type.is_complex() ? "take `real(z)`, `imag(z)` or `abs(z)`"
                                                           : "";
   throw Mistake("operand-types", span, "`{}` cannot take {} and {}", operation,
@@ -50,26 +54,49 @@ Expr checked_divisor(Expr divisor, Span span) {
   return with_span(std::move(check), span);
 }
 
-/// Such a division is not folded, so that `require_unrounded` can see it.
-bool may_round(const Expr& dividend, const Expr& divisor) {
-  const auto x = integer_literal(dividend), y = integer_literal(divisor);
-  return x && y && kernel::remainder(*x, *y) != 0;
+/// Integers wrap while the program runs, but nobody writes `6 * 10^24` to have it wrap.
+void require_no_overflow(const Context& context, Operation operation, const Expr& left,
+                         const Expr& right, const Type& type, Span span) {
+  const auto x = written_constant(context, left), y = written_constant(context, right);
+  if (!x || !y) return;
+  std::int64_t result = 0;
+  bool overflows = false;
+  if (operation == "+") overflows = __builtin_add_overflow(*x, *y, &result);
+  if (operation == "-") overflows = __builtin_sub_overflow(*x, *y, &result);
+  if (operation == "*") overflows = __builtin_mul_overflow(*x, *y, &result);
+  if (operation == "^" || operation == "<<") {
+    const std::int64_t factor = operation == "^" ? *x : 2;
+    result = operation == "^" ? 1 : *x;
+    for (std::int64_t i = 0; i < std::min<std::int64_t>(*y, 64); ++i)
+      overflows |= __builtin_mul_overflow(result, factor, &result);
+  }
+  if (overflows || (type.kind == Type::Kind::i32 && result != std::int32_t(result)))
+    throw Mistake("constant-overflow", span, "this number does not fit in {}", a_value_of(type))
+        .help(overflows ? "for a float, write `6e24` or `10.0^24`" : "use `int`");
 }
 
 Expr arithmetic(Op op, Expr left, Expr right, Span span) {
   const Type type = left.type;
   if (op == Op::divide) right = checked_divisor(std::move(right), span);
-  if (op == Op::divide && type.is_integer() && may_round(left, right))
-    return make(op, type, list(std::move(left), std::move(right)));
   if (type == Type::integer()) return on_integers(op, std::move(left), std::move(right));
   if (left.op == Op::literal && right.op == Op::literal && is_adaptable(left))
     return type.is_complex() ? fold<kernel::c128>(op, left, right) : fold<double>(op, left, right);
   return make(op, type, list(std::move(left), std::move(right)));
 }
 
+/// No integer is the reciprocal of 10, so an integer's exponent may not turn out to be negative.
+Expr checked_exponent(const Context& context, const Expr& base, Expr exponent, Span span) {
+  const auto bounds = bounds_of(context, exponent);
+  if ((bounds && bounds->least >= 0) || integer_literal(base) == -1) return exponent;
+  return within(std::move(exponent), integer(0), integer(std::numeric_limits<std::int64_t>::max()),
+                "an integer has a negative power; make it a float, as in `10.0^n`", span);
+}
+
 Expr power(Context& context, Expr base, Expr exponent, Span span) {
   const auto whole = integer_literal(exponent);
-  if (whole && *whole < 0 && base.type.is_integer())
+  const bool is_negative =
+      exponent.op == Op::negate || written_constant(context, exponent).value_or(0) < 0;
+  if (is_negative && base.type.is_integer() && exponent.type.is_integer())
     base = convert(context, std::move(base), Type::real());
   if (whole && integer_literal(base) && is_adaptable(base))
     return integer(kernel::power(*integer_literal(base), *whole));
@@ -78,6 +105,7 @@ Expr power(Context& context, Expr base, Expr exponent, Span span) {
   const Type type = exponent.type.is_integer() ? base.type : *common_type(base, exponent);
   exponent =
       convert(context, std::move(exponent), exponent.type.is_integer() ? Type::integer() : type);
+  if (type.is_integer()) exponent = checked_exponent(context, base, std::move(exponent), span);
   return builtin("power", type, list(convert(context, std::move(base), type), std::move(exponent)));
 }
 
@@ -91,17 +119,22 @@ Expr shift(Context& context, Operation operation, Expr value, Expr count) {
 }
 
 Expr on_scalars(Context& context, Operation operation, Expr left, Expr right, Span span) {
-  static const std::map<Operation, Op> kArithmetic = {
-      {"+", Op::add}, {"-", Op::subtract}, {"*", Op::multiply}, {"/", Op::divide}};
+  static const std::map<Operation, Op> kArithmetic = {{"+", Op::add},
+                                                      {"-", Op::subtract},
+                                                      {"*", Op::multiply},
+                                                      {"/", Op::divide},
+                                                      {"div", Op::divide}};
   const bool equality = operation == "==" || operation == "!=";
-  const auto type = common_type(left, right);
+  auto type = common_type(left, right);
   if (!type || !(equality || type->is_number())) refuse(operation, left, right, span);
-  for (const Expr* operand : {&left, &right}) require_unrounded(*operand, *type);
+  if (operation == "/" && type->is_integer()) type = Type::real();
+  if (type->is_integer()) require_no_overflow(context, operation, left, right, *type, span);
   if (operation == "^") return power(context, std::move(left), std::move(right), span);
   const bool on_bits =
       operation == "&" || operation == "|" || operation == "<<" || operation == ">>";
-  if (on_bits ? !type->is_integer()
-              : type->is_complex() && !equality && !kArithmetic.contains(operation))
+  if (on_bits || operation == "div"
+          ? !type->is_integer()
+          : type->is_complex() && !equality && !kArithmetic.contains(operation))
     refuse(operation, left, right, span);
   if (operation == "<<" || operation == ">>")
     return shift(context, operation, std::move(left), std::move(right));
@@ -140,7 +173,8 @@ Expr on_composites(Context& context, Operation operation, Expr left, Expr right,
     Expr equal = tuples_equal(context, std::move(left), std::move(right), span);
     return operation == "==" ? std::move(equal) : negation(std::move(equal));
   }
-  const bool is_arithmetic = Operation("+-*/%^").find(operation) != Operation::npos;
+  const bool is_arithmetic =
+      operation == "div" || Operation("+-*/%^").find(operation) != Operation::npos;
   if (!is_arithmetic || !(alike || left.type.is_number() || right.type.is_number()))
     refuse(operation, left, right, span);
   return map_parts(

@@ -81,7 +81,7 @@ void Cursor::unexpected(std::string_view wanted, std::string help) const {
          "end it with `\"` on the same line, and write `\\n` for a new line");
   if (token.kind == Token::Kind::floor_division)
     fail("floor-division", "this looks like a division, but `//` starts a comment", token.span,
-         "write `/`, which rounds integers down; or before a comment, put two spaces");
+         "write `div`, which rounds down; or before a comment, put two spaces");
   if (token.kind == Token::Kind::stray)
     fail("stray-character", "this character has no meaning in Tessel", token.span,
          cure_for(token.text));

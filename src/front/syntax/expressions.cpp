@@ -30,14 +30,14 @@ enum Precedence {
   kPower
 };
 
-/// No statement starts with an operator, so a line may. `of`, `at` and `by` are also names.
+/// No statement starts with an operator, so a line may. `of`, `at`, `by` and `div` are also names.
 Precedence binary_precedence(const Cursor& in) {
   static const std::map<std::string_view, Precedence> kOperators = {
-      {"in", kEdge},    {"of", kEdge},   {"at", kMove},    {"by", kMove},    {"..", kRange},
-      {"or", kOr},      {"and", kAnd},   {"==", kCompare}, {"!=", kCompare}, {"<", kCompare},
-      {"<=", kCompare}, {">", kCompare}, {">=", kCompare}, {"|", kBitOr},    {"&", kBitAnd},
-      {"<<", kShift},   {">>", kShift},  {"+", kSum},      {"-", kSum},      {"*", kProduct},
-      {"/", kProduct},  {"%", kProduct}, {"^", kPower}};
+      {"in", kEdge},    {"of", kEdge},     {"at", kMove},    {"by", kMove},    {"..", kRange},
+      {"or", kOr},      {"and", kAnd},     {"==", kCompare}, {"!=", kCompare}, {"<", kCompare},
+      {"<=", kCompare}, {">", kCompare},   {">=", kCompare}, {"|", kBitOr},    {"&", kBitAnd},
+      {"<<", kShift},   {">>", kShift},    {"+", kSum},      {"-", kSum},      {"*", kProduct},
+      {"/", kProduct},  {"div", kProduct}, {"%", kProduct},  {"^", kPower}};
   if (in.peek().kind == Token::Kind::name && !in.continues_line()) return kNone;
   const auto found = kOperators.find(in.peek().text);
   return found == kOperators.end() ? kNone : found->second;

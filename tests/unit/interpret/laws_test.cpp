@@ -95,7 +95,7 @@ TEST(Laws, UseTheProgramsParametersAndPassOverInputsThatItRefuses) {
       state { counts: int[bins] }
       identity { }
       accumulate { counts[x] += weight }
-      combine(right) { for k in 0..bins { counts[k] += right.counts[k] * weight / 7 } }
+      combine(right) { for k in 0..bins { counts[k] += right.counts[k] * weight div 7 } }
       finalize { return counts }
     }
     print "{tally(5)[i in 0..5](i)}")"),

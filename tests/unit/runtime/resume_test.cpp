@@ -103,8 +103,8 @@ TEST_F(Resume, InsideARecursion) {
   compile(R"(
     fn coarsen<R>(x: [R] f64, depth: int) -> f64 {
       let n = size(R)
-      var y: [0..n / 2] f64 border clamp
-      [i in 0..n / 2] y = x[2 * i] + x[2 * i + 1] / 3
+      var y: [0..n div 2] f64 border clamp
+      [i in 0..n div 2] y = x[2 * i] + x[2 * i + 1] / 3
       iterate k in 0..2 { y = y@(1) / 2 + y }
       var below = 0.0
       if depth > 0 { below = coarsen(y, depth - 1) }
@@ -177,7 +177,7 @@ TEST_F(Resume, ATrapThatOnlyOneWorkerHadSeenIsNotLost) {
   compile(R"(
     var a: [0..100] int
     iterate k in 0..5 {
-      [i in 0..100] a += 10 / (i + 1000 * k - 1090)
+      [i in 0..100] a += 10 div (i + 1000 * k - 1090)
     }
     print "{sum(a)}")");
   EXPECT_THAT(whole_log_, HasSubstr("at index 90"));
