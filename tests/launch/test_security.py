@@ -1,11 +1,12 @@
 """Strangers and other jobs cannot change an answer."""
 
 import random
+import resource
 import socket
 import ssl
 import stat
 import struct
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -85,6 +86,38 @@ def test_garbage_and_wrong_keys_at_every_port_change_nothing(tessel, persistent,
         for context in strangers:
             assert not (send(address, request, context) or b"").startswith(b"HTTP/1.1 200")
     persistent.check(run.wait())
+
+
+def ucx_put(address, data):
+    """UCX's TCP transport on the wire: its magic number, then a request to copy `data` to `address`."""
+    magic, put_request = 0xCAFEBABE12345678, 33
+    header = struct.pack("<QQI", address, len(data), 0)
+    return struct.pack("<QBI", magic, put_request, len(header)) + header + data
+
+
+def test_ucxs_own_frames_at_every_port_change_nothing(tessel, persistent):
+    run = persistent.start(*THREE)
+    addresses = listeners(tessel.processes())
+    assert len(addresses) > 6
+    for address in addresses:
+        with suppress(OSError), socket.create_connection(address, timeout=0.2) as stranger:
+            stranger.sendall(ucx_put(8, b"nowhere!"))  # A worker that obeyed would crash.
+            stranger.recv(100)
+    persistent.check(run.wait())
+    assert not events_in(persistent.events, "failed")
+
+
+def test_strangers_who_stall_at_every_port_change_nothing(tessel, persistent):
+    run = persistent.start(*THREE)
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    addresses = listeners(tessel.processes())
+    with ExitStack() as strangers:
+        for address in addresses * min(200, most // 2 // len(addresses)):
+            with suppress(OSError):
+                strangers.enter_context(socket.create_connection(address, timeout=0.2)).send(b"\x16")
+        persistent.check(run.wait())
+    assert not events_in(persistent.events, "failed")
 
 
 def test_a_node_with_another_jobs_keys_is_not_let_in(tessel, persistent, tmp_path):

@@ -6,7 +6,7 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
-#include "cluster/net/sockets.h"
+#include "base/sockets.h"
 
 namespace tessel::checkpoint::bulk {
 namespace {

@@ -5,9 +5,9 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/address.h"
 #include "base/process.h"
 #include "cluster/etcd/client.h"
-#include "cluster/net/address.h"
 
 namespace tessel::etcd {
 

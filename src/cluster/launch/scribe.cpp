@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "cluster/net/address.h"
+#include "base/address.h"
 
 namespace tessel::launch {
 namespace {

@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "base/errors.h"
+#include "base/sockets.h"
 #include "cluster/net/frame_reader.h"
-#include "cluster/net/sockets.h"
 #include "cluster/net/stream.h"
 
 namespace tessel::net {

@@ -5,8 +5,8 @@
 #include <memory>
 #include <string>
 
+#include "base/address.h"
 #include "base/file.h"
-#include "cluster/net/address.h"
 #include "cluster/net/keys.h"
 #include "cluster/net/loop.h"
 

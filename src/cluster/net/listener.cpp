@@ -1,7 +1,7 @@
 #include "cluster/net/listener.h"
 
 #include "base/errors.h"
-#include "cluster/net/sockets.h"
+#include "base/sockets.h"
 #include "cluster/net/stream.h"
 
 namespace tessel::net {

@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "base/address.h"
 #include "base/job/job.h"
-#include "cluster/net/address.h"
 #include "cluster/net/loop.h"
 #include "cluster/protocol/reports.h"
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/encoding.h"
-#include "base/hash.h"
 #include "base/overloaded.h"
 #include "cluster/node/drafts.h"
 #include "cluster/protocol/timing.h"
@@ -48,6 +47,7 @@ void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& be
 WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
                             const protocol::Begin& begin) const {
   const protocol::Roster& roster = shift_->roster;
+  const char* rdma = std::getenv("TESSEL_RDMA");
   WorkerOrder order{
       .job = shift_->job.payload,
       .job_name = setting_.job_name,
@@ -55,11 +55,12 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .rows = roster.rows,
       .first_rank = ranks().begin,
       .workers = ranks().size(),
-      .interface = setting_.interface,
-      .first_port = setting_.options.ports.first,
-      .last_port = setting_.options.ports.last,
-      .secret = hash_text(roster.seats.at(0).dock.token,
-                          std::uint64_t{roster.epoch.number} << 32 | roster.epoch.tag),
+      .host = setting_.host,
+      .rdma = rdma ? rdma : "",
+      .ports = setting_.options.ports,
+      // The token is new with each node, so a job that starts afresh has new secrets too.
+      .secret = fmt::format("{} {} {} {}", job_key_, roster.seats.at(0).dock.token,
+                            roster.epoch.number, roster.epoch.tag),
       .saves = shift_->job.saves,
       .accept_older = begin.accept_older,
       .from = from,

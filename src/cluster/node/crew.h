@@ -18,7 +18,7 @@ class Crew final : public protocol::Crew {
  public:
   struct Setting {
     NodeOptions options;
-    std::string job_name, interface;
+    std::string job_name, host;
     std::filesystem::path store;
     std::shared_ptr<Activity> activity;
   };
@@ -82,6 +82,7 @@ class Crew final : public protocol::Crew {
   Zygote& zygote_;
   Setting setting_;
   std::string draft_mark_ = setting_.job_name + unique_suffix();
+  std::string job_key_ = read_file(setting_.options.job_directory / "keys" / "job.key");
   protocol::Member* member_ = nullptr;
   std::optional<Shift> shift_;
   std::uint64_t operations_at_pulse_ = 0, operations_at_tick_ = 0;

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/errors.h"
-#include "cluster/net/sockets.h"
+#include "base/sockets.h"
 
 namespace tessel::node {
 

@@ -3,8 +3,8 @@
 #include <filesystem>
 #include <list>
 
+#include "base/address.h"
 #include "cluster/checkpoint/bulk.h"
-#include "cluster/net/address.h"
 #include "cluster/net/loop.h"
 
 namespace tessel::node {

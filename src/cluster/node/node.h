@@ -5,8 +5,8 @@
 #include <filesystem>
 #include <string>
 
+#include "base/address.h"
 #include "base/errors.h"
-#include "cluster/net/address.h"
 
 namespace tessel::node {
 

@@ -1,2 +1,3 @@
 pkg_check_modules(ucx REQUIRED IMPORTED_TARGET GLOBAL ucx ucx-ucs)
-tessel_component(transport tessel_base fmt::fmt PkgConfig::ucx)
+find_package(OpenSSL REQUIRED)
+tessel_component(transport tessel_base fmt::fmt OpenSSL::Crypto PkgConfig::ucx)

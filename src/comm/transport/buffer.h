@@ -22,7 +22,7 @@ struct alignas(64) BufferHeader {
   std::uint32_t size_class;
   std::int32_t reader;  // The rank that it was allocated for.
   std::uint32_t unused[4];
-  /// The only part that crosses the network.
+  /// Last, so that it can cross the network in one piece with the bytes.
   struct Envelope {
     Tag tag;
     std::int64_t source;

@@ -6,16 +6,16 @@
 #include <algorithm>
 #include <chrono>
 #include <map>
-#include <optional>
 #include <set>
 
 #include "base/errors.h"
 #include "comm/transport/heap.h"
 #include "comm/transport/message_reader.h"
-#include "comm/transport/network.h"
 #include "comm/transport/patience.h"
 #include "comm/transport/pin.h"
+#include "comm/transport/rdma.h"
 #include "comm/transport/sleep.h"
+#include "comm/transport/tcp.h"
 
 namespace tessel::transport {
 namespace {
@@ -56,6 +56,11 @@ void yield(Patience& patience, Pin& pin) {
   if (!patience.is_long(after - before) || involuntary_switches() == switches) return;
   patience.note_absence(before, after);
   if (patience.is_wary(after)) patience.note_move(pin.move_on());
+}
+
+std::unique_ptr<Network> open_network(Heap& heap, int rank, const Options& options) {
+  if (options.rdma.empty()) return std::make_unique<TcpNetwork>(heap, rank, options);
+  return std::make_unique<RdmaNetwork>(heap, rank, options);
 }
 
 }  // namespace
@@ -113,7 +118,7 @@ struct Endpoint::Parts {
   std::multimap<Channel, Buffer> inbox;  // Equal keys stay in order of arrival.
   std::multiset<Channel> unwanted;
   std::vector<Buffer> arrived;
-  std::optional<Network> network;
+  std::unique_ptr<Network> network;
   Clock::time_point next_trim;
 };
 
@@ -125,7 +130,8 @@ Endpoint::Endpoint(const SharedMemory& memory, Placement placement, int rank, Op
   TESSEL_CHECK(
       std::ssize(placement_.ranks_on(placement_.machine_of(rank))) <= parts_->commons.seats,
       "the shared memory was made for fewer workers");
-  if (placement_.machines() > 1) parts_->network.emplace(parts_->heap, rank, parts_->options);
+  if (placement_.machines() > 1)
+    parts_->network = open_network(parts_->heap, rank, parts_->options);
 }
 
 Endpoint::~Endpoint() = default;
@@ -241,16 +247,13 @@ bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
 }
 
 void Endpoint::wait_asleep(Condition done, int rank, Clock::time_point start) {
-  std::optional<Network>& network = parts_->network;
+  Network* network = parts_->network.get();
   Sleeper sleeper(parts_->commons, parts_->seat);
   const bool is_far = rank >= 0 && !is_near(rank);
   for (Clock::time_point next_report = start + kNap;;) {
     progress();
     if (done()) return;
-    if (is_far) {
-      network->watch(rank);
-      network->expect_alive(rank);
-    }
+    if (is_far) network->expect_alive(rank);
     const int descriptor = network ? network->arm() : -1;
     if (!network || descriptor >= 0) sleeper.sleep(descriptor, kNap);
 

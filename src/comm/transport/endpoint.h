@@ -1,4 +1,4 @@
-// One worker's way to all the others: shared memory inside its machine, and UCX beyond it.
+// One worker's way to all the others: shared memory inside its machine, and a Network beyond it.
 //
 // Starting a job:
 //   parent:  SharedMemory::create(workers of this machine), then fork (or exec, and `adopt`)

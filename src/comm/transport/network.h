@@ -3,63 +3,37 @@
 #include <cstdint>
 #include <functional>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
-#include "comm/transport/heap.h"
-#include "comm/transport/ucx.h"
+#include "comm/transport/buffer.h"
 
 namespace tessel::transport {
 
 /// Messages between machines. Each is taken in as soon as it is seen, whether or not it is
-/// expected.
+/// expected. Nothing here waits, and a broken connection throws LostContact.
 class Network {
  public:
-  Network(Heap& heap, int rank, const Options& options);
-  ~Network();
+  virtual ~Network() = default;
 
-  std::string address() const;
+  virtual std::string address() const = 0;
   void set_addresses(std::function<std::string(int)> address_of) { address_of_ = address_of; }
 
   /// The message's envelope must be filled in.
-  void send(int to, Buffer message);
+  virtual void send(int to, Buffer message) = 0;
   /// Appends whole messages to `arrived`, each sender's in order. Returns whether anything moved.
-  bool progress(std::vector<Buffer>& arrived);
-  bool is_sending() const { return !sending_.empty(); }
+  virtual bool progress(std::vector<Buffer>& arrived) = 0;
+  virtual bool is_sending() const = 0;
 
-  /// Throws if `rank` is known to be dead and nothing more will come from it.
-  void expect_alive(int rank) const;
-  /// Only a connection reports a death, so this makes one.
-  void watch(int rank) { connection_to(rank); }
-  std::int64_t connections() const { return connections_.size(); }
+  /// Throws if `rank` is known to be dead and nothing more will come from it. Only a connection
+  /// reports a death, so this makes one.
+  virtual void expect_alive(int rank) = 0;
+  virtual std::int64_t connections() const = 0;
 
   /// A descriptor that will be readable when there is work, or -1 if there is work already.
-  int arm();
+  virtual int arm() = 0;
 
- private:
-  struct Connection {
-    ucp_ep_h endpoint = nullptr;
-    ucs_status_t status = UCS_OK;
-  };
-  struct Transfer {
-    int peer;
-    Buffer message;
-    void* request;  // Null once it is complete.
-  };
-
-  Connection& connection_to(int rank);
-  static bool is_complete(Transfer& transfer);
-  void start_receives();
-  void finish_receives(std::vector<Buffer>& arrived);
-
-  Heap& heap_;
-  int rank_;
-  ucp_tag_t fence_;
+ protected:
   std::function<std::string(int)> address_of_;
-  std::unordered_map<int, Connection> connections_;
-  std::vector<Transfer> sending_, receiving_;
-  std::function<void(int)> on_connecting_;
-  Ucx ucx_;  // Last, so that it is gone before the memory that it may still write.
 };
 
 }  // namespace tessel::transport

@@ -4,9 +4,11 @@
 #include <ucs/debug/debug.h>
 #include <ucs/debug/log_def.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdlib>
 #include <mutex>
+#include <sstream>
 
 #include "base/errors.h"
 
@@ -30,27 +32,28 @@ ucs_log_func_rc_t keep_complaint(const char*, unsigned, const char*, ucs_log_lev
   return UCS_LOG_FUNC_RC_STOP;
 }
 
-void set_default(const char* variable, const std::string& value) {
-  setenv(variable, value.c_str(), /*overwrite=*/0);
-}
+/// UCX's TCP transport copies a stranger's bytes to any address that he names, and UCX has several
+/// ways to ask for it ("all", "^sm"), so these are listed. The last joins processes of one host,
+/// and is how the tests drive this code without a fabric.
+constexpr std::string_view kPermitted[] = {"ib",   "rc", "rc_v", "rc_x", "dc",
+                                           "dc_x", "ud", "ud_v", "ud_x", "posix"};
 
-void configure(const Options& options) {
-  static std::once_flag once;
-  if (!std::getenv("UCX_LOG_LEVEL")) std::call_once(once, ucs_log_push_handler, keep_complaint);
-  // UCX's own shared memory would also join simulated machines, and leaks when a worker is killed.
-  set_default("UCX_TLS", "tcp");
-  if (!options.interface.empty()) set_default("UCX_NET_DEVICES", options.interface);
-  if (options.last_port > 0)
-    set_default("UCX_TCP_PORT_RANGE", fmt::format("{}-{}", options.first_port, options.last_port));
-  // Doubles the bandwidth of 64 KB messages, and spares them a round trip.
-  for (const char* size : {"UCX_TCP_TX_SEG_SIZE", "UCX_TCP_RX_SEG_SIZE", "UCX_RNDV_THRESH"})
-    set_default(size, "256K");
+void expect_permitted(const std::string& transports) {
+  std::istringstream names(transports);
+  for (std::string name; std::getline(names, name, ',');) {
+    if (std::ranges::find(kPermitted, name) != std::end(kPermitted)) continue;
+    throw UserError(fmt::format("TESSEL_RDMA names `{}`, which is not one of {}; unset it for TCP",
+                                name, fmt::join(kPermitted, ", ")));
+  }
 }
 
 }  // namespace
 
-Ucx::Ucx(const Options& options) {
-  configure(options);
+Ucx::Ucx(const std::string& transports) {
+  expect_permitted(transports);
+  static std::once_flag once;
+  if (!std::getenv("UCX_LOG_LEVEL")) std::call_once(once, ucs_log_push_handler, keep_complaint);
+  setenv("UCX_TLS", transports.c_str(), /*overwrite=*/1);
   ucp_params_t parameters{};
   parameters.field_mask = UCP_PARAM_FIELD_FEATURES;
   parameters.features = UCP_FEATURE_TAG | UCP_FEATURE_WAKEUP;

@@ -3,16 +3,16 @@
 
 #include <ucp/api/ucp.h>
 
+#include <string>
 #include <string_view>
-
-#include "comm/transport/options.h"
 
 namespace tessel::transport {
 
 /// A UCX context with one worker.
 class Ucx {
  public:
-  explicit Ucx(const Options& options);
+  /// `transports` are UCX's names, with commas between. Any that might open a TCP port is refused.
+  explicit Ucx(const std::string& transports);
   Ucx(const Ucx&) = delete;
   ~Ucx();
 

@@ -5,12 +5,12 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/address.h"
 #include "base/hash.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/launchers.h"
 #include "cluster/launch/run.h"
 #include "cluster/launch/scribe.h"
-#include "cluster/net/address.h"
 #include "compiler/compiler.h"
 #include "front/interpret/interpret.h"
 #include "tools/cli/file_checks.h"

@@ -6,10 +6,10 @@
 #include <random>
 
 #include "base/errors.h"
+#include "base/sockets.h"
 #include "cluster/net/background.h"
 #include "cluster/net/frames.h"
 #include "cluster/net/listener.h"
-#include "cluster/net/sockets.h"
 #include "temporary_directory.h"
 
 namespace tessel::net {

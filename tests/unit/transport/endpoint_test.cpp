@@ -2,10 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <fstream>
 #include <thread>
 
 #include "base/errors.h"
+#include "base/sockets.h"
+#include "comm/transport/frames.h"
+#include "comm/transport/handshake.h"
 #include "support/checksums.h"
 #include "support/workers.h"
 
@@ -116,37 +120,177 @@ TEST(Endpoint, ReportsADeadWorkerOnAnotherMachine) {
   }
 }
 
+/// Ranks 0 and 1 on two machines, in one process.
+struct Pair {
+  explicit Pair(const Options& options = {.secret = "epoch 8"})
+      : zero(memories[0], Placement::even(2, 2), 0, options),
+        one(memories[1], Placement::even(2, 2), 1, options) {
+    zero.connect([this](int) { return one.address(); });
+    one.connect([this](int) { return zero.address(); });
+  }
+
+  Buffer receive(
+      Endpoint& receiver, const std::function<void()>& meanwhile = [] {}) {
+    for (;; meanwhile()) {
+      if (Buffer received = receiver.try_receive(1 - receiver.rank(), 1)) return received;
+      zero.progress();
+      one.progress();
+    }
+  }
+
+  SharedMemory memories[2] = {SharedMemory::create(1), SharedMemory::create(1)};
+  Endpoint zero, one;
+};
+
+FileDescriptor call(const Endpoint& endpoint) {
+  FileDescriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+  const sockaddr_in address = net::socket_address(net::Address::parse(endpoint.address()));
+  EXPECT_EQ(connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  return socket;
+}
+
+void say(const FileDescriptor& socket, const auto& value) {
+  socket.write(std::as_bytes(std::span(&value, 1)));
+}
+
+/// Lets the endpoint work until it has said something on this socket, or hung up.
+std::optional<Greeting> reply_of(Endpoint& endpoint, const FileDescriptor& socket) {
+  Greeting greeting;
+  for (;; endpoint.progress()) {
+    const ssize_t count = recv(socket.get(), &greeting, sizeof greeting, MSG_DONTWAIT);
+    if (count > 0) return greeting;
+    if (count == 0 || errno != EAGAIN) return std::nullopt;
+  }
+}
+
 TEST(Endpoint, IgnoresAnotherEpochsMessages) {
   run({1}, [](Endpoint&) {
-    const Placement placement = Placement::even(2, 2);
-    const SharedMemory memories[] = {SharedMemory::create(1), SharedMemory::create(1),
-                                     SharedMemory::create(1)};
-    Endpoint receiver(memories[0], placement, 0, {.secret = 8});
-    Endpoint stale(memories[1], placement, 1, {.secret = 7}),
-        current(memories[2], placement, 1, {.secret = 8});
-    for (Endpoint* sender : {&stale, &current}) {
-      sender->connect([&](int) { return receiver.address(); });
-      sender->send(0, 1, message(0, sender == &stale ? 1 : 2));
-      for (int turn = 0; turn < 1000; ++turn) sender->progress(), receiver.progress();
+    Pair current, stale({.secret = "epoch 7"});
+    stale.one.connect([&](int) { return current.zero.address(); });
+    stale.one.send(0, 1, message(0, 1));
+    for (int turn = 0; turn < 1000; ++turn) {
+      stale.one.progress();
+      current.zero.progress();
     }
-    Buffer received;
-    while (!(received = receiver.try_receive(1, 1))) current.progress(), receiver.progress();
-    EXPECT_EQ(received.size(), message(0, 2).size());
-    EXPECT_FALSE(receiver.try_receive(1, 1));
+    current.one.send(0, 1, message(0, 2));
+    EXPECT_EQ(current.receive(current.zero).size(), message(0, 2).size());
+    EXPECT_FALSE(current.zero.try_receive(1, 1));
   });
 }
 
-TEST(Endpoint, SaysWhyItCannotUseAnInterface) {
+TEST(Endpoint, KeepsOneConnectionWhenBothCallAtOnce) {
   run({1}, [](Endpoint&) {
-    unsetenv("UCX_NET_DEVICES");
-    const SharedMemory memory = SharedMemory::create(1);
-    try {
-      Endpoint endpoint(memory, Placement::even(2, 2), 0, {.interface = "nowhere0"});
-      ADD_FAILURE() << "it was accepted";
-    } catch (const WorldError& error) {
-      EXPECT_NE(std::string(error.what()).find("nowhere0"), std::string::npos) << error.what();
+    for (int head_start = 0; head_start < 8; ++head_start) {
+      Pair pair;
+      Endpoint& early = head_start % 2 ? pair.zero : pair.one;
+      Endpoint& late = head_start % 2 ? pair.one : pair.zero;
+      early.send(late.rank(), 1, message(0, 6));
+      if (head_start & 2) early.progress();
+      if (head_start & 4) late.progress();
+      late.send(early.rank(), 1, message(0, 5));
+      EXPECT_TRUE(std::ranges::equal(pair.receive(late).bytes(), message(0, 6)));
+      EXPECT_TRUE(std::ranges::equal(pair.receive(early).bytes(), message(0, 5)));
     }
   });
+}
+
+TEST(Handshake, AProofServesOnlyItsOwnSecretRanksStepAndNonces) {
+  using Step = Handshake::Step;
+  Handshake caller(1, 0), listener(1, 0), later(1, 0);
+  const Greeting call = caller.say(Step::call, "secret");
+  EXPECT_FALSE(Handshake(1, 0).hear(Step::call, call, "another"));
+  EXPECT_FALSE(Handshake(2, 0).hear(Step::call, call, "secret"));
+  EXPECT_FALSE(Handshake(1, 2).hear(Step::call, call, "secret"));
+  ASSERT_TRUE(listener.hear(Step::call, call, "secret") && later.hear(Step::call, call, "secret"));
+  const Greeting answer = listener.say(Step::answer, "secret");
+  later.say(Step::answer, "secret");
+  EXPECT_FALSE(listener.hear(Step::confirm, answer, "secret"));
+  ASSERT_TRUE(caller.hear(Step::answer, answer, "secret"));
+  const Greeting confirmation = caller.say(Step::confirm, "secret");
+  EXPECT_TRUE(listener.hear(Step::confirm, confirmation, "secret"));
+  EXPECT_FALSE(later.hear(Step::confirm, confirmation, "secret"));
+}
+
+TEST(Endpoint, TakesNoMessageFromOneWhoReplaysACall) {
+  run({1}, [](Endpoint&) {
+    Pair pair;
+    const FileDescriptor stranger = call(pair.zero);
+    say(stranger, Handshake(1, 0).say(Handshake::Step::call, "epoch 8"));
+    say(stranger, reply_of(pair.zero, stranger).value());
+    say(stranger, FrameHeader{.tag = 1, .bytes = 0});
+    EXPECT_FALSE(reply_of(pair.zero, stranger));
+    pair.one.send(0, 1, message(0, 2));
+    EXPECT_EQ(pair.receive(pair.zero).size(), message(0, 2).size());
+  });
+}
+
+TEST(Endpoint, TellsNothingToAListenerWithoutTheSecret) {
+  run({1}, [](Endpoint&) {
+    Pair pair;
+    const FileDescriptor listener = net::listen_on(net::kLoopback, {});
+    pair.one.connect([&](int) {
+      return net::Address{net::kLoopback, net::port_of(listener)}.text();
+    });
+    pair.one.send(0, 1, message(0, 2));
+    FileDescriptor line;
+    while (!(line = FileDescriptor(accept(listener.get(), nullptr, nullptr)))) pair.one.progress();
+    say(line, reply_of(pair.one, line).value());
+    say(line, FrameHeader{.tag = 1, .bytes = 0});
+    EXPECT_FALSE(reply_of(pair.one, line));
+    EXPECT_FALSE(pair.one.try_receive(0, 1));
+  });
+}
+
+TEST(Endpoint, StrangersWhoStallTakeFewDescriptorsAndKeepNoColleagueOut) {
+  run({1}, [](Endpoint&) {
+    Pair pair;
+    const auto open_files = [] {
+      return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+    };
+    std::vector<FileDescriptor> strangers;
+    const auto crowd = [&] {
+      for (int i = 0; i < 100 && strangers.size() < 800; ++i) {
+        say(strangers.emplace_back(call(pair.zero)), 'x');
+        pair.zero.progress();
+      }
+    };
+    const auto before = open_files();
+    pair.one.send(0, 1, message(0, 6));
+    EXPECT_TRUE(std::ranges::equal(pair.receive(pair.zero, crowd).bytes(), message(0, 6)));
+    for (int turn = 0; turn < 8; ++turn) crowd();
+    EXPECT_LT(open_files() - before - std::ssize(strangers), 70);
+  });
+}
+
+TEST(Endpoint, SaysWhyItCannotUseAnAddress) {
+  try {
+    Pair pair({.host = "192.0.2.1"});
+    ADD_FAILURE() << "it was accepted";
+  } catch (const WorldError& error) {
+    EXPECT_NE(std::string(error.what()).find("192.0.2.1"), std::string::npos) << error.what();
+  }
+}
+
+TEST(Rdma, CarriesMessagesInOrderWithoutUcxsTcp) {
+  run({1}, [](Endpoint&) {
+    setenv("UCX_TLS", "tcp", 1);
+    setenv("UCX_POSIX_ERROR_HANDLING", "y", 1);
+    Pair pair({.rdma = "posix", .secret = "epoch 8"});
+    for (int number = 0; number < 10; ++number) pair.one.send(0, 1, message(1, number));
+    for (int number = 0; number < 10; ++number)
+      EXPECT_TRUE(std::ranges::equal(pair.receive(pair.zero).bytes(), message(1, number)));
+    for (int descriptor = 0; descriptor < 1000; ++descriptor) {
+      int domain = AF_UNIX;
+      socklen_t size = sizeof domain;
+      getsockopt(descriptor, SOL_SOCKET, SO_DOMAIN, &domain, &size);
+      EXPECT_TRUE(descriptor <= 2 || (domain != AF_INET && domain != AF_INET6));
+    }
+  });
+}
+
+TEST(Rdma, RefusesEveryWayToAskForUcxsTcp) {
+  for (const char* transports : {"tcp", "rc,tcp", "all", "^sm"})
+    EXPECT_THROW(Pair({.rdma = transports}), UserError) << transports;
 }
 
 TEST(Signals, AreNotTakenOverByUcx) {

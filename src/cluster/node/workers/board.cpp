@@ -51,11 +51,6 @@ void Board::Vitals::note_waiting(int rank) {
   awaited_rank = rank;
 }
 
-void Board::Vitals::note_connecting(int rank) {
-  last_waiting_ns = rank < 0 ? 0 : INT64_MAX;
-  awaited_rank = rank;
-}
-
 bool Board::Vitals::is_waiting() const { return now_ns() - last_waiting_ns < 300'000'000; }
 
 Board::Board(int workers, int ranks, bool pinned) : Board(make_file(workers), workers, ranks) {

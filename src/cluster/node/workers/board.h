@@ -34,8 +34,6 @@ class Board {
     std::atomic<std::uint32_t> bell;          // Of the lane with this worker's number.
 
     void note_waiting(int rank = -1);
-    /// It counts as waiting until this is called with -1.
-    void note_connecting(int rank);
     bool is_waiting() const;
   };
 

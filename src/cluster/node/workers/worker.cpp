@@ -65,14 +65,12 @@ void run_worker(WorkerStart start) {
   auto note_wait = [&vitals](double seconds, int awaited) {
     if (seconds > 0.3) vitals.note_waiting(awaited);
   };
-  transport::Endpoint endpoint(
-      memory, placement_of(order), rank,
-      {.interface = order.interface,
-       .first_port = order.first_port,
-       .last_port = order.last_port,
-       .secret = order.secret,
-       .while_waiting = note_wait,
-       .on_connecting = [&vitals](int other) { vitals.note_connecting(other); }});
+  transport::Endpoint endpoint(memory, placement_of(order), rank,
+                               {.host = order.host,
+                                .ports = order.ports,
+                                .rdma = order.rdma,
+                                .secret = order.secret,
+                                .while_waiting = note_wait});
   WorkerHost host(job, order, start.index, board, start.channel.get());
   int lost_rank = -1;
   try {

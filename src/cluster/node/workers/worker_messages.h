@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "base/address.h"
 #include "cluster/protocol/messages.h"
 
 namespace tessel::node {
@@ -13,9 +14,9 @@ struct WorkerOrder {
   std::string job_name, draft_mark;
   std::vector<protocol::Roster::Row> rows;
   int first_rank = 0, workers = 0;
-  std::string interface;
-  int first_port = 0, last_port = 0;
-  std::uint64_t secret = 0;
+  std::string host, rdma;
+  net::PortRange ports;
+  std::string secret;
 
   std::string keys;  // Their directory.
 
@@ -23,8 +24,8 @@ struct WorkerOrder {
   checkpoint::CheckpointId from;
   std::string store, archive;             // Directories. The archive's may be empty.
   std::vector<protocol::Source> sources;  // Other machines that have `from`.
-  TESSEL_FIELDS(job, job_name, draft_mark, rows, first_rank, workers, interface, first_port,
-                last_port, secret, keys, saves, accept_older, from, store, archive, sources)
+  TESSEL_FIELDS(job, job_name, draft_mark, rows, first_rank, workers, host, rdma, ports, secret,
+                keys, saves, accept_older, from, store, archive, sources)
 };
 
 namespace says {

@@ -1,4 +1,4 @@
-#include "cluster/net/sockets.h"
+#include "base/sockets.h"
 
 #include <arpa/inet.h>
 #include <fmt/format.h>

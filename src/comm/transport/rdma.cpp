@@ -1,10 +1,11 @@
-#include "comm/transport/network.h"
+#include "comm/transport/rdma.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "base/errors.h"
+#include "comm/transport/handshake.h"
 
 namespace tessel::transport {
 namespace {
@@ -13,8 +14,6 @@ namespace {
 constexpr int kRankBits = 22;
 constexpr ucp_tag_t kRankMask = (ucp_tag_t{1} << kRankBits) - 1;
 constexpr std::size_t kEnvelopeBytes = sizeof(BufferHeader::Envelope);
-
-ucp_tag_t fence_for(std::uint64_t secret) { return (secret ^ secret << kRankBits) & ~kRankMask; }
 
 void expect_contact(ucs_status_t status, int rank) {
   if (status == UCS_OK) return;
@@ -28,20 +27,19 @@ void* checked_request(ucs_status_ptr_t request, int rank) {
 
 }  // namespace
 
-Network::Network(Heap& heap, int rank, const Options& options)
+RdmaNetwork::RdmaNetwork(Heap& heap, int rank, const Options& options)
     : heap_(heap),
       rank_(rank),
-      fence_(fence_for(options.secret)),
-      on_connecting_(options.on_connecting),
-      ucx_(options) {}
+      fence_(fingerprint_of(options.secret) & ~kRankMask),
+      ucx_(options.rdma) {}
 
-Network::~Network() {
+RdmaNetwork::~RdmaNetwork() {
   for (const auto* transfers : {&sending_, &receiving_})
     for (const Transfer& transfer : *transfers)
       if (transfer.request) ucp_request_free(transfer.request);
 }
 
-std::string Network::address() const {
+std::string RdmaNetwork::address() const {
   ucp_address_t* address;
   std::size_t length;
   expect_ok(ucp_worker_get_address(ucx_.worker(), &address, &length), "cannot get an address");
@@ -50,7 +48,7 @@ std::string Network::address() const {
   return bytes;
 }
 
-void Network::send(int to, Buffer message) {
+void RdmaNetwork::send(int to, Buffer message) {
   const Connection& connection = connection_to(to);
   expect_contact(connection.status, to);
   const ucp_request_param_t defaults{};
@@ -61,7 +59,7 @@ void Network::send(int to, Buffer message) {
   if (request) sending_.push_back({to, std::move(message), request});
 }
 
-bool Network::progress(std::vector<Buffer>& arrived) {
+bool RdmaNetwork::progress(std::vector<Buffer>& arrived) {
   const bool moved = ucp_worker_progress(ucx_.worker()) != 0;
   for (Transfer& transfer : sending_) is_complete(transfer);
   std::erase_if(sending_, [](const Transfer& transfer) { return !transfer.request; });
@@ -70,12 +68,9 @@ bool Network::progress(std::vector<Buffer>& arrived) {
   return moved;
 }
 
-void Network::expect_alive(int rank) const {
-  if (const auto found = connections_.find(rank); found != connections_.end())
-    expect_contact(found->second.status, rank);
-}
+void RdmaNetwork::expect_alive(int rank) { expect_contact(connection_to(rank).status, rank); }
 
-int Network::arm() {
+int RdmaNetwork::arm() {
   const ucs_status_t status = ucp_worker_arm(ucx_.worker());
   if (status == UCS_ERR_BUSY) return -1;
   expect_ok(status, "cannot wait for the network");
@@ -84,7 +79,7 @@ int Network::arm() {
   return descriptor;
 }
 
-Network::Connection& Network::connection_to(int rank) {
+RdmaNetwork::Connection& RdmaNetwork::connection_to(int rank) {
   if (const auto found = connections_.find(rank); found != connections_.end()) return found->second;
   TESSEL_CHECK(address_of_, "a message to another machine came before `connect`");
   const std::string address = address_of_(rank);
@@ -98,15 +93,13 @@ Network::Connection& Network::connection_to(int rank) {
   parameters.err_handler.cb = [](void* failed, ucp_ep_h, ucs_status_t status) {
     static_cast<Connection*>(failed)->status = status;
   };
-  on_connecting_(rank);
   const ucs_status_t status = ucp_ep_create(ucx_.worker(), &parameters, &connection.endpoint);
-  on_connecting_(-1);
   if (status != UCS_OK) connection.status = status;
   expect_contact(status, rank);
   return connection;
 }
 
-bool Network::is_complete(Transfer& transfer) {
+bool RdmaNetwork::is_complete(Transfer& transfer) {
   if (!transfer.request) return true;
   const ucs_status_t status = ucp_request_check_status(transfer.request);
   if (status == UCS_INPROGRESS) return false;
@@ -115,7 +108,7 @@ bool Network::is_complete(Transfer& transfer) {
   return true;
 }
 
-void Network::start_receives() {
+void RdmaNetwork::start_receives() {
   ucp_tag_recv_info_t seen;
   while (ucp_tag_message_h handle =
              ucp_tag_probe_nb(ucx_.worker(), fence_, ~kRankMask, /*remove=*/1, &seen)) {
@@ -130,7 +123,7 @@ void Network::start_receives() {
   }
 }
 
-void Network::finish_receives(std::vector<Buffer>& arrived) {
+void RdmaNetwork::finish_receives(std::vector<Buffer>& arrived) {
   std::vector<int> held_up;  // A short message must not pass a long one from the same sender.
   for (Transfer& transfer : receiving_) {
     if (std::ranges::find(held_up, transfer.peer) != held_up.end()) continue;

@@ -1,4 +1,4 @@
-#include "cluster/net/address.h"
+#include "base/address.h"
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
@@ -18,7 +18,7 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "cluster/net/sockets.h"
+#include "base/sockets.h"
 
 namespace tessel::net {
 namespace {
@@ -138,13 +138,6 @@ std::string own_host(const std::string& interface) {
   }
   throw UserError(fmt::format("{} has no interface `{}`; give --interface one of {}", host_name(),
                               interface, fmt::join(choices, ", ")));
-}
-
-std::string interface_of(const std::string& host) {
-  const std::vector<Interface> all = interfaces();
-  const auto found = std::ranges::find(all, host, &Interface::host);
-  if (found == all.end()) throw WorldError("no interface has the address " + host);
-  return found->name;
 }
 
 std::string host_name() {

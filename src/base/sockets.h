@@ -3,8 +3,8 @@
 
 #include <netinet/in.h>
 
+#include "base/address.h"
 #include "base/file.h"
-#include "cluster/net/address.h"
 
 namespace tessel::net {
 

@@ -26,6 +26,7 @@ struct PortRange {
 
   /// Reads "first-last", or "" for any. Throws a UserError.
   static PortRange parse(const std::string& text);
+  TESSEL_FIELDS(first, last)
 };
 
 inline constexpr char kLoopback[] = "127.0.0.1";
@@ -34,9 +35,6 @@ inline constexpr char kLoopback[] = "127.0.0.1";
 /// or a subnet ("10.1.0.0/16"); if it is empty, the interface of the default route is taken, then
 /// the first that is up, then loopback. Throws a UserError that lists the choices.
 std::string own_host(const std::string& interface);
-
-/// The name of the interface that has the address `host`.
-std::string interface_of(const std::string& host);
 
 std::string host_name();
 

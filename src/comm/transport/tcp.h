@@ -1,0 +1,77 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <unordered_map>
+
+#include "base/file.h"
+#include "comm/transport/frames.h"
+#include "comm/transport/handshake.h"
+#include "comm/transport/network.h"
+#include "comm/transport/options.h"
+
+namespace tessel::transport {
+
+/// One TCP connection for each pair of workers that talk, made by whichever speaks first. Until its
+/// handshake is done, nothing is read from it but a greeting of fixed size.
+///
+/// Strangers cannot crowd out colleagues. Only so many connections are kept that have proved
+/// nothing, the oldest making way, and a colleague that was turned away calls again.
+class TcpNetwork final : public Network {
+ public:
+  TcpNetwork(Heap& heap, int rank, const Options& options);
+
+  std::string address() const override { return address_; }
+  void send(int to, Buffer message) override;
+  bool progress(std::vector<Buffer>& arrived) override;
+  bool is_sending() const override;
+  void expect_alive(int rank) override;
+  std::int64_t connections() const override { return peers_.size(); }
+  int arm() override { return epoll_.get(); }
+
+ private:
+  /// A socket on which the next greeting is being awaited.
+  struct Line {
+    FileDescriptor socket;
+    Greeting greeting{};
+    std::size_t heard = 0;
+  };
+  struct Peer {
+    enum class Stage { dialling, awaiting_answer, awaiting_confirmation, open, lost };
+
+    int rank;
+    Stage stage = Stage::dialling;
+    Line line;  // Has no socket between calls.
+    Handshake handshake;
+    FrameWriter writer;
+    FrameReader reader;
+    bool watches_writing = false;
+    int failed_calls = 0;
+    std::string loss;  // Why it is lost.
+  };
+
+  Peer& peer_at(int rank);
+  void dial(Peer& peer);
+  void call_again_later(Peer& peer);
+  void call_again();
+  bool accept_caller();
+  bool hear_caller(std::list<Line>::iterator caller);
+  void serve(Peer& peer, std::uint32_t events, std::vector<Buffer>& arrived);
+  void shake_hands(Peer& peer);
+  void greet(Peer& peer, Handshake::Step step, Peer::Stage next);
+  void read(Peer& peer, std::vector<Buffer>& arrived);
+  void write(Peer& peer);
+  void lose(Peer& peer, const std::string& why);
+  void watch(Peer& peer, int operation, bool for_writing);
+  void hang_up(Line& line);
+
+  Heap& heap_;
+  int rank_;
+  std::string secret_, address_;
+  FileDescriptor listener_, epoll_, redial_timer_;
+  std::list<Line> callers_;  // Those that have proved nothing, oldest first.
+  std::unordered_map<int, Peer> peers_;
+  std::unique_ptr<std::byte[]> scratch_;
+};
+
+}  // namespace tessel::transport
