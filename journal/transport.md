@@ -1,5 +1,7 @@
 # The transport: our own shared memory, and UCX between machines
 
+**Overturned in part:** UCX no longer carries TCP; see `strangers-at-the-port.md`.
+
 **Problem.** Every recovery starts all workers again, so starting must be cheap, and a kill must leave
 nothing behind. The `latency` shape has about 50 us of arithmetic between its messages, so they must
 cost a few microseconds.
