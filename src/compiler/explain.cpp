@@ -324,6 +324,7 @@ class Explainer {
         [&](const Read& s) { tell("read " + name(s.array)); },
         [&](const Write& s) { tell("write " + name(s.array)); },
         [&](const Iteration& s) {
+          if (s.marks == Iteration::Marks::outer_trip_start) return;
           std::vector<std::string> live;
           for (ArrayId array : s.live) live.push_back(name(array));
           tell(fmt::format("a checkpoint here holds the scalars{}{}",

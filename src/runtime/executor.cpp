@@ -26,13 +26,13 @@ void Executor::run(Meter& meter) try {
     ++progress.next.value;
     ++progress.moment;
     if (worker_.job.survey && is_left_out_of_survey(worker_.plan.steps[current_])) continue;
+    const std::int64_t iterations = progress.iterations;
     const bool timed = meter.times(current_);
     if (timed) meter.start_step();
     std::visit([this](const auto& action) { execute(action); },
                worker_.plan.steps[current_].action);
     if (timed) meter.end_step(current_);
-    if (std::holds_alternative<plan::Iteration>(worker_.plan.steps[current_].action))
-      meter.end_iteration();
+    if (progress.iterations > iterations) meter.end_iteration();
   }
   worker_.traps.check_now();
 } catch (const std::bad_alloc&) {
@@ -96,9 +96,9 @@ void Executor::execute(const plan::Return& result) {
 }
 
 void Executor::execute(const plan::Iteration& iteration) {
+  if (!worker_.progress.pass(iteration.marks)) return;
   worker_.host.end_iteration(
-      ++worker_.progress.iterations,
-      [this, &iteration] { return take_snapshot(worker_, iteration); },
+      worker_.progress.iterations, [this, &iteration] { return take_snapshot(worker_, iteration); },
       [this] { worker_.team.endpoint().progress(); });
 }
 

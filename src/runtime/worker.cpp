@@ -4,6 +4,17 @@
 
 namespace tessel::runtime {
 
+bool Progress::pass(plan::Iteration::Marks marks) {
+  using enum plan::Iteration::Marks;
+  if (marks == outer_trip_start) ++outer_trips_started;
+  const bool ends = marks == counted_trip || (marks == outer_trip && outer_trips_started > 0) ||
+                    (marks == inner_trip && ++inner_trips == plan::Iteration::kInnerTrips);
+  if (!ends) return false;
+  ++iterations;
+  inner_trips = outer_trips_started = 0;
+  return true;
+}
+
 Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& host)
     : job(job),
       host(host),

@@ -42,6 +42,11 @@ struct Progress {
   std::int64_t moment = 0;  // Steps run.
   std::int64_t iterations = 0, lines = 0;
   std::int64_t earlier_rounds = 0;  // Those run before this worker started.
+  // Since the last iteration ended. See plan::Iteration::Marks.
+  std::int64_t inner_trips = 0, outer_trips_started = 0;
+
+  /// Takes note of a trip. Returns whether it has ended an iteration.
+  bool pass(plan::Iteration::Marks marks);
 };
 
 /// All that one worker's steps work on.

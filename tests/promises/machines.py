@@ -57,6 +57,8 @@ class Host:
             "LD_PRELOAD": self.world.program.probe,
             "PROBE_TRACE": self.world.directory / "trace",
             "PROBE_PACE": self.world.setup.pace,
+            "PROBE_LEASH": self.world.leash,
+            "PROBE_LAST": self.world.program.iterations,
             "PROBE_SCRATCH": self.disk.scratch,
             "PROBE_HISTORY": self.disk.histories[-1].directory,
             "PROBE_DIALS": self.dials,

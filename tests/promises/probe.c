@@ -3,6 +3,7 @@
 //
 //   PROBE_TRACE    a file; each worker appends "PID ITERATION TIME" when it has done an iteration
 //   PROBE_PACE     microseconds to sleep there
+//   PROBE_LEASH    a file; while it exists, workers wait in the iteration PROBE_LAST
 //   PROBE_SCRATCH  the machine's scratch directory
 //   PROBE_HISTORY  a directory that gets a copy of each scratch file as it is synced, named
 //                  "BEGAN ENDED PATH"; an empty "BEGAN ENDED PATH gone" when one is removed; and
@@ -157,6 +158,8 @@ int64_t trace(int64_t iteration) {
   dprintf(file, "%d %ld %ld\n", getpid(), iteration, now());
   close(file);
   usleep(atol(setting("PROBE_PACE")));
+  while (iteration == atol(setting("PROBE_LAST")) && access(setting("PROBE_LEASH"), F_OK) == 0)
+    usleep(5000);
   return 0;
 }
 

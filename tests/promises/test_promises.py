@@ -31,8 +31,7 @@ def trial(shared_directory):
      (5, "ruin", "nested"), (6, "dawn", "ordered")],
 )
 def test_a_sample(trial, seed, weather, program):
-    if not trial(seed, weather=weather, program=program)["faults"]:
-        pytest.skip("the job finished before any fault could strike")
+    assert trial(seed, weather=weather, program=program, leashed=True)["faults"]
 
 
 # What campaigns have found. The journal tells of each.

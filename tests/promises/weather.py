@@ -41,6 +41,7 @@ class Setup:
     lags: list  # Microseconds for a sync, on each machine.
     pace: int  # Microseconds for an iteration.
     again: bool = False  # The same command is run once more, after the job has finished.
+    leashed: bool = False  # The job cannot end its last iteration until a fault has struck.
     slowness: int = 1  # Multiplies the harness's own patience.
 
 

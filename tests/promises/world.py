@@ -38,6 +38,9 @@ class World:
         self.verified, self.most_lost = 0, 0  # Measured by the checks.
         (directory / "out").mkdir(parents=True)
         (directory / "trace").touch()
+        self.leash = directory / "leash"
+        if setup.leashed:
+            self.leash.touch()
         self.holder = Tessel(directory)
         self.network = Network(self.holder)
         self.client = Host(self, CLIENT, directory / "job")
@@ -55,6 +58,8 @@ class World:
 
     def note(self, kind, text):
         self.notes.append({"time": time.time(), "kind": kind, "text": text})
+        if kind == "fault":
+            self.leash.unlink(missing_ok=True)
 
     def find(self, claim, text):
         self.note("finding", f"{claim}: {text}")

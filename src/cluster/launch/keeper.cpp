@@ -30,6 +30,7 @@ node::Submission submission_of(const Request& request, const job::Submitter& sub
           .pause_limit = request.pause_limit,
           .archive = request.archive,
           .archive_period = request.archive_period,
+          .save_period = request.save_period,
           .accept_older = request.accept_older,
           .etcd_urls = request.etcd_urls};
 }

@@ -45,7 +45,7 @@ struct Request {
   std::chrono::seconds pause_limit{600};
   bool allow_resize = false, accept_older = false;
   std::string archive;
-  std::chrono::seconds archive_period{600};
+  std::chrono::seconds archive_period{600}, save_period{60};
   std::vector<std::string> etcd_urls;
 
   bool quiet = false;

@@ -19,6 +19,7 @@ protocol::JobTerms terms_of(const Submission& submission, const JobDirectory& di
                            .spares = submission.spares,
                            .saves = submission.checkpoints,
                            .pause_limit_s = submission.pause_limit.count(),
+                           .save_period_s = submission.save_period.count(),
                            .archive_period_s = submission.archive_period.count(),
                            .etcd_urls = submission.etcd_urls,
                            .payload = encoding::encode(job)};

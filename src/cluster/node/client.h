@@ -25,6 +25,8 @@ struct Submission {
   /// `archive_period`, and a job whose own copies are out of reach resumes from there.
   std::string archive;
   std::chrono::seconds archive_period{600};
+  /// A save is made so long after the last, however few iterations there have been.
+  std::chrono::seconds save_period{60};
   /// The user asks to resume from whatever can be found, even if a later checkpoint was saved.
   bool accept_older = false;
   std::vector<std::string> etcd_urls;  // A site's own etcd. By default the nodes run one.

@@ -128,6 +128,8 @@ void Crew::release(const protocol::Gate& gate) {
   if (shift_->board) shift_->board->post_gate(gate);
 }
 
+std::int64_t Crew::hold() { return shift_->board ? shift_->board->close_gate() : 0; }
+
 /// Lines go on in batches, at the latest with the next tick.
 void Crew::take_line(says::Line line) {
   constexpr std::size_t kBatchLines = 256, kLongLine = 4096;

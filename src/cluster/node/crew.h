@@ -39,6 +39,7 @@ class Crew final : public protocol::Crew {
   void start(const checkpoint::CheckpointId& from, const protocol::Begin& begin) override;
   void introduce(const protocol::Listing& listing) override;
   void release(const protocol::Gate& gate) override;
+  std::int64_t hold() override;
   void forget_lines(std::int64_t logged) override;
   void close() override;
   std::int64_t iteration() override;

@@ -35,15 +35,16 @@ void Conductor::hear(const Peer& child, Report report) {
       return;
     case Stage::recorded:
       return release(*all);
+    case Stage::held:
+      return retime(*all);
   }
 }
 
 void Conductor::begin() {
   // A resumed epoch first saves what it has loaded, which puts every tile on two machines again.
   std::int64_t from = origin().iteration;
-  order(Begin{{from, from > 0 ? from : kShortestInterval},
-              std::move(choice_.sources),
-              choice_.accept_older});
+  gate_ = {from, from > 0 ? from : kShortestInterval};
+  order(Begin{gate_, std::move(choice_.sources), choice_.accept_older});
 }
 
 void Conductor::introduce(std::vector<WorkerContact> workers) {
@@ -80,8 +81,26 @@ void Conductor::release(const Report& recorded) {
   }
   stopped_ = last_commit_;
   if (stopped_) return;
-  order(Release{{*saved_, *saved_ + pacer_.next_interval(pace_)}});
+  // After a hastened save, workers may be further ahead than an interval.
+  const std::int64_t reachable = gate_.saved + kMaxUnsavedIterations;
+  const std::int64_t planned = *saved_ + pacer_.next_interval(pace_);
+  gate_ = {*saved_, gate_.saved == *saved_ ? planned : std::max(planned, reachable)};
+  since_save_ = 0;
+  hastened_ = false;
+  order(Release{gate_});
   if (running_) announce_computing();
+}
+
+void Conductor::hasten() {
+  if (!job_.saves || !computing_ || committing_ || std::exchange(hastened_, true)) return;
+  order(Hold{gate_.next_save});
+}
+
+void Conductor::retime(const Report& held) {
+  // The planned save may have overtaken the hold. Then its own release opens the gates.
+  if (committing_ || held.iteration != gate_.next_save || !hastened_) return;
+  gate_.next_save = std::min(gate_.next_save, held.furthest);
+  order(Retime{gate_.next_save});
 }
 
 void Conductor::announce_computing() {
@@ -99,6 +118,7 @@ void Conductor::stop() {
 
 void Conductor::tick() {
   ++since_archive_;
+  if (++since_save_ >= job_.save_period_s * ticks::second || stopping_for_) hasten();
   if (!stopping_for_ || ++*stopping_for_ < ticks::last_save || committing_) return;
   if (saved_ && !job_.archive.empty() && !last_commit_) return commit(*saved_);
   stopped_ = true;

@@ -46,6 +46,9 @@ class Conductor {
   void introduce(std::vector<WorkerContact> workers);
   void commit(std::int64_t iteration);
   void release(const Report& recorded);
+  /// Brings the next save forward, to the end of the current iteration. See pacing.h.
+  void hasten();
+  void retime(const Report& held);
 
   Post& post_;
   Audience& audience_;
@@ -58,7 +61,9 @@ class Conductor {
   std::optional<std::int64_t> saved_, committing_;
   Pace pace_;
   Pacer pacer_;
-  std::int64_t since_archive_ = 0;
+  Gate gate_;
+  bool hastened_ = false;  // The save that `gate_` names.
+  std::int64_t since_save_ = 0, since_archive_ = 0;
   std::optional<int> stopping_for_;
   bool last_commit_ = false;
 };

@@ -79,6 +79,7 @@ void Member::take(const Begin& begin) {
     pledge_.record->settle();
     world_.disk.write_pledge(pledge_, once_written([](Disk::Written) {}));
     world_.disk.prune(from.epoch, roster_.epoch);
+    gate_.saved = begin.gate.saved;
     expect_copies(begin.gate.next_save);
   }
   if (roster_.ranks_of(seat_).size() > 0) return world_.crew.start(from, begin);
@@ -140,6 +141,15 @@ void Member::take(const Release& release) {
   world_.crew.release(release.gate);
   if (!std::exchange(pruned_, true)) world_.disk.prune(roster_.epoch, roster_.epoch);
   expect_copies(release.gate.next_save);
+}
+
+void Member::take(const Hold& hold) {
+  report(Stage::held, {.iteration = hold.iteration, .furthest = world_.crew.hold()});
+}
+
+void Member::take(const Retime& retime) {
+  world_.crew.release({gate_.saved, retime.next_save});
+  if (retime.next_save != gate_.next_save) expect_copies(retime.next_save);
 }
 
 void Member::expect_copies(std::int64_t iteration) {

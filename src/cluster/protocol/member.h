@@ -57,6 +57,8 @@ class Member {
   void take(const Introduce& introduce);
   void take(const Commit& commit);
   void take(const Release& release);
+  void take(const Hold& hold);
+  void take(const Retime& retime);
 
   std::optional<int> child_seat(const Peer& peer, Epoch epoch) const;
   void look_up(int seat, int asker);

@@ -163,9 +163,20 @@ struct Release {
   Gate gate;
   TESSEL_FIELDS(gate)
 };
+/// Close the gate, so that the save planned for `iteration` can be brought forward. Answered by
+/// `Stage::held`. The next `Retime` or `Release` opens it.
+struct Hold {
+  std::int64_t iteration = 0;
+  TESSEL_FIELDS(iteration)
+};
+/// Save at `next_save`, which no worker has passed, in place of what was planned.
+struct Retime {
+  std::int64_t next_save = 0;
+  TESSEL_FIELDS(next_save)
+};
 struct Order {
   Epoch epoch;
-  std::variant<Adopt, Begin, Introduce, Commit, Release> what;
+  std::variant<Adopt, Begin, Introduce, Commit, Release, Hold, Retime> what;
   TESSEL_FIELDS(epoch, what)
 };
 
@@ -176,18 +187,19 @@ struct Locate {
   TESSEL_FIELDS(epoch, seat)
 };
 
-enum class Stage : std::uint8_t { adopted, listening, running, stored, recorded };
+enum class Stage : std::uint8_t { adopted, listening, running, stored, recorded, held };
 
 /// The sender and all below it have reached `stage`.
 struct Report {
   Epoch epoch;
   Stage stage = Stage::adopted;
-  std::int64_t iteration = 0;          // For `stored` and `recorded`.
+  std::int64_t iteration = 0;          // For `stored`, `recorded` and `held`.
   std::vector<WorkerContact> workers;  // For `listening`.
   Pace pace;                           // For `stored`.
   std::string archive_error;           // For `recorded`.
+  std::int64_t furthest = 0;           // For `held`: no worker will end a later iteration.
   bool to_root = false;                // A coordinator's node also has a seat, with children.
-  TESSEL_FIELDS(epoch, stage, iteration, workers, pace, archive_error, to_root)
+  TESSEL_FIELDS(epoch, stage, iteration, workers, pace, archive_error, furthest, to_root)
 };
 
 /// Something ended the epoch on the sender's machine.

@@ -9,6 +9,7 @@
 namespace tessel::protocol {
 
 bool Gate::holds(std::int64_t iteration) const {
+  if (closed) return true;
   return iteration >= saved + kMaxUnsavedIterations;
 }
 

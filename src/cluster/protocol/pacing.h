@@ -2,7 +2,11 @@
 //
 // Workers agree on the iteration to save without talking: the news that one checkpoint is saved
 // names the next. None can have passed it, because none goes more than 50 iterations beyond the
-// checkpoint before without that news, and two intervals together are at least 50.
+// checkpoint before without that news, and the next is never nearer than that.
+//
+// Iterations may be so long that the named one is hours away. Then the coordinator hastens the
+// save: every machine holds its workers at the end of the iteration that they are in and says which
+// that is, and the furthest becomes the one to save. So no worker ever consults a clock.
 #pragma once
 
 #include <cstdint>
@@ -18,10 +22,11 @@ inline constexpr std::int64_t kShortestInterval = (kMaxUnsavedIterations + 1) / 
 /// What a machine's workers know of the saves.
 struct Gate {
   std::int64_t saved = 0, next_save = 0;
+  bool closed = false;  // While the next save is being named anew.
 
   /// Whether a worker that has completed `iteration` may not begin another.
   bool holds(std::int64_t iteration) const;
-  TESSEL_FIELDS(saved, next_save)
+  TESSEL_FIELDS(saved, next_save, closed)
 };
 
 /// As the workers measured it, between their last two snapshots.

@@ -29,13 +29,13 @@ struct JobTerms {
   bool saves = true;
   std::int64_t pause_limit_s = 600;
   std::string archive;  // A shared directory, or empty.
-  std::int64_t archive_period_s = 600;
+  std::int64_t save_period_s = 60, archive_period_s = 600;
   CheckpointId archived;               // The latest that was there when the job was submitted.
   std::vector<std::string> etcd_urls;  // A site's own etcd.
   int fan_out = 32;                    // Of the tree that carries an epoch's orders and reports.
   std::string payload;
   TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive,
-                archive_period_s, archived, etcd_urls, fan_out, payload)
+                save_period_s, archive_period_s, archived, etcd_urls, fan_out, payload)
 };
 
 /// How a node introduces itself.

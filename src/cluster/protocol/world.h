@@ -53,6 +53,8 @@ class Crew {
   /// Comes at most once for each seat, asked for or not, and for a seat with workers after `start`.
   virtual void introduce(const Listing& listing) = 0;
   virtual void release(const Gate& gate) = 0;
+  /// Closes the gate until the next `release`. Returns an iteration that no worker can then pass.
+  virtual std::int64_t hold() = 0;
   virtual void forget_lines(std::int64_t logged) = 0;
   /// Kills the workers.
   virtual void close() = 0;

@@ -92,8 +92,13 @@ void FakeCrew::run_if_ready() {
 }
 
 void FakeCrew::release(const protocol::Gate& gate) {
-  shift_->gate = gate;
-  if (shift_->started && gate.next_save == iteration()) stage();
+  const bool is_news = std::exchange(shift_->gate, gate).next_save != gate.next_save;
+  if (shift_->started && is_news && gate.next_save == iteration()) stage();
+}
+
+std::int64_t FakeCrew::hold() {
+  shift_->gate.closed = true;
+  return shift_->started ? iteration() + 1 : 0;
 }
 
 void FakeCrew::forget_lines(std::int64_t logged) {

@@ -34,6 +34,7 @@ class FakeCrew final : public protocol::Crew {
   void start(const CheckpointId& from, const protocol::Begin& begin) override;
   void introduce(const protocol::Listing& listing) override;
   void release(const protocol::Gate& gate) override;
+  std::int64_t hold() override;
   void forget_lines(std::int64_t logged) override;
   void close() override { shift_.reset(); }
   std::int64_t iteration() override { return shift_ ? shift_->image.checkpoint.iteration : 0; }

@@ -23,6 +23,7 @@ Shape draw_shape(Clock& clock, Kind kind) {
   }
   if (kind == Kind::muted) job.spares = 1 + clock.below(2);
   job.tiles = job.processes + clock.below(4);
+  if (job.tiles % 4 == 0) job.save_period_s = job.processes % 2;  // Most saves are then hastened.
   return {.job = job,
           .program = {job.tiles, 120 + clock.below(200)},
           .network_latency = clock.one_in(4) ? 20ms : 1ms,

@@ -100,6 +100,11 @@ Routes Routes::between_workers(const transport::Placement& placement, int rank) 
   return routes;
 }
 
+bool has_several_stages(const transport::Placement& placement) {
+  if (placement.machines() == 1) return placement.workers() > kMachineRadix;
+  return placement.workers() > std::min(placement.machines(), kNetworkRadix);
+}
+
 Routes Routes::narrow(int workers, int rank) {
   Routes routes;
   for (Run group{0, workers}; group.size() > 1;) {

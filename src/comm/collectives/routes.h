@@ -59,7 +59,8 @@ class Routes {
   /// Members are machines, for which their lowest ranks speak.
   static Routes between_machines(const transport::Placement& placement, int machine);
 
-  /// Smallest group first. There are none if there is one member.
+  /// Smallest group first. There are none if there is one member. On uneven machines their number
+  /// differs between members, so no common decision may rest on it.
   const std::vector<Stage>& stages() const { return stages_; }
   int rank_of(int member) const { return ranks_.empty() ? member : ranks_[member]; }
 
@@ -70,5 +71,8 @@ class Routes {
   std::vector<Stage> stages_;
   std::vector<int> ranks_;
 };
+
+/// Whether any worker's `Routes::between_workers` has more than one stage. The same on all.
+bool has_several_stages(const transport::Placement& placement);
 
 }  // namespace tessel::collectives

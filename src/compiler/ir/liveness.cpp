@@ -20,8 +20,12 @@ Liveness::Liveness(const Program& program) : program_(program), effects_(program
     const Procedure& procedure = program.procedures[id];
     at_return_.clear();
     if (id != kMain) {
-      const auto& shared = program.procedures[kMain].arrays;
-      at_return_.insert(shared.begin(), shared.end());
+      // Any other procedure may be waiting for this one. A call stacks only the callee's names, so
+      // a waiting caller's arrays are still under their own.
+      for (ProcedureId caller : program.procedures.ids()) {
+        const std::vector<ArrayId>& arrays = program.procedures[caller].arrays;
+        if (caller != id) at_return_.insert(arrays.begin(), arrays.end());
+      }
       at_return_.insert(procedure.parameters.begin(), procedure.parameters.end());
       std::erase_if(at_return_, [&](ArrayId array) { return program.arrays[array].product; });
     }

@@ -78,7 +78,7 @@ void StatementLowering::inline_call(const tree::Call& call, Activation& callee) 
 }
 
 const StatementLowering::Linkage& StatementLowering::linkage_for(tree::FunctionId id) {
-  const auto [entry, is_new] = linkages_.try_emplace({id, in_counted_loop_});
+  const auto [entry, is_new] = linkages_.try_emplace({id, counted_loop_});
   Linkage& linkage = entry->second;
   if (!is_new) return linkage;
   const tree::Function& function = source_.functions[id];

@@ -146,7 +146,7 @@ void StatementLowering::lower(const tree::Stmt& stmt) {
       },
       [&](const tree::Loop& s) { lower_loop(stmt, s); },
       [&](const tree::Break&) {
-        if (current_->loops.back().counted) builder_.emit(Iteration{});
+        if (const auto marks = current_->loops.back().marks) builder_.emit(Iteration{*marks});
         exit_unless(boolean(false), current_->loops.back().after);
       },
       [&](const tree::Continue&) { exit_unless(boolean(false), current_->loops.back().next_trip); },
@@ -240,12 +240,22 @@ void StatementLowering::scope(Label label, const std::function<void()>& build) {
   builder_.append(std::move(body));
 }
 
+/// Where the user has written `iterate`, that says what an iteration is. Any other loop of theirs
+/// with parallel work must come to count, or it would never be saved.
+std::optional<Iteration::Marks> StatementLowering::marks_of(const tree::Stmt& stmt,
+                                                            const tree::Loop& loop) const {
+  using enum Iteration::Marks;
+  if (loop.iterate) return counted_trip;
+  if (source_.sources[stmt.span.file].library || counted_loop_ == CountedLoop::iterate ||
+      !facts_.has_parallel_work(stmt))
+    return std::nullopt;
+  if (counted_loop_ == CountedLoop::plain) return inner_trip;
+  return facts_.holds_iterate(stmt) ? outer_trip : counted_trip;
+}
+
 void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loop) {
-  const bool is_users = !source_.sources[stmt.span.file].library;
-  const bool counted =
-      loop.iterate || (is_users && !in_counted_loop_ && !facts_.holds_iterate(stmt) &&
-                       facts_.has_parallel_work(stmt));
-  const LoopLabels labels{Label(label_count_++), Label(label_count_++), counted};
+  const LoopLabels labels{Label(label_count_++), Label(label_count_++), marks_of(stmt, loop)};
+  const bool counted = labels.marks == Iteration::Marks::counted_trip;
   Expr range, trips;
   if (loop.counter) {
     range = builder_.read(builder_.hold(value(loop.counter->range)));
@@ -265,11 +275,14 @@ void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loo
     }
     lower(loop.prelude);
     if (loop.condition) exit_unless(value(*loop.condition), labels.after);
+    if (labels.marks == Iteration::Marks::outer_trip)
+      builder_.emit(Iteration{Iteration::Marks::outer_trip_start});
     scope(labels.next_trip, [&] { lower(loop.body); });
-    if (counted) builder_.emit(Iteration{});
+    if (labels.marks) builder_.emit(Iteration{*labels.marks});
   };
 
-  const bool was_counted = std::exchange(in_counted_loop_, in_counted_loop_ || counted);
+  const CountedLoop outer_counted = counted_loop_;
+  if (counted) counted_loop_ = loop.iterate ? CountedLoop::iterate : CountedLoop::plain;
   const auto outer_changing = std::exchange(changing_, facts_.arrays_stored_by(stmt));
   builder_.changing = arrays_from(changing_);
   current_->loops.push_back(labels);
@@ -277,7 +290,7 @@ void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loo
   scope(labels.after, [&] { builder_.emit(Repeat{builder_.collect(trip), counted}); });
   current_->loops.pop_back();
   --builder_.loop_depth;
-  in_counted_loop_ = was_counted;
+  counted_loop_ = outer_counted;
   builder_.changing = arrays_from(changing_ = outer_changing);
 }
 

@@ -23,8 +23,11 @@ class StatementLowering {
 
   struct LoopLabels {
     Label after, next_trip;
-    bool counted = false;
+    std::optional<Iteration::Marks> marks;  // What the end of a trip is, if it may be saved at.
   };
+
+  /// The innermost loop around the statement being lowered whose every trip is an iteration.
+  enum class CountedLoop { none, plain, iterate };
 
   /// One copy of a function, or main.
   struct Activation {
@@ -53,6 +56,7 @@ class StatementLowering {
   void lower(const tree::Declare& declare);
   void lower(const tree::DeclareArray& declare);
   void lower(const tree::Parallel& parallel);
+  std::optional<Iteration::Marks> marks_of(const tree::Stmt& stmt, const tree::Loop& loop) const;
   void lower_loop(const tree::Stmt& stmt, const tree::Loop& loop);
   void exit_unless(Expr condition, Label label);
   void scope(Label label, const std::function<void()>& build);
@@ -75,12 +79,12 @@ class StatementLowering {
   ProgramFacts facts_;
   Builder builder_;
   Activation main_, *current_ = &main_;
-  std::map<std::pair<tree::FunctionId, bool>, Linkage> linkages_;
+  std::map<std::pair<tree::FunctionId, CountedLoop>, Linkage> linkages_;
   std::map<ArrayId, tree::ArrayId> sources_;
   std::set<tree::ArrayId> may_be_sparse_, changing_;
   std::set<Label> exited_;
   std::uint32_t label_count_ = 0;
-  bool in_counted_loop_ = false;
+  CountedLoop counted_loop_ = CountedLoop::none;
 };
 
 }  // namespace tessel::lower

@@ -135,9 +135,19 @@ struct Return {
   std::optional<ArrayId> array;
 };
 
-/// Ends a trip of an `iterate` loop. The job may be saved here, and resumed at the next step. No
-/// reduction or product is under way.
+/// Ends a trip of a loop, and perhaps an iteration. If so the job may be saved here, and resumed at
+/// the next step. No reduction or product is under way.
 struct Iteration {
+  /// Loops nest, and work should count once. So only the first of these always ends an iteration.
+  enum class Marks {
+    counted_trip,
+    outer_trip_start,  // Of a loop around an `iterate`. It ends nothing.
+    outer_trip,        // Of the same. It counts if no iteration has ended since its start.
+    inner_trip,        // Of a plain loop inside a counted one. kInnerTrips in a row count as one.
+  };
+  static constexpr std::int64_t kInnerTrips = 100;
+
+  Marks marks = Marks::counted_trip;
   /// The arrays whose values may still be needed. Others that are declared must come back with
   /// their regions and borders, but any values will do. All that the stack holds is live.
   std::vector<ArrayId> live;

@@ -81,7 +81,8 @@ void Keyed::deliver(collectives::Team& team, std::span<const Delivery> deliverie
   Arena arena;
   std::vector<Piece> pieces, complete;
   std::vector<Courier::Cargo> cargoes;
-  bool travels = false, may_go_directly = team.routes().stages().size() > 1;
+  bool travels = false,
+       may_go_directly = collectives::has_several_stages(team.endpoint().placement());
   for (const auto [keyed, target] : deliveries) {
     keyed->cut(static_cast<int>(cargoes.size()), arena, keyed->replicated_ ? complete : pieces);
     cargoes.push_back({keyed->operation_, keyed->bins_.get()});

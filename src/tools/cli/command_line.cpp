@@ -93,6 +93,9 @@ void add_checkpoints(CLI::App& command, RunOptions& run) {
   command.option_defaults()->group("Checkpoints");
   option(command, "--checkpoint", "on|off", run.checkpoint, "On by default with several machines")
       ->check(CLI::IsMember({"on", "off"}));
+  option(command, "--save-period", "SECONDS", run.save_period_s,
+         "Save this often even if iterations are few (60)")
+      ->check(natural);
   option(command, "--pause-limit", "SECONDS", run.pause_limit_s, "Give up a pause after (600)")
       ->check(CLI::Range(0.0, 1e9));
   command.add_flag("--allow-resize", request.allow_resize, "Resume with another -n");

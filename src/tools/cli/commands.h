@@ -21,7 +21,7 @@ struct RunOptions {
   int simulated_machines = 0, joining_machines = 0;
   std::string hosts, checkpoint;
   double pause_limit_s = 600;
-  int archive_period_s = 600;
+  int save_period_s = 60, archive_period_s = 600;
   bool interpret = false;
 };
 ExitStatus run_program(RunOptions options);

@@ -38,7 +38,7 @@ FileDescriptor make_file(int workers) {
 struct alignas(64) Board::Notices {
   std::atomic<std::int64_t> saved, next_save, gate_ns, logged_lines;
   std::atomic<std::uint32_t> posts;
-  std::atomic<bool> pinned, lanes_closed;
+  std::atomic<bool> pinned, gate_closed, lanes_closed;
 };
 
 /// Where a rank's address is in the file. The offset is 0 until it is there.
@@ -79,15 +79,29 @@ Board::Vitals& Board::vitals(int worker) const {
 
 std::uint64_t Board::staging_offset(int worker) { return (2 + worker) * kRegionBytes; }
 
-// Whoever sees the new `saved`, and so may go further, also sees where to take the next snapshot.
+// Whoever sees that it may go further also sees where to take the next snapshot.
 void Board::post_gate(const protocol::Gate& gate) {
-  notices().gate_ns = now_ns();
+  if (!notices().gate_closed || gate.saved > notices().saved) notices().gate_ns = now_ns();
   notices().next_save = gate.next_save;
   notices().saved = gate.saved;
+  notices().gate_closed = false;
   wake_workers();
 }
 
-protocol::Gate Board::gate() const { return {notices().saved, notices().next_save}; }
+protocol::Gate Board::gate() const {
+  const bool closed = notices().gate_closed;
+  return {notices().saved, notices().next_save, closed};
+}
+
+// A worker posts its iteration and then looks at the gate, and this does the opposite. So one that
+// ends an iteration which is not seen here finds the gate closed.
+std::int64_t Board::close_gate() {
+  notices().gate_closed = true;
+  std::int64_t ended = 0;
+  for (int worker = 0; worker < workers_; ++worker)
+    ended = std::max(ended, vitals(worker).iteration.load());
+  return ended + 1;
+}
 
 std::chrono::steady_clock::time_point Board::gate_posted() const {
   return std::chrono::steady_clock::time_point(std::chrono::nanoseconds(notices().gate_ns));

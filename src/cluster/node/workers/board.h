@@ -22,7 +22,7 @@ struct Staged {
 
 /// The memory that a node shares with its workers for one epoch. It is a sparse memory file, with
 /// one region for the notices below, one for the addresses of other ranks, and one for each worker
-/// to stage its checkpoints in. A worker's iteration costs it one store and two loads here.
+/// to stage its checkpoints in. A worker's iteration costs it one store and three loads here.
 class Board {
  public:
   /// Written by one worker, and read by the node.
@@ -51,6 +51,8 @@ class Board {
 
   void post_gate(const protocol::Gate& gate);
   protocol::Gate gate() const;
+  /// As protocol::Crew::hold.
+  std::int64_t close_gate();
   std::chrono::steady_clock::time_point gate_posted() const;
 
   /// Worker w's parcels are served by the node's lane w modulo this; see copier.h.

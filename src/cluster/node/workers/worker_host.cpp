@@ -112,7 +112,7 @@ void WorkerHost::running(std::int64_t iteration) {
 void WorkerHost::end_iteration(std::int64_t iteration,
                                const std::function<job::Snapshot()>& snapshot,
                                const std::function<void()>& progress) {
-  vitals_.iteration.store(iteration, std::memory_order_relaxed);
+  vitals_.iteration = iteration;
   next_write_ = {iteration, 0};
   if (!order_.saves) return;
   auto may_go_on = [&] {

@@ -1,0 +1,118 @@
+"""What a checkpoint holds, and when one is made, for programs unlike the main job."""
+
+import os
+import signal
+
+import pytest
+
+from support import events_in
+
+MACHINES = ["-n", 3, "--simulate-machines", 2, "--job", "job", "--events", "events"]
+
+# `pause_at` holds the job, at the step that is given, for as long as the file `hold` exists.
+PRELUDE = """
+extern fn pause_at(step: int, at: int) -> int from "LIBRARY"
+region G = [0..10]
+var u: [G] f64 border 0
+var steps = 0
+fn step() {
+  u += 1
+  steps += 1
+  assert pause_at(steps, 130) == 0
+}
+"""
+LIBRARY = """
+#include <unistd.h>
+long pause_at(long step, long at) {
+  while (step == at && access("HOLD", F_OK) == 0) usleep(2000);
+  return 0;
+}
+"""
+
+CALLS = {
+    "one recursion calls another": ("7", """
+        fn inner(depth: int) { if depth > 0 { inner(depth - 1) } else { iterate k in 0..200 { step() } } }
+        fn outer(depth: int) -> f64 {
+          if depth > 0 { return outer(depth - 1) }
+          var mine: [G] f64 = 7
+          inner(1)
+          return mean(mine)
+        }
+        print outer(1)"""),
+    "two instances of one function": ("9", """
+        fn cycle(b: [G] f64, depth: int) -> f64 {
+          if depth == 0 { iterate k in 0..200 { step() }; return 0 }
+          var r: [G] f64 border 0 = b
+          var kept: [G] f64 = 3
+          let below = if depth == 1 then cycle(0.5 * r, 0) else cycle(r, depth - 1)
+          return below + mean(kept)
+        }
+        var f: [G] f64 border 0
+        print cycle(f, 3)"""),
+    "mutual recursion with returned arrays": ("212", """
+        fn even(depth: int) -> [G] f64 {
+          var own: [G] f64 = depth
+          if depth == 0 { iterate k in 0..200 { step() }; own = u; return own }
+          let below = odd(depth - 1)
+          own += below
+          return own
+        }
+        fn odd(depth: int) -> [G] f64 {
+          var own: [G] f64 = depth + 1
+          let below = even(depth - 1)
+          own += below
+          return own
+        }
+        print mean(even(4))"""),
+}
+
+LOOPS = {
+    "an inner iterate that never runs": (200, "for k in 0..200 { if steps < 0 { iterate j in 0..9 { u += 1 } } else { step() } }"),
+    "an inner iterate that sometimes runs": (200, "for k in 0..100 { iterate j in 0..3 * (k % 2) { step() }; if k % 2 == 0 { step() } }"),
+    "two loops around an iterate": (200, "for a in 0..4 { for b in 0..5 { iterate j in 0..10 { step() } } }"),
+    "a long loop in a short one": (202, "for shot in 0..2 { for k in 0..10000 { if k % 100 == 99 { step() } else { u += 1 } } }"),
+}
+
+
+def kill_at_step_130(tessel, text):
+    """Returns what the job prints."""
+    hold, library = tessel.write("", "hold"), tessel.directory / "pause.so"
+    source = tessel.write(LIBRARY.replace("HOLD", str(hold)), "pause.c")
+    tessel.start_other("cc", "-shared", "-fPIC", source, "-o", library).wait()
+    job = tessel.start("run", tessel.write(PRELUDE.replace("LIBRARY", str(library)) + text), *MACHINES)
+    job.wait_for_event(tessel.directory / "events", "saved", lambda event: event["iteration"] >= 80)
+    workers = [worker for machine in tessel.status("job")["machines"] for worker in machine["workers"]]
+    os.kill(workers[0]["pid"], signal.SIGKILL)
+    assert job.wait_for_event(tessel.directory / "events", "resumed")["iteration"] >= 80
+    hold.unlink()
+    return job.wait().stdout
+
+
+@pytest.mark.parametrize("name", CALLS)
+def test_a_waiting_caller_keeps_its_arrays(tessel, name):
+    expected, text = CALLS[name]
+    assert kill_at_step_130(tessel, text) == expected + "\n"
+
+
+@pytest.mark.parametrize("name", LOOPS)
+def test_every_loop_is_saved_and_counts_once(tessel, name):
+    iterations, text = LOOPS[name]
+    assert kill_at_step_130(tessel, text + "\nprint steps") == "200\n"
+    assert events_in(tessel.directory / "events", "finished")[0]["iterations"] == iterations
+
+
+def test_long_iterations_are_saved_by_the_clock(tessel):
+    program = tessel.write("""
+        extern fn usleep(microseconds: i32) -> i32 from "libc.so.6"
+        var u: [0..100] int border wrap
+        [i in 0..100] u = i
+        iterate k in 0..20 { let nap = usleep(i32(400000 + k)); u = (3 * u@1 + u + nap) % 1009 }
+        print sum(u * u)""")
+    job = tessel.start("run", program, *MACHINES, "--save-period", 1)
+    saved = job.wait_for_event(tessel.directory / "events", "saved", lambda event: event["iteration"] > 5)["iteration"]
+    os.kill(tessel.status("job")["machines"][1]["workers"][0]["pid"], signal.SIGKILL)
+    values = list(range(100))
+    for _ in range(20):
+        values = [(3 * values[(i + 1) % 100] + values[i]) % 1009 for i in range(100)]
+    assert job.wait().stdout == f"{sum(value * value for value in values)}\n"
+    assert events_in(tessel.directory / "events", "resumed")[0]["iteration"] >= saved

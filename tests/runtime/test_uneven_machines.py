@@ -1,0 +1,17 @@
+"""Workers must take the same decisions although their machines differ."""
+
+import pytest
+
+ROW_SUMS = """
+param n = 200000
+var a: [0..n, 0..4] f64 = 1
+var row: [0..n] f64
+[i in 0..n] row = sum[j in 0..4](a[i, j])
+print sum(row)
+"""
+
+
+@pytest.mark.parametrize("processes, machines", [(3, 2), (5, 3), (4, 2)])
+def test_a_large_row_sum(tessel, processes, machines):
+    options = ["-n", processes, "--simulate-machines", machines, "--checkpoint", "off"]
+    assert tessel("run", tessel.write(ROW_SUMS), *options, env={"TESSEL_LOCKSTEP": "1"}).stdout == "800000\n"
