@@ -8,14 +8,16 @@
 
 namespace tessel::kernel {
 
-/// On a tie, or if either is NaN, these give `x`. So `least = min(least, y)` passes over NaNs.
+/// NaN if either is, as in NumPy. On a tie these give `x`.
 template <Real T>
 inline T min(T x, T y) {
-  return y < x ? y : x;
+  const T unless_y_is_nan = y < x ? y : x;
+  return y == y ? unless_y_is_nan : y;
 }
 template <Real T>
 inline T max(T x, T y) {
-  return x < y ? y : x;
+  const T unless_y_is_nan = x < y ? y : x;
+  return y == y ? unless_y_is_nan : y;
 }
 template <Real T>
 inline T clamp(T x, T low, T high) {

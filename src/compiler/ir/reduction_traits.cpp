@@ -22,6 +22,16 @@ bool is_zero(const Expr& expr) {
   return expr.op == Op::literal && expr.value == Bytes(expr.value.size());
 }
 
+/// Looks through a conversion that changes a number's precision and not its kind.
+const Expr& at_any_precision(const Expr& expr) {
+  if (expr.op != Op::convert) return expr;
+  const Type &to = expr.type, &from = expr.operands[0].type;
+  const bool same_kind = (to.is_integer() && from.is_integer()) ||
+                         (to.is_float() && from.is_float()) ||
+                         (to.is_complex() && from.is_complex());
+  return same_kind ? expr.operands[0] : expr;
+}
+
 /// Whether the block is `total = total + term`, in either order.
 bool adds(const tree::Block& block, VariableId state,
           const std::function<bool(const Expr&)>& is_term) {
@@ -56,9 +66,13 @@ bool is_sum(const tree::Reduction& reduction) {
   const auto* start = only<tree::Assign>(reduction.identity);
   const auto* result = only<tree::Return>(reduction.finalize);
   return (reduction.identity.empty() || (start && is_zero(start->value))) && result &&
-         result->value && is_first_field(*result->value, state) &&
+         result->value && is_first_field(at_any_precision(*result->value), state) &&
          adds(reduction.accumulate, state,
-              [&](const Expr& term) { return is_variable(term, reduction.inputs[0]); }) &&
+              [&](const Expr& term) {
+                const Expr& input = at_any_precision(term);
+                return is_variable(input, reduction.inputs[0]) &&
+                       size_of(term.type) >= std::max(size_of(input.type), size_of(reduction.result));
+              }) &&
          adds(reduction.combine, state,
               [&](const Expr& term) { return is_first_field(term, reduction.right); });
 }

@@ -6,6 +6,7 @@
 namespace tessel::ir {
 
 /// Whether it starts at zero, adds its one input to its one field, and gives that field.
+/// The field may be wider than the input and the result.
 bool is_sum(const tree::Reduction& reduction);
 
 /// Whether `combine` only joins integer fields, each with its own counterpart, by operations such

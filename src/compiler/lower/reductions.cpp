@@ -6,6 +6,7 @@
 
 #include "compiler/ir/affine.h"
 #include "compiler/ir/columns.h"
+#include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/joins.h"
 #include "compiler/lower/strands.h"
 #include "compiler/lower/values.h"
@@ -256,6 +257,7 @@ tree::ReductionId declare_pick(Builder& builder, const Type& type) {
 }  // namespace
 
 Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site) {
+  if (auto guarded = lower_with_guarded_finalize(builder, expr, site)) return std::move(*guarded);
   if (const auto product = match_product(builder, expr, site, Factors::Quotients::whole))
     return product();
   if (const auto nested = nest_join(builder, expr, site.space.indices))

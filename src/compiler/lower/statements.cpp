@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/lower.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/strands.h"
@@ -11,6 +12,7 @@
 namespace tessel::lower {
 
 ir::Program lower(tree::Program program) {
+  unify_integer_sums(program);
   spread_large_results(program);
   return StatementLowering(program).run();
 }

@@ -119,6 +119,9 @@ void scatter(Context& context, const Nest& nest, Expr target, const std::string&
   Expr total =
       fold_with_library(context, adds ? "sum" : "product", nest, list(std::move(value)), span);
   make_keyed(context, total, std::move(target.operands), all);
+  // Integers wrap, so a total may be narrowed before it is applied.
+  if (total.type.is_integer() && target.type.is_integer())
+    total = convert(context, std::move(total), target.type);
   Expr element = element_at(context, array, read_variables(context, all.indices), span);
   Expr updated = coerce(context, apply_binary(context, operation, element, std::move(total), span),
                         element.type, "this");

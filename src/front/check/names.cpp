@@ -77,9 +77,12 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Wa
       {"diff", "x@1 - x"},
       {"std", "sqrt(variance(x))"},
       {"rms", "sqrt(mean(x^2))"},
-      {"nanmean", "mean[Grid where not is_nan(x)](x)"},
-      {"nansum", "sum[Grid where not is_nan(x)](x)"},
-      {"nanmedian", "median"},
+      {"nanargmin", "nanmin_at"},
+      {"nanargmax", "nanmax_at"},
+      {"nanprod", "nanproduct"},
+      {"nanvar", "nanvariance"},
+      {"nanstd", "sqrt(nanvariance(x))"},
+      {"nanpercentile", "nanquantile(x, p / 100)"},
       {"convolve", "sum[k in Taps](w[k] * x[i - k])"},
       {"bincount", "sum[R per key](x)"}};
   if (name == "zeros" || name == "ones" || name == "full" || name == "empty" ||

@@ -3,6 +3,7 @@
 #include "front/check/conversions.h"
 #include "front/check/expressions.h"
 #include "front/check/operators.h"
+#include "front/check/types.h"
 
 namespace tessel::check {
 namespace {
@@ -91,6 +92,17 @@ Entity argument_of(const BuiltinCall& call) {
   return builtin("arg", part, list(convert(call.context, std::move(value), complex_of(part))));
 }
 
+/// `round_to(T, x)` is like `T(x)`, but integers keep 64 bits.
+Entity round_to(const BuiltinCall& call) {
+  const Syntax& name = call.arguments[0];
+  if (name.kind != Syntax::Kind::name)
+    throw Mistake("wrong-kind", name.span, "`round_to` takes the name of a type first")
+        .help("to keep some decimals, write `round(100 * x) / 100`");
+  const Type type = check_type(call.context, {.span = name.span, .name = name.text});
+  return coerce(call.context, check_value(call.context, call.arguments[1]),
+                with_wide_integers(type), "this");
+}
+
 /// Each number of a tuple index but the last makes the seed for the next.
 BuiltinRule random(std::string kernel_name, Type result) {
   return {2, 2, [=](const BuiltinCall& call) {
@@ -125,6 +137,7 @@ void add_number_builtins(BuiltinRules& rules) {
   rules["conj"] = plain(1, kNumbers);
   rules["complex"] = plain(2, kFloats, complex_of);
   rules["arg"] = {1, 1, argument_of};
+  rules["round_to"] = {2, 2, round_to};
   rules["xor"] = plain(2, kIntegers, same, "bit_xor");
   rules["shift_right_logical"] = plain(2, kIntegers);
   rules["random"] = random("random_uniform", Type::real());

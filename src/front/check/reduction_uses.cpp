@@ -117,9 +117,9 @@ Checked check_use(Context& context, const Syntax& call, Form form) {
   if (!reduction)
     throw Mistake("wrong-kind", use.name->span, "`{}` is {}, not a reduction", use.name->text,
                   describe(named))
-        .help(use.name->text == "median" || use.name->text == "quantile"
+        .help(use.name->text.ends_with("median") || use.name->text.ends_with("quantile")
                   ? "for at most n elements, as along one dimension, write `quantile_of(n, "
-                    "0.5)[...](x)`; to leave some out of a whole array, `median(if keep then x "
+                    "0.5)[...](x)`; to leave some out of a whole array, `nanmedian(if keep then x "
                     "else nan)`"
                   : "");
   const syntax::Reduction& written = *reduction->syntax;

@@ -38,7 +38,25 @@ Type check_tuple(Context& context, const syntax::TypeExpr& written) {
   return tuple;
 }
 
+/// A record that this changes is no longer that record, but keeps its fields' names.
+Type with_kinds(Type type, const std::map<Type::Kind, Type::Kind>& changes) {
+  const std::vector<Type> before = type.fields;
+  for (Type& field : type.fields) field = with_kinds(field, changes);
+  if (type.fields != before) type.name.clear();
+  if (changes.contains(type.kind)) type.kind = changes.at(type.kind);
+  return type;
+}
+
 }  // namespace
+
+Type widened(const Type& type) {
+  using enum Type::Kind;
+  return with_kinds(type, {{i32, i64}, {f32, f64}, {c64, c128}});
+}
+
+Type with_wide_integers(const Type& type) {
+  return with_kinds(type, {{Type::Kind::i32, Type::Kind::i64}});
+}
 
 Type check_type(Context& context, const syntax::TypeExpr& type) {
   const auto depth = deeper(context, type.span);
@@ -48,6 +66,7 @@ Type check_type(Context& context, const syntax::TypeExpr& type) {
     return std::get<Type>(named);
   }
   if (type.kind == Kind::tuple) return check_tuple(context, type);
+  if (type.kind == Kind::wide) return widened(check_type(context, type.parts[0]));
   if (type.kind != Kind::small)
     throw Mistake("not-a-value", type.span, "only the type of a value can go here")
         .note(

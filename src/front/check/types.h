@@ -8,6 +8,10 @@ namespace tessel::check {
 Type check_type(Context& context, const syntax::TypeExpr& type);
 Type check_record(Context& context, RecordName record);
 
+/// `wide T`: each number in it has 64 bits, and a complex one twice that.
+Type widened(const Type& type);
+Type with_wide_integers(const Type& type);
+
 /// The length of a small array.
 std::int64_t check_length(Context& context, const Syntax& length);
 

@@ -59,6 +59,7 @@ struct TypeExpr {
     name,      // `name`
     tuple,     // `parts`, with `field_names` if it is a record.
     small,     // `parts[0]`, `extent` times.
+    wide,      // wide parts[0]
     array,     // [extent] parts[0]
     function,  // fn
     region,    // region

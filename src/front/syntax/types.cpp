@@ -68,6 +68,10 @@ TypeExpr parse_type(Cursor& in) {
   if (in.at("[") || in.at("sparse") || in.at("dense")) return parse_array(in);
   if (in.accept("fn")) return {Kind::function, start};
   if (in.accept("region")) return {Kind::region, start};
+  if (in.accept("wide")) {
+    TypeExpr narrow = parse_type(in);
+    return {.kind = Kind::wide, .span = in.since(start), .parts = {std::move(narrow)}};
+  }
   TypeExpr type =
       in.accept("(") ? parse_tuple(in) : TypeExpr{.name = in.expect_name("a type").text};
   type.span = in.since(start);

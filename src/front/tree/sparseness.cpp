@@ -87,7 +87,8 @@ bool has_an_index_twice(const Domain& domain, const std::vector<Expr>& subscript
 /// The checker writes A[row[e], column[e]] += v[e] as A = A + a sum by key.
 const Reduce* added_by_key(const Parallel& store) {
   if (store.value.op != Op::add && store.value.op != Op::subtract) return nullptr;
-  const Expr &old = store.value.operands[0], &sum = store.value.operands[1];
+  const Expr &old = store.value.operands[0], &total = store.value.operands[1];
+  const Expr& sum = total.op == Op::convert ? total.operands[0] : total;
   const bool adds = old.op == Op::element && old.id == store.array.value && sum.op == Op::reduce &&
                     sum.reduce[0].form == Reduce::Form::keyed;
   return adds ? &sum.reduce[0] : nullptr;

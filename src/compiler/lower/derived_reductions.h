@@ -1,0 +1,21 @@
+// Reductions that the compiler writes, from those that the program declares.
+#pragma once
+
+#include <optional>
+
+#include "compiler/lower/values.h"
+
+namespace tessel::lower {
+
+/// Gives each sum of integers one type for its terms, its state and its result.
+///
+/// That is `i32` if the result is at once narrowed to it: integers wrap, so the bits are the same,
+/// and a table of counts is half the size.
+void unify_integer_sums(tree::Program& program);
+
+/// A `finalize` that can fail must not run where the site's guard leaves its result unwanted. If
+/// that is a danger, reduces only as far as the states, and finalizes them under the guard.
+std::optional<Expr> lower_with_guarded_finalize(Builder& builder, const Expr& expr,
+                                                const Site& site);
+
+}  // namespace tessel::lower
