@@ -8,8 +8,8 @@ PROGRAM = f"""
 input x: [0..?] TYPE
 let levels = {LEVELS}
 var found: f64[{len(LEVELS)}]
-for j in 0..size(levels) {{ found[j] = quantile(x, levels[j]) }}
-output found, middle = median(x)
+for j in 0..size(levels) {{ found[j] = nanquantile(x, levels[j]) }}
+output found, middle = nanmedian(x), spreading = [median(x), quantile(x, 0.7)]
 """
 RANDOM = np.random.default_rng(1)
 SAMPLES = {
@@ -35,7 +35,9 @@ def quantiles(tessel, x, how):
 def test_agree_with_numpy(tessel, name, how):
     found, middle = quantiles(tessel, SAMPLES[name], how)
     np.testing.assert_array_equal(found, np.nanquantile(SAMPLES[name].astype(float), LEVELS))
-    assert middle == np.nanmedian(SAMPLES[name].astype(float))
+    x = SAMPLES[name].astype(float)
+    assert middle == np.nanmedian(x)
+    np.testing.assert_array_equal(np.load(tessel.directory / "spreading.npy"), [np.median(x), np.quantile(x, 0.7)])
 
 
 @HOWS
@@ -53,7 +55,7 @@ region Columns = [0..?]
 input x: [Rows, Columns] f64
 var stack: [Columns] f64
 var by_key: [0..20] f64
-[j in Columns] stack = quantile_of(most, q)[i in Rows](x[i, j])
+[j in Columns] stack = nanquantile_of(most, q)[i in Rows](x[i, j])
 [0..20] by_key = quantile_of(most, q)[i in Rows per i % 20](x[i, 1])
 output stack, by_key
 """
@@ -69,7 +71,7 @@ def test_along_a_dimension_and_by_key(tessel, q, how):
     np.save(tessel.directory / "x.npy", x)
     tessel("run", tessel.write(ALONG), "--set", f"q={q}", *how)
     np.testing.assert_array_equal(np.load(tessel.directory / "stack.npy"), np.nanquantile(x, q, axis=0))
-    by_key = np.nanquantile(x[:, 1].reshape(2, 20), q, axis=0)
+    by_key = np.quantile(x[:, 1].reshape(2, 20), q, axis=0)
     np.testing.assert_array_equal(np.load(tessel.directory / "by_key.npy"), by_key)
 
 

@@ -12,6 +12,8 @@ output extremes = [min(x), max(x), max_abs(x), min_at(x).value, max_at(x).value]
 output places = [min_at(x).index, max_at(x).index, count(x > 0), int(any(x > 0)), int(all(x > 0))]
 var ranked: int[2, 5]
 for j in 0..5 { ranked[0, j] = lowest[j].index; ranked[1, j] = highest[j].index }
+output skipping = [nansum(x), nanproduct(1 + x / 1e12), nanmean(x), nanvariance(x)]
+output skipping_extremes = [nanmin(x), nanmax(x), nanmin_at(x).value, nanmax_at(x).value, f64(nanmin_at(x).index), f64(nanmax_at(x).index)]
 output ranked, counts = histogram(7, -2, 5)(x)
 """
 
@@ -31,7 +33,7 @@ def samples():
 
 
 def first_five(order, x):
-    kept = [i for i in order if not np.isnan(x[i])][:5]
+    kept = sorted(order, key=lambda i: not np.isnan(x[i]))[:5]
     return kept + [-1] * (5 - len(kept))
 
 
@@ -48,9 +50,11 @@ def test_agree_with_numpy(tessel, tmp_path, name, how):
     if name != "infinite":
         plain = [x.sum(), np.prod(1 + x / 1e12), x @ x, np.linalg.norm(x), x.mean(), x.var(), x.mean(), x.var()]
         np.testing.assert_allclose(got("plain"), plain, rtol=1e-11)
-    least, most = np.nanmin(x), np.nanmax(x)
-    assert list(got("extremes")) == [least, most, np.nanmax(abs(x)), least, most]
-    assert list(got("places")) == [np.nanargmin(x), np.nanargmax(x), (x > 0).sum(), (x > 0).any(), (x > 0).all()]
+        skipping = [np.nansum(x), np.nanprod(1 + x / 1e12), np.nanmean(x), np.nanvar(x)]
+        np.testing.assert_allclose(got("skipping"), skipping, rtol=1e-11)
+    np.testing.assert_array_equal(got("extremes"), [x.min(), x.max(), abs(x).max(), x.min(), x.max()])
+    assert list(got("skipping_extremes")) == 2 * [np.nanmin(x), np.nanmax(x)] + [np.nanargmin(x), np.nanargmax(x)]
+    assert list(got("places")) == [x.argmin(), x.argmax(), (x > 0).sum(), (x > 0).any(), (x > 0).all()]
     assert got("ranked").tolist() == [first_five(np.argsort(key, kind="stable"), x) for key in (x, -x)]
     assert list(got("counts")) == list(np.histogram(np.clip(x[~np.isnan(x)], -2, 5), 7, (-2, 5))[0])
 
@@ -64,6 +68,45 @@ def test_of_nothing(tessel):
     """
     lines = tessel("run", tessel.write(program), "-n", "2").stdout.splitlines()
     assert lines == ["0 1 inf -2147483648 nan 0 -1 -1", "0 false true [0, 0]"]
+
+
+@pytest.mark.parametrize("bins, low, high", [(3, 0, 147), (49, 0, 1), (10, 0, 1), (30, -0.3, 2.7), (1, 0, 1), (1000, 1e9, 1e9 + 1)])
+def test_bins_have_numpys_edges(tessel, bins, low, high):
+    edges = np.linspace(low, high, bins + 1)
+    x = np.clip(np.concatenate([edges, np.nextafter(edges, np.inf), np.nextafter(edges, -np.inf)]), low, high)
+    np.save(tessel.directory / "x.npy", x)
+    arguments = f"{bins}, {low}, {high}"
+    tessel("run", tessel.write(f"input x: [0..?] f64\noutput counts = histogram({arguments})(x), places = bin_of(x, {arguments})"))
+    assert list(np.load(tessel.directory / "counts.npy")) == list(np.histogram(x, edges)[0])
+    assert list(np.load(tessel.directory / "places.npy")) == list(np.minimum(np.digitize(x, edges), bins) - 1)
+
+
+LONG = """
+region Line = [0..40_000_000]
+region Few = [0..2]
+let tenth = f32(0.1)
+fn term(i: int) -> f32 = if i < 0 then 0 else tenth
+var rows, columns, by_key, scattered: [Few] f32
+[k in Few] rows = sum[i in Line](term(i + k))
+var table: [0..4_000_000, Few] f32 = tenth
+[k in Few] columns = 10 * sum[i in 0..4_000_000](table[i, k])
+[Few] by_key = sum[i in Line per i div size(Line)](term(i))
+[i in Line] scattered[i div size(Line)] += term(i)
+var running: [0..4_000_000] f32
+[i in 0..4_000_000] running = 10 * scan sum[i](term(i))
+let (pair, small) = (sum[i in Line]((term(i), i32(100))), sum[i in Line]([term(i); 5]))
+output totals = [sum[i in Line](term(i)), rows[1], columns[1], by_key[0], scattered[0], running[3_999_999],
+                 dot[i in Line](term(i), f32(1)), imag(sum[i in Line](complex(term(i), term(i)))), pair.0, small[4],
+                 nansum[i in Line](term(i)), 10 * sum([tenth; 4_000_000])]
+print pair.1
+"""
+
+
+def test_long_single_precision_sums_are_accurate(tessel):
+    assert tessel("run", tessel.write(LONG), "-n", 1, "--tiles", 1).stdout == "4000000000\n"
+    totals = np.load(tessel.directory / "totals.npy")
+    assert totals.dtype == np.float32
+    np.testing.assert_allclose(totals, 4e6, rtol=2e-7)
 
 
 def test_keep_their_laws(tessel):

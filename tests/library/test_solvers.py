@@ -60,3 +60,37 @@ def test_zero_right_side_easy_operator_and_limit(tessel, call):
     assert converged and iterations == 1 and np.allclose(x, 0.5)
     _, converged, iterations, _ = solve(tessel, call, np.diag(np.arange(1.0, 10)), np.ones(9))
     assert not converged and iterations == 2
+
+
+EXTREMES = """
+import solvers
+param size, gain: f64
+region Line = [0..10]
+fn apply(u: [Line] TYPE) -> [Line] TYPE {
+  var v: [Line] TYPE
+  [i in Line] v = gain * (1 + i % 3) * u
+  return v
+}
+let b: [Line] TYPE = size
+var x, y, z: [Line] TYPE
+print cg(apply, b, x, 1e-5, 50).converged, bicgstab(apply, b, y, 1e-5, 50).converged, lsqr(apply, apply, b, z, 1e-5, 50).converged
+output x, y, z
+"""
+
+
+@pytest.mark.parametrize("kind, far", [("f32", 1e30), ("f64", 1e200), ("c128", 1e200)])
+def test_extreme_scales_are_solved_or_refused(tessel, kind, far):
+    program = tessel.write(EXTREMES.replace("TYPE", kind))
+
+    def converged(size, gain):
+        claims = tessel("run", program, "--set", f"size={size}", "--set", f"gain={gain}", "-n", 1).stdout.split()
+        for claim, name in zip(claims, "xyz"):
+            if claim == "true":
+                x = np.load(tessel.directory / f"{name}.npy").astype(complex)
+                np.testing.assert_allclose(x * gain * (1 + np.arange(10) % 3) / size, 1, rtol=1e-4, equal_nan=False)
+        return claims.count("true")
+
+    assert [converged(size, 1) for size in (far, 1 / far)] == [3, 3]
+    assert min(converged(1, far), converged(1, 1 / far), converged(far, far), converged(1 / far, 1 / far)) >= 2
+    hopeless = [("inf", 1), ("nan", 1), (1, "inf"), (1, "nan"), (far, 1 / far), (1 / far, far)]
+    assert [converged(*case) for case in hopeless] == [0] * len(hopeless)
