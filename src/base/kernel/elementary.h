@@ -41,7 +41,7 @@ TESSEL_SLEEF(expm1, expm1, u10, v);
 TESSEL_SLEEF(log, log, u10, v);
 TESSEL_SLEEF(log2, log2, u10, v);
 TESSEL_SLEEF(log10, log10, u10, v);
-TESSEL_SLEEF(log1p, log1p, u10, v);
+TESSEL_SLEEF(moderate_log1p, log1p, u10, v);
 TESSEL_SLEEF(cbrt, cbrt, u10, v);
 TESSEL_SLEEF(sin, sin, u10, v);
 TESSEL_SLEEF(cos, cos, u10, v);
@@ -49,11 +49,11 @@ TESSEL_SLEEF(tan, tan, u10, v);
 TESSEL_SLEEF(asin, asin, u10, v);
 TESSEL_SLEEF(acos, acos, u10, v);
 TESSEL_SLEEF(atan, atan, u10, v);
-TESSEL_SLEEF(sinh, sinh, u10, v);
-TESSEL_SLEEF(cosh, cosh, u10, v);
+TESSEL_SLEEF(moderate_sinh, sinh, u10, v);
+TESSEL_SLEEF(moderate_cosh, cosh, u10, v);
 TESSEL_SLEEF(tanh, tanh, u10, v);
-TESSEL_SLEEF(asinh, asinh, u10, v);
-TESSEL_SLEEF(acosh, acosh, u10, v);
+TESSEL_SLEEF(moderate_asinh, asinh, u10, v);
+TESSEL_SLEEF(moderate_acosh, acosh, u10, v);
 TESSEL_SLEEF(atanh, atanh, u10, v);
 TESSEL_SLEEF(erf, erf, u10, v);
 TESSEL_SLEEF(erfc, erfc, u15, v);
@@ -70,6 +70,75 @@ TESSEL_SLEEF(power, pow, u10, vv);
 #undef TESSEL_FORM
 #undef TESSEL_PURE
 
+// SLEEF's versions of the next five overflow for large arguments whose results do not. So such an
+// argument is made smaller, and the result mended. All is done by selects, which vectorise.
+
+namespace detail {
+constexpr double kLogOfTwo = 0.6931471805599453;
+/// `exp` is finite up to here.
+template <Float T>
+constexpr T kLargeExponent = sizeof(T) == 4 ? 88 : 709;
+}  // namespace detail
+
+template <Float T>
+inline T log1p(T x) {
+  const bool large = x > T(0x1p120);
+  return multiply(moderate_log1p(large ? sqrt(x) : x), T(large ? 2 : 1));
+}
+template <Float T>
+inline T asinh(T x) {
+  const bool large = abs(x) > T(0x1p60);
+  const T y = moderate_asinh(large ? sqrt(abs(x)) / 2 : x);
+  return large ? copysign(y + y + T(detail::kLogOfTwo), x) : y;
+}
+template <Float T>
+inline T acosh(T x) {
+  const bool large = x > T(0x1p60);
+  const T y = moderate_acosh(large ? sqrt(x) / 2 : x);
+  return large ? y + y + T(detail::kLogOfTwo) : y;
+}
+template <Float T>
+inline T sinh(T x) {
+  const bool large = abs(x) > detail::kLargeExponent<T>;
+  const T y = moderate_sinh(large ? x / 2 : x);
+  return large ? multiply(y + y, abs(y)) : y;
+}
+template <Float T>
+inline T cosh(T x) {
+  const bool large = abs(x) > detail::kLargeExponent<T>;
+  const T y = moderate_cosh(large ? x / 2 : x);
+  return large ? multiply(y + y, y) : y;
+}
+
+namespace detail {
+
+/// `factor` times `y`, or times its fourth power, which alone might overflow. Zero stays zero.
+template <Float T>
+inline T times(T factor, T y, bool fourth_power) {
+  const T once = multiply(factor, y), size = abs(y);
+  if (!fourth_power) return once;
+  return factor == 0 ? multiply(factor, sign(y))
+                     : multiply(multiply(multiply(once, size), size), size);
+}
+
+/// (a cosh x, b sinh x).
+template <Float T>
+inline Complex<T> hyperbolic(T a, T b, T x) {
+  const bool large = abs(x) > kLargeExponent<T>;
+  const T reduced = large ? x / 4 : x, scale = large ? 8 : 1;  // cosh x is then 8 cosh(x / 4)^4.
+  return {times(a * scale, moderate_cosh(reduced), large),
+          times(b * scale, moderate_sinh(reduced), large)};
+}
+
+/// A power of two whose square brings z's magnitude away from overflow and from subnormals.
+template <Float T>
+inline T root_of_scale(Complex<T> z) {
+  const T size = max(abs(z.re), abs(z.im));
+  return size > T(0x1p100) ? T(0x1p-30) : size < T(0x1p-100) ? T(0x1p30) : T(1);
+}
+
+}  // namespace detail
+
 template <Float T>
 inline T abs(Complex<T> z) {
   return hypot(z.re, z.im);
@@ -80,27 +149,36 @@ inline T arg(Complex<T> z) {
 }
 template <Float T>
 inline Complex<T> exp(Complex<T> z) {
-  const T size = exp(z.re);
-  return {multiply(size, cos(z.im)), z.im == 0 ? z.im : multiply(size, sin(z.im))};
+  const bool large = z.re > detail::kLargeExponent<T>;
+  const T size = exp(large ? z.re / 4 : z.re);
+  return {detail::times(cos(z.im), size, large),
+          z.im == 0 ? z.im : detail::times(sin(z.im), size, large)};
 }
+/// Near the unit circle, the logarithm of the rounded magnitude would have few correct digits.
 template <Float T>
 inline Complex<T> log(Complex<T> z) {
-  return {log(abs(z)), arg(z)};
+  const T large = max(abs(z.re), abs(z.im)), small = min(abs(z.re), abs(z.im));
+  const T near_one = moderate_log1p(multiply(large - 1, large + 1) + multiply(small, small)) / 2;
+  const T root = detail::root_of_scale(z);
+  const T shift = T(60 * detail::kLogOfTwo) * sign(root - 1);
+  const T elsewhere = log(hypot(z.re * root * root, z.im * root * root)) - shift;
+  return {(large > T(0.5)) & (large < 2) ? near_one : elsewhere, arg(z)};
 }
 template <Float T>
 inline Complex<T> sin(Complex<T> z) {
-  return {multiply(sin(z.re), cosh(z.im)), multiply(cos(z.re), sinh(z.im))};
+  return detail::hyperbolic(sin(z.re), cos(z.re), z.im);
 }
 template <Float T>
 inline Complex<T> cos(Complex<T> z) {
-  return {multiply(cos(z.re), cosh(z.im)), -multiply(sin(z.re), sinh(z.im))};
+  return detail::hyperbolic(cos(z.re), -sin(z.re), z.im);
 }
 
 /// The root whose real part is not negative.
 template <Float T>
 inline Complex<T> sqrt(Complex<T> z) {
-  const T large = sqrt(abs(z.re) / 2 + abs(z) / 2);
-  const T small = large == 0 ? T(0) : abs(z.im) / (2 * large);
+  const T root = detail::root_of_scale(z), re = z.re * root * root, im = z.im * root * root;
+  const T large = is_inf(im) ? abs(im) : sqrt(abs(re) / 2 + hypot(re, im) / 2) / root;
+  const T small = (large == 0) | is_inf(im) ? large : abs(z.im) / (2 * large);
   return {z.re < 0 ? small : large, copysign(z.re < 0 ? large : small, z.im)};
 }
 

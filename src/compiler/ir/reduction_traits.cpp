@@ -71,7 +71,8 @@ bool is_sum(const tree::Reduction& reduction) {
               [&](const Expr& term) {
                 const Expr& input = at_any_precision(term);
                 return is_variable(input, reduction.inputs[0]) &&
-                       size_of(term.type) >= std::max(size_of(input.type), size_of(reduction.result));
+                       size_of(term.type) >=
+                           std::max(size_of(input.type), size_of(reduction.result));
               }) &&
          adds(reduction.combine, state,
               [&](const Expr& term) { return is_first_field(term, reduction.right); });
