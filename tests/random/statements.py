@@ -192,11 +192,8 @@ class Statements(Expressions):
         source = self.pick(*scope.arrays)
         axes = tuple(self.random.sample(source.axes, len(source.axes)))
         view = Array(self.fresh("v"), source.type, axes, writable=self.chance(0.5))
-        if view.writable and (source.sparse or not source.writable):
-            return None
-        return [f"let {view.name} = reshape({source.name}, {region_text(axes)})"], scope.with_array(
-            view
-        )
+        word = "var" if view.writable else "let"
+        return [f"{word} {view.name} = reshape({source.name}, {region_text(axes)})"], scope.with_array(view)
 
     def declare_input(self, scope, nesting):
         if nesting == 0:

@@ -5,6 +5,7 @@
 #include "front/check/conversions.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/implicit_index.h"
 #include "front/check/names.h"
 #include "front/check/nests.h"
 #include "front/check/regions.h"
@@ -31,13 +32,10 @@ Region lasting_region(const Context& context, const Region& region, ArrayId arra
 }
 
 /// Whether a read's subscripts may have been translated from another shape's.
-bool is_reshaped(const Context& context, const Syntax& read) {
+bool is_reshaped(const Syntax& read) {
   if (read.kind == Kind::subscript || read.is(Kind::binary, "@"))
-    return is_reshaped(context, read.operands[0]);
-  const Symbol* symbol =
-      read.kind == Kind::name ? find_symbol(context, read.text, Wanted::anything) : nullptr;
-  const ArrayView* view = symbol ? std::get_if<ArrayView>(&symbol->entity) : nullptr;
-  return !symbol || (view && view->shape);
+    return is_reshaped(read.operands[0]);
+  return read.kind != Kind::name;
 }
 
 BorderRule border_like(Context& context, const Syntax& model, const Type& element) {
@@ -175,13 +173,16 @@ Expr check_shift(Context& context, const Syntax& written) {
   const Entity entity = check_entity(context, shifted);
   refuse_matrix_product(context, entity, written);
   const Expr* earlier = std::get_if<Expr>(&entity);
-  const bool again = earlier && earlier->op == Op::element && !is_reshaped(context, shifted);
+  const bool again = earlier && earlier->op == Op::element && !is_reshaped(shifted);
   const ArrayView array =
       again ? ArrayView{ArrayId(earlier->id)} : as_array(context, entity, shifted.span);
-  std::vector<Expr> subscripts =
-      again ? earlier->operands : implicit_subscripts(context, array, shifted.span);
+  // In a nest that is still open, the array gives the direction its index.
+  if (!again && !context.nests.empty() && !context.nests.back().region)
+    implicit_subscripts(context, array, shifted.span);
   auto distances = per_dimension(context, check_value(context, written.operands[1]),
-                                 subscripts.size(), "a direction");
+                                 region_of(context, array).rank(), "a direction");
+  std::vector<Expr> subscripts =
+      again ? earlier->operands : implicit_subscripts(context, array, shifted.span, distances);
   for (std::size_t d = 0; d < subscripts.size(); ++d)
     subscripts[d] = on_integers(Op::add, std::move(subscripts[d]), std::move(distances[d]));
   return read_view(context, array, std::move(subscripts), written.span);

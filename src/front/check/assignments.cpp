@@ -7,9 +7,8 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/nests.h"
-#include "front/check/operators.h"
-#include "front/check/reduction_uses.h"
 #include "front/check/statements.h"
+#include "front/check/stores.h"
 
 namespace tessel::check {
 namespace {
@@ -19,6 +18,8 @@ using Kind = Syntax::Kind;
 const Syntax& name_in(const Syntax& target) {
   const bool is_part =
       target.kind == Kind::field || target.kind == Kind::subscript || target.is(Kind::binary, "@");
+  if (target.kind == Kind::call && target.operands.size() > 1 && target.operands[0].is(Kind::name, "reshape"))
+    return name_in(target.operands[1]);
   return is_part ? name_in(target.operands[0]) : target;
 }
 
@@ -53,81 +54,6 @@ Expr check_target(Context& context, const Syntax& written) {
   return target;
 }
 
-Expr with_element(Context& context, Expr small, Expr subscript, Expr value) {
-  auto replace = [&](std::vector<Expr> parts) {
-    const Span span = parts[0].span;
-    Expr copy = define(context, {"", span}, std::move(parts[0]), Origin::variable);
-    emit(context, tree::Assign{element_of(copy, std::move(parts[1])), std::move(parts[2])}, span);
-    return copy;
-  };
-  return share(context, list(std::move(small), std::move(subscript), std::move(value)), replace,
-               true);
-}
-
-/// Arrays are stored a whole element at a time, so the rest of the element is stored again.
-void store_part(Context& context, const Nest& nest, Expr target, Expr value, Span span) {
-  while (target.op != Op::element) {
-    Expr whole = std::move(target.operands[0]);
-    if (target.op == Op::field) {
-      std::vector<Expr> fields = spread(context, whole);
-      fields[target.id] = std::move(value);
-      value = make(Op::make_tuple, whole.type, std::move(fields));
-    } else {
-      value = with_element(context, whole, std::move(target.operands[1]), std::move(value));
-    }
-    target = std::move(whole);
-  }
-  store(context, nest, std::move(target), std::move(value), span);
-}
-
-/// Whether `subscript` differs for every two values of `index`, and uses no other index.
-bool separates(const Context& context, const Expr& subscript, VariableId index) {
-  if (subscript.op == Op::variable) return subscript.id == index.value;
-  if (subscript.op == Op::negate) return separates(context, subscript.operands[0], index);
-  if (subscript.op != Op::add && subscript.op != Op::subtract && subscript.op != Op::multiply)
-    return false;
-  for (int side : {0, 1}) {
-    const Expr& other = subscript.operands[1 - side];
-    const bool harmless = subscript.op == Op::multiply ? integer_literal(other).value_or(0) != 0
-                                                       : !find_free_index(context, other);
-    if (harmless && separates(context, subscript.operands[side], index)) return true;
-  }
-  return false;
-}
-
-bool may_collide(const Context& context, const Nest& nest, const Expr& element) {
-  return !std::ranges::all_of(nest.indices, [&](VariableId index) {
-    return std::ranges::any_of(element.operands, [&](const Expr& subscript) {
-      return separates(context, subscript, index);
-    });
-  });
-}
-
-/// `h[key] += v` is `h += sum[... per key](v)`, so that colliding updates all count.
-void scatter(Context& context, const Nest& nest, Expr target, const std::string& operation,
-             Expr value, Span span) {
-  const bool adds = operation == "+" || operation == "-";
-  if (target.op != Op::element || operation == "%")
-    throw Mistake("colliding-update", span,
-                  "several indices may update one element, and these updates cannot be combined")
-        .help("`+=`, `-=` and `*=` on whole elements can; for others, use a reduction with `per`");
-  const ArrayId array(target.id);
-  Nest all;
-  close_nest(context, all, context.arrays[array].region, span);
-  if (value.type.is_number() == target.type.is_number())
-    value = coerce(context, std::move(value), target.type, "this");
-  Expr total =
-      fold_with_library(context, adds ? "sum" : "product", nest, list(std::move(value)), span);
-  make_keyed(context, total, std::move(target.operands), all);
-  // Integers wrap, so a total may be narrowed before it is applied.
-  if (total.type.is_integer() && target.type.is_integer())
-    total = convert(context, std::move(total), target.type);
-  Expr element = element_at(context, array, read_variables(context, all.indices), span);
-  Expr updated = coerce(context, apply_binary(context, operation, element, std::move(total), span),
-                        element.type, "this");
-  store(context, all, std::move(element), std::move(updated), span);
-}
-
 void assign(Context& context, const Syntax& written, Expr target, const std::string& operation,
             Expr value, Span span) {
   const bool to_array = root_of(target).op == Op::element, parallel = !context.nests.empty();
@@ -136,20 +62,15 @@ void assign(Context& context, const Syntax& written, Expr target, const std::str
                   "{} is one value, but this statement runs for each element",
                   quote(context, written.span))
         .help("to gather elements into one value, use a reduction: `total = sum[Grid](a)`");
-  if (!operation.empty() && parallel && may_collide(context, context.nests.back(), root_of(target)))
-    return scatter(context, context.nests.back(), std::move(target), operation, std::move(value),
-                   span);
-  const Span source = value.span;
-  if (!operation.empty())
-    value = with_span(apply_binary(context, operation, target, std::move(value), span), source);
-  value = coerce(context, std::move(value), target.type,
-                 fmt::format("a value for {}", quote(context, written.span)));
-  if (parallel)
-    return store_part(context, context.nests.back(), std::move(target), std::move(value), span);
-  if (!to_array) return emit(context, tree::Assign{std::move(target), std::move(value)}, span);
+  const Update update{operation, fmt::format("a value for {}", quote(context, written.span)), span};
+  if (parallel) return store_to(context, context.nests.back(), std::move(target), std::move(value), update);
+  if (!to_array) {
+    value = new_value(context, target, std::move(value), update);
+    return emit(context, tree::Assign{std::move(target), std::move(value)}, span);
+  }
   Nest once;
   close_nest(context, once, Region::whole(range(integer(0), integer(1))), span);
-  store_part(context, once, std::move(target), std::move(value), span);
+  store_to(context, once, std::move(target), std::move(value), update);
 }
 
 /// The targets of a tuple assignment, in the order written. `_` has none.

@@ -7,6 +7,7 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/generics.h"
+#include "front/check/implicit_index.h"
 #include "front/check/names.h"
 #include "front/check/regions.h"
 #include "front/check/types.h"
@@ -72,6 +73,7 @@ ArrayView bind_array(Context& context, const Signature& signature,
       throw Mistake("rank-mismatch", argument->span, "`{}` must have {}, but this has {}",
                     parameter.name.text, counted(region.rank(), "dimension"), own->rank());
     require_fixed(context, region, argument->span);
+    require_names_in_order(context, *own, region, argument->span);
     require_same_region(
         context, own->box, box,
         fmt::format("the argument `{}` of `{}`", parameter.name.text, signature.name.text),

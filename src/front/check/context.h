@@ -87,11 +87,12 @@ struct Nest {
   /// For each index, the outer one whose name it took, if all did.
   std::vector<VariableId> replaced;
   bool is_reduction = false;
-  bool names_indices = false;
+  bool names_indices = false, uses_names = false;
   bool has_adopted = false;  // No region was written, so all arrays read whole must agree.
   /// A use, and the declaration, of a name that has a value for each index of a block.
   std::optional<std::pair<Span, Span>> element_read;
   std::optional<Span> doubtful_read;  // An array read here, though declared over an outer region.
+  std::optional<Span> twofold_read;   // An array read here, which suits an outer index as well.
 };
 
 /// What a function gives back: nothing, a value, or an array.

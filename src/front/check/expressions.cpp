@@ -10,6 +10,7 @@
 #include "front/check/conversions.h"
 #include "front/check/excerpts.h"
 #include "front/check/facts.h"
+#include "front/check/implicit_index.h"
 #include "front/check/names.h"
 #include "front/check/nests.h"
 #include "front/check/operators.h"
@@ -42,8 +43,12 @@ Entity check_name(Context& context, const Syntax& name) {
   const Symbol& symbol = look_up(context, name_of(name), Wanted::anything);
   if (symbol.role == Symbol::Role::per_element && !context.nests.empty())
     context.nests.back().element_read = {name.span, symbol.span};
-  if (const Expr* value = std::get_if<Expr>(&symbol.entity))
+  if (const Expr* value = std::get_if<Expr>(&symbol.entity)) {
     spend(context, node_count(*value), name.span);
+    if (const Expr* index = find_free_index(context, *value))
+      for (Nest& nest : context.nests)
+        nest.uses_names |= std::ranges::count(nest.indices, VariableId(index->id)) > 0;
+  }
   if (const Region* region = std::get_if<Region>(&symbol.entity))
     spend(context, node_count(region->box), name.span);
   return symbol.entity;

@@ -7,6 +7,7 @@
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/implicit_index.h"
 #include "front/check/names.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
@@ -152,6 +153,7 @@ void return_array(Context& context, Whole whole, Span span) {
   if (const int rank = region_of(context, whole)->rank(); rank != result.rank)
     throw Mistake("rank-mismatch", whole.span, "the result must have {}, but this has {}",
                   counted(result.rank, "dimension"), rank);
+  require_names_in_order(context, *region_of(context, whole), region, whole.span);
   if (view)
     require_same_region(context, region_of(context, *view).box, region.box,
                         fmt::format("the result of `{}`", routine.name), span);

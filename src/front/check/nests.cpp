@@ -139,28 +139,6 @@ void close_with_items(Context& context, Nest& nest, const std::vector<Item>& ite
   if (nest.replaced.size() != nest.indices.size()) nest.replaced.clear();
 }
 
-/// The nests whose indices an array without subscripts may use, innermost first.
-std::vector<const Nest*> visible_nests(const Context& context) {
-  std::vector<const Nest*> nests;
-  for (auto nest = context.nests.rbegin(); nest != context.nests.rend(); ++nest) {
-    if (nest->region) nests.push_back(&*nest);
-    if (!nest->is_reduction) break;
-  }
-  return nests;
-}
-
-std::vector<VariableId> match_by_names(const Context& context, const Region& region) {
-  std::vector<VariableId> all;
-  for (const Expr& part : region.parts) {
-    std::vector<VariableId> found;
-    for (const Nest* nest : visible_nests(context))
-      if (found.empty()) found = indices_over(*nest, part);
-    if (found.empty() || std::ranges::count(all, found[0])) return {};
-    all.insert(all.end(), found.begin(), found.end());
-  }
-  return all;
-}
-
 }  // namespace
 
 void close_nest(Context& context, Nest& nest, Region region, Span span) {
@@ -242,46 +220,6 @@ Expr index_seen(Context& context, const Nest& nest) {
 void add_mask(Nest& nest, Expr condition) {
   nest.mask = list(nest.mask.empty() ? std::move(condition)
                                      : both(std::move(nest.mask[0]), std::move(condition)));
-}
-
-std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, Span span) {
-  if (context.nests.empty())
-    throw Mistake("array-as-value", span, "{} is a whole array, but one value is needed here",
-                  quote(context, span))
-        .help("give it subscripts, or reduce it, as with `max(a)` or `sum[Grid](a)`");
-  const Region region = region_of(context, array);
-  Nest& nest = context.nests.back();
-  if (!nest.region) {
-    close_nest(context, nest, region, span);
-    nest.has_adopted = true;
-  } else if (nest.has_adopted && nest.region->rank() == region.rank()) {
-    require_same_region(context, region.box, nest.region->box,
-                        "with no region written in brackets, " + quote(context, span), span);
-  }
-  const std::vector<VariableId> by_names = match_by_names(context, region);
-  const bool same_rank = int(nest.position.size()) == region.rank();
-  if (same_rank && !by_names.empty() && nest.position == nest.indices &&
-      std::ranges::any_of(
-          by_names, [&](VariableId index) { return !std::ranges::count(nest.indices, index); }))
-    nest.doubtful_read = span;
-  if (same_rank) return read_variables(context, nest.position);
-  if (!by_names.empty()) return read_variables(context, by_names);
-  throw Mistake("rank-mismatch", span, "{} has {}, but the index here has {}", quote(context, span),
-                counted(region.rank(), "dimension"), nest.position.size())
-      .help("name the indices and give it subscripts, as in `[(i, j) in Grid] a = profile[j]`");
-}
-
-std::vector<VariableId> indices_over(const Nest& nest, const Expr& part) {
-  std::vector<VariableId> found;
-  auto first = nest.indices.begin();
-  for (const Expr& candidate : nest.region->parts) {
-    if (part.op == Op::variable && candidate.op == Op::variable && candidate.id == part.id) {
-      if (!found.empty()) return {};
-      found.assign(first, first + rank_of(candidate));
-    }
-    first += rank_of(candidate);
-  }
-  return found;
 }
 
 void store(Context& context, const Nest& nest, Expr target, Expr value, Span span) {

@@ -1,4 +1,4 @@
-// The indices of parallel statements and reductions, and how arrays without subscripts use them.
+// The indices of parallel statements and reductions.
 #pragma once
 
 #include "front/check/context.h"
@@ -21,12 +21,6 @@ tree::Domain domain_of(const Nest& nest);
 /// What `accumulate` sees as `index`.
 Expr index_seen(Context& context, const Nest& nest);
 void add_mask(Nest& nest, Expr condition);
-
-/// The subscripts at which `array` is read when it has none.
-std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, Span span);
-
-/// The indices of `nest` that run over the named region `part`; none unless it is there once.
-std::vector<VariableId> indices_over(const Nest& nest, const Expr& part);
 
 /// Emits `target = value` for each index of `nest`. `target` is an Op::element.
 void store(Context& context, const Nest& nest, Expr target, Expr value, Span span);

@@ -6,6 +6,7 @@
 
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/implicit_index.h"
 #include "front/check/names.h"
 #include "front/check/nests.h"
 #include "front/check/reductions.h"
@@ -87,7 +88,7 @@ Expr fold_small(Context& context, ReductionName reduction, Nest& nest, Arguments
 }
 
 /// Both of these would mean something, but hardly ever what was meant.
-void refuse_likely_slips(const Context& context, const Nest& nest, const Expr& fold) {
+void refuse_likely_slips(const Context& context, const Nest& nest, const Expr& fold, bool is_plain_fold) {
   if (nest.element_read && !nest.names_indices)
     throw Mistake("element-in-reduction", nest.element_read->first,
                   "{} is one element's value, so there is nothing to reduce",
@@ -96,10 +97,14 @@ void refuse_likely_slips(const Context& context, const Nest& nest, const Expr& f
         .help(
             "declare it as an array before the block; or if it should stay fixed, name the "
             "reduction's indices");
-  if (nest.doubtful_read && find_free_index(context, fold))
-    throw Mistake("ambiguous-index", *nest.doubtful_read,
+  // Whoever writes `x[j]` inside the reduction may well mean the statement's index by plain `x`.
+  std::optional<Span> read;
+  if (is_plain_fold && nest.uses_names) read = nest.twofold_read;
+  if (!read && find_free_index(context, fold)) read = nest.doubtful_read;
+  if (read)
+    throw Mistake("ambiguous-index", *read,
                   "{} could be read at the reduction's index or at the statement's",
-                  quote(context, *nest.doubtful_read))
+                  quote(context, *read))
         .help("name the indices, and give it a subscript");
 }
 
@@ -141,7 +146,7 @@ Checked check_use(Context& context, const Syntax& call, Form form) {
       return {std::move(*loop)};
   Checked checked{fold(context, *reduction, *nest, binding, call.span)};
   if (key) checked.keys = to_integers(context, check_value(context, *key), "a key");
-  refuse_likely_slips(context, *nest, checked.fold);
+  refuse_likely_slips(context, *nest, checked.fold, form == Form::fold && !key);
   checked.nest = *nest;
   return checked;
 }

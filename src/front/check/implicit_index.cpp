@@ -1,0 +1,155 @@
+#include "front/check/implicit_index.h"
+
+#include <algorithm>
+
+#include "front/check/arrays.h"
+#include "front/check/facts.h"
+#include "front/check/nests.h"
+
+namespace tessel::check {
+namespace {
+
+using Indices = std::vector<VariableId>;
+using Nests = std::span<const Nest* const>;
+
+/// The nests whose indices an array without subscripts may use, innermost first.
+std::vector<const Nest*> visible_nests(const Context& context) {
+  std::vector<const Nest*> nests;
+  for (auto nest = context.nests.rbegin(); nest != context.nests.rend(); ++nest) {
+    if (nest->region) nests.push_back(&*nest);
+    if (!nest->is_reduction) break;
+  }
+  return nests;
+}
+
+/// The first dimension of the named region `part` in `region`; none unless it is there once.
+std::optional<int> place_in(const Region& region, const Expr& part) {
+  std::optional<int> found;
+  int first = 0;
+  for (const Expr& candidate : region.parts) {
+    if (part.op == Op::variable && candidate.op == Op::variable && candidate.id == part.id) {
+      if (found) return std::nullopt;
+      found = first;
+    }
+    first += rank_of(candidate);
+  }
+  return found;
+}
+
+Indices match_by_names(Nests nests, const Region& region) {
+  Indices all;
+  for (const Expr& part : region.parts) {
+    Indices found;
+    for (const Nest* nest : nests)
+      if (found.empty()) found = indices_over(*nest, part);
+    if (found.empty() || std::ranges::count(all, found[0])) return {};
+    all.insert(all.end(), found.begin(), found.end());
+  }
+  return all;
+}
+
+/// The index of the innermost of `nests` if the ranks agree, and otherwise whatever names match.
+Indices match(Nests nests, const Region& region) {
+  const bool same_rank = !nests.empty() && int(nests[0]->position.size()) == region.rank();
+  return same_rank ? nests[0]->position : match_by_names(nests, region);
+}
+
+/// Whether the region's names, or its bounds, say that it goes with `nests`.
+bool belongs_to(Context& context, Nests nests, const Region& region) {
+  return !match_by_names(nests, region).empty() ||
+         numbers_of(context, region.box) == numbers_of(context, nests[0]->region->box);
+}
+
+bool moves_with(const Expr& distance, VariableId index) {
+  if (distance.op == Op::variable) return distance.id == index.value;
+  const bool is_affine = distance.op == Op::add || distance.op == Op::subtract ||
+                         distance.op == Op::multiply || distance.op == Op::negate;
+  return is_affine && std::ranges::any_of(distance.operands, [&](const Expr& operand) {
+           return moves_with(operand, index);
+         });
+}
+
+/// In `sum[d in -1..2](x@d)` the reduction's index is the shift, so it is not also what is shifted.
+bool is_window(const Nest& nest, const Indices& indices, std::span<const Expr> shift) {
+  if (!nest.is_reduction || !nest.names_indices) return false;
+  for (std::size_t d = 0; d < std::min(indices.size(), shift.size()); ++d)
+    if (std::ranges::count(nest.indices, indices[d]) && moves_with(shift[d], indices[d]))
+      return true;
+  return false;
+}
+
+/// Notes a read at a reduction's `indices` for which those around it would have served as well.
+void note_doubt(Context& context, Nests nests, const Region& region, const Indices& indices,
+                Span span) {
+  Nest& nest = context.nests.back();
+  const Nests inner = nests.first(1), outer = nests.subspan(1);
+  auto is_inner = [&](VariableId index) { return std::ranges::count(nest.indices, index) > 0; };
+  if (nest.position != nest.indices || std::ranges::none_of(indices, is_inner)) return;
+  const Indices by_names = match_by_names(nests, region);
+  if (by_names != indices && !std::ranges::all_of(by_names, is_inner)) nest.doubtful_read = span;
+  if (!match(outer, region).empty() &&
+      (belongs_to(context, outer, region) || !belongs_to(context, inner, region)))
+    nest.twofold_read = span;
+}
+
+}  // namespace
+
+std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, Span span,
+                                      std::span<const Expr> shift) {
+  if (context.nests.empty())
+    throw Mistake("array-as-value", span, "{} is a whole array, but one value is needed here",
+                  quote(context, span))
+        .help("give it subscripts, or reduce it, as with `max(a)` or `sum[Grid](a)`");
+  const Region region = region_of(context, array);
+  Nest& nest = context.nests.back();
+  if (!nest.region) {
+    close_nest(context, nest, region, span);
+    nest.has_adopted = true;
+  } else if (nest.has_adopted && nest.region->rank() == region.rank()) {
+    require_same_region(context, region.box, nest.region->box,
+                        "with no region written in brackets, " + quote(context, span), span);
+  }
+  const std::vector<const Nest*> visible = visible_nests(context);
+  Nests nests = visible;
+  Indices indices = match(nests, region);
+  if (indices.empty())
+    throw Mistake("rank-mismatch", span, "{} has {}, but the index here has {}",
+                  quote(context, span), counted(region.rank(), "dimension"), nest.position.size())
+        .help("name the indices and give it subscripts, as in `[(i, j) in Grid] a = profile[j]`");
+  while (!indices.empty() && is_window(*nests[0], indices, shift)) {
+    nests = nests.subspan(1);
+    indices = match(nests, region);
+  }
+  if (indices.empty())
+    throw Mistake("ambiguous-index", span,
+                  "{} is shifted by the reduction's index, but there is no index to shift it from",
+                  quote(context, span))
+        .help("put the region before the statement: `[Line] y = sum[d in -1..2](x@d)`");
+  if (nests.size() == visible.size()) note_doubt(context, nests, region, indices, span);
+  // A reduction along an index keeps the order of the nest around it.
+  const auto ordering = std::ranges::find_if(
+      nests, [](const Nest* one) { return one->position == one->indices; });
+  if (indices == nests[0]->position && ordering != nests.end())
+    require_names_in_order(context, region, *(*ordering)->region, span);
+  return read_variables(context, indices);
+}
+
+std::vector<VariableId> indices_over(const Nest& nest, const Expr& part) {
+  const auto first = place_in(*nest.region, part);
+  if (!first) return {};
+  return {nest.indices.begin() + *first, nest.indices.begin() + *first + rank_of(part)};
+}
+
+void require_names_in_order(const Context& context, const Region& array, const Region& wanted,
+                            Span span) {
+  for (const Expr& part : array.parts) {
+    const auto own = place_in(array, part), other = place_in(wanted, part);
+    if (own && other && own != other)
+      throw Mistake("region-order", span, "{} has `{}` as its dimension {}, but here that is {}",
+                    quote(context, span), context.program.variables[VariableId(part.id)].name, *own,
+                    *other)
+          .help("name the indices and give it subscripts, as in `[i in X, j in Y] a = b[j, i]`");
+  }
+}
+
+}  // namespace tessel::check

@@ -1,0 +1,21 @@
+// Stores to arrays: to elements or to their components, where several indices may reach one.
+#pragma once
+
+#include "front/check/context.h"
+
+namespace tessel::check {
+
+struct Update {
+  std::string operation;  // "+" for `+=`, and so on; empty for `=`.
+  std::string what;       // What messages call the value.
+  Span span;
+};
+
+/// What `target` holds after it is updated with `value`.
+Expr new_value(Context& context, const Expr& target, Expr value, const Update& update);
+
+/// Emits the update for each index of `nest`. `target` is an element, under any number of fields and
+/// subscripts. Only stores to the very same component hide one another.
+void store_to(Context& context, const Nest& nest, Expr target, Expr value, const Update& update);
+
+}  // namespace tessel::check
