@@ -126,8 +126,7 @@ class Expressions:
         }[type]
 
     def element(self, array, scope, depth):
-        outer = [axis for _, axis in scope.indices[: -len(scope.axes)]]
-        ambiguous = set(array.axes) & set(outer)
+        ambiguous = any(set(array.axes) & set(axes) or len(array.axes) == len(axes) for axes in scope.around)
         if array.axes == scope.axes and self.chance(0.7) and not ambiguous:
             if array.border and self.chance(0.6, "shifts"):
                 return f"{array.name}@({', '.join(str(self.shift(a)) for a in array.axes)})"

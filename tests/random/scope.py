@@ -60,6 +60,7 @@ class Scope:
     scalars: tuple = ()
     indices: tuple = ()  # (name, Axis) of every enclosing domain.
     axes: tuple = ()  # Of the innermost domain: an array over these needs no subscript.
+    around: tuple = ()  # The axes of each domain that encloses the innermost.
     pure: bool = False  # Inside a function of scalars, where there are no arrays.
     in_loop: bool = False
     folds: int = 0  # How many reductions enclose this place.
@@ -71,10 +72,11 @@ class Scope:
         return replace(self, scalars=self.scalars + (scalar,))
 
     def inside(self, names, axes):
-        return replace(self, indices=self.indices + tuple(zip(names, axes)), axes=tuple(axes))
+        indices = self.indices + tuple(zip(names, axes))
+        return replace(self, indices=indices, axes=tuple(axes), around=self.around + (self.axes,))
 
     def without_indices(self):
-        return replace(self, indices=(), axes=())
+        return replace(self, indices=(), axes=(), around=self.around + (self.axes,))
 
 
 @dataclass

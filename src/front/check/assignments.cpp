@@ -18,7 +18,8 @@ using Kind = Syntax::Kind;
 const Syntax& name_in(const Syntax& target) {
   const bool is_part =
       target.kind == Kind::field || target.kind == Kind::subscript || target.is(Kind::binary, "@");
-  if (target.kind == Kind::call && target.operands.size() > 1 && target.operands[0].is(Kind::name, "reshape"))
+  if (target.kind == Kind::call && target.operands.size() > 1 &&
+      target.operands[0].is(Kind::name, "reshape"))
     return name_in(target.operands[1]);
   return is_part ? name_in(target.operands[0]) : target;
 }
@@ -63,7 +64,8 @@ void assign(Context& context, const Syntax& written, Expr target, const std::str
                   quote(context, written.span))
         .help("to gather elements into one value, use a reduction: `total = sum[Grid](a)`");
   const Update update{operation, fmt::format("a value for {}", quote(context, written.span)), span};
-  if (parallel) return store_to(context, context.nests.back(), std::move(target), std::move(value), update);
+  if (parallel)
+    return store_to(context, context.nests.back(), std::move(target), std::move(value), update);
   if (!to_array) {
     value = new_value(context, target, std::move(value), update);
     return emit(context, tree::Assign{std::move(target), std::move(value)}, span);

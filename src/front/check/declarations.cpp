@@ -138,7 +138,8 @@ void declare_inferred(Context& context, const syntax::Declare& written, Place pl
   }
   const ArrayView* view = std::get_if<ArrayView>(&entity);
   // A function's result has no other name, so it need not be copied.
-  if (view && !view->shape && source.kind == Syntax::Kind::call && written.pattern.kind == Syntax::Kind::name)
+  if (view && !view->shape && source.kind == Syntax::Kind::call &&
+      written.pattern.kind == Syntax::Kind::name)
     return name_array(context, name_of(written.pattern), view->id, written.kind);
   Expr value = value_of(context, std::move(entity), source.span);
   if (nest && (*nest)->region) place = Place::whole_array;

@@ -127,8 +127,8 @@ std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, 
         .help("put the region before the statement: `[Line] y = sum[d in -1..2](x@d)`");
   if (nests.size() == visible.size()) note_doubt(context, nests, region, indices, span);
   // A reduction along an index keeps the order of the nest around it.
-  const auto ordering = std::ranges::find_if(
-      nests, [](const Nest* one) { return one->position == one->indices; });
+  const auto ordering =
+      std::ranges::find_if(nests, [](const Nest* one) { return one->position == one->indices; });
   if (indices == nests[0]->position && ordering != nests.end())
     require_names_in_order(context, region, *(*ordering)->region, span);
   return read_variables(context, indices);

@@ -88,7 +88,8 @@ Expr fold_small(Context& context, ReductionName reduction, Nest& nest, Arguments
 }
 
 /// Both of these would mean something, but hardly ever what was meant.
-void refuse_likely_slips(const Context& context, const Nest& nest, const Expr& fold, bool is_plain_fold) {
+void refuse_likely_slips(const Context& context, const Nest& nest, const Expr& fold,
+                         bool is_plain_fold) {
   if (nest.element_read && !nest.names_indices)
     throw Mistake("element-in-reduction", nest.element_read->first,
                   "{} is one element's value, so there is nothing to reduce",

@@ -162,7 +162,8 @@ void store_by_component(Context& context, const Nest& nest, const Expr& target, 
   for (VariableId index : within.indices)
     components.operands.push_back(read_variable(context, index));
   Expr row = fold_with_library(context, "in_order", within, list(integer(count), components), span);
-  store(context, each, element, with_components(context, target, element, std::move(row), shape, span), span);
+  store(context, each, element,
+        with_components(context, target, element, std::move(row), shape, span), span);
 }
 
 }  // namespace
@@ -170,7 +171,8 @@ void store_by_component(Context& context, const Nest& nest, const Expr& target, 
 Expr new_value(Context& context, const Expr& target, Expr value, const Update& update) {
   const Span source = value.span;
   if (!update.operation.empty())
-    value = with_span(apply_binary(context, update.operation, target, std::move(value), update.span), source);
+    value = with_span(
+        apply_binary(context, update.operation, target, std::move(value), update.span), source);
   return coerce(context, std::move(value), target.type, update.what);
 }
 

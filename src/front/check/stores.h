@@ -14,8 +14,8 @@ struct Update {
 /// What `target` holds after it is updated with `value`.
 Expr new_value(Context& context, const Expr& target, Expr value, const Update& update);
 
-/// Emits the update for each index of `nest`. `target` is an element, under any number of fields and
-/// subscripts. Only stores to the very same component hide one another.
+/// Emits the update for each index of `nest`. `target` is an element, under any number of fields
+/// and subscripts. Only stores to the very same component hide one another.
 void store_to(Context& context, const Nest& nest, Expr target, Expr value, const Update& update);
 
 }  // namespace tessel::check
