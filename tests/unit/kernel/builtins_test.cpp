@@ -46,8 +46,8 @@ TEST(Conversions, Saturate) {
   EXPECT_EQ(convert<c64>(true), (c64{1, 0}));
 }
 
-TEST(Floats, MinimumPassesOverANanOnItsRight) {
-  EXPECT_EQ(min(1.0, std::nan("")), 1.0);
+TEST(Floats, ExtremesSpreadANanFromEitherSide) {
+  EXPECT_TRUE(is_nan(min(1.0, std::nan(""))));
   EXPECT_TRUE(is_nan(max(std::nan(""), 1.0)));
   EXPECT_EQ(remainder(-1.0, 3.0), 2.0);
   EXPECT_EQ(round(2.5), 2.0);
