@@ -195,6 +195,20 @@ std::vector<VariableId> scanned_indices(const Nest& outer, const Nest& inner, Sp
       .help("name it: `[(i, j) in Grid] total = scan sum[j](a)`");
 }
 
+/// In `[i in Line] y = scan sum(a * w[i])`, `a` would move along the scan while `i` stood still.
+void refuse_standing_index(const Context& context, const Checked& scan,
+                           const std::vector<VariableId>& along) {
+  if (scan.nest.names_indices) return;
+  std::vector<VariableId> others;
+  for (const Nest& nest : context.nests)
+    for (VariableId index : nest.indices)
+      if (!std::ranges::count(along, index)) others.push_back(index);
+  if (const Expr* index = find_free_index(context, scan.fold, others))
+    throw Mistake("ambiguous-index", index->span,
+                  "this is the statement's index, which would not move along the scan")
+        .help("name the indices that the scan runs along, as in `scan sum[i](a * w[i])`");
+}
+
 }  // namespace
 
 bool is_reduction_use(const Context& context, const Syntax& call) {
@@ -231,6 +245,7 @@ Expr check_scan(Context& context, const Syntax& scan) {
     close_nest(context, context.nests.back(), *checked.nest.region, scan.span);
   Nest outer = context.nests.back();
   const std::vector<VariableId> along = scanned_indices(outer, checked.nest, scan.span);
+  refuse_standing_index(context, checked, along);
   checked.fold.reduce[0].form = scan.text.empty() ? Form::scan : Form::exclusive_scan;
   checked.fold.reduce[0].at = read_variables(context, along);
 
