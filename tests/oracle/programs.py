@@ -1,0 +1,165 @@
+"""Random programs, each in Tessel and in NumPy. A seed fixes the texts, the sizes and the data.
+
+Every statement is run in NumPy as soon as it is drawn, on all of the program's cases. If the manual
+does not fix its result, as when it reads outside an array or uses a sum that rounds, another is drawn.
+"""
+
+import random as randomness
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from .cases import Case, draw_sizes
+from .control import Control
+from .expressions import Expressions, NothingToPick
+from .model import Unspecified
+from .reductions import FINGERPRINT, Reductions
+from .scope import Axis, Expression, Scope, Statement, as_numpy, as_tessel
+from .statements import Statements
+
+# Each program uses some of these, since a bug often hides behind the features that a program lacks.
+FEATURES = """annotations blocks branches builtins components control folds functions gathers keyed masks
+    matrices oddities parts scans scatters shifts strides""".split()
+
+# What a program surely has, and what it surely lacks.
+THEMES = [
+    ({"folds"}, {"annotations"}),
+    ({"shifts", "control"}, {"annotations", "matrices", "scatters", "keyed", "scans", "components", "gathers"}),
+    ({"matrices", "folds", "oddities"}, {"annotations", "components", "blocks"}),
+    ({"matrices", "folds", "annotations"}, {"components", "blocks", "functions"}),
+    ({"folds", "keyed", "scans", "masks"}, {"annotations", "components"}),
+    ({"components", "scatters", "gathers"}, {"annotations", "matrices"}),
+    ({"blocks", "functions", "branches"}, {"annotations"}),
+]
+
+
+@dataclass
+class Program:
+    statements: list
+    cases: list  # The arguments of each Case.
+
+    def tessel(self):
+        text = as_tessel(self.statements)
+        records = [f"record Pair_{t} {{ first, second: {t} }}\n" for t in ("i32", "int", "f32", "f64") if f"Pair_{t}" in text]
+        return "".join(records) + f"{FINGERPRINT}\n" * ("fingerprint" in text) + text
+
+    def numpy(self):
+        return as_numpy(self.statements)
+
+
+class Maker(Expressions, Reductions, Statements, Control):
+    def __init__(self, seed):
+        random = self.random = randomness.Random(seed)
+        has, lacks = THEMES[seed % len(THEMES)]
+        share = random.choice([0.3, 0.6, 0.9])
+        self.features = ({f for f in FEATURES if random.random() < share} | has) - lacks
+        self.types = self.pick(["f64"], ["f64", "f64", "int"], ["f32", "f32", "f64"], ["i32", "int"], ["f64", "f32", "int", "i32"])
+        self.axes = x, y, z = [
+            Axis(name, self.pick(0, 0, 0, 1, -3), self.pick(1, 1, 2, 3) if "strides" in self.features else 1)
+            for name in "XYZ"
+        ]
+        self.products = {"XY", "YZ", "XYZ"}
+        self.shapes = self.pick([(x,), (x, y), (y,)], [(x,), (x, y), (y,)], [(x, y, z), (x,), (y, z)], [(x,), (x, x)], [(x,), (y,), (x, y), (y, x)])
+        if "matrices" not in self.features and self.chance(0.5):
+            self.shapes = [self.pick(*self.shapes)]
+        large = self.pick("medium", "wide", "long") if (x, x) not in self.shapes else "medium"
+        if large != "medium" and self.chance(0.1, "matrices"):
+            large = "vast"
+        self.case_arguments = [
+            (seed * 3 + k, draw_sizes(random, scale), self.pick(0, 0.3, 0.7) * ("oddities" in self.features))
+            for k, scale in enumerate(["small", "medium", large])
+        ]
+        self.cases = [Case(*arguments) for arguments in self.case_arguments]
+        self.names, self.stored_last = 0, None
+
+    def makers(self, scope):
+        top, shallow = scope.nesting == 0, scope.nesting < 2
+        return [
+            (None, 1.5, self.declare_array),
+            (None, 1.5, self.declare_scalar),
+            (None, 1, self.assign_scalar),
+            (None, 4, self.assign_array),
+            (None, 2, self.assign_whole),
+            (None, 0.5, self.assign_element),
+            ("shifts", 6, self.stencil),
+            ("folds", 2, self.show),
+            ("folds", 6 if "matrices" in self.features else 3, self.reduce_along),
+            ("keyed", 2.5, self.reduce_by_key),
+            ("scans", 2.5, self.scan),
+            ("builtins", 0.5, self.elementary),
+            ("scatters", 2.5, self.scatter),
+            ("matrices", 2, self.declare_matrix),
+            ("components", 2, self.declare_structured),
+            ("components", 4, self.store_components),
+            ("components", 1.5, self.assign_elements),
+            ("blocks", 3, self.parallel_block),
+            ("control", 4 * shallow, self.loop),
+            ("control", 1 * shallow, self.branch),
+            ("functions", 1.5 * top, self.declare_procedure),
+            ("functions", 1.5 * top, self.declare_array_function),
+            ("functions", 1.5 * bool(scope.calls), self.call_procedure),
+        ]
+
+    def attempt(self, maker, scope):
+        """Gives nothing if the maker lacks what it needs, or the statements have no fixed meaning."""
+        saved = [case.save() for case in self.cases]
+        try:
+            statements, after = maker(scope)
+            for case in self.cases:
+                case.run(statements)
+            return statements, after
+        except (Unspecified, NothingToPick):
+            for case, state in zip(self.cases, saved):
+                case.restore(state)
+            return [], scope
+
+    @contextmanager
+    def rehearsal(self, numpy):
+        """For drawing the body of a block, which runs for good only when the whole block does."""
+        saved = [case.save() for case in self.cases]
+        try:
+            for case in self.cases:
+                case.run([Statement("", numpy)])
+            yield
+        finally:
+            for case, state in zip(self.cases, saved):
+                case.restore(state)
+
+    def block(self, scope, count):
+        statements = []
+        for _ in range(count):
+            maker = self.weighted(self.makers(scope))
+            for _ in range(4):
+                made, scope = self.attempt(maker, scope)
+                statements += made
+                if made:
+                    break
+        return statements, scope
+
+    def regions(self):
+        statements = [Statement("param nx, ny, nz: int", "pass", essential=True)]
+        for a in self.axes:
+            tessel = f"[0..{a.count}]" if (a.low, a.stride) == (0, 1) else f"[{a.low}..{a.high} by {a.stride}]"
+            statements.append(Statement(f"region {a.name} = {tessel}", f"{a.name} = range({a.low}, {a.high}, {a.stride})"))
+        return statements + [Statement(f"region {name} = [{', '.join(name)}]", "pass") for name in sorted(self.products)]
+
+    def results(self, scope):
+        """Some arrays are left out, since an array that nobody wants may never be stored."""
+        kept = [array for array in scope.arrays if self.chance(0.8)] or scope.arrays[-1:]
+        outputs = [Statement(f"output {a.name}", f"output('{a.name}', {a.name})") for a in kept]
+        return outputs + [self.printing(Expression(s.name, s.name, s.type)) for s in scope.scalars]
+
+    def program(self):
+        statements, scope = self.attempt(lambda scope: (self.regions(), scope), Scope())
+        openers = [lambda scope, axes=axes: self.declare_input(scope, axes=axes, type=self.number_type()) for axes in self.shapes]
+        openers += [self.declare_input] * (3 - len(self.shapes))
+        openers += [self.declare_matrix] * self.pick(1, 2) * ("matrices" in self.features)
+        openers += [self.declare_function] * self.pick(1, 2) * ("functions" in self.features)
+        for opener in openers:
+            made, scope = self.attempt(opener, scope)
+            statements += made
+        made, scope = self.block(scope, self.random.randint(3, 6))
+        return Program(statements + made + self.results(scope), self.case_arguments)
+
+
+def generate(seed):
+    return Maker(seed).program()
