@@ -20,6 +20,7 @@ class Job:
         for name in "slow", "trace":
             (self.control / name).touch()
         self.nodes, self.namespaces, self.client, self.seen = {}, None, None, 0
+        self.node_environment = {}
 
     # Starting.
 
@@ -52,7 +53,7 @@ class Job:
 
     def start_node(self, name):
         words = ["--join", "job", "--scratch", self.scratch(name), "--name", name, *self.node_options]
-        environment = {"LD_PRELOAD": str(self.program.saboteur), "SABOTEUR": str(self.control)}
+        environment = {"LD_PRELOAD": str(self.program.saboteur), "SABOTEUR": str(self.control), **self.node_environment}
         self.nodes[name] = self.tessel.start(
             "node", *words, *self._interface(), env=environment, prefix=self._prefix(name)
         )

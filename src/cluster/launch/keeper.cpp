@@ -31,7 +31,7 @@ node::Submission submission_of(const Request& request, const job::Submitter& sub
           .archive = request.archive,
           .archive_period = request.archive_period,
           .save_period = request.save_period,
-          .accept_older = request.accept_older,
+          .consent = request.consent,
           .etcd_urls = request.etcd_urls};
 }
 
@@ -117,6 +117,7 @@ class Keeper {
                   if (event.kind == protocol::Event::Kind::started) progress(0, 0);
                   if (event.kind == protocol::Event::Kind::saved) wants_revival_ = false;
                   if (event.kind == protocol::Event::Kind::paused) revive();
+                  scribe_.note_stake(event);
                   scribe_.event(to_event(event, request_.job.tiles));
                 },
             .on_lines = [this](const std::vector<std::string>& lines) { scribe_.lines(lines); },
@@ -136,7 +137,8 @@ class Keeper {
 
   void obey() {
     const auto order = ledger_.take_order();
-    if (order == Order::revive) {
+    if (order == Order::revive || order == Order::accept_older) {
+      if (order == Order::accept_older) client_->accept_older();
       ask_revival();
     } else if (order == Order::leave) {
       abandon({ExitStatus::try_later, "the job's machines are gone; another command resumes it"});

@@ -28,7 +28,7 @@ std::string shell_line(Words words) {
 }
 
 /// All of a node's options but `--join`.
-Words node_options(const Request& request, const std::string& name) {
+Words node_options(const Request& request, const std::string& name, const std::string& domain = "") {
   const Machines& machines = request.machines;
   Words words;
   const auto add = [&](const char* option, const std::string& value) {
@@ -40,6 +40,7 @@ Words node_options(const Request& request, const std::string& name) {
                                : fs::path(machines.scratch);
   add("--scratch", machines.simulated ? scratch / "%n" : scratch);
   add("--name", name);
+  add("--failure-domain", domain);
   add("--interface", machines.interface);
   add("--ports", machines.ports);
   add("--patience", std::to_string(std::max<std::int64_t>(request.pause_limit.count(), 60)));
@@ -56,7 +57,7 @@ Words node_words(const Request& request, const std::string& name) {
 
 /// A script that joins the job from a host that may not share its directory. It travels on standard
 /// input, because other users can read a command line.
-std::string remote_script(const Request& request, const std::string& name) {
+std::string remote_script(const Request& request, const Words& options) {
   const fs::path& directory = request.job_directory;
   std::string script = fmt::format(
       "job={}\nif [ \"$(cat \"$job/keys/job.pem\" 2>/dev/null)\" != \"$(printf %s {})\" ]; then\n"
@@ -72,17 +73,19 @@ std::string remote_script(const Request& request, const std::string& name) {
                           for_shell(file));
   }
   return script + fmt::format("fi\n{} node --join \"$job\" {} < /dev/null\n",
-                              for_shell(own_program()), shell_line(node_options(request, name)));
+                              for_shell(own_program()), shell_line(options));
 }
 
 NodeCommand ssh_command(const Request& request, std::size_t index) {
   const Machines& machines = request.machines;
-  const std::string& host = machines.hosts[index];
+  const std::string& entry = machines.hosts[index];
+  const auto host_of = [](const std::string& text) { return text.substr(0, text.find('=')); };
+  const std::string host = host_of(entry), domain = entry.substr(std::min(host.size() + 1, entry.size()));
   std::string name = host.substr(host.find('@') + 1);
-  if (std::ranges::count(machines.hosts, host) > 1) name += fmt::format("-{}", index);
+  if (std::ranges::count(machines.hosts, host, host_of) > 1) name += fmt::format("-{}", index);
   const std::string line = fmt::format("exec {} -T -o BatchMode=yes -o ConnectTimeout=20 -- {} sh",
                                        machines.ssh_command, for_shell(host));
-  return {name, {.words = {"sh", "-c", line}, .input = remote_script(request, name)}};
+  return {name, {.words = {"sh", "-c", line}, .input = remote_script(request, node_options(request, name, domain))}};
 }
 
 NodeCommand srun_command(const Request& request) {
@@ -123,6 +126,16 @@ std::optional<Allocation> slurm_allocation() {
   // Such as "32(x7),16". The first will do for a default.
   const char* cores = std::getenv("SLURM_JOB_CPUS_PER_NODE");
   return Allocation{std::atoi(machines), std::max(1, cores ? std::atoi(cores) : 1)};
+}
+
+std::string slurm_switches() {
+  const char* found = std::getenv("SLURM_TOPOLOGY_ADDR");  // Such as "core.leaf7.node212".
+  const std::string address = found ? found : "";
+  const std::size_t last_dot = address.rfind('.');
+  const char* pattern = std::getenv("SLURM_TOPOLOGY_ADDR_PATTERN");
+  // Without a topology it is only the machine's name, which may have dots too.
+  if (last_dot == std::string::npos || (pattern && pattern == std::string_view("node"))) return "";
+  return address.substr(0, last_dot);
 }
 
 }  // namespace tessel::launch

@@ -24,5 +24,7 @@ struct Allocation {
 
 /// The Slurm allocation that this process is in, if any.
 std::optional<Allocation> slurm_allocation();
+/// The switches above this machine, such as "core.leaf7", if Slurm started it and knows them.
+std::string slurm_switches();
 
 }  // namespace tessel::launch

@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "base/job/job.h"
+#include "cluster/protocol/reports.h"
 
 namespace tessel::launch {
 
@@ -24,7 +25,7 @@ enum class Launcher {
 struct Machines {
   Launcher launcher = Launcher::none;
   int count = 1, spares = 0;       // The spares are not part of the count.
-  std::vector<std::string> hosts;  // For ssh, the spares too.
+  std::vector<std::string> hosts;  // For ssh, the spares too. Each may end in =DOMAIN.
   std::string ssh_command = "ssh";
 
   // Passed on to each node.
@@ -43,7 +44,8 @@ struct Request {
   std::filesystem::path job_directory, events;  // Either may be empty.
   std::optional<bool> checkpoints;
   std::chrono::seconds pause_limit{600};
-  bool allow_resize = false, accept_older = false;
+  bool allow_resize = false;
+  protocol::Consent consent;
   std::string archive;
   std::chrono::seconds archive_period{600}, save_period{60};
   std::vector<std::string> etcd_urls;

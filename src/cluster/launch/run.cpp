@@ -113,6 +113,18 @@ std::optional<Ending> recall(Request& request, const Ledger& ledger) {
   return Ending{.summary = ledger.summary().value()};
 }
 
+/// `--accept-older` answers the pause that the user has seen, if there is one.
+void complete_consent(protocol::Consent& consent, const RunState& last,
+                      const std::optional<protocol::Status>& live) {
+  if (consent.given && live && !live->machines.empty()) {
+    consent.named = live->at_stake;
+  } else if (consent.given && last.at_stake >= 0) {
+    consent.named = last.at_stake;
+  }
+  // Whatever is left of a finished job will do, since running it again cannot lose anything.
+  consent.given |= last.state == "finished";
+}
+
 /// A job without checkpoints has nothing to resume, so its directory may be used for any other.
 void prepare(Request& request, const Ledger& ledger) {
   std::optional<Json> earlier = ledger.description();
@@ -131,8 +143,7 @@ void prepare(Request& request, const Ledger& ledger) {
       forget(ledger);
     }
   }
-  // Whatever is left of a finished job will do, since running it again cannot lose anything.
-  if (const auto state = ledger.state()) request.accept_older |= state->state == "finished";
+  complete_consent(request.consent, ledger.state().value_or(RunState{}), live);
   ledger.take_order();
   if (request.machines.launcher != Launcher::none) make_keys(request);
   ledger.describe(describe(request));
@@ -171,10 +182,11 @@ Ending run_in_directory(Request& request) {
       check_attachment(request, ledger.description().value());
     }
     if (lock && request.machines.launcher == Launcher::none) return run_locally(request);
-    if (!lock) ledger.give(Order::revive);
+    if (!lock) ledger.give(request.consent.given ? Order::accept_older : Order::revive);
     if (!viewer) viewer.emplace(request);
     if (lock) keeper = start_keeper(request, std::move(lock));
     if (const auto ending = viewer->follow(keeper.get())) return *ending;
+    request.consent = {};  // It was for the job as the user found it, not for a later pause.
   }
   throw WorldError(fmt::format("the process that keeps the job's records keeps dying; see {}",
                                (ledger.node_logs() / "keeper.log").string()));

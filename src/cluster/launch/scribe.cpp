@@ -39,6 +39,7 @@ void Scribe::open_ledger() {
   const RunState earlier = ledger_->state().value_or(RunState{});
   state_ = {.iteration = earlier.saved,
             .saved = earlier.saved,
+            .at_stake = earlier.at_stake,
             .first_event = all_events_.file().size(),
             .events = request_.events,
             .host = net::host_name(),
@@ -51,6 +52,14 @@ void Scribe::event(const Json& event) {
   if (is_public(event)) public_events_.append(line);
   all_events_.append(line);
   if (event["event"] == "saved") progress(state_.iteration, event["iteration"]);
+}
+
+void Scribe::note_stake(const protocol::Event& event) {
+  using enum protocol::Event::Kind;
+  if (event.kind == resumed) state_.saved = std::min(state_.saved, event.iteration);
+  const bool goes_on = event.kind == started || event.kind == resumed || event.kind == saved;
+  const std::int64_t at_stake = goes_on ? -1 : event.at_stake.value_or(state_.at_stake);
+  if (std::exchange(state_.at_stake, at_stake) != at_stake) write_state();
 }
 
 void Scribe::lines(const std::vector<std::string>& lines) {

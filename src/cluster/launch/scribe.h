@@ -14,6 +14,8 @@ class Scribe {
   explicit Scribe(const Request& request);
 
   void event(const Json& event);
+  /// Remembers which checkpoint a pause names, for a later `--accept-older`.
+  void note_stake(const protocol::Event& event);
   void lines(const std::vector<std::string>& lines);
   void progress(std::int64_t iteration, std::int64_t saved);
   void workers(std::vector<int> pids);

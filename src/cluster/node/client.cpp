@@ -50,7 +50,7 @@ class Client::Implementation {
         ticks_(loop.every(protocol::kTickLength, [this] { tick(); })),
         watcher(mesh_, terms_of(submission, directory_),
                 {submission.checkpoints ? directory_.witnessed() : protocol::Witness{},
-                 options.logged_lines, submission.accept_older},
+                 options.logged_lines, submission.consent},
                 {.on_event = [this](const protocol::Event& event) { pass_on(event); },
                  .on_lines = handlers_.on_lines,
                  .on_progress =
@@ -125,6 +125,8 @@ Client::Client(net::Loop& loop, const ClientOptions& options, const Submission& 
 Client::~Client() = default;
 
 void Client::logged(std::int64_t count) { implementation_->watcher.logged(count); }
+
+void Client::accept_older() { implementation_->watcher.accept_older(); }
 
 void Client::stop() { implementation_->watcher.stop(); }
 

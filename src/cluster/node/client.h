@@ -27,8 +27,7 @@ struct Submission {
   std::chrono::seconds archive_period{600};
   /// A save is made so long after the last, however few iterations there have been.
   std::chrono::seconds save_period{60};
-  /// The user asks to resume from whatever can be found, even if a later checkpoint was saved.
-  bool accept_older = false;
+  protocol::Consent consent;
   std::vector<std::string> etcd_urls;  // A site's own etcd. By default the nodes run one.
 };
 
@@ -70,6 +69,8 @@ class Client {
 
   /// Asks the job to save and stop. `on_end` follows.
   void stop();
+  /// Lets a paused job give up the checkpoint that its pause names.
+  void accept_older();
 
  private:
   class Implementation;

@@ -101,6 +101,7 @@ class Node {
         .peer = mesh_.self(),
         .name = options_.name,
         .scratch = options_.scratch,
+        .domain = options_.domain,
         .kernel = options_.simulated ? mesh_.self() : read_file("/proc/sys/kernel/random/boot_id"),
         .pid = ::getpid(),
         .slots = options_.slots,

@@ -14,6 +14,7 @@ struct NodeOptions {
   std::filesystem::path job_directory;  // See job_directory.h.
   std::filesystem::path scratch;        // Made if need be. Several jobs may share one.
   std::string name;                     // For messages. By default the host's name.
+  std::string domain;                   // Its rack or switch, if that is known.
   std::string interface;                // As for net::own_host.
   net::PortRange ports;
   /// How many workers it may run, if that is more than its even share of the job's.

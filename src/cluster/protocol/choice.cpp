@@ -76,7 +76,7 @@ std::string tiles_lacking(const JobTerms& job, const CheckpointId& checkpoint,
   if (now.damaged.contains(checkpoint)) {
     return fmt::format(
         "every copy within reach of some tile of iteration {} is damaged; bring back a machine "
-        "with a good one, or allow an older start with --accept-older",
+        "with a good one",
         checkpoint.iteration);
   }
   if (checkpoint == job.archived) return {};
@@ -85,8 +85,7 @@ std::string tiles_lacking(const JobTerms& job, const CheckpointId& checkpoint,
   std::optional<int> gap = checkpoint::first_gap(std::move(runs), job.tiles);
   if (!gap) return {};
   return fmt::format(
-      "both copies of tile {} of iteration {} are out of reach; bring back one of its holders, or "
-      "allow an older start with --accept-older",
+      "both copies of tile {} of iteration {} are out of reach; bring back one of its holders",
       *gap, checkpoint.iteration);
 }
 
@@ -95,29 +94,24 @@ std::string record_lacking(const JobTerms& job, const std::optional<Record>& rec
   CheckpointId checkpoint = record ? record->checkpoint : CheckpointId{};
   if (checkpoint.iteration < now.witnessed.iteration) {
     return fmt::format(
-        "iteration {} was saved, but the machines within reach know only of iteration {}; bring "
-        "back the others, or allow an older start with --accept-older",
-        now.witnessed.iteration, checkpoint.iteration);
+        "iteration {} was saved, but the machines within reach do not know of it; bring back the "
+        "others",
+        now.witnessed.iteration);
   }
   if (!record) return now.watched ? "" : "no client has said whether the job has run before";
-  if (std::string lack = tiles_lacking(job, checkpoint, candidates, now); !lack.empty())
-    return lack;
-  return quorum_lacking(*record, fit, now);
+  // A minority's record may be stale, so nothing is said of its checkpoint.
+  if (std::string lack = quorum_lacking(*record, fit, now); !lack.empty()) return lack;
+  return tiles_lacking(job, checkpoint, candidates, now);
 }
 
-/// Where to start without the consent of the record's machines, if that is allowed: from the
-/// archive if it loses nothing, and from the best there is if the user has asked for that.
-std::optional<CheckpointId> fallback(const JobTerms& job, const std::optional<Record>& record,
-                                     Candidates candidates, const Circumstances& now) {
-  if (!now.watched || !now.all_have_arrived) return std::nullopt;
-  CheckpointId best = now.damaged.contains(job.archived) ? CheckpointId{} : job.archived;
-  if (!now.accept_older) {
-    bool moved = std::ranges::none_of(candidates, [](auto& one) { return one.promise->current; });
-    std::int64_t needed =
-        std::max(now.witnessed.iteration, record ? record->checkpoint.iteration : 0);
-    if (moved && best.iteration > 0 && best.iteration >= needed) return best;
-    return std::nullopt;
-  }
+CheckpointId usable_archive(const JobTerms& job, const Circumstances& now) {
+  return now.damaged.contains(job.archived) ? CheckpointId{} : job.archived;
+}
+
+/// The latest checkpoint that is whole within reach, whether or not it was ever called saved.
+CheckpointId best_within_reach(const JobTerms& job, Candidates candidates,
+                               const Circumstances& now) {
+  CheckpointId best = usable_archive(job, now);
   std::set<CheckpointId> held;
   for (const Candidate& candidate : candidates) {
     for (const Holding& holding : candidate.promise->holdings) held.insert(holding.checkpoint);
@@ -128,6 +122,28 @@ std::optional<CheckpointId> fallback(const JobTerms& job, const std::optional<Re
     }
   }
   return best;
+}
+
+bool nobody_is_missing(const JobTerms& job, Candidates candidates) {
+  std::set<std::string_view> kernels;
+  for (const Candidate& one : candidates) kernels.insert(one.profile->kernel);
+  return std::ssize(kernels) >= job.machines + job.spares;
+}
+
+/// Where to start without the votes of the record's machines, if that is allowed: from the archive
+/// if that loses nothing, and from the best there is if the user has agreed. `latest` is the last
+/// iteration that is known to have been saved. Neither is done while a holder may only be late.
+std::optional<CheckpointId> fallback(const JobTerms& job, std::int64_t latest,
+                                     Candidates candidates, const Circumstances& now) {
+  const bool complete = nobody_is_missing(job, candidates);
+  if (!now.watched || !now.all_have_arrived || !(complete || now.absentees_are_overdue))
+    return std::nullopt;
+  if ((now.consent.given && complete) || now.consent.named >= latest)
+    return best_within_reach(job, candidates, now);
+  const CheckpointId archived = usable_archive(job, now);
+  const bool moved = std::ranges::none_of(candidates, [](auto& one) { return one.promise->current; });
+  if (moved && archived.iteration > 0 && archived.iteration >= latest) return archived;
+  return std::nullopt;
 }
 
 /// The candidates that may take part. Two nodes on one kernel, or with copies of one store, are one
@@ -172,6 +188,14 @@ Fit fit_ones(const JobTerms& job, Candidates candidates, const std::optional<Rec
   return fit;
 }
 
+std::string way_out(std::int64_t latest, const CheckpointId& best) {
+  return fmt::format(
+      ". If that cannot be done, run the command again with --accept-older, which gives up {} and "
+      "goes on from iteration {}",
+      best.iteration < latest ? fmt::format("iteration {}", latest) : "anything that they saved later",
+      best.iteration);
+}
+
 void add_council(Record& record, Candidates seated) {
   std::vector<StoreId> voters;
   for (const Candidate& one : seated) voters.push_back(one.profile->store);
@@ -186,20 +210,24 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
                                       const Circumstances& now) {
   const std::optional<Record> record = job.saves ? latest_record(candidates, now) : std::nullopt;
   const Fit fit = fit_ones(job, candidates, record);
-  auto shortage = [&](const std::string& lack, bool minority = false) {
-    return Shortage{fit.excuse.empty() ? lack : fit.excuse + ", so " + lack, minority};
-  };
+  const std::string excuse = fit.excuse.empty() ? "" : fit.excuse + ", so ";
 
-  Choice choice{.record = {.epoch = now.epoch}, .accept_older = now.accept_older};
+  Choice choice{.record = {.epoch = now.epoch}, .accept_older = now.consent.given};
   if (job.saves) {
-    std::string lack = record_lacking(job, record, candidates, fit.all, now);
-    bool archive_is_ahead = job.archived.iteration > (record ? record->checkpoint.iteration : 0);
+    const std::string lack = record_lacking(job, record, candidates, fit.all, now);
+    const std::int64_t recorded = record ? record->checkpoint.iteration : 0;
+    const std::int64_t latest = std::max(recorded, now.witnessed.iteration);
     std::optional<CheckpointId> start;
-    if (!lack.empty() || archive_is_ahead) start = fallback(job, record, candidates, now);
+    if (!lack.empty() || job.archived.iteration > recorded)
+      start = fallback(job, latest, candidates, now);
     if (start) {
       choice.record.checkpoint = *start;
     } else if (!lack.empty()) {
-      return shortage(lack, record && !quorum_lacking(*record, fit.all, now).empty());
+      return Shortage{.reason = excuse + lack,
+                      .minority = record && !quorum_lacking(*record, fit.all, now).empty(),
+                      .at_stake = latest,
+                      .way_out = way_out(latest, best_within_reach(job, candidates, now)),
+                      .final = excuse.empty() && nobody_is_missing(job, candidates)};
     } else if (record) {
       choice.record.checkpoint = record->checkpoint;
       choice.record.councils = record->councils;
@@ -208,19 +236,18 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
     choice.sources = sources_of(choice.record.checkpoint, candidates);
   }
 
-  std::vector<const Profile*> profiles;
-  for (const Candidate& one : Candidates(fit.all).first(fit.holders))
-    profiles.push_back(one.profile);
-  std::optional<Roster> roster = seat_machines(job, now.epoch, profiles, choice.sources);
-  if (!roster) {
-    return shortage(fmt::format(
-        "{} processes need {} machines and only {} can be used; add one with `tessel node --join`",
-        job.processes, machines_needed(job), fit.holders));
+  Machines usable;
+  for (const Candidate& one : Candidates(fit.all).first(fit.holders)) usable.push_back(one.profile);
+  auto seating = seat_machines(job, now.epoch, usable, choice.sources, now.coordinator);
+  if (!seating) {
+    return Shortage{fmt::format(
+        "{}{} processes need {} machines and only {} can be used; add one with `tessel node --join`",
+        excuse, job.processes, machines_needed(job), fit.holders)};
   }
-  for (const auto& [voter, promise, unfit, suspicion] : Candidates(fit.all).subspan(fit.holders)) {
-    roster->add({voter->peer, voter->name, voter->dock}, 0);
-  }
-  choice.roster = std::move(*roster);
+  choice.roster = std::move(seating->roster);
+  choice.caveat = std::move(seating->caveat);
+  for (const Candidate& voter : Candidates(fit.all).subspan(fit.holders))
+    choice.roster.add(*voter.profile, 0);
   add_council(choice.record, fit.all);
   return choice;
 }

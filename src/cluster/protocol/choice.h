@@ -25,12 +25,15 @@ struct Candidate {
 
 struct Circumstances {
   Epoch epoch;
+  Peer coordinator;
   /// A client is attached, so `witnessed` is up to date.
   bool watched = false;
   Witness witnessed;
-  bool accept_older = false;
+  Consent consent;
   /// Machines that were just started have had time to show up.
   bool all_have_arrived = false;
+  /// They have had much longer, so those that are missing are not merely late.
+  bool absentees_are_overdue = false;
   std::set<CheckpointId> damaged;
 };
 
@@ -40,12 +43,17 @@ struct Choice {
   std::vector<Source> sources;
   bool accept_older = false;
   bool resumes = false;  // It is not the job's first epoch.
+  std::string caveat;    // Something that the user should be told.
 };
 
 /// A sentence that says what is lacking and what to do.
 struct Shortage {
   std::string reason;
   bool minority = false;  // So the job may well be running elsewhere.
+  /// The iteration that cannot be resumed from, if that is what is lacking, and how to give it up.
+  std::optional<std::int64_t> at_stake;
+  std::string way_out;
+  bool final = false;  // No machine is missing, so waiting will hardly help.
 };
 
 std::variant<Choice, Shortage> choose(const JobTerms& job, std::span<const Candidate> candidates,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "cluster/protocol/failure_domains.h"
 #include "cluster/protocol/timing.h"
 
 namespace tessel::protocol {
@@ -75,9 +76,10 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   followers_[peer] = {.profile = std::move(join.profile), .answered = true};
   post_.send(peer, make_beat());
   last_arrival_ = now_;
+  if (!has_worked_ && pause_reason_.empty()) first_wave_ = now_;
   highest_promised_ = std::max(highest_promised_, join.promised.number);
   if (conductor_ || ending_) return;
-  if (!accept_older_) damaged_.clear();
+  damaged_.clear();
   if (join.promised < epoch_) {
     invite(peer);
   } else {
@@ -90,9 +92,11 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
   audience_.attach(client, attach);
   post_.send(client, make_beat());
   if (ending_) return post_.send(client, End{*ending_});
-  if (!pause_reason_.empty()) post_.send(client, Event{Event::Kind::paused, 0, pause_reason_});
+  if (!pause_reason_.empty()) post_.send(client, pause_event());
+  if (conductor_ && conductor_->computing()) return;
+  if (attach.consent.named != consent_.named) consent_since_ = now_;
+  consent_ = attach.consent;
   if (conductor_) return;
-  accept_older_ = attach.accept_older;
   highest_promised_ = std::max(highest_promised_, attach.witnessed.epoch);
   if (attach.witnessed.epoch < epoch_.number) {
     try_to_begin();
@@ -179,6 +183,7 @@ Beat Coordinator::make_beat() const {
           .saved = audience_.saved(),
           .logged_lines = audience_.logged_lines(),
           .probe = stalled_for_ >= ticks::before_probes,
+          .computing = conductor_ && conductor_->computing(),
           .etcd = etcd_.cluster()};
 }
 
@@ -212,6 +217,7 @@ Status Coordinator::status() const {
   Status status{.reason = pause_reason_,
                 .iteration = std::max(iteration_, audience_.saved()),
                 .saved = audience_.saved()};
+  if (!pause_reason_.empty()) status.at_stake = shortage_.at_stake;
   status.state = ending_                                 ? "ending"
                  : !pause_reason_.empty()                ? "paused"
                  : conductor_ && conductor_->computing() ? "running"
@@ -229,9 +235,7 @@ Status Coordinator::status() const {
          .workers = conductor_ ? conductor_->workers_of(peer) : std::vector<Status::Worker>(),
          .etcd = seat.state == EtcdSeat::State::voting ? seat.url : ""});
   }
-  std::ranges::sort(status.machines, {}, [](const Status::Machine& machine) {
-    return std::pair(machine.name.size(), std::string_view(machine.name));
-  });
+  std::ranges::sort(status.machines, natural_less, &Status::Machine::name);
   return status;
 }
 

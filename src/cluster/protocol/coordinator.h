@@ -81,6 +81,7 @@ class Coordinator {
   std::int64_t patience_before_pause() const;
   void tick_gathering();
   void pause(const std::string& reason);
+  Event pause_event() const;
   void note_iteration(std::int64_t reached);
   void note_progress();
   void watch_for_stall();
@@ -106,12 +107,15 @@ class Coordinator {
   std::int64_t now_ = 0;
 
   int expected_, unanswered_ = 0;
-  bool appointed_, has_worked_ = false, accept_older_ = false;
+  bool appointed_, has_worked_ = false, warned_ = false;
+  Consent consent_;
+  std::int64_t consent_since_ = 0, first_wave_ = 0;
   std::int64_t last_arrival_ = 0, gathering_since_ = 0, epoch_since_ = 0;
   std::set<CheckpointId> damaged_;
   Shortage shortage_;
   std::string hold_;  // While `hold_` has a reason, no epoch begins.
   std::string pause_reason_;
+  std::int64_t pause_since_ = 0;
   std::int64_t paused_for_ = 0;
 
   std::int64_t iteration_ = 0, furthest_saved_ = 0;

@@ -73,8 +73,9 @@ struct Beat {
   Claim claim;
   std::int64_t iteration = 0, saved = 0, logged_lines = 0;
   bool probe = false;  // All workers are waiting, so test the links between machines.
+  bool computing = false;
   EtcdCluster etcd;
-  TESSEL_FIELDS(claim, iteration, saved, logged_lines, probe, etcd)
+  TESSEL_FIELDS(claim, iteration, saved, logged_lines, probe, computing, etcd)
 };
 /// A node's answer to a beat.
 struct Pulse {
@@ -249,9 +250,9 @@ struct End {
 struct Attach {
   Witness witnessed;
   std::int64_t logged_lines = 0;
-  bool accept_older = false;
+  Consent consent;
   std::uint64_t serial = 0;
-  TESSEL_FIELDS(witnessed, logged_lines, accept_older, serial)
+  TESSEL_FIELDS(witnessed, logged_lines, consent, serial)
 };
 /// From here on the client misses no line. It may have missed some while it followed another.
 struct Attached {

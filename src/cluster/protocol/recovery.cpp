@@ -40,10 +40,12 @@ void Coordinator::try_to_begin() {
   }
   auto result = choose(job_, candidates,
                        {.epoch = epoch_,
+                        .coordinator = self_,
                         .watched = !audience_.empty(),
                         .witnessed = audience_.witnessed(),
-                        .accept_older = accept_older_,
+                        .consent = consent_,
                         .all_have_arrived = (appointed_ && !has_worked_) || quiet >= ticks::recent,
+                        .absentees_are_overdue = std::min(quiet, now_ - consent_since_) >= ticks::first_arrivals(first_wave_),
                         .damaged = damaged_});
   if (auto* shortage = std::get_if<Shortage>(&result)) {
     if (pardon()) return try_to_begin();
@@ -58,8 +60,9 @@ void Coordinator::try_to_begin() {
   Choice& choice = std::get<Choice>(result);
   const std::int64_t from = choice.record.checkpoint.iteration;
   iteration_ = std::min(iteration_, from);
-  if (accept_older_) audience_.rewind(from);
-  furthest_saved_ = accept_older_ ? from : std::max(furthest_saved_, from);
+  if (!choice.caveat.empty()) audience_.tell({Event::Kind::notice, 0, choice.caveat});
+  if (consent_.given) audience_.rewind(from);
+  furthest_saved_ = consent_.given ? from : std::max(furthest_saved_, from);
   has_record_ = true;
   shortage_ = {};
   expected_ = 0;
@@ -80,6 +83,7 @@ bool Coordinator::pardon() {
 }
 
 std::int64_t Coordinator::patience_before_pause() const {
+  if (!pause_reason_.empty()) return ticks::before_pause;  // Its reason must not go stale.
   bool more_may_come = !has_worked_ && std::ssize(followers_) < expected_;
   if (more_may_come && is_new()) return ticks::before_first_pause(job_.pause_limit_s);
   return more_may_come || shortage_.minority ? ticks::before_unsure_pause : ticks::before_pause;
@@ -89,8 +93,19 @@ void Coordinator::tick_gathering() {
   try_to_begin();
   if (conductor_) return;
   std::int64_t waited = now_ - std::max(gathering_since_, last_arrival_);
-  if (!shortage_.reason.empty() && waited >= patience_before_pause()) pause(shortage_.reason);
-  if (!pause_reason_.empty() && paused_for_ > job_.pause_limit_s * ticks::second) {
+  if (shortage_.at_stake && consent_.named >= shortage_.at_stake && !audience_.empty()) {
+    if (std::exchange(warned_, true)) return;
+    return audience_.tell({Event::Kind::notice, 0,
+                           fmt::format("iteration {} will be given up, unless the missing machines come within {} s",
+                                       *shortage_.at_stake, ticks::first_arrivals(first_wave_) / ticks::second)});
+  }
+  const bool expired = !pause_reason_.empty() && paused_for_ > job_.pause_limit_s * ticks::second;
+  if (!shortage_.reason.empty() && (expired || waited >= patience_before_pause())) {
+    // Most pauses pass, and the user should not be tempted to throw work away in one that will.
+    const bool lasting = shortage_.final || expired || (!pause_reason_.empty() && now_ - pause_since_ >= ticks::before_advice);
+    pause(shortage_.reason + (lasting ? shortage_.way_out : ""));
+  }
+  if (expired) {
     return finish({.status = ExitStatus::try_later,
                    .message = fmt::format("the job was paused for more than {} s: {}",
                                           job_.pause_limit_s, pause_reason_)});
@@ -100,16 +115,19 @@ void Coordinator::tick_gathering() {
   if (pause_reason_.empty() || now_ - gathering_since_ < ticks::retry) return;
   bool hopeful = !std::exchange(hold_, {}).empty();
   for (auto& [peer, follower] : followers_) hopeful |= !std::exchange(follower.unfit, {}).empty();
-  if (!accept_older_) hopeful |= !std::exchange(damaged_, {}).empty();
+  hopeful |= !std::exchange(damaged_, {}).empty();
   // A new invitation would only set a slow disk back.
   bool overdue = unanswered_ == 0 && now_ - gathering_since_ >= 3 * ticks::retry;
   if (hopeful || overdue) gather();
 }
 
 void Coordinator::pause(const std::string& reason) {
-  if (std::exchange(pause_reason_, reason) != reason) {
-    audience_.tell({Event::Kind::paused, iteration_, reason});
-  }
+  if (pause_reason_.empty()) pause_since_ = now_;
+  if (std::exchange(pause_reason_, reason) != reason) audience_.tell(pause_event());
+}
+
+Event Coordinator::pause_event() const {
+  return {.kind = Event::Kind::paused, .iteration = iteration_, .text = pause_reason_, .at_stake = shortage_.at_stake};
 }
 
 void Coordinator::note_iteration(std::int64_t reached) {
@@ -122,7 +140,8 @@ void Coordinator::note_progress() {
   stalled_for_ = 0;
   if (conductor_->computing()) {
     has_worked_ = true;
-    accept_older_ = false;
+    consent_ = {};
+    warned_ = false;
     pause_reason_.clear();
   }
   std::int64_t saved = conductor_->saved().value_or(0);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,16 @@ struct Witness {
   TESSEL_FIELDS(iteration, epoch)
 };
 
+/// What `--accept-older` allows. It lasts until the job computes again.
+struct Consent {
+  /// To give up a checkpoint that none of the machines has, if no machine is missing.
+  bool given = false;
+  /// The iteration that a pause had named when the user agreed. That may be given up although
+  /// machines are missing, once they have had time to come.
+  std::optional<std::int64_t> named;
+  TESSEL_FIELDS(given, named)
+};
+
 struct Event {
   enum class Kind : std::uint8_t {
     started,  // The workers are starting, for the first time since the job was submitted.
@@ -37,7 +48,8 @@ struct Event {
   std::string text;
   int processes = 0, machines = 0;  // For `started` and `resumed`.
   Witness saved;                    // What was saved by then, in case that news was missed.
-  TESSEL_FIELDS(kind, iteration, text, processes, machines, saved)
+  std::optional<std::int64_t> at_stake;  // For `paused`: the iteration that is out of reach.
+  TESSEL_FIELDS(kind, iteration, text, processes, machines, saved, at_stake)
 };
 
 struct Outcome {
@@ -66,7 +78,8 @@ struct Status {
   std::string reason;  // Why it is paused.
   std::int64_t iteration = 0, saved = 0;
   std::vector<Machine> machines;
-  TESSEL_FIELDS(state, reason, iteration, saved, machines)
+  std::optional<std::int64_t> at_stake;  // As in `Event`.
+  TESSEL_FIELDS(state, reason, iteration, saved, machines, at_stake)
 };
 
 }  // namespace tessel::protocol

@@ -10,11 +10,11 @@ using collectives::Run;
 /// The first seats are the first to stand when the coordinator is lost, so all know them.
 constexpr int kSeatsKnownToAll = 3;
 
-/// Whom a seat must know: those that it exchanges orders or tiles with, and one more round the
-/// ring, so that the survivors of any loss that leaves every tile can still find one another.
+/// Whom a seat must know: those that it exchanges orders or tiles with, and the next two, so that
+/// the survivors of a loss can still find one another.
 std::vector<int> acquaintances(const Roster& roster, int seat) {
   std::vector<int> seats{seat, (seat + 1) % roster.size(), (seat + 2) % roster.size()};
-  if (seat < roster.holders) seats.push_back(roster.partner_of(seat));
+  if (roster.seats.contains(seat)) seats.push_back(roster.partner_of(seat));
   if (roster.parent_of(seat) != kRootSeat) seats.push_back(roster.parent_of(seat));
   return seats;
 }
@@ -33,8 +33,8 @@ std::vector<int> seats_needed(const Roster& roster, int top) {
 
 }  // namespace
 
-void Roster::add(Seat seat, int workers) {
-  seats.emplace(size(), std::move(seat));
+void Roster::add(const Profile& machine, int workers) {
+  seats.emplace(size(), Seat{machine.peer, machine.name, machine.dock});
   if (rows.empty() || rows.back().workers != workers) rows.push_back({0, workers});
   ++rows.back().seats;
 }
@@ -65,6 +65,9 @@ bool Roster::serves(int seat) const {
   }
   if (all_workers != processes || holders > all_seats || !has(seat)) return false;
   if (seats.empty() || !has(seats.begin()->first) || !has(seats.rbegin()->first)) return false;
+  for (const auto& [number, known] : seats) {
+    if (!has(known.partner) || !has(known.ward)) return false;
+  }
   if (parent_of(seat) == kRootSeat) return std::ssize(seats) == size();
   return std::ranges::all_of(seats_needed(*this, seat),
                              [this](int needed) { return seats.contains(needed); });
@@ -96,8 +99,6 @@ int Roster::seat_with(int rank) const {
   return seat;
 }
 
-int Roster::partner_of(int seat) const { return (seat + 1) % holders; }
-
 TileRun Roster::tiles_of(Run run) const {
   Run ranks{ranks_of(run.begin).begin, ranks_of(run.end).begin};
   if (ranks.size() == 0) return {};
@@ -106,7 +107,7 @@ TileRun Roster::tiles_of(Run run) const {
 }
 
 TileRun Roster::guarded_by(int seat) const {
-  return seat < holders ? tiles_of((seat + holders - 1) % holders) : TileRun{};
+  return seat < holders ? tiles_of(seats.at(seat).ward) : TileRun{};
 }
 
 Run Roster::children_of(Run run) const {

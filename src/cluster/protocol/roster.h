@@ -43,25 +43,28 @@ struct Profile {
   Peer peer;
   StoreId store = 0;  // 0 until a coordinator has named it.
   std::string name, scratch;
+  std::string domain;  // Its rack or switch, if that is known. See failure_domains.h.
   std::string kernel;  // Nodes with the same kernel die together, so they are one machine.
   int pid = 0, slots = 0;
   Dock dock;
   std::string caveat;  // Something that the user should be told about this machine.
-  TESSEL_FIELDS(peer, store, name, scratch, kernel, pid, slots, dock, caveat)
+  TESSEL_FIELDS(peer, store, name, scratch, domain, kernel, pid, slots, dock, caveat)
 };
 
 struct Seat {
   Peer peer;
   std::string name;
   Dock dock;
-  TESSEL_FIELDS(peer, name, dock)
+  /// Of a holder: the seat that keeps the second copy of its tiles, and the one whose it keeps.
+  int partner = 0, ward = 0;
+  TESSEL_FIELDS(peer, name, dock, partner, ward)
 };
 
 /// A place in the tree above all seats: the coordinator's.
 inline constexpr int kRootSeat = -1;
 
-/// The first `holders` seats form a ring, in which each keeps its own workers' tiles and those of
-/// the seat before. The other seats are spares, which keep only the record.
+/// Each of the first `holders` seats keeps its own workers' tiles and those of one other, its ward.
+/// The other seats are spares, which keep only the record.
 ///
 /// Orders go down a tree of the seats. The root's children have the whole roster; every other seat
 /// has an excerpt, which names only its own subtree and a few more.
@@ -78,7 +81,7 @@ struct Roster {
   int holders = 0;
   int processes = 1, tiles = 1, fan_out = 32;
 
-  void add(Seat seat, int workers);
+  void add(const Profile& machine, int workers);
   Roster excerpt_for(int seat) const;
   /// Whether `seat` can use it without further checks. It may have come over the network.
   bool serves(int seat) const;
@@ -90,7 +93,7 @@ struct Roster {
   collectives::Run ranks_of(int seat) const;
   int seat_with(int rank) const;
 
-  int partner_of(int seat) const;
+  int partner_of(int seat) const { return seats.at(seat).partner; }
   /// The tiles of these seats' workers, and those that a seat keeps for another. They may be none.
   TileRun tiles_of(collectives::Run run) const;
   TileRun tiles_of(int seat) const { return tiles_of({seat, seat + 1}); }

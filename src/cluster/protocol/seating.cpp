@@ -1,8 +1,11 @@
 #include "cluster/protocol/seating.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 
 namespace tessel::protocol {
 namespace {
@@ -25,8 +28,8 @@ std::optional<std::vector<int>> deal(const JobTerms& job, std::span<const Profil
 }
 
 /// Orders machines so that seat k goes to a holder of the k-th share of the tiles, as far as that
-/// is possible, and so that the others come by name.
-void put_holders_first(std::vector<const Profile*>& machines, std::span<const Source> sources) {
+/// is possible, and so that the others keep their order.
+void put_holders_first(Machines& machines, std::span<const Source> sources) {
   std::map<Peer, const Profile*> unseated;
   for (const Profile* machine : machines) unseated[machine->peer] = machine;
   std::map<int, std::vector<Peer>> holders;  // By the first tile of a share.
@@ -47,9 +50,6 @@ void put_holders_first(std::vector<const Profile*>& machines, std::span<const So
   }
 
   std::erase_if(machines, [&](const Profile* one) { return !unseated.contains(one->peer); });
-  std::ranges::sort(machines, {}, [](const Profile* one) {
-    return std::tuple(one->name.size(), std::string_view(one->name), std::string_view(one->peer));
-  });
   auto next = machines.begin();
   for (const Profile*& seat : seated) {
     if (!seat && next != machines.end()) seat = *next++;
@@ -59,30 +59,51 @@ void put_holders_first(std::vector<const Profile*>& machines, std::span<const So
   machines = std::move(seated);
 }
 
+/// A job that lies wholly in one domain has no better choice, so nothing is said of that.
+std::string caveat_about(const Machines& holders, const Machines& all) {
+  const std::string domain = crowded_domain(holders);
+  if (domain.empty() || std::ranges::count(all, domain, &Profile::domain) == std::ssize(all))
+    return {};
+  return fmt::format(
+      "more than half of the working machines are in the failure domain {}, so it has both copies "
+      "of some tiles",
+      domain);
+}
+
 }  // namespace
 
 int machines_needed(const JobTerms& job) { return std::max(job.machines, job.saves ? 2 : 1); }
 
-std::optional<Roster> seat_machines(const JobTerms& job, Epoch epoch,
-                                    std::vector<const Profile*> machines,
-                                    std::span<const Source> sources) {
-  int available = static_cast<int>(machines.size());
-  if (available < (job.saves ? 2 : 1)) return std::nullopt;
+std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines machines,
+                                     std::span<const Source> sources, const Peer& coordinator) {
+  const int count = std::min<int>(machines.size(), machines_needed(job));
+  if (count < (job.saves ? 2 : 1)) return std::nullopt;
+  put_in_line(machines);
+  std::ranges::stable_partition(machines, [&](auto* one) { return one->peer == coordinator; });
   put_holders_first(machines, sources);
-  std::optional<std::vector<int>> workers = deal(job, machines, std::min(available, job.machines));
+  Machines holders = choose_holders(machines, count);
+  put_in_line(holders);
+  put_holders_first(holders, sources);
+  const auto workers = deal(job, holders, std::min(count, job.machines));
   if (!workers) return std::nullopt;
-  workers->resize(available);
 
   Roster roster{.epoch = epoch,
-                .holders = std::min(available, machines_needed(job)),
+                .holders = count,
                 .processes = job.processes,
                 .tiles = job.tiles,
                 .fan_out = job.fan_out};
-  for (int seat = 0; seat < available; ++seat) {
-    const Profile& machine = *machines[seat];
-    roster.add({machine.peer, machine.name, machine.dock}, (*workers)[seat]);
+  for (int seat = 0; seat < count; ++seat)
+    roster.add(*holders[seat], seat < std::ssize(*workers) ? (*workers)[seat] : 0);
+  const std::vector<int> partners = choose_partners(holders);
+  for (int seat = 0; seat < count; ++seat) {
+    roster.seats[seat].partner = partners[seat];
+    roster.seats[partners[seat]].ward = seat;
   }
-  return roster;
+  const std::set<const Profile*> seated(holders.begin(), holders.end());
+  for (const Profile* machine : machines) {
+    if (!seated.contains(machine)) roster.add(*machine, 0);
+  }
+  return Seating{std::move(roster), job.saves ? caveat_about(holders, machines) : ""};
 }
 
 }  // namespace tessel::protocol

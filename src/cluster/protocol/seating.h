@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 
+#include "cluster/protocol/failure_domains.h"
 #include "cluster/protocol/messages.h"
 
 namespace tessel::protocol {
@@ -10,10 +11,16 @@ namespace tessel::protocol {
 /// Without declared slots. A job that saves needs two even if its workers fit on one.
 int machines_needed(const JobTerms& job);
 
+struct Seating {
+  Roster roster;
+  std::string caveat;  // Something that the user should be told.
+};
+
 /// Deals all the job's ranks to `machines` as evenly as their slots allow, each if possible to a
 /// machine that already holds its tiles. Nothing if they do not fit: a job never shrinks.
-std::optional<Roster> seat_machines(const JobTerms& job, Epoch epoch,
-                                    std::vector<const Profile*> machines,
-                                    std::span<const Source> sources);
+///
+/// Every save passes through the coordinator, so that is the last machine to be left a spare.
+std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines machines,
+                                     std::span<const Source> sources, const Peer& coordinator);
 
 }  // namespace tessel::protocol

@@ -23,6 +23,7 @@ inline constexpr int returns = 30;     // The same, when all the machines have j
 inline constexpr int before_pause = 20;  // A shortage that lasts this long is called a pause.
 // The same, if machines may be starting or electing. It outlasts one connection that times out.
 inline constexpr int before_unsure_pause = 130;
+inline constexpr int before_advice = 300;  // A pause that lasts this long may be for good.
 inline constexpr int retry = 40;          // Before a machine that failed is tried again.
 inline constexpr int doubt = 5;           // For the real cause of a broken connection to show.
 inline constexpr int before_probes = 10;  // All workers have waited so long: test the links.
@@ -34,7 +35,8 @@ inline constexpr int long_linger =
     1200;  // The same, if one went silent and may be frozen or cut off.
 inline constexpr int etcd_change = 150;  // For a new etcd member to work.
 
-/// For a new job's spares, which vote only if they come. If the others took long, so may they.
+/// For a new job's spares, which vote only if they come, and for the holders of a checkpoint that
+/// is about to be given up. If the others took long, so may they.
 constexpr std::int64_t first_arrivals(std::int64_t others_took) {
   return std::clamp<std::int64_t>(4 * others_took, 15 * second, 60 * second);
 }

@@ -22,7 +22,7 @@ Watcher::Watcher(Post& post, JobTerms job, Attach memory, Handlers handlers)
       witnessed_(memory.witnessed),
       next_line_(memory.logged_lines),
       logged_lines_(memory.logged_lines),
-      accept_older_(memory.accept_older) {}
+      consent_(memory.consent) {}
 
 void Watcher::receive(const Peer& from, Message message) {
   if (ended_) return;
@@ -79,9 +79,19 @@ void Watcher::answer(const Peer& from, const Call& call) {
   has_followed_ = true;
   silence_ = 0;
   alone_for_ = 0;
+  attach();
+}
+
+void Watcher::attach() {
   attaching_ = true;
-  post_.send(from, Attach{witnessed_, logged_lines_, accept_older_, ++attachments_});
-  if (stopping_for_) post_.send(from, Stop{});
+  post_.send(followed_.coordinator, Attach{witnessed_, logged_lines_, consent_, ++attachments_});
+  if (stopping_for_) post_.send(followed_.coordinator, Stop{});
+}
+
+void Watcher::accept_older() {
+  if (!at_stake_ || ended_) return;
+  consent_ = {true, at_stake_};
+  if (!followed_.coordinator.empty()) attach();
 }
 
 void Watcher::hear(Message message) {
@@ -94,6 +104,10 @@ void Watcher::hear(Message message) {
       [&](const Beat& beat) {
         followed_ = beat.claim;
         has_worked_ |= beat.claim.working;
+        if (beat.computing) {
+          consent_ = {};
+          at_stake_.reset();
+        }
         if (pause_reason_ == kNobodyAnswers && beat.claim.working) {
           pause_reason_.clear();
           handlers_.on_event({Event::Kind::notice, 0, "the job's machines answer again"});
@@ -118,7 +132,8 @@ void Watcher::pass_on(Event event) {
   switch (event.kind) {
     case Event::Kind::started:
       tell_failures();
-      if (std::exchange(accept_older_, false)) {
+      at_stake_.reset();
+      if (std::exchange(consent_, {}).given) {
         witnessed_.iteration = std::min(witnessed_.iteration, event.iteration);
       }
       pause_reason_.clear();
@@ -130,6 +145,7 @@ void Watcher::pass_on(Event event) {
       break;
     case Event::Kind::paused:
       tell_failures();
+      at_stake_ = event.at_stake;
       if (std::exchange(pause_reason_, event.text) == event.text) return;
       break;
     case Event::Kind::notice:

@@ -28,6 +28,8 @@ class Watcher {
   void tick();
   void logged(std::int64_t lines) { logged_lines_ = lines; }
   void stop();
+  /// The user agrees to give up what the present pause names. Without one, this does nothing.
+  void accept_older();
   /// The job's directory says that the job has ended. Any news that is on its way comes first.
   void saw_end_mark();
   /// To be kept in the job's directory.
@@ -37,6 +39,7 @@ class Watcher {
   void introduce(const Peer& seeker, const Seek& seek);
   void appoint(const Peer& seeker);
   void answer(const Peer& from, const Call& call);
+  void attach();
   void hear(Message message);
   void pass_on(Event event);
   void pass_on(Lines lines);
@@ -50,7 +53,7 @@ class Watcher {
   Handlers handlers_;
   Witness witnessed_;
   std::int64_t next_line_, logged_lines_;
-  bool accept_older_;
+  Consent consent_;
 
   Claim followed_;
   std::uint64_t attachments_ = 0;
@@ -63,6 +66,7 @@ class Watcher {
   Peer deposed_;
   std::set<std::string> notices_;
   std::string pause_reason_, last_failure_;
+  std::optional<std::int64_t> at_stake_;
   std::vector<Event> failures_;  // Not yet passed on.
   bool has_followed_ = false, has_worked_ = false, awaits_start_ = false;
   std::optional<int> stopping_for_;

@@ -31,14 +31,15 @@ std::string describe(const Message& message) {
 
 }  // namespace
 
-Node::Node(Cluster& cluster, int host, Drive& drive)
+Node::Node(Cluster& cluster, int host, Drive& drive, const std::string& domain)
     : Process(cluster.clock, cluster.network, host),
       disk(clock_, *this, drive, cluster.referee),
       crew(cluster.workshop, *this, disk),
       etcd(clock_, network_, *this, cluster.etcd_clusters),
       machine({*this, disk, crew, etcd},
               {.peer = peer(),
-               .name = peer(),
+               .name = fmt::format("node{}", host),
+               .domain = domain,
                .kernel = std::to_string(host),
                .slots = clock_.one_in(6) ? cluster.shape.job.processes : 0},
               drive.platter.read_pledge(), clock_.draw(), cluster.shape.job.pause_limit_s) {
@@ -52,9 +53,9 @@ void Node::lost(const Peer& peer) { machine.lost(peer); }
 
 void Node::tick() { machine.ended() ? kill(false) : machine.tick(); }
 
-Client::Client(Cluster& cluster)
+Client::Client(Cluster& cluster, protocol::Consent consent)
     : Process(cluster.clock, cluster.network, Cluster::kClientHost),
-      watcher(*this, cluster.shape.job, {cluster.witnessed, std::ssize(cluster.log)},
+      watcher(*this, cluster.shape.job, {cluster.witnessed, std::ssize(cluster.log), consent},
               {.on_event = [this](const protocol::Event& event) { hear(event); },
                .on_lines =
                    [&log = cluster.log](const std::vector<std::string>& lines) {
@@ -81,6 +82,7 @@ void Client::hear(const protocol::Event& event) {
   static const char* const names[] = {"started", "saved", "failed", "resumed", "paused", "notice"};
   cluster_.note(fmt::format("EVENT {} {} {}", names[int(event.kind)], event.iteration, event.text));
   ++cluster_.events[event.kind];
+  cluster_.last[event.kind] = event;
   cluster_.witnessed = watcher.witnessed();
   cluster_.referee.told(event);
 }
@@ -105,15 +107,15 @@ Cluster::Cluster(Clock& clock, const Shape& shape, std::ostream* trace)
   network.tap = std::bind_front(&Cluster::observe, this);
 }
 
-int Cluster::add_host() {
-  hosts.push_back({{.latency = shape.disk_latency}});
+int Cluster::add_host(std::string domain) {
+  hosts.push_back({{.latency = shape.disk_latency}, std::move(domain)});
   return static_cast<int>(hosts.size()) - 1;
 }
 
 void Cluster::start_node(int host) {
   auto start = [&](Host& place) {
     if (place.up()) return;
-    place.node = &nodes_.emplace_back(*this, host, place.drive);
+    place.node = &nodes_.emplace_back(*this, host, place.drive, hosts[host].domain);
     note(fmt::format("{} starts on host {}", place.node->peer(), host));
   };
   start(hosts[host]);
@@ -125,9 +127,9 @@ void Cluster::start_twin(int host) {
   start_node(host);
 }
 
-void Cluster::start_client() {
+void Cluster::start_client(protocol::Consent consent) {
   if (client && client->alive()) return;
-  client = &clients_.emplace_back(*this);
+  client = &clients_.emplace_back(*this, consent);
   note(client->peer() + " starts as the client");
 }
 
@@ -155,6 +157,7 @@ void Cluster::observe(const Process& from, const Peer& to, const Message& messag
     for (const auto& [number, seat] : adopt->roster.seats)
       seated.push_back(network.find(seat.peer)->host());
     referee.epoch_proposed(*adopt, seated);
+    holders_.assign(seated.begin(), seated.begin() + adopt->roster.holders);
   }
 }
 

@@ -15,7 +15,7 @@ class Cluster;
 
 class Node final : public Process {
  public:
-  Node(Cluster& cluster, int host, Drive& drive);
+  Node(Cluster& cluster, int host, Drive& drive, const std::string& domain);
 
   void receive(const Peer& from, Message message) override;
   void lost(const Peer& peer) override;
@@ -31,7 +31,7 @@ class Node final : public Process {
 
 class Client final : public Process {
  public:
-  explicit Client(Cluster& cluster);
+  Client(Cluster& cluster, protocol::Consent consent);
 
   void receive(const Peer& from, Message message) override { watcher.receive(from, message); }
   void lost(const Peer& peer) override { watcher.lost(peer); }
@@ -61,6 +61,7 @@ class Cluster {
 
   struct Host {
     Drive drive;
+    std::string domain;
     Node* node = nullptr;  // The last that was started.
     bool up() const { return node && node->alive(); }
   };
@@ -69,11 +70,13 @@ class Cluster {
   Cluster(Clock& clock, const Shape& shape, std::ostream* trace);
 
   /// Returns the new host's number.
-  int add_host();
+  int add_host(std::string domain = {});
   void start_node(int host);
   /// A second node on the same host, with a drive of its own. It must not count as a machine.
   void start_twin(int host);
-  void start_client();
+  void start_client(protocol::Consent consent = {});
+  /// The hosts that hold tiles in the last epoch that was proposed, by seat.
+  const std::vector<int>& holders() const { return holders_; }
   void kill_nodes(bool power_cut);
   void note(const std::string& what) const;
 
@@ -91,11 +94,13 @@ class Cluster {
   protocol::Witness witnessed;
   std::optional<protocol::Outcome> outcome;
   std::map<protocol::Event::Kind, int> events;
+  std::map<protocol::Event::Kind, protocol::Event> last;  // Of each kind.
 
  private:
   void observe(const Process& from, const Peer& to, const Message& message);
 
   std::ostream* trace_;
+  std::vector<int> holders_;
   std::multimap<int, Host> twins_;
   std::list<Node> nodes_;
   std::list<Client> clients_;

@@ -120,9 +120,11 @@ void Mischief::partition() {
 }
 
 void Mischief::divide() {
-  std::vector<int> sides[2] = {{0}, {1}};
-  for (int host = 2; host < std::ssize(cluster_.hosts); ++host)
-    sides[clock_.below(2)].push_back(host);
+  const std::vector<int>& holders = cluster_.holders();
+  std::vector<int> sides[2] = {{holders[0]}, {holders[1]}};
+  for (int host = 0; host < std::ssize(cluster_.hosts); ++host) {
+    if (std::ranges::count(holders, host) == 0) sides[clock_.below(2)].push_back(host);
+  }
   if (clock_.one_in(2)) sides[clock_.below(2)].push_back(Cluster::kClientHost);
   cut(sides[0], sides[1], true);
 }

@@ -14,7 +14,7 @@ class Mischief {
   void any_fault(bool reckless);
   /// One that a job with a spare must survive unaided, and that is never undone.
   void lasting_fault();
-  /// Puts the first two hosts on different sides of a lasting cut, and the rest on either.
+  /// Puts the two holders on different sides of a lasting cut, and the rest on either.
   void divide();
   /// Cuts one host's workers off from another's, or from all, for good. The nodes can still talk.
   void cut_workers();

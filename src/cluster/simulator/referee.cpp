@@ -135,6 +135,7 @@ void Referee::told(const protocol::Event& event) {
             "a client was told that iteration {} was saved, and it was not", event.iteration);
     told_saved_ = std::max(told_saved_, event.iteration);
   } else if (event.kind == Kind::resumed) {
+    if (std::exchange(may_go_back_, false)) told_saved_ = std::min(told_saved_, event.iteration);
     require(event.iteration >= told_saved_, "a client saw {} saved and then {} resumed",
             told_saved_, event.iteration);
     require(event.processes == processes_, "the job resumed with {} processes", event.processes);

@@ -52,6 +52,8 @@ class Referee {
 
   /// From now on only what a client was told need survive: see docs/guarantees.md.
   void excuse_forgetting() { forgetful_ = true; }
+  /// The user has given up the last checkpoint, so the job may go back, once.
+  void excuse_going_back() { forgetful_ = may_go_back_ = true; }
   /// The latest epoch that has saved something.
   Epoch saving_epoch() const { return saving_epoch_; }
   Epoch latest_epoch() const { return epochs_.empty() ? Epoch{} : epochs_.rbegin()->first; }
@@ -77,7 +79,7 @@ class Referee {
   CheckpointId latest_saved_;
   Epoch saving_epoch_;
   std::int64_t told_saved_ = 0;
-  bool forgetful_ = false;
+  bool forgetful_ = false, may_go_back_ = false;
 };
 
 }  // namespace tessel::simulator

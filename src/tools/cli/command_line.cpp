@@ -71,7 +71,7 @@ void add_machines(CLI::App& command, RunOptions& run) {
   command.option_defaults()->group("Several machines");
   auto* simulate = option(command, "--simulate-machines", "M", run.simulated_machines,
                           "Run M simulated machines on this one");
-  auto* hosts = option(command, "--hosts", "A,B,...|@FILE", run.hosts, "Start nodes through ssh");
+  auto* hosts = option(command, "--hosts", "A,B,...|@FILE", run.hosts, "Start nodes through ssh; A=RACK names a failure domain");
   option(command, "--machines", "M", run.joining_machines, "Wait for M of `tessel node --join`")
       ->check(positive)
       ->excludes(simulate->check(positive)->excludes(hosts), hosts);
@@ -99,8 +99,8 @@ void add_checkpoints(CLI::App& command, RunOptions& run) {
   option(command, "--pause-limit", "SECONDS", run.pause_limit_s, "Give up a pause after (600)")
       ->check(CLI::Range(0.0, 1e9));
   command.add_flag("--allow-resize", request.allow_resize, "Resume with another -n");
-  command.add_flag("--accept-older", request.accept_older,
-                   "Resume from what is left if the latest checkpoint is lost");
+  command.add_flag("--accept-older", request.consent.given,
+                   "Give up the checkpoint that a pause names, and resume from an older");
   option(command, "--archive", "DIR", request.archive,
          "Also copy checkpoints to this shared directory, to resume on other machines");
   option(command, "--archive-period", "SECONDS", run.archive_period_s, "How often (600)")
@@ -153,6 +153,7 @@ void add_options(CLI::App& command, NodeOptions& node) {
   option(command, "--name", "NAME", node.name, "By default the host's");
   option(command, "--interface", "NAME|SUBNET", node.interface, "The network to use");
   option(command, "--ports", "FIRST-LAST", node.ports, "Listen only on these ports");
+  option(command, "--failure-domain", "LABEL", node.domain, "Its rack; by default Slurm's switch");
   option(command, "--slots", "N", node.slots, "Take up to N workers when another machine is lost")
       ->check(natural);
   option(command, "--patience", "SECONDS", node.patience_s, "Leave a silent job after (600)")

@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "base/version.h"
 #include "cluster/checkpoint/verify.h"
+#include "cluster/launch/launchers.h"
 #include "cluster/launch/reception.h"
 #include "cluster/launch/status.h"
 #include "cluster/node/node.h"
@@ -55,6 +56,7 @@ ExitStatus run_node(const NodeOptions& options) {
   return node::run({.job_directory = full_path(options.job_directory),
                     .scratch = full_path(scratch),
                     .name = name,
+                    .domain = options.domain.empty() ? launch::slurm_switches() : options.domain,
                     .interface = options.interface,
                     .ports = launch::ports_for_nodes(net::PortRange::parse(options.ports)),
                     .slots = options.slots,

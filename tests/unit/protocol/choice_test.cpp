@@ -77,16 +77,17 @@ TEST_F(Choosing, NeverGoesBackUnasked) {
   now.watched = true;
   now.witnessed = {150};
   EXPECT_THAT(shortage(), HasSubstr("iteration 150 was saved"));
-  now.accept_older = true;
+  now.consent.given = true;
   EXPECT_EQ(choice().record.checkpoint, saved);
 }
 
 TEST_F(Choosing, RanksGoToTheMachinesThatHoldTheirTiles) {
-  add(3), add(7);
-  add(2).holdings = {{saved, {0, 2}}};
+  add(2).holdings = {};
+  add(7);
+  add(3).holdings = {{saved, {0, 2}}};
   add(1).holdings = {{saved, {2, 4}}};
   Roster roster = choice().roster;
-  EXPECT_EQ(roster.seats[0].name, "m2");
+  EXPECT_EQ(roster.seats[0].name, "m3");
   EXPECT_EQ(roster.seats[1].name, "m1");
   EXPECT_EQ(roster.ranks_of(2).size(), 0);
 }

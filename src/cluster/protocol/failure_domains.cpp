@@ -1,0 +1,100 @@
+#include "cluster/protocol/failure_domains.h"
+
+#include <string.h>
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <set>
+
+namespace tessel::protocol {
+namespace {
+
+bool comes_before(const Profile* one, const Profile* other) {
+  if (one->domain != other->domain) return natural_less(one->domain, other->domain);
+  if (one->name != other->name) return natural_less(one->name, other->name);
+  return one->peer < other->peer;
+}
+
+std::map<std::string, int> count_by_domain(const Machines& machines) {
+  std::map<std::string, int> counts;
+  for (const Profile* machine : machines) {
+    if (!machine->domain.empty()) ++counts[machine->domain];
+  }
+  return counts;
+}
+
+/// `count` machines at even steps from one end of the line to the other.
+Machines spread_over(const Machines& line, int count) {
+  Machines chosen;
+  for (std::int64_t i = 0; i < count; ++i)
+    chosen.push_back(line[i * (std::ssize(line) - 1) / std::max(count - 1, 1)]);
+  return chosen;
+}
+
+/// Replaces the last holders of a domain that has more than half by machines of other domains.
+Machines balanced(Machines holders, const Machines& line) {
+  const std::string crowded = crowded_domain(holders);
+  const int half = std::ssize(holders) / 2;
+  const std::set<const Profile*> chosen(holders.begin(), holders.end());
+  std::map<std::string, int> counts = count_by_domain(holders);
+  auto leaver = holders.rbegin();
+  for (const Profile* other : line) {
+    if (crowded.empty() || counts[crowded] <= half) break;
+    if (chosen.contains(other) || (!other->domain.empty() && counts[other->domain] >= half)) continue;
+    while ((*leaver)->domain != crowded) ++leaver;
+    *leaver = other;
+    --counts[crowded];
+    ++counts[other->domain];
+  }
+  return holders;
+}
+
+/// How many holders share a domain with their partner, and how many share a third of the line.
+std::pair<int, int> exposure(const Machines& holders, const Machines& line) {
+  const auto place = [&](const Profile* machine) {
+    return std::ranges::lower_bound(line, machine, comes_before) - line.begin();
+  };
+  const std::vector<int> partners = choose_partners(holders);
+  int in_one_domain = 0, near = 0;
+  for (std::size_t i = 0; i < holders.size(); ++i) {
+    const Profile *one = holders[i], *partner = holders[partners[i]];
+    in_one_domain += !one->domain.empty() && one->domain == partner->domain;
+    near += 3 * std::abs(place(one) - place(partner)) < std::ssize(line);
+  }
+  return {in_one_domain, near};
+}
+
+}  // namespace
+
+bool natural_less(const std::string& one, const std::string& other) {
+  return ::strverscmp(one.c_str(), other.c_str()) < 0;
+}
+
+void put_in_line(Machines& machines) { std::ranges::sort(machines, comes_before); }
+
+Machines choose_holders(const Machines& machines, int count) {
+  Machines line = machines;
+  put_in_line(line);
+  const Machines first = balanced({machines.begin(), machines.begin() + count}, line);
+  const Machines spread = balanced(spread_over(line, count), line);
+  return exposure(spread, line) < exposure(first, line) ? spread : first;
+}
+
+std::vector<int> choose_partners(const Machines& holders) {
+  const int count = std::ssize(holders);
+  std::vector<int> line(count), partners(count);
+  std::iota(line.begin(), line.end(), 0);
+  std::ranges::sort(line, comes_before, [&](int index) { return holders[index]; });
+  for (int i = 0; i < count; ++i) partners[line[i]] = line[(i + count / 2) % count];
+  return partners;
+}
+
+std::string crowded_domain(const Machines& holders) {
+  for (const auto& [domain, count] : count_by_domain(holders)) {
+    if (2 * count > std::ssize(holders)) return domain;
+  }
+  return {};
+}
+
+}  // namespace tessel::protocol

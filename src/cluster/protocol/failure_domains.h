@@ -1,0 +1,36 @@
+// Which machines hold the two copies of a tile.
+//
+// Machines fail together: neighbours share a chassis, a power supply or a switch. So the machines
+// are put in a line, by their domain's label and then by name, and each holder's partner is the one
+// that is halfway round the holders in that line:
+//
+//   line       a1  a2  a3  b1  b2  b3  c1  c2  c3      three racks, of which c is spare
+//   partner    b1  b2  b3  a1  a2  a3
+//
+// That parts every pair unless one domain has more than half of the holders.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/protocol/roster.h"
+
+namespace tessel::protocol {
+
+using Machines = std::vector<const Profile*>;
+
+/// The order in which people number machines: node9 comes before node10.
+bool natural_less(const std::string& one, const std::string& other);
+void put_in_line(Machines& machines);
+
+/// The first `count` of `machines`, unless another choice is less likely to lose both copies of a
+/// tile with one domain, or with a contiguous third of the line.
+Machines choose_holders(const Machines& machines, int count);
+
+/// For each holder, the index of the holder that keeps the second copy of its tiles.
+std::vector<int> choose_partners(const Machines& holders);
+
+/// A domain that has both copies of some tile, or else the empty string.
+std::string crowded_domain(const Machines& holders);
+
+}  // namespace tessel::protocol
