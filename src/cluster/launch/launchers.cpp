@@ -28,7 +28,8 @@ std::string shell_line(Words words) {
 }
 
 /// All of a node's options but `--join`.
-Words node_options(const Request& request, const std::string& name, const std::string& domain = "") {
+Words node_options(const Request& request, const std::string& name,
+                   const std::string& domain = "") {
   const Machines& machines = request.machines;
   Words words;
   const auto add = [&](const char* option, const std::string& value) {
@@ -80,12 +81,15 @@ NodeCommand ssh_command(const Request& request, std::size_t index) {
   const Machines& machines = request.machines;
   const std::string& entry = machines.hosts[index];
   const auto host_of = [](const std::string& text) { return text.substr(0, text.find('=')); };
-  const std::string host = host_of(entry), domain = entry.substr(std::min(host.size() + 1, entry.size()));
+  const std::string host = host_of(entry),
+                    domain = entry.substr(std::min(host.size() + 1, entry.size()));
   std::string name = host.substr(host.find('@') + 1);
   if (std::ranges::count(machines.hosts, host, host_of) > 1) name += fmt::format("-{}", index);
   const std::string line = fmt::format("exec {} -T -o BatchMode=yes -o ConnectTimeout=20 -- {} sh",
                                        machines.ssh_command, for_shell(host));
-  return {name, {.words = {"sh", "-c", line}, .input = remote_script(request, node_options(request, name, domain))}};
+  return {name,
+          {.words = {"sh", "-c", line},
+           .input = remote_script(request, node_options(request, name, domain))}};
 }
 
 NodeCommand srun_command(const Request& request) {

@@ -21,7 +21,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr off_t kKeeperByte = 0, kViewerByte = 1;
-constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accept-older", "order.revive"};
+constexpr const char* kOrderFiles[] = {"order.leave", "order.stop", "order.accept-older",
+                                       "order.revive"};
 
 std::optional<std::string> read_if_there(const fs::path& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path);
@@ -53,8 +54,8 @@ bool is_locked(const fs::path& path, off_t byte) {
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, state, ended, reason, iteration, saved, at_stake, first_event,
-                                   events, host, pid, workers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunState, state, ended, reason, iteration, saved, at_stake,
+                                   first_event, events, host, pid, workers)
 
 std::optional<Json> Ledger::description() const {
   const fs::path path = directory_ / "job.json";

@@ -30,7 +30,7 @@ struct RunState {
   bool ended = false;
   std::string reason;
   std::int64_t iteration = 0, saved = 0;
-  std::int64_t at_stake = -1;  // The iteration that the last pause named, until the job goes on.
+  std::int64_t at_stake = -1;    // The iteration that the last pause named, until the job goes on.
   std::int64_t first_event = 0;  // Where this run starts in events.jsonl.
   std::string events;            // The other file that the keeper writes them to.
   std::string host;
@@ -42,7 +42,7 @@ enum class Order {
   leave,  // No node is left, and another keeper wants to start them.
   stop,
   accept_older,  // As `revive`, but if they do not come, give up the checkpoint that they hold.
-  revive,  // Start again any machine that a paused job has lost.
+  revive,        // Start again any machine that a paused job has lost.
 };
 
 class Ledger {

@@ -141,7 +141,8 @@ std::optional<CheckpointId> fallback(const JobTerms& job, std::int64_t latest,
   if ((now.consent.given && complete) || now.consent.named >= latest)
     return best_within_reach(job, candidates, now);
   const CheckpointId archived = usable_archive(job, now);
-  const bool moved = std::ranges::none_of(candidates, [](auto& one) { return one.promise->current; });
+  const bool moved =
+      std::ranges::none_of(candidates, [](auto& one) { return one.promise->current; });
   if (moved && archived.iteration > 0 && archived.iteration >= latest) return archived;
   return std::nullopt;
 }
@@ -192,7 +193,8 @@ std::string way_out(std::int64_t latest, const CheckpointId& best) {
   return fmt::format(
       ". If that cannot be done, run the command again with --accept-older, which gives up {} and "
       "goes on from iteration {}",
-      best.iteration < latest ? fmt::format("iteration {}", latest) : "anything that they saved later",
+      best.iteration < latest ? fmt::format("iteration {}", latest)
+                              : "anything that they saved later",
       best.iteration);
 }
 
@@ -240,9 +242,10 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
   for (const Candidate& one : Candidates(fit.all).first(fit.holders)) usable.push_back(one.profile);
   auto seating = seat_machines(job, now.epoch, usable, choice.sources, now.coordinator);
   if (!seating) {
-    return Shortage{fmt::format(
-        "{}{} processes need {} machines and only {} can be used; add one with `tessel node --join`",
-        excuse, job.processes, machines_needed(job), fit.holders)};
+    return Shortage{
+        fmt::format("{}{} processes need {} machines and only {} can be used; add one with `tessel "
+                    "node --join`",
+                    excuse, job.processes, machines_needed(job), fit.holders)};
   }
   choice.roster = std::move(seating->roster);
   choice.caveat = std::move(seating->caveat);

@@ -41,7 +41,8 @@ Machines balanced(Machines holders, const Machines& line) {
   auto leaver = holders.rbegin();
   for (const Profile* other : line) {
     if (crowded.empty() || counts[crowded] <= half) break;
-    if (chosen.contains(other) || (!other->domain.empty() && counts[other->domain] >= half)) continue;
+    if (chosen.contains(other) || (!other->domain.empty() && counts[other->domain] >= half))
+      continue;
     while ((*leaver)->domain != crowded) ++leaver;
     *leaver = other;
     --counts[crowded];

@@ -137,7 +137,7 @@ void Member::archive() {
 }
 
 void Member::take(const Release& release) {
-  gate_.saved = release.gate.saved;
+  gate_.saved = saved_ = release.gate.saved;
   world_.crew.release(release.gate);
   if (!std::exchange(pruned_, true)) world_.disk.prune(roster_.epoch, roster_.epoch);
   expect_copies(release.gate.next_save);

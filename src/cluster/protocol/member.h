@@ -21,7 +21,8 @@ class Member {
   const std::optional<JobTerms>& job() const { return job_; }
   const Roster& roster() const { return roster_; }
   int seat() const { return seat_; }
-  std::int64_t saved() const { return gate_.saved; }
+  /// The last iteration that it has heard is saved. That from which an epoch begins may not be.
+  std::int64_t saved() const { return saved_; }
   bool has_begun() const { return has_begun_; }
 
   // From the coordinator that the node follows.
@@ -89,6 +90,7 @@ class Member {
   AddressBook addresses_;
   Tally tally_;
   Gate gate_;
+  std::int64_t saved_ = 0;
   std::vector<TileRun> awaited_copies_;  // Of `gate_.next_save`.
   std::vector<std::pair<TileRun, std::int64_t>> early_copies_;
   Pace pace_;

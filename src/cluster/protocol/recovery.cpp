@@ -45,7 +45,8 @@ void Coordinator::try_to_begin() {
                         .witnessed = audience_.witnessed(),
                         .consent = consent_,
                         .all_have_arrived = (appointed_ && !has_worked_) || quiet >= ticks::recent,
-                        .absentees_are_overdue = std::min(quiet, now_ - consent_since_) >= ticks::first_arrivals(first_wave_),
+                        .absentees_are_overdue = std::min(quiet, now_ - consent_since_) >=
+                                                 ticks::first_arrivals(first_wave_),
                         .damaged = damaged_});
   if (auto* shortage = std::get_if<Shortage>(&result)) {
     if (pardon()) return try_to_begin();
@@ -95,14 +96,16 @@ void Coordinator::tick_gathering() {
   std::int64_t waited = now_ - std::max(gathering_since_, last_arrival_);
   if (shortage_.at_stake && consent_.named >= shortage_.at_stake && !audience_.empty()) {
     if (std::exchange(warned_, true)) return;
-    return audience_.tell({Event::Kind::notice, 0,
-                           fmt::format("iteration {} will be given up, unless the missing machines come within {} s",
-                                       *shortage_.at_stake, ticks::first_arrivals(first_wave_) / ticks::second)});
+    return audience_.tell(
+        {Event::Kind::notice, 0,
+         fmt::format("iteration {} will be given up, unless the missing machines come within {} s",
+                     *shortage_.at_stake, ticks::first_arrivals(first_wave_) / ticks::second)});
   }
   const bool expired = !pause_reason_.empty() && paused_for_ > job_.pause_limit_s * ticks::second;
   if (!shortage_.reason.empty() && (expired || waited >= patience_before_pause())) {
     // Most pauses pass, and the user should not be tempted to throw work away in one that will.
-    const bool lasting = shortage_.final || expired || (!pause_reason_.empty() && now_ - pause_since_ >= ticks::before_advice);
+    const bool lasting = shortage_.final || expired ||
+                         (!pause_reason_.empty() && now_ - pause_since_ >= ticks::before_advice);
     pause(shortage_.reason + (lasting ? shortage_.way_out : ""));
   }
   if (expired) {
@@ -127,7 +130,10 @@ void Coordinator::pause(const std::string& reason) {
 }
 
 Event Coordinator::pause_event() const {
-  return {.kind = Event::Kind::paused, .iteration = iteration_, .text = pause_reason_, .at_stake = shortage_.at_stake};
+  return {.kind = Event::Kind::paused,
+          .iteration = iteration_,
+          .text = pause_reason_,
+          .at_stake = shortage_.at_stake};
 }
 
 void Coordinator::note_iteration(std::int64_t reached) {

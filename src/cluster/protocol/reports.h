@@ -46,8 +46,8 @@ struct Event {
   Kind kind = Kind::notice;
   std::int64_t iteration = 0;
   std::string text;
-  int processes = 0, machines = 0;  // For `started` and `resumed`.
-  Witness saved;                    // What was saved by then, in case that news was missed.
+  int processes = 0, machines = 0;       // For `started` and `resumed`.
+  Witness saved;                         // What was saved by then, in case that news was missed.
   std::optional<std::int64_t> at_stake;  // For `paused`: the iteration that is out of reach.
   TESSEL_FIELDS(kind, iteration, text, processes, machines, saved, at_stake)
 };

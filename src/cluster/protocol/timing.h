@@ -24,13 +24,13 @@ inline constexpr int before_pause = 20;  // A shortage that lasts this long is c
 // The same, if machines may be starting or electing. It outlasts one connection that times out.
 inline constexpr int before_unsure_pause = 130;
 inline constexpr int before_advice = 300;  // A pause that lasts this long may be for good.
-inline constexpr int retry = 40;          // Before a machine that failed is tried again.
-inline constexpr int doubt = 5;           // For the real cause of a broken connection to show.
-inline constexpr int before_probes = 10;  // All workers have waited so long: test the links.
-inline constexpr int probe = 40;          // For the answer to such a test.
-inline constexpr int stall = 150;         // They have waited so long although the links work.
-inline constexpr int last_save = 50;      // For one more save before stopping.
-inline constexpr int linger = 100;        // For a client to come and hear how the job ended.
+inline constexpr int retry = 40;           // Before a machine that failed is tried again.
+inline constexpr int doubt = 5;            // For the real cause of a broken connection to show.
+inline constexpr int before_probes = 10;   // All workers have waited so long: test the links.
+inline constexpr int probe = 40;           // For the answer to such a test.
+inline constexpr int stall = 150;          // They have waited so long although the links work.
+inline constexpr int last_save = 50;       // For one more save before stopping.
+inline constexpr int linger = 100;         // For a client to come and hear how the job ended.
 inline constexpr int long_linger =
     1200;  // The same, if one went silent and may be frozen or cut off.
 inline constexpr int etcd_change = 150;  // For a new etcd member to work.

@@ -71,7 +71,8 @@ void add_machines(CLI::App& command, RunOptions& run) {
   command.option_defaults()->group("Several machines");
   auto* simulate = option(command, "--simulate-machines", "M", run.simulated_machines,
                           "Run M simulated machines on this one");
-  auto* hosts = option(command, "--hosts", "A,B,...|@FILE", run.hosts, "Start nodes through ssh; A=RACK names a failure domain");
+  auto* hosts = option(command, "--hosts", "A,B,...|@FILE", run.hosts,
+                       "Start nodes through ssh; A=RACK names a failure domain");
   option(command, "--machines", "M", run.joining_machines, "Wait for M of `tessel node --join`")
       ->check(positive)
       ->excludes(simulate->check(positive)->excludes(hosts), hosts);

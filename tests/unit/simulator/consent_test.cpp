@@ -28,7 +28,9 @@ class Consent : public testing::Test, protected Rehearsal {
     for (int host : pair) cluster.start_node(host);
   }
   bool is_advised() { return cluster.last[Kind::paused].text.find("--accept-older") != npos; }
-  std::int64_t resumed_from() { return await(Kind::resumed) ? cluster.last[Kind::resumed].iteration : -1; }
+  std::int64_t resumed_from() {
+    return await(Kind::resumed) ? cluster.last[Kind::resumed].iteration : -1;
+  }
 
   static constexpr auto npos = std::string::npos;
   std::set<int> pair;

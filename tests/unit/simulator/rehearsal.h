@@ -40,7 +40,9 @@ class Rehearsal {
   }
   void kill(int host) { cluster.hosts[host].node->kill(false); }
   int coordinator() const {
-    const auto coordinates = [](auto& host) { return host.up() && host.node->machine.coordinates(); };
+    const auto coordinates = [](auto& host) {
+      return host.up() && host.node->machine.coordinates();
+    };
     return std::ranges::find_if(cluster.hosts, coordinates) - cluster.hosts.begin();
   }
 
