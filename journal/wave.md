@@ -41,6 +41,6 @@ noisy, gave 1.45 (0.57 to 2.67) and 1.00 (0.71 to 1.02) for them.
 Two wrong measurements came first:
 - **Subnormal numbers.** Starting from exact zeros, the twin took 0.74 s on 128^3 for 100 steps; with a
   background of 1e-15 it takes 0.24 s. Both sides would have been timing the processor's slow path.
-  Tessel keeps IEEE arithmetic, so the example sets the background and says why.
+  The example then set that background. Now both sides flush subnormals instead: see subnormals.md.
 - **Unequal spans.** The first ratio, 1.7 at 256^3, set Tessel's `solve_s`, which includes making the
   earth (1.0 s of 2.9), against the twin's loop alone. Both now time the same work.

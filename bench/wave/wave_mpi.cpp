@@ -82,14 +82,13 @@ void advance(const Part& part, float* __restrict other, const float* __restrict 
     }
 }
 
-void make_earth(const Part& part, const int* grid, float* courant, float* damping, float* now) {
+void make_earth(const Part& part, const int* grid, float* courant, float* damping) {
   for (int i = 0; i < part.count[0]; ++i)
     for (int j = 0; j < part.count[1]; ++j)
       for (int k = 0; k < part.count[2]; ++k) {
         const int x = part.low[0] + i, y = part.low[1] + j;
         const int edge = std::min({x, grid[0] - 1 - x, y, grid[1] - 1 - y, grid[2] - 1 - k});
         const double speed = 1500 + 500 * (4 * k / grid[2]);
-        now[part.at(i, j, k)] = 1e-15f;
         courant[part.at(i, j, k)] = std::pow(speed * kDt / kSpacing, 2);
         damping[part.at(i, j, k)] =
             std::exp(-std::pow(0.3 * std::max(kSponge - edge, 0) / kSponge, 2));
@@ -115,6 +114,9 @@ double energy(const Part& part, const float* p) {
 int main(int argc, char** argv) {
   if (argc != 5) return std::fputs("usage: wave_mpi NX NY NZ STEPS\n", stderr), 1;
   MPI_Init(&argc, &argv);
+#ifdef __x86_64__
+  __builtin_ia32_ldmxcsr(__builtin_ia32_stmxcsr() | 0x8040);  // Flush subnormals.
+#endif
   const int grid[3] = {std::atoi(argv[1]), std::atoi(argv[2]), std::atoi(argv[3])};
   const int steps = std::atoi(argv[4]);
   const Part part(grid);
@@ -122,7 +124,7 @@ int main(int argc, char** argv) {
   const double start = MPI_Wtime();
   std::vector<float> now(part.size()), other = now, courant = now, damping = now;
   std::vector<float> seismogram(long(steps) * part.count[0]);
-  make_earth(part, grid, courant.data(), damping.data(), now.data());
+  make_earth(part, grid, courant.data(), damping.data());
   other = now;
 
   const int source = grid[0] / 2 - part.low[0], line = grid[1] / 2 - part.low[1];

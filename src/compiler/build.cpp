@@ -38,8 +38,10 @@ Words levels_for([[maybe_unused]] Processors processors) {
   return {processor_levels().front()};
 }
 
-Words flags_for(const std::string& level) {
+Words flags_for(const emit::Source& source, const std::string& level) {
   Words flags = kFlags;
+  // Otherwise the compiler would work out 1e-300 * 1e-10 itself, and keep the subnormal result.
+  if (source.subnormals == Subnormals::flushed) flags.push_back("-frounding-math");
   if (level != "generic") flags.push_back("-march=" + level);
   if (level == "x86-64-v4") flags.push_back("-mprefer-vector-width=512");
   if (level == "x86-64-v4" || level == "x86-64-v3") flags.push_back("-mtune=skylake-avx512");
@@ -59,7 +61,7 @@ std::string cache_name(const emit::Source& source, const std::string& level) {
   for (std::uint64_t seed : {0, 1}) {
     Hasher hasher(seed);
     for (const EmbeddedFile& header : kernel_headers()) hasher.add(header.text);
-    for (const std::string& flag : flags_for(level)) hasher.add(flag);
+    for (const std::string& flag : flags_for(source, level)) hasher.add(flag);
     hasher.add(source.prelude);
     for (const std::string& piece : source.pieces) hasher.add(piece);
     name += fmt::format("{:016x}", hasher.value());
@@ -96,7 +98,8 @@ struct CachedPlan {
 std::string plan_name(const tree::Program& program, Options options, const Words& levels) {
   Words parts = levels;
   parts.insert(parts.end(),
-               {version(), encoding::encode(options), encoding::encode(program.fixed_settings)});
+               {version(), encoding::encode(options), encoding::encode(program.fixed_settings),
+                encoding::encode(program.subnormals)});
   for (const SourceFile& file : program.sources) parts.insert(parts.end(), {file.name, file.text});
   const std::string all = encoding::encode(parts);
   return fmt::format("{:016x}{:016x}.plan", hash_text(all, 0), hash_text(all, 1));
@@ -150,7 +153,8 @@ class BuildFolder {
     fs::remove_all(folder_, ignored);
   }
 
-  std::string build(const std::vector<std::string>& units, const std::string& level) const {
+  std::string build(const std::vector<std::string>& units, const std::string& level,
+                    const Words& flags) const {
     const fs::path library = folder_ / (level + ".so");
     // The worker itself supplies libc and SLEEF.
     Words link = {"-shared", "-nostdlib", "-s", "-o", library};
@@ -158,7 +162,7 @@ class BuildFolder {
     for (std::size_t i = 0; i < units.size(); ++i) {
       const std::string stem = folder_ / fmt::format("{}-{}", level, i);
       write_file_atomically(stem + ".cpp", units[i], Durability::cached);
-      Words words = flags_for(level);
+      Words words = flags;
       words.insert(words.end(), {"-I", folder_, "-pipe", "-c", stem + ".cpp", "-o", stem + ".o"});
       compilations.push_back(std::async(std::launch::async, [this, words] { run(words); }));
       link.push_back(stem + ".o");
@@ -208,8 +212,9 @@ job::Executable build(const Compiled& compiled, Processors processors) {
                            std::clamp<std::size_t>(usable_cores() / missing.size(), 1, kMostUnits));
   std::map<std::string, std::future<std::string>> builds;
   for (const std::string& level : missing)
-    builds[level] =
-        std::async(std::launch::async, [&, level] { return folder.build(units, level); });
+    builds[level] = std::async(std::launch::async, [&, level] {
+      return folder.build(units, level, flags_for(compiled.source, level));
+    });
   for (auto& [level, built] : builds) {
     const std::string& object = executable.kernels[level] = built.get();
     if (!cache.empty()) write_cached(cache / cache_name(compiled.source, level), object);

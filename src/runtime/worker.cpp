@@ -19,6 +19,7 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
     : job(job),
       host(host),
       plan(plan::decode(job.executable.plan)),
+      mode(plan.subnormals),
       team(endpoint, job.tiles),
       kernels(job.executable, plan),
       files(team, host),

@@ -67,6 +67,7 @@ struct Worker {
   const job::Job& job;
   job::Host& host;
   const plan::Plan plan;
+  const SubnormalMode mode;  // Before any thread starts, or any number is read.
   collectives::Team team;
   const LoadedKernels kernels;
   dense::ArrayFiles files;

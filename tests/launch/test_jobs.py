@@ -98,6 +98,7 @@ def test_a_changed_job_is_refused_and_the_old_one_still_resumes(tessel, persiste
         (["--set", "seed=2"], "`seed`"),
         (["--tiles", 8], "tiles"),
         (["--no-fusion"], "--no-fusion"),
+        (["--flush-subnormals"], "--flush-subnormals"),
         (["--checkpoint", "off"], "checkpoints"),
         (["-n", 3], "--allow-resize"),
     ]:

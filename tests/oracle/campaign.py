@@ -40,7 +40,9 @@ def attempt(task):
             failure = f"seed {seed}: the oracle itself failed\n{traceback.format_exc()}"
         if failure and arguments.keep:
             Path(directory, "failure.txt").write_text(failure)
-            shutil.copytree(directory, arguments.keep / str(seed), ignore=shutil.ignore_patterns("cache"), dirs_exist_ok=True)
+            shutil.copytree(
+                directory, arguments.keep / str(seed), ignore=shutil.ignore_patterns("cache"), dirs_exist_ok=True
+            )
         return failure
 
 

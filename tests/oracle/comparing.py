@@ -75,10 +75,14 @@ class Runner:
         environment = os.environ | {"TESSEL_PIN": "0", "TESSEL_CACHE": str(self.directory / "cache")}
         environment |= {} if self.optimised else {"TESSEL_CXX": QUICK_COMPILER}
         try:
-            done = subprocess.run(command, cwd=self.directory, env=environment, capture_output=True, text=True, timeout=900)
+            done = subprocess.run(
+                command, cwd=self.directory, env=environment, capture_output=True, text=True, timeout=900
+            )
         except subprocess.TimeoutExpired:
             return Outcome(-1, "", "it hung", {})
-        return Outcome(done.returncode, done.stdout, done.stderr, {path.stem: np.load(path) for path in output.glob("*.npy")})
+        return Outcome(
+            done.returncode, done.stdout, done.stderr, {path.stem: np.load(path) for path in output.glob("*.npy")}
+        )
 
     def find_difference(self, program, trial):
         """Gives None, or a text whose first word is the kind of difference."""

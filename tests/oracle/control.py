@@ -80,7 +80,9 @@ class Control:
         inner = Scope(scope.arrays if formula else (), tuple(parameters), functions=functions, reductions=0)
         body, inner = self.per_index_statements(inner, None, 0 if formula else self.random.randint(0, 3), 2)
         last = inner.scalars[-1]
-        value = self.apply("+", cast(Expression(last.name, last.name, last.type), result), self.number(result, inner, 2), result)
+        value = self.apply(
+            "+", cast(Expression(last.name, last.name, last.type), result), self.number(result, inner, 2), result
+        )
         body.append(Statement(f"return {value.tessel}", f"return {value.numpy}", essential=True))
         tessel = f"fn {name}({', '.join(f'{p.name}: {p.type}' for p in parameters)}) -> {result}"
         numpy = f"def {name}({', '.join(p.name for p in parameters)}):"
@@ -109,14 +111,25 @@ class Control:
 
     def declare_array_function(self, scope):
         """A stencil from array to array, which is applied to its own result."""
-        array = self.pick(*[a for a in scope.arrays if a.writable and a.type != "bool" and not a.components and not a.sparse])
+        array = self.pick(
+            *[a for a in scope.arrays if a.writable and a.type != "bool" and not a.components and not a.sparse]
+        )
         name, border = self.fresh("g"), self.pick(*BORDERS)
         x = replace(array, name=self.fresh("x"), border=border)
         result = replace(array, name=self.fresh("r"), border=None)
         constants = [a for a in scope.arrays if a is not array]
-        value, store = self.whole_store(result, scope, lambda indices: self.elementwise(x, [x] * 2 * len(constants) + [x, *constants], indices, 2))
-        tessel = f"fn {name}({x.name}: [{x.factors}] {x.type} border {border}) -> [{x.factors}] {x.type} = {value.tessel}"
-        lines = [f"{x.name} = {x.name}.with_border({numpy_border(border)})", self.declaration(result).numpy, store, f"return {result.name}"]
+        value, store = self.whole_store(
+            result, scope, lambda indices: self.elementwise(x, [x] * 2 * len(constants) + [x, *constants], indices, 2)
+        )
+        tessel = (
+            f"fn {name}({x.name}: [{x.factors}] {x.type} border {border}) -> [{x.factors}] {x.type} = {value.tessel}"
+        )
+        lines = [
+            f"{x.name} = {x.name}.with_border({numpy_border(border)})",
+            self.declaration(result).numpy,
+            store,
+            f"return {result.name}",
+        ]
         declaration = Statement(tessel, "\n    ".join([f"def {name}({x.name}):", *lines]))
         call = self.pick(f"{name}({array.name})", f"{name}({name}({array.name}))")
         use = Statement(f"{array.name} = {call}", f"{array.name}.assign({call})")

@@ -254,7 +254,9 @@ class Expressions:
                 return combine("({} / {})", "(f64({}) / f64({}))", type, left, right)
             if self.chance(0.5):
                 divisor = self.pick(2, 4, -2)
-                return combine(f"({{}} / {divisor})", f"({{}} / {type}({divisor}))", type, self.number(type, scope, depth - 1))
+                return combine(
+                    f"({{}} / {divisor})", f"({{}} / {type}({divisor}))", type, self.number(type, scope, depth - 1)
+                )
             left, right = self.operands(type, scope, depth)
             return self.apply("/", left, right, type)
         operator, function = self.pick(("div", "divide_integers"), ("%", "remainder"))
@@ -279,12 +281,18 @@ class Expressions:
             return combine(f"copysign({type}(1), {{}})", f"sign_bit({{}})", type, x)
         convert = CONVERT[type]
         forms = [("(-{})", "(-{})"), ("abs({})", "abs({})"), ("({}^2)", "np.square({})")]
-        forms += [("sign({})", "sign({})"), ("clamp({}, -2, 3)", f"minimum(maximum({{}}, {convert}(-2)), {convert}(3))")]
+        forms += [
+            ("sign({})", "sign({})"),
+            ("clamp({}, -2, 3)", f"minimum(maximum({{}}, {convert}(-2)), {convert}(3))"),
+        ]
         if type in FLOATS:
             forms += [(f"{name}({{}})", f"np.{name}({{}})") for name in ("floor", "ceil", "trunc", "sqrt")]
             forms += [("round({})", "np.rint({})"), ("({} % 2)", f"({{}} % {convert}(2))")]
         else:
-            forms += [(f"({{}} {bits})", f"({{}} {bits[:-1]}{convert}({bits[-1]}))") for bits in ("& 6", "| 1", ">> 1", "<< 3")]
+            forms += [
+                (f"({{}} {bits})", f"({{}} {bits[:-1]}{convert}({bits[-1]}))")
+                for bits in ("& 6", "| 1", ">> 1", "<< 3")
+            ]
         return combine(*self.pick(*forms), type, x)
 
     def choice(self, condition, then, otherwise):

@@ -39,7 +39,9 @@ class Program:
 
     def tessel(self):
         text = as_tessel(self.statements)
-        records = [f"record Pair_{t} {{ first, second: {t} }}\n" for t in ("i32", "int", "f32", "f64") if f"Pair_{t}" in text]
+        records = [
+            f"record Pair_{t} {{ first, second: {t} }}\n" for t in ("i32", "int", "f32", "f64") if f"Pair_{t}" in text
+        ]
         return "".join(records) + f"{FINGERPRINT}\n" * ("fingerprint" in text) + text
 
     def numpy(self):
@@ -52,13 +54,21 @@ class Maker(Expressions, Reductions, Statements, Control):
         has, lacks = THEMES[seed % len(THEMES)]
         share = random.choice([0.3, 0.6, 0.9])
         self.features = ({f for f in FEATURES if random.random() < share} | has) - lacks
-        self.types = self.pick(["f64"], ["f64", "f64", "int"], ["f32", "f32", "f64"], ["i32", "int"], ["f64", "f32", "int", "i32"])
+        self.types = self.pick(
+            ["f64"], ["f64", "f64", "int"], ["f32", "f32", "f64"], ["i32", "int"], ["f64", "f32", "int", "i32"]
+        )
         self.axes = x, y, z = [
             Axis(name, self.pick(0, 0, 0, 1, -3), self.pick(1, 1, 2, 3) if "strides" in self.features else 1)
             for name in "XYZ"
         ]
         self.products = {"XY", "YZ", "XYZ"}
-        self.shapes = self.pick([(x,), (x, y), (y,)], [(x,), (x, y), (y,)], [(x, y, z), (x,), (y, z)], [(x,), (x, x)], [(x,), (y,), (x, y), (y, x)])
+        self.shapes = self.pick(
+            [(x,), (x, y), (y,)],
+            [(x,), (x, y), (y,)],
+            [(x, y, z), (x,), (y, z)],
+            [(x,), (x, x)],
+            [(x,), (y,), (x, y), (y, x)],
+        )
         if "matrices" not in self.features and self.chance(0.5):
             self.shapes = [self.pick(*self.shapes)]
         large = self.pick("medium", "wide", "long") if (x, x) not in self.shapes else "medium"
@@ -139,8 +149,12 @@ class Maker(Expressions, Reductions, Statements, Control):
         statements = [Statement("param nx, ny, nz: int", "pass", essential=True)]
         for a in self.axes:
             tessel = f"[0..{a.count}]" if (a.low, a.stride) == (0, 1) else f"[{a.low}..{a.high} by {a.stride}]"
-            statements.append(Statement(f"region {a.name} = {tessel}", f"{a.name} = range({a.low}, {a.high}, {a.stride})"))
-        return statements + [Statement(f"region {name} = [{', '.join(name)}]", "pass") for name in sorted(self.products)]
+            statements.append(
+                Statement(f"region {a.name} = {tessel}", f"{a.name} = range({a.low}, {a.high}, {a.stride})")
+            )
+        return statements + [
+            Statement(f"region {name} = [{', '.join(name)}]", "pass") for name in sorted(self.products)
+        ]
 
     def results(self, scope):
         """Some arrays are left out, since an array that nobody wants may never be stored."""
@@ -150,7 +164,10 @@ class Maker(Expressions, Reductions, Statements, Control):
 
     def program(self):
         statements, scope = self.attempt(lambda scope: (self.regions(), scope), Scope())
-        openers = [lambda scope, axes=axes: self.declare_input(scope, axes=axes, type=self.number_type()) for axes in self.shapes]
+        openers = [
+            lambda scope, axes=axes: self.declare_input(scope, axes=axes, type=self.number_type())
+            for axes in self.shapes
+        ]
         openers += [self.declare_input] * (3 - len(self.shapes))
         openers += [self.declare_matrix] * self.pick(1, 2) * ("matrices" in self.features)
         openers += [self.declare_function] * self.pick(1, 2) * ("functions" in self.features)

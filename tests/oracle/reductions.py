@@ -49,14 +49,18 @@ class Reductions:
             [(None, 8, "sum"), (None, 3, "extreme"), (None, 2, "ranked"), (None, 2, "flags"), (None, 3, "other")]
         )
         if kind == "flags":
-            name, numpy, result = self.pick(("count", "count", "int"), ("any", "some", "bool"), ("all", "every", "bool"))
+            name, numpy, result = self.pick(
+                ("count", "count", "int"), ("any", "some", "bool"), ("all", "every", "bool")
+            )
             return Reduction(name, numpy, [self.condition(scope, depth)], result)
         x = self.terms(type, scope) if self.chance(0.6, "matrices") else self.number(type, scope, depth)
         wide = "int" if type == "i32" else type
         if kind == "sum":
             return Reduction("sum", "total", [x], wide)
         if kind == "extreme":
-            names = [("min", "least"), ("max", "most")] * 2 + [("nanmin", "nanmin"), ("nanmax", "nanmax")] * (type in FLOATS)
+            names = [("min", "least"), ("max", "most")] * 2 + [("nanmin", "nanmin"), ("nanmax", "nanmax")] * (
+                type in FLOATS
+            )
             return Reduction(*self.pick(*names), [x], type, either_zero=True)
         if kind == "ranked":
             return self.ranking(x, scanning)
@@ -75,7 +79,13 @@ class Reductions:
             Reduction("product", "product", [x], wide),
             Reduction("fingerprint", "fingerprint", [cast(x, "int")], "int"),
             Reduction("fingerprint", "fingerprint", [cast(x, "int")], "int"),
-            Reduction(f"histogram({bins}, {low}, {high})", f"histogram({bins}, {low}, {high}, {which})", [x], "int", f"[{which}]"),
+            Reduction(
+                f"histogram({bins}, {low}, {high})",
+                f"histogram({bins}, {low}, {high}, {which})",
+                [x],
+                "int",
+                f"[{which}]",
+            ),
         )
 
     def dense_leaf(self, type, scope):
@@ -101,8 +111,14 @@ class Reductions:
         value = cast(self.read(self.pick(*matrices), scope, 0, regular=True), type)
         for _ in range(self.pick(0, 1, 1, 1, 1, 2)):
             array = self.pick(*arrays, *[a for a in arrays if a.type == type and len(a.axes) == 1] * 3)
-            factor = cast(self.read(array, scope, 0, regular=True), type) if self.chance(0.85) else self.number(type, scope, 1)
-            value = self.apply(self.pick(*"********+-"), *self.pick((value, factor), (value, factor), (factor, value)), type)
+            factor = (
+                cast(self.read(array, scope, 0, regular=True), type)
+                if self.chance(0.85)
+                else self.number(type, scope, 1)
+            )
+            value = self.apply(
+                self.pick(*"********+-"), *self.pick((value, factor), (value, factor), (factor, value)), type
+            )
         return value
 
     def reduced_axes(self, scope):
@@ -137,7 +153,10 @@ class Reductions:
         region = self.region(self.pick(*scope.arrays).axes, scope)
         inner = scope.inside(region)
         own = {index.axis: plain(index.name) for index in region.indices}
-        keys = [own[axis] if axis in own and self.chance(0.4) else self.somewhere_on(axis, inner, self.pick(1, 1, 2)) for axis in targets]
+        keys = [
+            own[axis] if axis in own and self.chance(0.4) else self.somewhere_on(axis, inner, self.pick(1, 1, 2))
+            for axis in targets
+        ]
         reduction = self.reduction(inner, 1)
         key = f"({', '.join(key.tessel for key in keys)})"
         numpy_key = f"lambda {region.names}: ({''.join(f'{key.numpy}, ' for key in keys)})"

@@ -46,7 +46,12 @@ class Statements:
 
     def matrix_properties(self):
         axes = self.pick(*([axes for axes in self.shapes if len(axes) > 1] or self.shapes), *self.shapes[:1])
-        return {"axes": axes, "type": self.number_type(), "mostly_zero": True, "sparse": self.chance(0.6, "annotations")}
+        return {
+            "axes": axes,
+            "type": self.number_type(),
+            "mostly_zero": True,
+            "sparse": self.chance(0.6, "annotations"),
+        }
 
     def declare_matrix(self, scope):
         """Mostly zeros: from a file, under a mask, entry by entry, or from others of its kind."""
@@ -89,16 +94,26 @@ class Statements:
 
     def assign_scalar(self, scope):
         scalar = self.pick(*[s for s in scope.scalars if s.writable])
-        value = self.as_type(self.fold(scope, 1), scalar.type) if self.chance(0.6, "folds") else self.number(scalar.type, scope, 2)
+        value = (
+            self.as_type(self.fold(scope, 1), scalar.type)
+            if self.chance(0.6, "folds")
+            else self.number(scalar.type, scope, 2)
+        )
         return [Statement(f"{scalar.name} = {value.tessel}", f"{scalar.name} = np.asarray({value.numpy})")], scope
 
     def show(self, scope):
         if self.chance(0.15, "folds"):
-            array, q = self.pick(*[a for a in scope.arrays if a.type != "bool" and not a.components]), self.pick(0.5, 0.5, 0.1, 1)
+            array, q = self.pick(*[a for a in scope.arrays if a.type != "bool" and not a.components]), self.pick(
+                0.5, 0.5, 0.1, 1
+            )
             skipping = self.chance(0.5)
             call = f"median({array.name})" if q == 0.5 else f"quantile({array.name}, {q})"
-            return [Statement(f"print {'nan' * skipping}{call}", f"show(quantile({array.name}, {q}, {skipping}))")], scope
-        return [self.printing(self.fold(scope, 2) if self.chance(0.8) else self.number(self.number_type(), scope, 2))], scope
+            return [
+                Statement(f"print {'nan' * skipping}{call}", f"show(quantile({array.name}, {q}, {skipping}))")
+            ], scope
+        return [
+            self.printing(self.fold(scope, 2) if self.chance(0.8) else self.number(self.number_type(), scope, 2))
+        ], scope
 
     def printing(self, value):
         value = self.as_type(value, "f64" if value.type in FLOATS else "int")
@@ -117,7 +132,9 @@ class Statements:
             target = self.read_at(array, subscripts, replace(scope, implicit=()))
         stored = value if operator == "=" else self.apply(operator[0], target, value, array.type)
         place = target.numpy.removeprefix(f"{array.name}.at(")[:-1]
-        return Statement(f"{target.tessel} {operator} {value.tessel}", f"{array.name}.store(({place}, ), {stored.numpy})")
+        return Statement(
+            f"{target.tessel} {operator} {value.tessel}", f"{array.name}.store(({place}, ), {stored.numpy})"
+        )
 
     def prefixed(self, region, statement):
         return Statement(f"{region.brackets()} {statement.tessel}", f"{region.opening()} {statement.numpy}")
@@ -186,8 +203,15 @@ class Statements:
         array, region = self.target(scope), self.region(self.pick(*self.shapes), scope)
         inner = scope.inside(region)
         own = {index.axis: plain(index.name) for index in region.indices}
-        where = [own[a] if a in own and self.chance(0.4) else self.somewhere_on(a, inner, self.pick(1, 2)) for a in array.axes]
-        value = self.terms(array.type, inner) if array.type != "bool" and self.chance(0.5, "matrices") else self.value(array.type, inner, 1)
+        where = [
+            own[a] if a in own and self.chance(0.4) else self.somewhere_on(a, inner, self.pick(1, 2))
+            for a in array.axes
+        ]
+        value = (
+            self.terms(array.type, inner)
+            if array.type != "bool" and self.chance(0.5, "matrices")
+            else self.value(array.type, inner, 1)
+        )
         if array.type == "bool" or self.chance(0.5):
             return [self.store(array, region, where, value, inner)], scope
         tessel = f"{array.name}[{', '.join(s.tessel for s in where)}] += {value.tessel}"
@@ -224,11 +248,15 @@ class Statements:
         new = self.chance(0.4)
         if new:
             array = replace(array, name=self.fresh("a"), border=None, writable=False, sparse=False)
-        value, numpy = self.whole_store(array, scope, lambda indices: self.elementwise(array, scope.arrays, indices, self.pick(0, 1, 2, 2)))
+        value, numpy = self.whole_store(
+            array, scope, lambda indices: self.elementwise(array, scope.arrays, indices, self.pick(0, 1, 2, 2))
+        )
         if not new:
             return [Statement(f"{array.name} = {value.tessel}", numpy)], scope
         declaration = self.declaration(array, "let")
-        return [Statement(f"{declaration.tessel} = {value.tessel}", f"{declaration.numpy}\n{numpy}")], scope.adding(arrays=array)
+        return [Statement(f"{declaration.tessel} = {value.tessel}", f"{declaration.numpy}\n{numpy}")], scope.adding(
+            arrays=array
+        )
 
     # Components
 
@@ -240,13 +268,19 @@ class Statements:
         here = [plain(index.name) for index in region.indices]
         there = [self.subscript(axis, inner, 1) for axis in array.axes]
         old, other = (
-            Expression(f"{array.name}[{', '.join(s.tessel for s in where)}]", f"{array.name}.at(*{tuple_of(where)}, {k})", array.type)
+            Expression(
+                f"{array.name}[{', '.join(s.tessel for s in where)}]",
+                f"{array.name}.at(*{tuple_of(where)}, {k})",
+                array.type,
+            )
             for where in (here, there)
         )
         scale = self.dense_leaf(array.type, inner)
         value = self.apply(self.pick("+", "-"), self.apply("*", scale, other, array.type), old, array.type)
         store = f"with each(range({array.components[0]})) as ({k},): {array.name}.store((*{tuple_of(here)}, {k}), {value.numpy})"
-        return [Statement(f"{region.brackets()} {old.tessel} = {value.tessel}", f"{region.opening()}\n    {store}")], scope
+        return [
+            Statement(f"{region.brackets()} {old.tessel} = {value.tessel}", f"{region.opening()}\n    {store}")
+        ], scope
 
     def declare_structured(self, scope):
         components, record = self.pick(((3,), False), ((2,), False), ((2, 2), False), ((2,), True))
@@ -272,5 +306,9 @@ class Statements:
         components = [plain(self.pick(k, k, f"{n - 1} - {k}")) for _ in array.components]
         target = f"{array.name}[{', '.join(s.tessel for s in where)}][{', '.join(c.tessel for c in components)}]"
         tessel = f"[{region.tessel}, {k} in 0..{n}{f' where {mask.tessel}' if mask else ''}] {target} = {value.tessel}"
-        opening = f"with each(*{region.ranges}, range({n})) as ({region.names}{k}), only({mask.numpy if mask else True}):"
-        return [Statement(tessel, f"{opening} {array.name}.store({tuple_of(where + components)}, {value.numpy})")], scope
+        opening = (
+            f"with each(*{region.ranges}, range({n})) as ({region.names}{k}), only({mask.numpy if mask else True}):"
+        )
+        return [
+            Statement(tessel, f"{opening} {array.name}.store({tuple_of(where + components)}, {value.numpy})")
+        ], scope

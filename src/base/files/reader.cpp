@@ -17,6 +17,7 @@
 #include "base/files/segy.h"
 #include "base/files/zip_archive.h"
 #include "base/hash.h"
+#include "base/types/subnormals.h"
 
 namespace tessel::files {
 namespace {
@@ -101,14 +102,23 @@ auto adder(const Type& type) -> void (*)(std::byte*, const std::byte*) {
   }
 }
 
-void clear_box(std::span<const std::int64_t> count, const std::int64_t* strides, std::size_t bytes,
-               std::byte* out) {
-  if (count.empty() || (count.size() == 1 && std::size_t(strides[0]) == bytes)) {
-    std::memset(out, 0, volume(count) * bytes);
-    return;
-  }
+/// Calls `visit(first, count)` for each run of adjacent elements of a box. Strides are in bytes.
+void for_each_run(std::span<const std::int64_t> count, const std::int64_t* strides,
+                  std::size_t bytes, std::byte* out, auto visit) {
+  if (count.empty() || (count.size() == 1 && std::size_t(strides[0]) == bytes))
+    return visit(out, volume(count));
   for (std::int64_t i = 0; i < count[0]; ++i)
-    clear_box(count.subspan(1), strides + 1, bytes, out + i * strides[0]);
+    for_each_run(count.subspan(1), strides + 1, bytes, out + i * strides[0], visit);
+}
+
+/// Shows `visit` the entries without their subnormals, if this thread flushes those.
+EntryVisitor flushing(const Type& type, const EntryVisitor& visit) {
+  if (SubnormalMode::current() == Subnormals::kept) return visit;
+  return [&type, &visit](const Entries& entries) {
+    Bytes values(entries.values, entries.values + entries.size() * size_of(type));
+    flush_subnormals(type, values.data(), entries.size());
+    visit({entries.rows, entries.columns, values.data()});
+  };
 }
 
 /// Where an entry lies in a box's memory, if it is in the box.
@@ -155,7 +165,9 @@ struct Reader::Opened {
   void read_sparse_box(const Declared& array, const Box& box, std::byte* out,
                        const Shape& strides) {
     const std::size_t bytes = size_of(array.element);
-    clear_box(box.count, strides.data(), bytes, out);
+    for_each_run(box.count, strides.data(), bytes, out, [&](std::byte* first, std::int64_t count) {
+      std::memset(first, 0, count * bytes);
+    });
     const auto add = adder(array.element);
     const EntryVisitor visit = [&](const Entries& entries) {
       for (std::size_t i = 0; i < entries.size(); ++i)
@@ -201,6 +213,11 @@ void Reader::read_box(const Box& box, std::byte* out, const Shape& strides) {
     else
       opened_->read_dense_box(box, out, byte_strides);
   });
+  if (SubnormalMode::current() == Subnormals::flushed)
+    for_each_run(box.count, byte_strides.data(), size_of(array_.element), out,
+                 [&](std::byte* first, std::int64_t count) {
+                   flush_subnormals(array_.element, first, count);
+                 });
 }
 
 void Reader::read_run(std::int64_t first, std::int64_t count, std::byte* out) {
@@ -213,7 +230,8 @@ void Reader::read_run(std::int64_t first, std::int64_t count, std::byte* out) {
 void Reader::read_entries(Share share, const EntryVisitor& visit) {
   if (opened_->sparse)
     return naming(opened_->location, array_, [&] {
-      opened_->sparse->read_entries(share, array_.element, opened_->upright(visit));
+      opened_->sparse->read_entries(share, array_.element,
+                                    opened_->upright(flushing(array_.element, visit)));
     });
   // Large, because in a column-major file a short run is scattered all over it.
   const std::int64_t step = std::max<std::int64_t>(1, (4 << 20) / size_of(array_.element));

@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/kernel/ranges.h"
 #include "base/scanner.h"
+#include "base/types/subnormals.h"
 #include "base/types/values.h"
 
 namespace tessel {
@@ -139,6 +140,7 @@ Bytes parse_value(std::string_view name, const Type& type, std::string_view text
   if (!reader.read(type, value.data()) || !reader.at_end())
     throw UserError(fmt::format("the parameter `{}` is of type `{}`, but was set to `{}`; give {}",
                                 name, to_string(type), text, expectation(type)));
+  if (SubnormalMode::current() == Subnormals::flushed) flush_subnormals(type, value.data());
   return value;
 }
 

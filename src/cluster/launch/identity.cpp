@@ -45,7 +45,8 @@ std::vector<std::string> changes(const Json& before, const Json& now) {
   compare("tiles", "the number of tiles (--tiles)");
   compare("checkpoints", "whether it has checkpoints");
   if (found.empty() && differs("plan_hash")) {
-    found.push_back("the program is compiled with other options, such as --no-fusion");
+    found.push_back(
+        "the program is compiled with other options, such as --no-fusion or --flush-subnormals");
   }
   return found;
 }

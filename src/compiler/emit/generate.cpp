@@ -37,6 +37,7 @@ class PlanWriter {
  private:
   void describe_program() {
     plan_.sources = program_.source.sources;
+    plan_.subnormals = program_.source.subnormals;
     for (const Array& array : program_.arrays) plan_.arrays.add(array.info);
     for (const Product& product : program_.products) plan_.products.add(product.info);
     for (const tree::Extern& function : program_.source.externs)

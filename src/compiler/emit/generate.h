@@ -12,6 +12,7 @@ namespace tessel::emit {
 struct Source {
   std::string prelude;
   std::vector<std::string> pieces;
+  Subnormals subnormals = Subnormals::kept;
 };
 
 struct Generated {

@@ -92,7 +92,8 @@ Generated Writer::finish() && {
       "#include \"base/kernel/generated.h\"\n#include \"base/kernel/tables.h\"\nnamespace tk = "
       "tessel::kernel;\n" +
       types_.definitions() + declarations_ + definitions_;
-  return {std::move(plan), {prelude, std::move(pieces_)}};
+  Source source{prelude, std::move(pieces_), plan.subnormals};
+  return {std::move(plan), std::move(source)};
 }
 
 }  // namespace tessel::emit

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/types/subnormals.h"
 #include "base/types/type.h"
 #include "compiler/plan/query.h"
 #include "compiler/plan/sweep.h"
@@ -280,6 +281,7 @@ struct Plan {
   Sources sources;
   std::uint64_t frame_bytes = 0;  // The frame starts as zeros, aligned to 64 bytes.
   std::uint32_t kernel_count = 0;
+  Subnormals subnormals = Subnormals::kept;
   std::vector<Parameter> parameters;
   std::vector<Extern> externs;
   std::vector<Check> checks;

@@ -27,19 +27,20 @@ void stop_if_mistaken(Context& context) {
 }  // namespace
 
 tree::Program load_program(const std::filesystem::path& path,
-                           const std::optional<Settings>& settings) {
+                           const std::optional<Settings>& settings, Subnormals subnormals) {
   std::string text;
   try {
     text = read_file(path);
   } catch (const WorldError& error) {
     throw UserError(fmt::format("error: cannot read the program: {}", error.what()));
   }
-  return check_program(path, std::move(text), settings);
+  return check_program(path, std::move(text), settings, subnormals);
 }
 
 tree::Program check_program(const std::string& name, std::string text,
-                            const std::optional<Settings>& settings) {
+                            const std::optional<Settings>& settings, Subnormals subnormals) {
   Context context{.settings = settings};
+  context.program.subnormals = subnormals;
   context.out = &context.program.main;
   const std::vector<Module*> modules = parse_modules(context, {name, std::move(text)});
   stop_if_mistaken(context);  // A statement that was skipped would make its users look wrong.

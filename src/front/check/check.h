@@ -17,13 +17,16 @@ namespace tessel::check {
 using Settings = std::map<std::string, std::string>;
 
 /// Reads, parses and checks the program at `path` and whatever it imports.
-/// Throws a UserError that holds every diagnostic, rendered.
+/// Throws a UserError that holds every diagnostic, rendered. Subnormals are flushed if either the
+/// program or `subnormals` says so.
 [[nodiscard]] tree::Program load_program(const std::filesystem::path& path,
-                                         const std::optional<Settings>& settings = std::nullopt);
+                                         const std::optional<Settings>& settings = std::nullopt,
+                                         Subnormals subnormals = Subnormals::kept);
 
 /// The same for a program that is already in memory. Messages call it `name`, and its imports are
 /// looked for beside that path.
 [[nodiscard]] tree::Program check_program(const std::string& name, std::string text,
-                                          const std::optional<Settings>& settings = std::nullopt);
+                                          const std::optional<Settings>& settings = std::nullopt,
+                                          Subnormals subnormals = Subnormals::kept);
 
 }  // namespace tessel::check

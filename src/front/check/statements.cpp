@@ -151,6 +151,13 @@ void dispatch(Context& context, const syntax::Stmt& statement) {
       [&](const syntax::Assert& node) { check_assert(context, node, span); },
       [&](const syntax::Output& node) { check_output(context, node, span); },
       [&](const syntax::Transfer& node) { check_transfer(context, node, span); },
+      [&](const syntax::FlushSubnormals&) {
+        if (!at_top_level(context))
+          throw Mistake("misplaced", span,
+                        "subnormals are flushed in a whole program, or not at all")
+              .help("move this out of the braces");
+        context.program.subnormals = Subnormals::flushed;
+      },
       [&](const auto& definition) {  // At the top level, these were seen before any statement.
         if (at_top_level(context)) return;
         declare_broken(context, {Syntax::Kind::name, span, definition.name.text});

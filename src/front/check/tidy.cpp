@@ -36,6 +36,8 @@ class Tidier {
   void tidy(tree::Expr& expr, const Renaming& outer) {
     while (expr.op == tree::Op::convert && expr.operands[0].type == expr.type)
       expr = tree::Expr(std::move(expr.operands[0]));
+    if (expr.op == tree::Op::literal && program_.subnormals == Subnormals::flushed)
+      flush_subnormals(expr.type, expr.value.data());
     if (expr.op == tree::Op::variable && outer.contains(expr.id)) expr.id = outer.at(expr.id);
     if (expr.op != tree::Op::reduce)
       return for_each_child(expr, [&](tree::Expr& child) { tidy(child, outer); });

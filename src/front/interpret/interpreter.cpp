@@ -20,6 +20,7 @@ Outcome run(const tree::Program& program, const Settings& settings, const Printe
                   .labels = {{variable.span}},
                   .help = fmt::format("give it one with `--set {}=VALUE`", variable.name)}));
   }
+  const SubnormalMode mode(program.subnormals);
   Interpreter interpreter(program, settings, print);
   on_large_stack([&] { interpreter.execute(program.main); });
   return interpreter.outcome();

@@ -186,9 +186,11 @@ struct Import {
   bool is_path = false;
 };
 
+struct FlushSubnormals {};
+
 struct Stmt {
   std::variant<Declare, Assign, Evaluate, Prefixed, If, Loop, Break, Continue, Return, Print,
-               Assert, Output, Transfer, Function, Reduction, Record, Import>
+               Assert, Output, Transfer, Function, Reduction, Record, Import, FlushSubnormals>
       node;
   Span span;
 };

@@ -168,6 +168,9 @@ bool parse_declaration(Cursor& in, Block& block, std::vector<Diagnostic>& diagno
     add(Record{in.expect_name("the record's name"), parse_fields(in)});
   } else if (accept_opener(in, "import")) {
     add(parse_import(in));
+  } else if (accept_opener(in, "flush")) {
+    in.expect("subnormals");
+    add(FlushSubnormals{});
   } else {
     return false;
   }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/types/subnormals.h"
 #include "front/tree/expr.h"
 
 namespace tessel::tree {
@@ -213,7 +214,9 @@ struct Program {
   std::vector<Extern> externs;
   std::vector<Parameter> parameters;
   Block main;
-  /// The launch settings that the checker looked at. With `sources` they decide all the rest.
+  Subnormals subnormals = Subnormals::kept;
+  /// The launch settings that the checker looked at. With `sources` and `subnormals` they decide
+  /// all the rest.
   std::map<std::string, std::string> fixed_settings;
 };
 

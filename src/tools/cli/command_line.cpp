@@ -64,6 +64,8 @@ void add_inputs(CLI::App& command, ProgramOptions& program) {
   repeated(command, "--bind", "NAME=PATH", program.bindings,
            "The file of one input or output; PATH may end in :dataset");
   command.add_flag("--no-fusion", program.no_fusion, "Fuse nothing; results are the same");
+  command.add_flag("--flush-subnormals", program.flush_subnormals,
+                   "As if the program said `flush subnormals`");
 }
 
 void add_machines(CLI::App& command, RunOptions& run) {

@@ -12,7 +12,7 @@ struct ProgramOptions {
   std::string path, parameter_file;
   std::vector<std::string> settings, bindings;  // Each is NAME=VALUE.
   std::string input_directory;
-  bool no_fusion = false;
+  bool no_fusion = false, flush_subnormals = false;
 };
 
 struct RunOptions {

@@ -92,11 +92,12 @@ LoadedProgram load(const ProgramOptions& options, Purpose purpose) {
   given.merge(read_parameter_file(options.parameter_file));
 
   const bool has_settings = purpose == Purpose::run || !given.empty();
-  LoadedProgram loaded{
-      .tree = check::load_program(options.path, has_settings ? std::optional(given) : std::nullopt),
-      .bindings = split_assignments(options.bindings, "--bind NAME=PATH"),
-      .input_directory =
-          full_path(options.input_directory.empty() ? "." : options.input_directory)};
+  LoadedProgram loaded{.tree = check::load_program(
+                           options.path, has_settings ? std::optional(given) : std::nullopt,
+                           options.flush_subnormals ? Subnormals::flushed : Subnormals::kept),
+                       .bindings = split_assignments(options.bindings, "--bind NAME=PATH"),
+                       .input_directory = full_path(
+                           options.input_directory.empty() ? "." : options.input_directory)};
   require_declared(settings, loaded.tree);
   require_bound_names(loaded.tree, loaded.bindings);
   loaded.parameters = declared_values(given, loaded.tree, purpose);
