@@ -23,7 +23,8 @@ include(cmake/components.cmake)
 tessel_components(
   base base/kernel base/types base/job base/files
   front/syntax front/tree front/check front/interpret
-  compiler/plan compiler/ir compiler/lower compiler/passes compiler/emit compiler
+  compiler/plan compiler/ir compiler/lower compiler/passes compiler/loops compiler/emit
+  compiler
   comm/transport comm/collectives
   data/dense data/reductions data/sparse
   runtime

@@ -43,6 +43,9 @@ enum class Inputs { sparse, dense };
 std::string explain(const Compiled& compiled, Detail detail, Inputs inputs);
 std::string explain_json(const Compiled& compiled);
 
+/// The IR after lowering and after each pass that changes it, and then the loop nests.
+std::string dump_ir(const tree::Program& program, Options options);
+
 std::string dump_kernels(const Compiled& compiled);
 
 }  // namespace tessel::compiler

@@ -2,11 +2,11 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/overloaded.h"
 #include "base/wording.h"
 #include "compiler/compiler.h"
-#include "compiler/emit/reducers.h"
 #include "compiler/ir/affine.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/reduction_traits.h"
@@ -154,7 +154,7 @@ class Explainer {
 
   std::string method(ReductionId id) const {
     const tree::Reduction& reduction = declaration(id);
-    if (emit::Lanes::is_inline(program_, id)) return "in lanes, inside the loop";
+    if (runs_in_lanes(program_, id)) return "in lanes, inside the loop";
     if (has_flat_state(program_.source, reduction)) return "in lanes that keep index order";
     return sifting_test(reduction) ? "skipping vectors that fail its test"
                                    : "one element at a time";
@@ -200,14 +200,9 @@ class Explainer {
 
   /// What the sweep reads that its own tile may not hold.
   std::set<std::string> needs_of(const Sweep& sweep) const {
-    std::set<ArrayId> led;
+    std::set<ArrayId> stored;
     std::set<std::string> needs;
-    for (const Task& task : sweep.lead) led.insert(array_of(std::get<Store>(task.work).target));
-    for (const Task& task : sweep.lead)
-      for (const Expr* read : elements_read(task))
-        if (!led.contains(array_of(*read)))
-          needs.insert("needs the halo of " + name(array_of(*read)));
-    for (const Task& task : sweep.tasks)
+    for (const Task& task : sweep.tasks) {
       for (const Expr* read : elements_read(task)) {
         const Array& array = program_.arrays[array_of(*read)];
         const bool is_anchor = sweep.anchor
@@ -217,21 +212,32 @@ class Explainer {
           needs.insert("takes the product with " + name(*array.product) + " block by block");
         else if (sweep.ordered && sweep.region.rank() > 1)
           needs.insert("an extra exchange deals " + name(array_of(*read)) + " out in index order");
-        else if (is_anchor || led.contains(array_of(*read)))
+        else if (stored.contains(array_of(*read)))
+          continue;
+        else if (skew_of(sweep, task).on_ghosts)
+          needs.insert("needs the halo of " + name(array_of(*read)));
+        else if (is_anchor)
           continue;
         else if (shift_of(program_, *read, sweep.region.rank()))
           needs.insert("needs the halo of " + name(array_of(*read)) + ", unless it is fresh");
         else
           needs.insert("fetches from other tiles what it needs of " + name(array_of(*read)));
       }
+      if (target_of(task)) stored.insert(array_of(*target_of(task)));
+    }
     return needs;
   }
 
   void describe(const Sweep& sweep, Span span) {
     say(span, "one pass over " + name(sweep.region));
-    for (const Task& task : sweep.lead)
-      say(task.span, describe(task) + ", and its ghosts, so that they need no exchange", 1);
-    for (const Task& task : sweep.tasks) say(task.span, describe(task), 1);
+    for (const Task& task : sweep.tasks) {
+      const plan::Skew skew = skew_of(sweep, task);
+      say(task.span,
+          describe(task) + (skew.on_ghosts    ? ", and its ghosts, so that they need no exchange"
+                            : skew.has_seam() ? "; at the tile's edges, after the halo has come"
+                                              : ""),
+          1);
+    }
     for (const std::string& need : needs_of(sweep)) say(span, "(" + need + ")", 1);
   }
 

@@ -6,18 +6,6 @@
 #include "front/tree/outside.h"
 
 namespace tessel::runtime {
-namespace {
-
-bool leads(const plan::Sweep& sweep, std::uint32_t operand) {
-  return sweep.lead && std::ranges::count(sweep.lead->operands, operand) > 0;
-}
-
-bool lead_writes(const plan::Sweep& sweep, std::uint32_t operand) {
-  return sweep.lead &&
-         std::ranges::count(sweep.lead->written, sweep.operands[operand].access.array) > 0;
-}
-
-}  // namespace
 
 Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* const> arrays)
     : worker_(worker),
@@ -40,6 +28,19 @@ Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* c
 
   for (std::uint32_t i = 0; i < operands_.size(); ++i)
     if (sweep.operands[i].writes) written_.push_back(i);
+  for (std::uint32_t i = 0; i < operands_.size(); ++i) {
+    const plan::Operand& operand = sweep.operands[i];
+    if (const auto producer = producer_of(i); producer && !skew_of(*producer).on_ghosts)
+      if (operand.before + operand.after > 0 || operand.access != sweep.operands[*producer].access)
+        awaited_.push_back(i);
+  }
+}
+
+std::optional<std::uint32_t> Binding::producer_of(std::uint32_t operand) const {
+  for (std::uint32_t i : written_)
+    if (name_of(i) == name_of(operand) && sweep_.operands[i].stage < sweep_.operands[operand].stage)
+      return i;
+  return std::nullopt;
 }
 
 bool Binding::suits(std::span<Instance* const> arrays) const {
@@ -128,8 +129,9 @@ void Binding::share_out() {
     const dense::Box& box =
         boxes_.emplace_back(partition_.share(layout_->is_replicated() && i == 0 ? 0 : tile));
     if (box.empty()) continue;
-    const Share& share =
-        shares_.emplace_back(Share{tile, dense::Blocks(box, sweep_.ordered), slabs_});
+    Share& share = shares_.emplace_back(Share{tile, dense::Blocks(box, sweep_.ordered), slabs_});
+    if (std::ranges::any_of(sweep_.stages, &plan::Skew::has_seam, &plan::Stage::skew))
+      share.between_neighbours = between_neighbours(tile);
     slabs_ += share.blocks.slabs();
     elements_ += box.size();
     largest_block_ = std::max(largest_block_, share.blocks.most_elements());
@@ -143,18 +145,27 @@ bool Binding::is_written(const Instance* array, std::span<Instance* const> array
   return std::ranges::any_of(written_, [&](std::uint32_t i) { return arrays[i] == array; });
 }
 
-bool Binding::is_computed_ahead(const Instance* array, std::span<Instance* const> arrays) const {
-  return std::ranges::any_of(
-      written_, [&](std::uint32_t i) { return arrays[i] == array && lead_writes(sweep_, i); });
+/// A sweep with seams has unit strides, and an anchor that is a shift.
+dense::Box Binding::between_neighbours(int tile) const {
+  constexpr std::int64_t kFar = std::int64_t{1} << 62;
+  dense::Box box = layout_->box(layout_->is_replicated() ? 0 : tile);
+  for (int d = 0; d < box.rank; ++d) {
+    const kernel::Range& range = layout_->region().ranges[d];
+    const std::int64_t to_sweep = range.first - partition_.anchor().base[d];
+    box.low[d] = box.low[d] > 0 ? box.low[d] + to_sweep : -kFar;
+    box.high[d] = box.high[d] < range.count ? box.high[d] + to_sweep : kFar;
+  }
+  return box;
 }
 
 void Binding::bind_operands(std::span<Instance* const> arrays) {
   const BoundOperand::Setting setting{worker_.team, partition_, boxes_, is_bound_};
   for (std::uint32_t i : moved_) {
-    TESSEL_CHECK(!(sweep_.operands[i].writes || leads(sweep_, i)) || arrays[i]->layout == layout_,
-                 "an operand that is written, or used ahead, must lie with the anchor");
-    operands_[i].aim(setting, sweep_.operands[i], indices_[i], *arrays[i]->dense,
-                     is_computed_ahead(arrays[i], arrays));
+    const bool is_produced = producer_of(i).has_value();
+    TESSEL_CHECK(!(sweep_.operands[i].writes || is_produced || skew_of(i).on_ghosts) ||
+                     arrays[i]->layout == layout_,
+                 "an operand that is written, or used on ghosts, must lie with the anchor");
+    operands_[i].aim(setting, sweep_.operands[i], indices_[i], *arrays[i]->dense, is_produced);
     // A copy would not show what the sweep itself writes, so a written array's stay apart.
     for (std::uint32_t j = 0; j < i && !is_written(arrays[i], arrays); ++j)
       if (name_of(j) == name_of(i) && shapes_[j].layout == shapes_[i].layout &&
@@ -171,7 +182,7 @@ void Binding::bind_operands(std::span<Instance* const> arrays) {
   with_ghosts_.clear();
   fetched_.clear();
   for (std::uint32_t i = 0; i < operands_.size(); ++i) {
-    if (sweep_.operands[i].reads && (operands_[i].needs_ghosts() || leads(sweep_, i)))
+    if (sweep_.operands[i].reads && (operands_[i].needs_ghosts() || skew_of(i).on_ghosts))
       with_ghosts_.push_back(i);
     if (operands_[i].fetches()) fetched_.push_back(i);
   }
@@ -190,15 +201,24 @@ void Binding::open(std::span<Instance* const> arrays) {
       share.views[i].origin = operands_[i].origin(share.tile - first_tile, *arrays[i]->dense);
 }
 
-void Binding::close(std::span<Instance* const> arrays) {
+void Binding::close(std::uint32_t stage, std::span<Instance* const> arrays) {
   for (std::uint32_t i : written_) {
+    if (sweep_.operands[i].stage != stage) continue;
     dense::Array& array = *arrays[i]->dense;
     if (operands_[i].fetches()) operands_[i].put_back(array);
     array.mark_partly_written();
     for (const Share& share : shares_) array.mark_tile_written(share.tile);
-    if (lead_writes(sweep_, i)) array.mark_ghosts_fresh();
+    if (skew_of(i).on_ghosts) array.mark_ghosts_fresh();
   }
-  for (std::uint32_t i : fetched_) operands_[i].drop_copies();
+  for (std::uint32_t i : awaited_)
+    if (sweep_.operands[*producer_of(i)].stage == stage) worker_.instances.start_halo(*arrays[i]);
+  if (stage + 1 == sweep_.stages.size())
+    for (std::uint32_t i : fetched_) operands_[i].drop_copies();
+}
+
+void Binding::await_halos(std::uint32_t stage, std::span<Instance* const> arrays) {
+  for (std::uint32_t i : awaited_)
+    if (sweep_.operands[i].stage == stage) Instances::finish_halo(*arrays[i]);
 }
 
 }  // namespace tessel::runtime

@@ -18,6 +18,8 @@ class Binding {
     dense::Blocks blocks;
     std::int64_t first_slab = 0;  // Counting through the shares.
     kernel::View* views = nullptr;
+    /// If the sweep has seams: the tile's box, but endless on the sides where no other tile lies.
+    dense::Box between_neighbours;
   };
 
   /// `arrays` has the instance of each operand, and then that of the anchor if there is one.
@@ -30,8 +32,10 @@ class Binding {
 
   /// Refreshes ghosts, fetches copies and points the views at the elements.
   void open(std::span<Instance* const> arrays);
-  /// Records what the sweep wrote.
-  void close(std::span<Instance* const> arrays);
+  /// Records what a stage wrote, and starts the halos that later stages' seams wait for.
+  void close(std::uint32_t stage, std::span<Instance* const> arrays);
+  /// Waits for the halos that a stage's seams read.
+  void await_halos(std::uint32_t stage, std::span<Instance* const> arrays);
 
   const dense::Region& region() const { return region_; }
   const dense::Layout& layout() const { return *layout_; }
@@ -58,7 +62,12 @@ class Binding {
   void share_out();
   void bind_operands(std::span<Instance* const> arrays);
   bool is_written(const Instance* array, std::span<Instance* const> arrays) const;
-  bool is_computed_ahead(const Instance* array, std::span<Instance* const> arrays) const;
+  dense::Box between_neighbours(int tile) const;
+  const plan::Skew& skew_of(std::uint32_t operand) const {
+    return sweep_.stages[sweep_.operands[operand].stage].skew;
+  }
+  /// The operand by which an earlier stage writes this one's array, if one does.
+  std::optional<std::uint32_t> producer_of(std::uint32_t operand) const;
 
   Worker& worker_;
   const plan::Sweep& sweep_;
@@ -76,7 +85,7 @@ class Binding {
   std::vector<kernel::View> views_;
   std::int64_t slabs_ = 0, elements_ = 0, largest_block_ = 0;
   std::vector<BoundOperand> operands_;
-  std::vector<std::uint32_t> moved_, with_ghosts_, fetched_, written_;  // Numbers of operands.
+  std::vector<std::uint32_t> moved_, with_ghosts_, fetched_, written_, awaited_;  // Numbers of operands.
 };
 
 }  // namespace tessel::runtime

@@ -82,7 +82,7 @@ std::optional<Stray> find_stray(const plan::Operand& operand, const Affine& indi
 }
 
 void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, const Affine& indices,
-                       const Array& array, bool computed_ahead) {
+                       const Array& array, bool is_produced) {
   region_ = array.region();
   border_ = array.format().border;
   below_ = above_ = {};
@@ -95,7 +95,7 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   cells_ = positions.value_or(indices);
   spread_ = !positions;
 
-  if (computed_ahead || setting.partition.whole().empty()) {
+  if (is_produced || setting.partition.whole().empty()) {
     reach_ = Reach::own;
   } else if (operand.anywhere.empty() && is_scattered(setting, array)) {
     reach_ = Reach::scattered;

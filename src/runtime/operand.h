@@ -28,10 +28,10 @@ class BoundOperand {
     bool passing = false;
   };
 
-  /// Decides how far the tiles must reach. `computed_ahead` says that the sweep's Lead writes this
-  /// array, ghosts included.
+  /// Decides how far the tiles must reach. `is_produced` says that an earlier stage writes this
+  /// array, so it must be read in place; the sweep itself sees to its ghosts.
   void aim(const Setting& setting, const plan::Operand& operand, const dense::Affine& indices,
-           const dense::Array& array, bool computed_ahead);
+           const dense::Array& array, bool is_produced);
   /// If both would copy nearly the same boxes of one array, as the points of a stencil do, widens
   /// this one's copies to serve the other too. Returns whether it did.
   bool share_copies_with(BoundOperand& other);

@@ -33,62 +33,90 @@ reductions::Elements elements_of(const plan::Elements& elements, Workspace& work
   return {workspace.inputs.data(), reinterpret_cast<const bool*>(mask), box.size()};
 }
 
-bool emits(const plan::Sweep& sweep, plan::ProductId product) {
-  return std::ranges::any_of(sweep.stages, [&](const plan::Stage& stage) {
-    const auto* emit = std::get_if<plan::Emit>(&stage);
-    return emit && emit->product == product;
-  });
+/// Moves a block of `tile` ahead, within `box`. Those at the tile's edges stretch to the box's, so
+/// that together they cover it. Returns whether anything is left.
+bool skew_block(const kernel::Block& block, const Box& tile, const plan::Offsets& ahead,
+                const Box& box, kernel::Block& moved) {
+  for (int d = 0; d < tile.rank; ++d) {
+    moved.low[d] =
+        block.low[d] == tile.low[d] ? box.low[d] : std::max(box.low[d], block.low[d] + ahead[d]);
+    moved.high[d] = block.high[d] == tile.high[d] ? box.high[d]
+                                                  : std::min(box.high[d], block.high[d] + ahead[d]);
+    if (moved.high[d] <= moved.low[d]) return false;
+  }
+  return true;
 }
 
 }  // namespace
 
 Stages::Stages(Worker& worker, const plan::Sweep& sweep) : worker_(worker), sweep_(sweep) {
-  in_any_order_ = !sweep.lead;
-  if (sweep.lead) lead_ = worker.kernels.block_kernel(sweep.lead->kernel);
-  for (const plan::Stage& stage : sweep.stages) {
-    Ready& ready = stages_.emplace_back(Ready{&stage});
-    if (const auto* compute = std::get_if<plan::Compute>(&stage))
-      ready.kernel = worker.kernels.block_kernel(compute->kernel);
-    if (const auto* accumulate = std::get_if<plan::Accumulate>(&stage))
-      ready.whole = &worker.whole(accumulate->reduction);
-    if (const auto* group = std::get_if<plan::Group>(&stage))
-      ready.keyed = &worker.keyed(group->reduction);
-    if (const auto* keep = std::get_if<plan::KeepNonzeros>(&stage))
-      nonzeros_ = std::make_unique<Nonzeros>(worker, *keep);
-    if (!ready.kernel && !std::holds_alternative<plan::Emit>(stage)) in_any_order_ = false;
+  for (const plan::Stage& planned : sweep.stages) {
+    Stage stage{.skew = planned.skew,
+                .follows_blocks = planned.skew == plan::Skew{},
+                .first_action = actions_.size(),
+                .first_lanes = in_lanes_.size()};
+    for (const plan::Action& action : planned.actions) add(action, stage);
+    for (plan::ReductionId id : planned.in_lanes) {
+      const plan::Reduction& reduction = worker.plan.reductions[id];
+      in_lanes_.push_back({&worker.whole(id), &worker.kernels.reducer(id), reduction.lanes_bytes,
+                           slab_state_bytes_});
+      slab_state_bytes_ += whole_lines(reduction.state_bytes);
+    }
+    for (const plan::Operand& operand : sweep.operands) {
+      if (!stage.skew.on_ghosts || !operand.writes || operand.stage != stages_.size()) continue;
+      const plan::Array& array = worker.plan.arrays[operand.access.array];
+      std::ranges::copy(array.below, stage.below.begin());
+      std::ranges::copy(array.above, stage.above.begin());
+    }
+    stage.end_action = actions_.size();
+    stage.end_lanes = in_lanes_.size();
+    stages_.push_back(stage);
   }
-  for (plan::ReductionId id : sweep.in_lanes) {
-    const plan::Reduction& reduction = worker.plan.reductions[id];
-    in_lanes_.push_back(
-        {&worker.whole(id), &worker.kernels.reducer(id), reduction.lanes_bytes, slab_state_bytes_});
-    slab_state_bytes_ += whole_lines(reduction.state_bytes);
-  }
+}
+
+void Stages::add(const plan::Action& planned, Stage& stage) {
+  Action& action = actions_.emplace_back(Action{&planned});
+  if (const auto* compute = std::get_if<plan::Compute>(&planned))
+    action.kernel = worker_.kernels.block_kernel(compute->kernel);
+  if (const auto* accumulate = std::get_if<plan::Accumulate>(&planned))
+    action.whole = &worker_.whole(accumulate->reduction);
+  if (const auto* group = std::get_if<plan::Group>(&planned))
+    action.keyed = &worker_.keyed(group->reduction);
+  if (const auto* keep = std::get_if<plan::KeepNonzeros>(&planned))
+    nonzeros_ = std::make_unique<Nonzeros>(worker_, *keep);
+  if (!action.kernel && !std::holds_alternative<plan::Emit>(planned)) stage.in_any_order = false;
 }
 
 void Stages::run(const Binding& binding) {
   begin(binding);
-  const std::int64_t tasks = in_any_order_ ? binding.slabs() : std::ssize(binding.shares());
-  const bool together = tasks > 1 && binding.elements() >= kLeastForThreads;
-  workspaces_used_ = together ? worker_.workspaces.size() : 1;
+  const bool is_shared = binding.slabs() > 1 && binding.elements() >= kLeastForThreads;
+  workspaces_used_ = is_shared ? worker_.workspaces.size() : 1;
   for (std::size_t i = 0; i < workspaces_used_; ++i) lay_out(worker_.workspaces[i], binding);
-  if (workspaces_used_ > 1)
-    run_together(binding);
-  else
-    run_alone(binding);
-  end(binding);
+  if (workspaces_used_ == 1) {
+    run_alone(binding, stages_);
+  } else if (binding.shares().size() >= workspaces_used_) {
+    run_together(binding, stages_);
+  } else {
+    // A pipeline keeps a tile on one thread, which would leave the others idle.
+    for (const Stage& stage : stages_) run_together(binding, {&stage, 1});
+  }
+  const char* states = slab_states_.data();
+  for (const Binding::Share& share : binding.shares())
+    for (std::int64_t slab = 0; slab < share.blocks.slabs(); ++slab, states += slab_state_bytes_)
+      append_states(stages_, share.tile, states);
 }
 
 void Stages::begin(const Binding& binding) {
   const bool replicated = binding.layout().is_replicated();
   for (const InLanes& reduction : in_lanes_) reduction.whole->begin(replicated);
   slab_states_.reserve(binding.slabs() * slab_state_bytes_);
-  for (const Ready& ready : stages_) {
-    if (ready.whole) ready.whole->begin(replicated);
-    if (const auto* group = std::get_if<plan::Group>(ready.stage)) {
+  for (const Action& action : actions_) {
+    if (action.whole) action.whole->begin(replicated);
+    if (const auto* group = std::get_if<plan::Group>(action.planned)) {
       const SharedInstance& target = worker_.instances.name(group->target);
       const auto* dimensions = std::get_if<std::vector<int>>(&group->key);
       worker_.groupings[group->reduction] = {target, replicated};
-      ready.keyed->begin(
+      action.keyed->begin(
           worker_.instances.dense(*target).shared_layout(),
           {binding.boxes(), replicated, dimensions ? *dimensions : std::vector<int>{}});
     }
@@ -100,14 +128,20 @@ void Stages::begin(const Binding& binding) {
 
 /// Results come first, since a sweep may emit a product and also feed it anew.
 void Stages::begin_products(const Binding& binding) {
-  for (Ready& ready : stages_)
-    if (const auto* emit = std::get_if<plan::Emit>(ready.stage))
-      ready.product = &worker_.products.begin_emit(emit->product, binding.layout());
-  for (Ready& ready : stages_)
-    if (const auto* feed = std::get_if<plan::Feed>(ready.stage))
-      ready.product = &worker_.products.begin_feed(
+  const auto emits = [&](plan::ProductId product) {
+    return std::ranges::any_of(actions_, [&](const Action& action) {
+      const auto* emit = std::get_if<plan::Emit>(action.planned);
+      return emit && emit->product == product;
+    });
+  };
+  for (Action& action : actions_)
+    if (const auto* emit = std::get_if<plan::Emit>(action.planned))
+      action.product = &worker_.products.begin_emit(emit->product, binding.layout());
+  for (Action& action : actions_)
+    if (const auto* feed = std::get_if<plan::Feed>(action.planned))
+      action.product = &worker_.products.begin_feed(
           feed->product, binding.layout(),
-          emits(sweep_, feed->product) ? sparse::Last::still_wanted : sparse::Last::finished_with);
+          emits(feed->product) ? sparse::Last::still_wanted : sparse::Last::finished_with);
 }
 
 void Stages::lay_out(Workspace& workspace, const Binding& binding) const {
@@ -129,91 +163,129 @@ void Stages::lay_out(Workspace& workspace, const Binding& binding) const {
     workspace.columns.push_back(std::exchange(next, next + room_for(value_bytes)));
 }
 
-void Stages::run_alone(const Binding& binding) {
+void Stages::run_alone(const Binding& binding, Pass pass) {
   Workspace& workspace = worker_.workspaces.front();
   bool backwards = false;
   if (binding.slabs() > 1) {
     auto& ends = worker_.ended_at_start;
     bool& ended_at_start = ends[reinterpret_cast<std::uintptr_t>(&binding.layout()) % ends.size()];
-    backwards = ended_at_start = in_any_order_ && !ended_at_start;
+    backwards = ended_at_start = in_any_order(pass) && !ended_at_start;
   }
   const auto shares = binding.shares();
   for (std::size_t i = 0; i < shares.size(); ++i) {
     const Binding::Share& share = shares[backwards ? shares.size() - 1 - i : i];
     const std::int64_t slabs = share.blocks.slabs();
     for (std::int64_t slab = 0; slab < slabs; ++slab)
-      run_slab(workspace, binding, share, backwards ? slabs - 1 - slab : slab);
+      run_slab(workspace, binding, pass, share, backwards ? slabs - 1 - slab : slab);
   }
 }
 
-void Stages::run_together(const Binding& binding) {
+void Stages::run_together(const Binding& binding, Pass pass) {
   const auto shares = binding.shares();
-  if (in_any_order_) {
+  if (in_any_order(pass)) {
     worker_.threads.run(binding.slabs(), [&](int thread, std::int64_t slab) {
       const auto& share =
           std::ranges::upper_bound(shares, slab, {}, &Binding::Share::first_slab)[-1];
-      run_slab(worker_.workspaces[thread], binding, share, slab - share.first_slab);
+      run_slab(worker_.workspaces[thread], binding, pass, share, slab - share.first_slab);
     });
   } else {
     worker_.threads.run(std::ssize(shares), [&](int thread, std::int64_t i) {
       for (std::int64_t slab = 0; slab < shares[i].blocks.slabs(); ++slab)
-        run_slab(worker_.workspaces[thread], binding, shares[i], slab);
+        run_slab(worker_.workspaces[thread], binding, pass, shares[i], slab);
     });
   }
 }
 
-void Stages::run_slab(Workspace& workspace, const Binding& binding, const Binding::Share& share,
-                      std::int64_t slab) const {
-  for (std::size_t i = 0; i < in_lanes_.size(); ++i)
-    in_lanes_[i].reducer->open_lanes(&workspace.context, workspace.lanes[i]);
+Box Stages::box_for(const Stage& stage, const Binding& binding, const Binding::Share& share) {
+  Box box = share.blocks.box();
+  if (stage.skew.on_ghosts)
+    return intersection(grown(box, stage.below, stage.above), binding.region().box());
+  for (int d = 0; stage.skew.has_seam() && d < box.rank; ++d) {
+    const Box& tile = share.between_neighbours;
+    box.low[d] = std::max(box.low[d], tile.low[d] + stage.skew.seam_below[d]);
+    box.high[d] = std::min(box.high[d], tile.high[d] - stage.skew.seam_above[d]);
+  }
+  return box;
+}
 
+void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
+                      const Binding::Share& share, std::int64_t slab) const {
+  workspace.boxes.resize(pass.size());
+  for (std::size_t i = 0; i < pass.size(); ++i)
+    if (!pass[i].follows_blocks) workspace.boxes[i] = box_for(pass[i], binding, share);
+  open_lanes(workspace, pass);
   kernel::Block block{.operands = share.views,
                       .columns = workspace.columns.data(),
                       .lanes = workspace.lanes.data()};
+  kernel::Block moved{.operands = share.views, .lanes = workspace.lanes.data()};
   const std::int64_t end = share.blocks.first_of_slab(slab + 1);
   for (std::int64_t number = share.blocks.first_of_slab(slab); number < end; ++number) {
     share.blocks.get_bounds(number, block.low, block.high);
-    if (lead_) run_lead(workspace, binding, share, block);
-    for (const Ready& ready : stages_) {
-      if (ready.kernel)
-        ready.kernel(&workspace.context, &block);
-      else
-        run_stage(workspace, ready, share.tile, number, block);
-      if (workspace.trap.check != 0) catch_trap(workspace, binding, ready, block);
+    for (std::size_t i = 0; i < pass.size(); ++i) {
+      if (pass[i].follows_blocks)
+        run_actions(workspace, binding, pass[i], share.tile, number, block);
+      else if (skew_block(block, share.blocks.box(), pass[i].skew.ahead, workspace.boxes[i], moved))
+        run_actions(workspace, binding, pass[i], share.tile, number, moved);
     }
   }
+  close_lanes(workspace, pass, slab_states_.data() + (share.first_slab + slab) * slab_state_bytes_);
+}
 
-  char* const states = slab_states_.data() + (share.first_slab + slab) * slab_state_bytes_;
-  for (std::size_t i = 0; i < in_lanes_.size(); ++i)
+/// A tile's seams count as one more slab, after the others.
+void Stages::finish_seams(const Binding& binding, std::uint32_t number) {
+  const Stage& stage = stages_[number];
+  if (!stage.skew.has_seam()) return;
+  Workspace& workspace = worker_.workspaces.front();
+  for (const Binding::Share& share : binding.shares()) {
+    const Box done = box_for(stage, binding, share);
+    if (done == share.blocks.box()) continue;
+    open_lanes(workspace, {&stage, 1});
+    for_each_outside(share.blocks.box(), done, [&](const Box& seam) {
+      kernel::Block block{.operands = share.views, .lanes = workspace.lanes.data()};
+      std::ranges::copy(seam.low, block.low);
+      std::ranges::copy(seam.high, block.high);
+      run_actions(workspace, binding, stage, share.tile, 0, block);
+    });
+    close_lanes(workspace, {&stage, 1}, slab_states_.data());
+    append_states({&stage, 1}, share.tile, slab_states_.data());
+  }
+}
+
+void Stages::open_lanes(Workspace& workspace, Pass pass) const {
+  for (std::size_t i = pass.front().first_lanes; i < pass.back().end_lanes; ++i)
+    in_lanes_[i].reducer->open_lanes(&workspace.context, workspace.lanes[i]);
+}
+
+void Stages::close_lanes(Workspace& workspace, Pass pass, char* states) const {
+  for (std::size_t i = pass.front().first_lanes; i < pass.back().end_lanes; ++i)
     in_lanes_[i].reducer->close_lanes(&workspace.context, workspace.lanes[i],
                                       states + in_lanes_[i].state_offset);
 }
 
-/// The blocks' boxes, moved ahead and stretched at the tile's edges, cover the tile and its ghosts.
-void Stages::run_lead(Workspace& workspace, const Binding& binding, const Binding::Share& share,
-                      const kernel::Block& behind) const {
-  const plan::Lead& lead = *sweep_.lead;
-  const Box& tile = share.blocks.box();
-  kernel::Block block{.operands = share.views};
-  for (int d = 0; d < tile.rank; ++d) {
-    const std::int64_t low = std::max<std::int64_t>(0, tile.low[d] - lead.below[d]);
-    const std::int64_t high =
-        std::min(binding.region().ranges[d].count, tile.high[d] + lead.above[d]);
-    block.low[d] = behind.low[d] == tile.low[d] ? low : behind.low[d] + lead.ahead[d];
-    block.high[d] =
-        behind.high[d] == tile.high[d] ? high : std::min(high, behind.high[d] + lead.ahead[d]);
-    if (block.high[d] <= block.low[d]) return;
-  }
-  lead_(&workspace.context, &block);
+void Stages::append_states(Pass pass, int tile, const char* states) const {
+  for (std::size_t i = pass.front().first_lanes; i < pass.back().end_lanes; ++i)
+    in_lanes_[i].whole->append(worker_.context(), tile, states + in_lanes_[i].state_offset);
 }
 
-void Stages::run_stage(Workspace& workspace, const Ready& ready, int tile, std::int64_t number,
+void Stages::run_actions(Workspace& workspace, const Binding& binding, const Stage& stage, int tile,
+                         std::int64_t number, const kernel::Block& block) const {
+  for (std::size_t i = stage.first_action; i < stage.end_action; ++i) {
+    const Action& action = actions_[i];
+    if (action.kernel)
+      action.kernel(&workspace.context, &block);
+    else
+      run_action(workspace, action, tile, number, block);
+    if (workspace.trap.check != 0) catch_trap(workspace, binding, action, block);
+  }
+}
+
+void Stages::run_action(Workspace& workspace, const Action& action, int tile, std::int64_t number,
                        const kernel::Block& block) const {
   const int own_tile = tile - worker_.team.own_tiles().begin;
   match(
-      *ready.stage, [](const plan::Compute&) {},
+      *action.planned, [](const plan::Compute&) {},
       [&](const plan::Accumulate& accumulate) {
-        ready.whole->add(workspace.context, tile,
+        action.whole->add(workspace.context, tile,
                          elements_of(accumulate.elements, workspace, box_of(block, sweep_.rank)));
       },
       [&](const plan::Group& group) {
@@ -221,7 +293,7 @@ void Stages::run_stage(Workspace& workspace, const Ready& ready, int tile, std::
         if (worker_.instances.name(group.target)->region.box().empty()) return;
         const Box box = box_of(block, sweep_.rank);
         const auto* keys = std::get_if<plan::ColumnId>(&group.key);
-        ready.keyed->add(
+        action.keyed->add(
             workspace.context, tile, box, elements_of(group.elements, workspace, box),
             keys ? reinterpret_cast<const std::int64_t*>(workspace.columns[keys->value]) : nullptr);
       },
@@ -229,34 +301,28 @@ void Stages::run_stage(Workspace& workspace, const Ready& ready, int tile, std::
         nonzeros_->add(own_tile, box_of(block, sweep_.rank), workspace.columns[keep.column.value]);
       },
       [&](const plan::Feed& feed) {
-        ready.product->feed(own_tile, number, workspace.columns[feed.column.value]);
+        action.product->feed(own_tile, number, workspace.columns[feed.column.value]);
       },
       [&](const plan::Emit& emit) {
-        ready.product->emit(own_tile, number, workspace.columns[emit.column.value]);
+        action.product->emit(own_tile, number, workspace.columns[emit.column.value]);
       });
 }
 
-void Stages::catch_trap(Workspace& workspace, const Binding& binding, const Ready& ready,
+void Stages::catch_trap(Workspace& workspace, const Binding& binding, const Action& action,
                         const kernel::Block& block) const {
-  Trap trap{worker_.progress.moment, &ready - stages_.data(), std::exchange(workspace.trap, {}),
+  Trap trap{worker_.progress.moment, &action - actions_.data(), std::exchange(workspace.trap, {}),
             binding.region()};
-  if (!ready.kernel) {  // A reduction's steps do not know where they are.
+  if (!action.kernel) {  // A reduction's steps do not know where they are.
     trap.region = {};
     std::ranges::copy(block.low, trap.details.position);
   }
   workspace.first_trap.keep_first(trap);
 }
 
-void Stages::end(const Binding& binding) {
-  const char* states = slab_states_.data();
-  for (const Binding::Share& share : binding.shares()) {
-    for (std::int64_t slab = 0; slab < share.blocks.slabs(); ++slab, states += slab_state_bytes_)
-      for (const InLanes& reduction : in_lanes_)
-        reduction.whole->append(worker_.context(), share.tile, states + reduction.state_offset);
-  }
+void Stages::end() {
   for (const InLanes& reduction : in_lanes_) reduction.whole->end();
-  for (const Ready& ready : stages_)
-    if (ready.whole) ready.whole->end();
+  for (const Action& action : actions_)
+    if (action.whole) action.whole->end();
   if (nonzeros_) nonzeros_->end();
 
   for (std::size_t i = 0; i < workspaces_used_; ++i) {

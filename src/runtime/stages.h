@@ -7,55 +7,71 @@
 
 namespace tessel::runtime {
 
-/// Runs a sweep's stages on the blocks of a binding.
+/// Runs a sweep's stages on the blocks of a binding: `run`, then `finish_seams` for each stage in
+/// turn, then `end`.
 ///
-/// The order of blocks matters only within a slab, and to stages that take them one after another
-/// into a tile's state. So without such stages, threads may take slabs in any order, and a single
-/// thread starts at whichever end of the arrays is still in cache.
+/// The order of blocks matters only within a slab, to a pipeline, and to actions that take them one
+/// after another into a tile's state. So without those, threads may take slabs in any order, and a
+/// single thread starts at whichever end of the arrays is still in cache.
 class Stages {
  public:
   Stages(Worker& worker, const plan::Sweep& sweep);
 
   void run(const Binding& binding);
+  void finish_seams(const Binding& binding, std::uint32_t stage);
+  void end();
 
  private:
-  /// A stage, with what it calls looked up.
-  struct Ready {
-    const plan::Stage* stage;
+  /// An action, with what it calls looked up.
+  struct Action {
+    const plan::Action* planned;
     kernel::BlockKernel kernel = nullptr;
     reductions::Whole* whole = nullptr;
     reductions::Keyed* keyed = nullptr;
     sparse::Product* product = nullptr;  // For the current run.
   };
-  /// A reduction that Compute stages accumulate.
+  /// A reduction that kernels accumulate.
   struct InLanes {
     reductions::Whole* whole;
     const kernel::Reducer* reducer;
     std::size_t lanes_bytes, state_offset;  // The offset is among the states of one slab.
   };
+  struct Stage {
+    plan::Skew skew;
+    dense::Point below{}, above{};  // How far it runs on ghosts.
+    bool follows_blocks = true, in_any_order = true;
+    std::size_t first_action = 0, end_action = 0, first_lanes = 0, end_lanes = 0;
+  };
+  /// Stages that go through the blocks together.
+  using Pass = std::span<const Stage>;
 
+  void add(const plan::Action& planned, Stage& stage);
   void begin(const Binding& binding);
   void begin_products(const Binding& binding);
   void lay_out(Workspace& workspace, const Binding& binding) const;
-  void run_alone(const Binding& binding);
-  void run_together(const Binding& binding);
-  void run_slab(Workspace& workspace, const Binding& binding, const Binding::Share& share,
-                std::int64_t slab) const;
-  void run_lead(Workspace& workspace, const Binding& binding, const Binding::Share& share,
-                const kernel::Block& behind) const;
-  void run_stage(Workspace& workspace, const Ready& ready, int tile, std::int64_t number,
-                 const kernel::Block& block) const;
-  void catch_trap(Workspace& workspace, const Binding& binding, const Ready& ready,
+  void run_alone(const Binding& binding, Pass pass);
+  void run_together(const Binding& binding, Pass pass);
+  void run_slab(Workspace& workspace, const Binding& binding, Pass pass,
+                const Binding::Share& share, std::int64_t slab) const;
+  void open_lanes(Workspace& workspace, Pass pass) const;
+  void close_lanes(Workspace& workspace, Pass pass, char* states) const;
+  void append_states(Pass pass, int tile, const char* states) const;
+  void run_actions(Workspace& workspace, const Binding& binding, const Stage& stage, int tile,
+                   std::int64_t number, const kernel::Block& block) const;
+  void run_action(Workspace& workspace, const Action& action, int tile, std::int64_t number,
                   const kernel::Block& block) const;
-  void end(const Binding& binding);
+  void catch_trap(Workspace& workspace, const Binding& binding, const Action& action,
+                  const kernel::Block& block) const;
+  /// All that the stage runs on during the pass.
+  static dense::Box box_for(const Stage& stage, const Binding& binding, const Binding::Share& share);
+  static bool in_any_order(Pass pass) { return pass.size() == 1 && pass[0].in_any_order; }
 
   Worker& worker_;
   const plan::Sweep& sweep_;
-  std::vector<Ready> stages_;
+  std::vector<Stage> stages_;
+  std::vector<Action> actions_;
   std::vector<InLanes> in_lanes_;
   std::unique_ptr<Nonzeros> nonzeros_;
-  kernel::BlockKernel lead_ = nullptr;
-  bool in_any_order_ = false;
   std::size_t slab_state_bytes_ = 0;
   dense::Buffer slab_states_;
   std::size_t workspaces_used_ = 1;

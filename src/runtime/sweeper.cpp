@@ -37,7 +37,12 @@ void Sweeper::run() {
   binding.update(arrays_, values_);
   binding.open(arrays_);
   stages_.run(binding);
-  binding.close(arrays_);
+  for (std::uint32_t stage = 0; stage < sweep_.stages.size(); ++stage) {
+    binding.await_halos(stage, arrays_);
+    stages_.finish_seams(binding, stage);
+    binding.close(stage, arrays_);
+  }
+  stages_.end();
   if (sweep_.can_fail) worker_.traps.suspect();
 
   // A fetch's messages can be as large as its array, and many sweeps run only once.
@@ -63,7 +68,7 @@ Instance& Sweeper::dense_part(Instance& sparse, std::size_t access) {
   const dense::Region region = worker_.frame.region(sweep_.region, sweep_.rank);
   const auto part = window_for(sparse.region, indices_of(operand.access, region, worker_.frame),
                                region.box(), operand.before, operand.after, worker_.team.tiles());
-  if (!part || sweep_.lead) return sparse;
+  if (!part || sweep_.stages.size() > 1) return sparse;
   return *windows_.emplace_back(worker_.instances.window(sparse, *part));
 }
 

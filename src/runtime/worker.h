@@ -27,6 +27,7 @@ struct alignas(64) Workspace {
   dense::Buffer memory;  // Columns and lanes.
   std::vector<char*> columns, lanes;
   std::vector<const char*> inputs;
+  std::vector<dense::Box> boxes;  // What each stage runs on in the tile in hand.
 };
 
 /// A call that has not yet returned, and what the function's slots and names held before it.

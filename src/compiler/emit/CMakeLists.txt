@@ -1,1 +1,1 @@
-tessel_component(emit tessel_ir)
+tessel_component(emit tessel_loops)

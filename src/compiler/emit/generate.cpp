@@ -145,8 +145,10 @@ class PlanWriter {
   void write(const Sweep& sweep) {
     auto& spans = plan_.steps[add(write_sweep(writer_, sweep))].spans;
     spans.clear();
-    for (const Task* task : tasks_of(sweep))
-      if (!std::ranges::count(spans, task->span)) spans.push_back(task->span);
+    for (const Task& task : sweep.tasks) {
+      if (!std::ranges::count(spans, task.span)) spans.push_back(task.span);
+      spans.insert(spans.end(), task.absorbed.begin(), task.absorbed.end());
+    }
   }
 
   void write(const Round& round) {

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "compiler/emit/instructions.h"
+#include "compiler/ir/expressions.h"
+
 namespace tessel::emit {
 namespace {
 
@@ -11,24 +14,27 @@ using namespace fmt::literals;
 
 class NestWriter {
  public:
-  NestWriter(Writer& writer, const Region& region, const Operands& operands, const LoopNest& nest)
+  NestWriter(Writer& writer, const Region& region, const Operands& operands,
+             const loops::Pipeline& pipeline, const loops::Nest& nest)
       : writer_(writer),
         region_(region),
         operands_(operands),
-        nest_(nest),
+        pipeline_(pipeline),
+        nest_(spell(writer, operands, pipeline, nest)),
         last_(region.rank() - 1) {
-    if (last_ > 0 && nest.columns.empty()) find_leaders();
+    if (last_ > 0 && nest_.columns.empty()) find_leaders();
+    nest_.variables.insert(region.variable);
   }
 
   enum class Checks { as_they_come, by_row };
 
   std::string write(Checks checks) const {
-    std::string code = writer_.load(nest_.effects.variables.read) + set_up();
+    std::string code = writer_.load(nest_.variables) + set_up() + nest_.per_call;
     for (int d = 0; d < last_; ++d)
       code += fmt::format("for (int64_t p{0} = low{0}; p{0} < high{0}; ++p{0}) {{\n{1}", d,
                           index(d, fmt::format("p{}", d)));
-    code += "{\n" + start_row() + row(checks);
-    for (std::size_t i = 0; i < nest_.columns.size(); ++i)
+    code += "{\n" + start_row() + nest_.per_row + row(checks);
+    for (std::uint32_t i : nest_.columns)
       code += fmt::format("c{} += length;\n", i);
     for (int d = 0; d <= last_; ++d) code += "}\n";
     return code;
@@ -46,7 +52,7 @@ class NestWriter {
 
   std::string store_lanes() const {
     std::string code;
-    for (std::size_t i = 0; i < nest_.lanes.size(); ++i)
+    for (const auto& [i, type] : nest_.lanes)
       code += fmt::format("tk::at<decltype(lanes{0})>(block->lanes[{0}]) = lanes{0};\n", i);
     return code;
   }
@@ -90,12 +96,12 @@ class NestWriter {
     for (const auto& [follower, leader] : leaders_)
       code += fmt::format("const int64_t apart{0} = tk::bytes_apart<{1}, {2}>(*block, {0}, {3});\n",
                           follower, element_type(follower), region_.rank(), leader);
-    for (std::size_t i = 0; i < nest_.columns.size(); ++i)
+    for (std::uint32_t i : nest_.columns)
       code += fmt::format("auto* c{0} = ({1}*)block->columns[{0}];\n", i,
-                          writer_.type(nest_.columns[i]));
-    for (std::size_t i = 0; i < nest_.lanes.size(); ++i)
+                          writer_.type(pipeline_.columns[plan::ColumnId(i)]));
+    for (const auto& [i, type] : nest_.lanes)
       code += fmt::format("auto lanes{0} = tk::at<{1}>(block->lanes[{0}]);\n", i,
-                          writer_.type(nest_.lanes[i]));
+                          writer_.type(type));
     return code;
   }
 
@@ -148,10 +154,11 @@ class NestWriter {
   /// The IR guarantees that no index depends on another, which is what `ivdep` says. `unroll 1`
   /// keeps the loop over lanes whole until the vectoriser has seen it.
   std::string row(Checks checks) const {
-    const std::string body = index(last_, fmt::format("low{} + x", last_)) + nest_.body;
+    const std::string body = index(last_, fmt::format("low{} + x", last_)) + nest_.per_index;
     if (checks == Checks::as_they_come) return row(body);
     // GCC vectorises the noting of failures only if it is done once for each index.
-    const bool stores = std::ranges::any_of(operands_.list(), &plan::Operand::writes);
+    const bool stores = std::ranges::any_of(
+ nest_.operands, [&](std::uint32_t i) { return operands_.list()[i].writes; });
     return "int64_t failures = 0;\n" +
            row((stores ? "tk::Hopeful k{context};\n" : "tk::Hasty k{{context}};\n") + body +
                "failures |= k.failures;\n") +
@@ -201,26 +208,44 @@ class NestWriter {
   Writer& writer_;
   const Region& region_;
   const Operands& operands_;
-  const LoopNest& nest_;
+  const loops::Pipeline& pipeline_;
+  NestText nest_;
   int last_;
   std::map<std::uint32_t, std::uint32_t> leaders_;  // By follower.
 };
 
+/// Whether running it again gives what running it once does.
+bool is_repeatable(const loops::Nest& nest) {
+  std::set<ArrayId> loaded, stored;
+  for_each_instruction(nest, [&](const loops::Instruction& instruction) {
+    if (const auto* load = instruction.as<loops::Load>()) loaded.insert(array_of(load->element));
+    if (const auto* store = instruction.as<loops::Store>()) stored.insert(array_of(store->element));
+  });
+  return std::ranges::none_of(stored, [&](ArrayId array) { return loaded.contains(array); });
+}
+
 }  // namespace
 
+bool can_fail(Writer& writer, const loops::Nest& nest) {
+  bool found = false;
+  for_each_instruction(nest, [&](const loops::Instruction& instruction) {
+    for (const Expr* value : values_of(instruction)) found |= writer.effects.of(*value).can_fail;
+    if (const auto* accumulate = instruction.as<loops::Accumulate>())
+      found |= writer.plan.reductions[accumulate->reduction].can_fail;
+  });
+  return found;
+}
+
 plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Operands& operands,
-                               const LoopNest& nest) {
+                               const loops::Pipeline& pipeline, const loops::Nest& nest) {
   const std::string parameters = "const tk::Context* context, const tk::Block* block";
-  const NestWriter nest_writer(writer, region, operands, nest);
+  const NestWriter nest_writer(writer, region, operands, pipeline, nest);
   const std::string store = nest_writer.store_lanes();
   const std::string loops = nest_writer.write(NestWriter::Checks::as_they_come) + store;
   const std::string guard = nest_writer.fall_back_to_rows();
-  const auto& arrays = nest.effects.arrays;
-  const bool repeatable = std::ranges::none_of(
-      arrays.written, [&](ArrayId array) { return arrays.read.contains(array); });
-  if (!nest.checks)
+  if (!can_fail(writer, nest))
     return writer.add_kernel(parameters, guard + "tk::Hopeful k{context};\n" + loops);
-  if (!repeatable)
+  if (!is_repeatable(nest))
     return writer.add_kernel(parameters, guard + "tk::Careful k{context};\n" + loops);
 
   const std::string again = fmt::format("find_trap{}", writer.next_kernel().value);

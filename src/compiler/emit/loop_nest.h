@@ -1,23 +1,15 @@
 #pragma once
 
 #include "compiler/emit/operands.h"
-#include "compiler/emit/reducers.h"
+#include "compiler/loops/nest.h"
 
 namespace tessel::emit {
 
-/// What a kernel does at position `x` of a row, in lane `l`, and all that this names.
-struct LoopNest {
-  std::string body;
-  Effects effects;
-  std::set<std::uint32_t> operands;  // The row starts at aN, and goes on by stepN.
-  std::vector<Type> columns;         // The row starts at cN.
-  std::vector<Type> lanes;           // Named lanesN.
-  std::vector<Sifter> sifters;       // Their states are among the lanes.
-  bool checks = false;
-};
+/// Whether running the nest can record a trap.
+bool can_fail(Writer& writer, const loops::Nest& nest);
 
-/// Wraps the body in loops over a block, and adds the result as a kernel::BlockKernel.
+/// Spells one of the pipeline's nests as loops over a block, and adds it as a kernel::BlockKernel.
 plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Operands& operands,
-                               const LoopNest& nest);
+                               const loops::Pipeline& pipeline, const loops::Nest& nest);
 
 }  // namespace tessel::emit

@@ -9,13 +9,14 @@
 
 namespace tessel::emit {
 
-Operands::Operands(Writer& writer, const Sweep& sweep) : writer_(writer), sweep_(sweep) {
-  for (const Task* task : tasks_of(sweep)) {
-    for (const Expr* value : values_of(*task))
-      note_reads(*value, task->mask && value != &*task->mask);
-    if (const auto* store = std::get_if<Store>(&task->work)) {
+Operands::Operands(Writer& writer, const Region& region, std::span<const Task> tasks,
+                   plan::Sweep& sweep)
+    : writer_(writer), region_(region), operands_(sweep.operands), stage_(sweep.stages.size()) {
+  for (const Task& task : tasks) {
+    for (const Expr* value : values_of(task)) note_reads(*value, task.mask && value != &*task.mask);
+    if (const auto* store = std::get_if<Store>(&task.work)) {
       if (store->kept)
-        note(store->target, true, task->mask.has_value());
+        note(store->target, true, task.mask.has_value());
       else
         in_registers_.insert(array_of(store->target));
     }
@@ -40,7 +41,7 @@ void Operands::note_reads(const Expr& expr, bool guarded) {
 
 void Operands::note(const Expr& element, bool writes, bool guarded) {
   guarded =
-      guarded && !(writes ? is_aligned : always_readable)(writer_.program, element, sweep_.region);
+      guarded && !(writes ? is_aligned : always_readable)(writer_.program, element, region_);
   auto use =
       std::ranges::find_if(uses_, [&](const Use& other) { return same(other.element, element); });
   if (use == uses_.end()) use = uses_.insert(use, {.element = element, .guarded = guarded});
@@ -57,6 +58,7 @@ void Operands::assign(Use& use) {
   const bool dense_rows = writer_.program.arrays[wanted.array].region.axes.back().unit_stride;
   for (std::uint32_t i = 0; dense_rows && i < operands_.size(); ++i) {
     plan::Operand& operand = operands_[i];
+    if (operand.stage != stage_) continue;
     plan::Access moved = wanted;
     std::int64_t& constant = moved.subscripts.back().offset.constant;
     std::int64_t distance;
@@ -73,7 +75,7 @@ void Operands::assign(Use& use) {
   }
   use.reference = {std::uint32_t(operands_.size())};
   operands_.push_back(
-      {wanted, use.reads, use.writes, 0, 0, use.guarded, use.element.span, anywhere});
+      {wanted, use.reads, use.writes, 0, 0, use.guarded, use.element.span, anywhere, stage_});
 }
 
 Operands::Reference Operands::find(const Expr& element) const {
@@ -107,13 +109,13 @@ std::optional<std::int64_t> Operands::known_step(std::uint32_t operand) const {
   constexpr std::int64_t kLongest = plan::Operand::kLongestKnownStep;
   if (factor.slot || factor.constant < -kLongest || factor.constant > kLongest) return std::nullopt;
   if (factor.constant == 0) return 0;
-  if (along.unit_stride && sweep_.region.axes.back().unit_stride) return factor.constant;
+  if (along.unit_stride && region_.axes.back().unit_stride) return factor.constant;
   // If any subscript falls between strides, the runtime spreads the elements out in a copy.
   const bool on_strides =
       !operands_[operand].guarded &&
       (operands_[operand].writes ||
        constant_of(writer_.program.arrays[access.array].border) == int(Border::none));
-  if (on_strides && along == sweep_.region.axes.back() && factor.constant == 1) return 1;
+  if (on_strides && along == region_.axes.back() && factor.constant == 1) return 1;
   return std::nullopt;
 }
 

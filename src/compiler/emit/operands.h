@@ -1,17 +1,19 @@
 // The array elements that a sweep names, as the plan and a kernel see them.
 #pragma once
 
+#include <span>
+
 #include "compiler/emit/writer.h"
 
 namespace tessel::emit {
 
 plan::Access access_of(const Writer& writer, const Expr& element, int sweep_rank);
 
-/// Sorts the elements that a sweep names into the plan's operands. Those that differ only by a
+/// Sorts the elements that a stage names into operands, which it adds to the plan's sweep. Those that differ only by a
 /// small constant along the last dimension share one, which spares the kernel a pointer each.
 class Operands {
  public:
-  Operands(Writer& writer, const Sweep& sweep);
+  Operands(Writer& writer, const Region& region, std::span<const Task> tasks, plan::Sweep& sweep);
 
   struct Reference {
     std::uint32_t operand = 0;
@@ -20,9 +22,6 @@ class Operands {
   Reference find(const Expr& element) const;
 
   const std::vector<plan::Operand>& list() const { return operands_; }
-  plan::Access access(const Expr& element) const {
-    return access_of(writer_, element, sweep_.region.rank());
-  }
 
   /// The step along the sweep's last dimension, if it is known before the program runs.
   std::optional<std::int64_t> known_step(std::uint32_t operand) const;
@@ -34,15 +33,19 @@ class Operands {
     Reference reference;
   };
 
+  plan::Access access(const Expr& element) const {
+    return access_of(writer_, element, region_.rank());
+  }
   void note(const Expr& element, bool writes, bool guarded);
   void note_reads(const Expr& expr, bool guarded);
   void assign(Use& use);
 
   Writer& writer_;
-  const Sweep& sweep_;
+  const Region& region_;
   std::set<ArrayId> in_registers_;  // Stored, but not kept, by the tasks seen so far.
   std::vector<Use> uses_;
-  std::vector<plan::Operand> operands_;
+  std::vector<plan::Operand>& operands_;
+  std::uint32_t stage_;
 };
 
 }  // namespace tessel::emit

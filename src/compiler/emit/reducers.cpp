@@ -85,8 +85,8 @@ class ReducerWriter {
     add("finalize", "const char* states, char* results, int64_t count",
         each(finalize("((const State*)states)[i]")));
     add("accumulate", "char* states, Inputs inputs, int64_t count", columns() + accumulate());
-    if (Lanes::is_inline(writer_.program, id_)) add_lanes(info);
-    if (Sifter::is_inline(writer_.program, id_)) add_single_lane(info);
+    if (runs_in_lanes(writer_.program, id_)) add_lanes(info);
+    if (is_sifted(writer_.program, id_)) add_single_lane(info);
     if (use_.form != Reduction::Form::whole) add_grouped();
     if (use_.form == Reduction::Form::scan || use_.form == Reduction::Form::exclusive_scan)
       add_scan();
@@ -294,12 +294,6 @@ Lanes::Lanes(Writer& writer, ReductionId id) : writer_(writer), id_(id) {
   flatten(writer.type_of(declaration_of(writer.program, id).state), "state");
 }
 
-bool Lanes::is_inline(const Program& program, ReductionId id) {
-  const tree::Reduction& reduction = declaration_of(program, id);
-  return program.reductions[id].form == Reduction::Form::whole && reduction.commutative &&
-         has_flat_state(program.source, reduction);
-}
-
 void Lanes::flatten(const Type& type, const std::string& path) {
   for (std::size_t i = 0; i < type.fields.size(); ++i)
     flatten(type.fields[i], fmt::format("{}.f{}", path, i));
@@ -326,14 +320,6 @@ std::string Lanes::put(const std::string& lanes) const {
 std::string Lanes::accumulate(const std::string& lanes, const std::string& inputs) const {
   return fmt::format("{{\n{}{};\n{}}}\n", get(lanes),
                      call_step(writer_, id_, "accumulate", "state" + inputs), put(lanes));
-}
-
-bool Sifter::is_inline(const Program& program, ReductionId id) {
-  constexpr std::size_t kMostStateBytes = 2048;  // It is copied for each block.
-  const tree::Reduction& reduction = declaration_of(program, id);
-  const std::size_t bytes = size_of(program.source.variables[reduction.state].type);
-  return program.reductions[id].form == Reduction::Form::whole && sifting_test(reduction) &&
-         bytes > 0 && bytes <= kMostStateBytes && !Lanes::is_inline(program, id);
 }
 
 Sifter::Sifter(Writer& writer, ReductionId id, const std::string& state,

@@ -19,9 +19,6 @@ class Lanes {
  public:
   Lanes(Writer& writer, ReductionId id);
 
-  /// Whether the use accumulates inside the loop that computes its inputs.
-  static bool is_inline(const Program& program, ReductionId id);
-
   const Type& type() const { return type_; }
 
   /// Code for lane `l` of the C++ variable `lanes`. `get` declares `state`, and `put` takes it.
@@ -43,8 +40,6 @@ class Lanes {
 /// best few. The loop that computes its inputs makes the test on kernel::kLanes elements at once.
 /// Only if one passes are they all taken, one by one, so the order is kept.
 struct Sifter {
-  static bool is_inline(const Program& program, ReductionId id);
-
   /// `state` and `inputs` are C++ variables.
   Sifter(Writer& writer, ReductionId id, const std::string& state,
          const std::vector<std::string>& inputs);

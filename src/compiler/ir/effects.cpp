@@ -322,7 +322,7 @@ Effects EffectAnalysis::of(const Statement& statement) {
         effects.settles = true;
       },
       [&](const Sweep& s) {
-        for (const Task* task : tasks_of(s)) effects.merge(of(*task, s.region));
+        for (const Task& task : s.tasks) effects.merge(of(task, s.region));
         if (s.anchor) add(effects, *s.anchor);
         if (const auto listed = listed_in(program_, s.region); listed && effects.can_fail)
           effects.arrays.read.insert(listed->indices.begin(), listed->indices.end());

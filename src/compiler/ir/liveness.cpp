@@ -58,10 +58,9 @@ ArraySet Liveness::before(const Statement& statement, ArraySet live) {
     return before(scope->body, at_exit_[scope->label] = live);
   if (const auto* exit = statement.as<Exit>()) return at_exit_.at(exit->label);
   if (const auto* sweep = statement.as<Sweep>()) {
-    const auto tasks = tasks_of(*sweep);
-    for (const Task* task : tasks | std::views::reverse) {
-      if (const auto array = overwritten_by(program_, *task, sweep->region)) live.erase(*array);
-      live.merge(effects_.of(*task, sweep->region).arrays.read);
+    for (const Task& task : sweep->tasks | std::views::reverse) {
+      if (const auto array = overwritten_by(program_, task, sweep->region)) live.erase(*array);
+      live.merge(effects_.of(task, sweep->region).arrays.read);
     }
     return live;
   }

@@ -104,15 +104,18 @@ struct Task {
   std::variant<Store, Fold, Group, Feed, KeepNonzeros> work;
   std::optional<Expr> mask;
   Span span;
+  std::uint32_t stage = 0;
+  std::vector<Span> absorbed;  // Of the statements whose values it computes where it needs them.
 };
 
-/// If one task stores to an array, all that name the array do so at the same subscripts. Only what
-/// `lead` stores may be read at a shift.
+/// A pipeline, as in plan/sweep.h. If a task stores to an array, all in its stage that name the
+/// array do so at the same subscripts, and no other stage stores to it.
 struct Sweep {
   Region region;
   std::optional<Expr> anchor;  // An element. None means the region's own layout.
   bool ordered = false;
-  std::vector<Task> lead, tasks;
+  std::vector<plan::Skew> skews;  // By stage. None means one stage that follows the blocks.
+  std::vector<Task> tasks;        // By rising stages.
 };
 
 struct Statement;

@@ -119,4 +119,20 @@ const tree::If* sifting_test(const tree::Reduction& reduction) {
   return test && test->otherwise.empty() ? test : nullptr;
 }
 
+bool runs_in_lanes(const Program& program, ReductionId id) {
+  const Reduction& use = program.reductions[id];
+  const tree::Reduction& reduction = program.source.reductions[use.declaration];
+  return use.form == Reduction::Form::whole && reduction.commutative &&
+         has_flat_state(program.source, reduction);
+}
+
+bool is_sifted(const Program& program, ReductionId id) {
+  constexpr std::size_t kMostStateBytes = 2048;  // It is copied for each block.
+  const Reduction& use = program.reductions[id];
+  const tree::Reduction& reduction = program.source.reductions[use.declaration];
+  const std::size_t bytes = size_of(program.source.variables[reduction.state].type);
+  return use.form == Reduction::Form::whole && sifting_test(reduction) && bytes > 0 &&
+         bytes <= kMostStateBytes && !runs_in_lanes(program, id);
+}
+
 }  // namespace tessel::ir

@@ -22,4 +22,10 @@ bool has_flat_state(const tree::Program& source, const tree::Reduction& reductio
 /// If `accumulate` does nothing unless one test passes, that If. It may follow constants.
 const tree::If* sifting_test(const tree::Reduction& reduction);
 
+/// Whether this use accumulates in lanes, inside the loop that computes its inputs.
+bool runs_in_lanes(const Program& program, ReductionId id);
+
+/// Whether that loop makes its sifting test on whole vectors, and takes the few that pass.
+bool is_sifted(const Program& program, ReductionId id);
+
 }  // namespace tessel::ir

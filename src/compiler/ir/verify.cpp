@@ -51,21 +51,25 @@ class Verifier {
 
  private:
   void check(const Sweep& sweep) {
-    for (const Task* task : tasks_of(sweep)) {
-      for (const Expr* value : values_of(*task))
+    for (const Task& task : sweep.tasks) {
+      for (const Expr* value : values_of(task))
         walk(*value, [&](const Expr& part) { check(part, sweep.region.rank()); });
-      if (const auto* store = std::get_if<Store>(&task->work)) {
-        check(store->target, sweep.region.rank());
-        require(store->value.type == store->target.type, "a store has the wrong type");
-        require(!sweep.ordered, "an ordered sweep stores");
+      const auto* store = std::get_if<Store>(&task.work);
+      if (!store) continue;
+      check(store->target, sweep.region.rank());
+      require(store->value.type == store->target.type, "a store has the wrong type");
+      require(!sweep.ordered, "an ordered sweep stores");
+      for (const Task& other : sweep.tasks) {
+        if (other.stage != task.stage) {
+          require(!target_of(other) || target_of(other)->id != store->target.id,
+                  "two stages store to one array");
+          continue;
+        }
+        for (const Expr* read : elements_read(other))
+          require(read->id != store->target.id || same(*read, store->target),
+                  "a stage reads at other subscripts what it writes");
       }
     }
-    for (const Task& writer : sweep.tasks)
-      if (const auto* store = std::get_if<Store>(&writer.work))
-        for (const Task* reader : tasks_of(sweep))
-          for (const Expr* read : elements_read(*reader))
-            require(read->id != store->target.id || same(*read, store->target),
-                    "a sweep reads at other subscripts what it writes");
   }
 
   void check(const Expr& expr, int rank) {

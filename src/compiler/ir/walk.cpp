@@ -93,11 +93,18 @@ std::vector<const Expr*> elements_read(const Task& task) {
   return elements;
 }
 
-std::vector<const Task*> tasks_of(const Sweep& sweep) {
-  std::vector<const Task*> tasks;
-  for (const Task& task : sweep.lead) tasks.push_back(&task);
-  for (const Task& task : sweep.tasks) tasks.push_back(&task);
-  return tasks;
+std::vector<std::span<const Task>> stages_of(const Sweep& sweep) {
+  std::vector<std::span<const Task>> stages;
+  for (auto first = sweep.tasks.begin(), end = first; first != sweep.tasks.end(); first = end) {
+    while (end != sweep.tasks.end() && end->stage == first->stage) ++end;
+    stages.emplace_back(first, end);
+  }
+  return stages;
+}
+
+const Expr* target_of(const Task& task) {
+  const auto* store = std::get_if<Store>(&task.work);
+  return store ? &store->target : nullptr;
 }
 
 bool same_placement(const Program& program, const Sweep& left, const Sweep& right) {

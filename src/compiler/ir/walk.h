@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "compiler/ir/program.h"
 
@@ -31,8 +32,15 @@ std::optional<plan::Listed> listed_in(const Program& program, const Region& regi
 /// The elements that a task reads.
 std::vector<const Expr*> elements_read(const Task& task);
 
-/// The lead's tasks, then the others.
-std::vector<const Task*> tasks_of(const Sweep& sweep);
+/// The tasks of each stage that has any.
+std::vector<std::span<const Task>> stages_of(const Sweep& sweep);
+
+inline plan::Skew skew_of(const Sweep& sweep, const Task& task) {
+  return sweep.skews.empty() ? plan::Skew{} : sweep.skews[task.stage];
+}
+
+/// What the task stores to, or null.
+const Expr* target_of(const Task& task);
 
 /// Whether every tile runs the same indices in both sweeps, in the same blocks.
 bool same_placement(const Program& program, const Sweep& left, const Sweep& right);

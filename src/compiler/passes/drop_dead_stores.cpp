@@ -33,12 +33,16 @@ bool trim(const Program& program, EffectAnalysis& effects, Sweep& sweep, const A
     auto* store = std::get_if<Store>(&sweep.tasks[i].work);
     if (!store || live.contains(array_of(store->target))) continue;
     const ArrayId array = array_of(store->target);
-    const bool read_later = std::any_of(sweep.tasks.begin() + i + 1, sweep.tasks.end(),
-                                        [&](const Task& task) { return reads(task, array); });
+    const auto later = std::span(sweep.tasks).subspan(i + 1);
+    const bool read_later =
+        std::ranges::any_of(later, [&](const Task& task) { return reads(task, array); });
+    const bool leaves_stage = std::ranges::any_of(later, [&](const Task& task) {
+      return task.stage != sweep.tasks[i].stage && reads(task, array);
+    });
     if (!read_later && !effects.of(sweep.tasks[i], sweep.region).can_fail) {
       sweep.tasks.erase(sweep.tasks.begin() + i);
       removed = true;
-    } else if (read_later && only_overwrites(program, sweep, array)) {
+    } else if (read_later && !leaves_stage && only_overwrites(program, sweep, array)) {
       store->kept = false;
     }
   }
@@ -48,10 +52,10 @@ bool trim(const Program& program, EffectAnalysis& effects, Sweep& sweep, const A
 /// The arrays that a sweep needs in memory.
 void add_stored(const Sweep& sweep, ArraySet& needed, const Effects& effects) {
   ArraySet in_registers, loaded;
-  for (const Task* task : tasks_of(sweep)) {
-    for (const Expr* read : elements_read(*task))
+  for (const Task& task : sweep.tasks) {
+    for (const Expr* read : elements_read(task))
       if (!in_registers.contains(array_of(*read))) loaded.insert(array_of(*read));
-    if (const auto* store = std::get_if<Store>(&task->work); store && !store->kept)
+    if (const auto* store = std::get_if<Store>(&task.work); store && !store->kept)
       in_registers.insert(array_of(store->target));
   }
   for (ArrayId array : effects.arrays.read)
@@ -92,7 +96,7 @@ void drop_dead_stores(Program& program) {
     for_each_block(program, [](Block& block) {
       std::erase_if(block, [](const Statement& statement) {
         const auto* sweep = statement.as<Sweep>();
-        return sweep && sweep->tasks.empty() && sweep->lead.empty();
+        return sweep && sweep->tasks.empty();
       });
     });
   }

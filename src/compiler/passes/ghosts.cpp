@@ -13,13 +13,12 @@ namespace {
 using namespace ir;
 using Shift = std::vector<std::int64_t>;
 
-/// The sweep's reads that ghosts can serve, each with its distance from the anchor.
-std::vector<std::pair<ArrayId, Shift>> shifted_reads(const Program& program, const Sweep& sweep) {
+/// The task's reads that ghosts can serve, each with its distance from the anchor.
+std::vector<std::pair<ArrayId, Shift>> shifted_reads(const Program& program, const Sweep& sweep, const Task& task) {
   const int rank = sweep.region.rank();
   const auto origin = sweep.anchor ? shift_of(program, *sweep.anchor, rank) : Shift(rank);
   if (!origin || sweep.ordered) return {};
   std::vector<std::pair<ArrayId, Shift>> reads;
-  for (const Task& task : sweep.tasks)
     for (const Expr* read : elements_read(task)) {
       auto shift = shift_of(program, *read, rank);
       if (!shift || shift == origin || program.arrays[array_of(*read)].info.is_operator) continue;
@@ -64,23 +63,26 @@ std::vector<std::pair<ArrayId, ArrayId>> ghost_constraints(const Program& progra
       });
     }
     if (const auto* sweep = statement.as<Sweep>())
-      for (const Task& task : sweep->lead) {
-        const ArrayId target = array_of(std::get<Store>(task.work).target);
-        alike(target, array_of(std::get<Store>(sweep->lead[0].work).target));
+      for (const Task& task : sweep->tasks) {
+        if (!skew_of(*sweep, task).on_ghosts) break;
+        const ArrayId target = array_of(*target_of(task));
+        alike(target, array_of(*target_of(sweep->tasks[0])));
         for (const Expr* read : elements_read(task)) pairs.emplace_back(array_of(*read), target);
       }
   });
   return pairs;
 }
 
+/// Whether the sweep needs the ghosts that the array has when it starts.
 bool needs_ghosts(const Program& program, const Sweep& sweep, ArrayId array) {
-  for (const Task& task : sweep.lead) {
+  for (const Task& task : sweep.tasks) {
     for (const Expr* read : elements_read(task))
-      if (array_of(*read) == array) return true;
-    if (array_of(std::get<Store>(task.work).target) == array) return false;
+      if (array_of(*read) == array && skew_of(sweep, task).on_ghosts) return true;
+    for (const auto& [read, shift] : shifted_reads(program, sweep, task))
+      if (read == array) return true;
+    if (target_of(task) && array_of(*target_of(task)) == array) return false;
   }
-  return std::ranges::count(shifted_reads(program, sweep), array,
-                            &std::pair<ArrayId, Shift>::first);
+  return false;
 }
 
 /// Whether the first thing to happen to the array after statement `i` is a read of its ghosts. The
@@ -116,7 +118,7 @@ void start_halos_in(const Program& program, Block& block, bool loops) {
     if (const auto* swap = block[i].as<Swap>()) written = {swap->first, swap->second};
     if (const auto* sweep = block[i].as<Sweep>())
       for (const Task& task : sweep->tasks)
-        if (const auto* store = std::get_if<Store>(&task.work); store && store->kept)
+        if (const auto* store = std::get_if<Store>(&task.work); store && store->kept && !skew_of(*sweep, task).on_ghosts)
           written.insert(array_of(store->target));
     for (ArrayId array : written)
       if (ghosts_read_next(program, block, i, loops, array)) {
@@ -134,7 +136,8 @@ void size_ghosts(Program& program) {
   for_each_statement(program, [&](const Statement& statement) {
     const auto* sweep = statement.as<Sweep>();
     if (!sweep) return;
-    for (const auto& [array, shift] : shifted_reads(program, *sweep)) {
+    for (const Task& task : sweep->tasks)
+ for (const auto& [array, shift] : shifted_reads(program, *sweep, task)) {
       plan::Array needed{.corners = std::ssize(shift) - std::ranges::count(shift, 0) > 1};
       for (std::int64_t distance : shift) {
         needed.below.push_back(-distance);

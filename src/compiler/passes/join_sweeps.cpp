@@ -17,11 +17,6 @@ constexpr std::size_t kMostTasks = 24;
 /// A lead needs the ghosts of all that it reads, so it must not trade one exchange for many.
 constexpr std::size_t kMostLeadInputs = 3;
 
-const Expr* target_of(const Task& task) {
-  const auto* store = std::get_if<Store>(&task.work);
-  return store ? &store->target : nullptr;
-}
-
 /// The elements at which `other` names the array that `writer` stores, if not the stored one.
 std::vector<const Expr*> clashes(const Task& writer, const Task& other) {
   const Expr* target = target_of(writer);
@@ -57,31 +52,37 @@ bool can_lead(const Program& program, EffectAnalysis& effects, const Task& task,
          });
 }
 
-/// Moves the marked tasks, and those that must precede them, to the lead.
+/// Moves the marked tasks, and those that must precede them, to a first stage that runs on ghosts.
 bool promote(const Program& program, EffectAnalysis& effects, Sweep& sweep,
              std::vector<bool> marked) {
   for (std::size_t i = marked.size(); i-- > 0;)
     for (std::size_t j = 0; marked[i] && j < i; ++j)
       marked[j] = marked[j] || conflict(effects.of(sweep.tasks[j], sweep.region),
                                         effects.of(sweep.tasks[i], sweep.region));
-  std::vector<Task> rest;
   for (std::size_t i = 0; i < marked.size(); ++i) {
     if (marked[i] && !can_lead(program, effects, sweep.tasks[i], sweep.region)) return false;
-    (marked[i] ? sweep.lead : rest).push_back(std::move(sweep.tasks[i]));
+    sweep.tasks[i].stage = marked[i] ? 0 : 1;
   }
-  sweep.tasks = std::move(rest);
+  std::ranges::stable_sort(sweep.tasks, {}, &Task::stage);
   return true;
 }
 
 /// The tasks may read what the lead stores at any near shift, but must leave it as it is.
-bool respects_lead(const Program& program, EffectAnalysis& effects, const Sweep& sweep) {
+bool respects_lead(const Program& program, EffectAnalysis& effects, Sweep& sweep) {
   std::set<ArrayId> inputs;
-  for (const Task& lead : sweep.lead) {
+  sweep.skews = {{.on_ghosts = true}, {}};
+  for (const Task& lead : sweep.tasks) {
+    if (lead.stage > 0) break;
     inputs.merge(effects.of(lead, sweep.region).arrays.read);
     for (const Task& task : sweep.tasks) {
+      if (task.stage == 0) continue;
       if (target_of(task) && target_of(task)->id == target_of(lead)->id) return false;
-      for (const Expr* read : clashes(lead, task))
+      for (const Expr* read : clashes(lead, task)) {
         if (!is_near_shift(program, *read, sweep.region.rank())) return false;
+        const auto shift = *shift_of(program, *read, sweep.region.rank());
+        for (std::size_t d = 0; d < shift.size(); ++d)
+          sweep.skews[0].ahead[d] = std::max(sweep.skews[0].ahead[d], shift[d]);
+      }
     }
   }
   return inputs.size() <= kMostLeadInputs;
@@ -107,11 +108,11 @@ bool join(const Program& program, EffectAnalysis& effects, Sweep& sweep, const S
          may_store_outside(program, earlier, sweep.region)) &&
         conflict(effects.of(earlier, sweep.region), effects.of(task, sweep.region)))
       return false;
-    must_lead.push_back(!clashes(earlier, task).empty());
+    must_lead.push_back(skew_of(sweep, earlier).on_ghosts || !clashes(earlier, task).empty());
   }
   Sweep joined = sweep;
   if (!promote(program, effects, joined, must_lead)) return false;
-  joined.tasks.push_back(task);
+  joined.tasks.emplace_back(task).stage = 1;
   if (!respects_lead(program, effects, joined)) return false;
   sweep = std::move(joined);
   return true;

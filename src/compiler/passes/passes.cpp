@@ -4,12 +4,13 @@
 
 namespace tessel::passes {
 
-void optimise(ir::Program& program, bool fuse) {
+void optimise(ir::Program& program, bool fuse, const Observer& observer) {
   auto run = [&](void (*pass)(ir::Program&), const char* name) {
     pass(program);
+    if (observer) observer(name, program);
     ir::verify(program, name);
   };
-  ir::verify(program, "lowering");
+  run([](ir::Program&) {}, "lowering");
   run(choose_layouts, "choose_layouts");
   if (fuse) {
     // Temporaries go first, or the scheduler would compute them early and have to store them.

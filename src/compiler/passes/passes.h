@@ -1,13 +1,19 @@
 // The passes over the IR. None changes a bit of any result.
 #pragma once
 
+#include <functional>
+#include <string_view>
+
 #include "compiler/ir/program.h"
 
 namespace tessel::passes {
 
+/// Is shown the IR after each pass.
+using Observer = std::function<void(std::string_view pass, const ir::Program&)>;
+
 /// Runs the passes in order, verifying the IR after each. Without `fuse`, only those that a plan
 /// cannot do without.
-void optimise(ir::Program& program, bool fuse);
+void optimise(ir::Program& program, bool fuse, const Observer& observer = {});
 
 /// Reads operators first, so that they can choose the layouts of their sides, and settles every
 /// other layout just before its first use. It runs before any pass that moves or removes a use.

@@ -128,11 +128,16 @@ class Substitution {
     const bool is_product = takes_product && store.value.op == Op::element;
     if (!is_product && (still_needed || (users.size() > 1 && !is_cheap(program_, store.value))))
       return {};
-    for (const User& user : users)
-      for (Expr* value : values_of(user.statement->as<Sweep>()->tasks[0]))
+    for (const User& user : users) {
+      Task& task = user.statement->as<Sweep>()->tasks[0];
+      for (Expr* value : values_of(task))
         rewrite(*value, [&](Expr& part) {
           if (same(part, store.target)) part = store.value;
         });
+      task.absorbed.push_back(definition.span);
+      for (const Span span : source.tasks[0].absorbed)
+        if (!std::ranges::count(task.absorbed, span)) task.absorbed.push_back(span);
+    }
     return users;
   }
 

@@ -1,6 +1,8 @@
 // A plan as bytes, for the cache and for sending to workers.
 #include "base/encoding.h"
 
+#include <cereal/types/array.hpp>
+
 #include "base/errors.h"
 #include "compiler/plan/plan.h"
 
@@ -31,7 +33,7 @@ namespace plan {
 TESSEL_MEMBERS(Integer, constant, slot)
 TESSEL_MEMBERS(Subscript, offset, factors)
 TESSEL_MEMBERS(Access, array, subscripts)
-TESSEL_MEMBERS(Operand, access, reads, writes, before, after, guarded, span, anywhere)
+TESSEL_MEMBERS(Operand, access, reads, writes, before, after, guarded, span, anywhere, stage)
 TESSEL_MEMBERS(Compute, kernel)
 TESSEL_MEMBERS(Elements, inputs, mask)
 TESSEL_MEMBERS(Accumulate, reduction, elements)
@@ -39,9 +41,10 @@ TESSEL_MEMBERS(Group, reduction, elements, target, key)
 TESSEL_MEMBERS(Feed, product, column)
 TESSEL_MEMBERS(KeepNonzeros, array, column, if_few)
 TESSEL_MEMBERS(Emit, product, column)
-TESSEL_MEMBERS(Lead, kernel, operands, below, above, ahead, written)
+TESSEL_MEMBERS(Skew, ahead, on_ghosts, seam_below, seam_above)
+TESSEL_MEMBERS(Stage, skew, actions, in_lanes)
 TESSEL_MEMBERS(Listed, dimension, indices)
-TESSEL_MEMBERS(Sweep, region, rank, anchor, ordered, operands, columns, in_lanes, lead, stages,
+TESSEL_MEMBERS(Sweep, region, rank, anchor, ordered, operands, columns, stages,
                can_fail, listed)
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
                span, is_queried, size_origins)

@@ -1,15 +1,22 @@
 // A sweep is one pass over a region. Each tile's share is cut into blocks that fit the L1 cache,
-// and every stage runs on a block before the next block starts. Stages hand values to one another
-// in columns, which are one block long. So generated code, the reduction library and the sparse
-// library all work on the data while it is in cache, without knowing one another.
+// and all of the sweep's actions run on a block before the next block starts. Actions hand values
+// to one another in columns, which are one block long. So generated code, the reduction library and
+// the sparse library all work on the data while it is in cache, without knowing one another.
+//
+// The actions are grouped into a pipeline of stages. A stage may read at a shift what an earlier one
+// stores, because that runs some planes ahead of it (loop skewing). At a tile's edge the values are
+// another tile's. Either the earlier stage computes them too, on its ghosts, or the later stage
+// leaves a seam, which it finishes after the pass, when the halo has come.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <variant>
 #include <vector>
 
 #include "base/ids.h"
+#include "base/kernel/abi.h"
 #include "base/source.h"
 
 namespace tessel::plan {
@@ -64,6 +71,7 @@ struct Operand {
   Span span;
   /// Dimensions of the array whose subscript is only the first index: the kernel may read them all.
   std::vector<int> anywhere;
+  std::uint32_t stage = 0;  // The one that uses it.
 };
 
 /// Runs a kernel::BlockKernel.
@@ -117,21 +125,28 @@ struct KeepNonzeros {
   std::optional<Slot> if_few;
 };
 
-using Stage = std::variant<Compute, Accumulate, Group, Feed, Emit, KeepNonzeros>;
+using Action = std::variant<Compute, Accumulate, Group, Feed, Emit, KeepNonzeros>;
 
-/// A kernel that runs ahead of the stages, so that they can read its results at shifted indices,
-/// and that also computes the tile's ghosts, so that those results need no exchange.
-///
-/// It uses only `operands`, all read and written at the sweep's own index in arrays over the
-/// sweep's region, and no column. It cannot fail. Those that it reads have ghosts at least as wide
-/// as `below` and `above`, which must be fresh before it runs; those that it writes have ghosts of
-/// exactly that width and no border but a constant, and their ghosts are fresh after it.
-struct Lead {
-  KernelId kernel;
-  std::vector<std::uint32_t> operands;
-  std::vector<std::int64_t> below, above;  // How far it runs beyond the tile, within the region.
-  std::vector<std::int64_t> ahead;         // How far it runs beyond each block.
-  std::vector<ArrayId> written;            // The stages may write others of its operands.
+using Offsets = std::array<std::int64_t, kernel::kMaxRank>;
+
+/// How a stage's boxes differ from the tile's blocks. If they do at all, it has no columns.
+struct Skew {
+  Offsets ahead{};  // Of each block; behind it, if negative.
+  /// It also computes the ghosts of what it stores, which then need no exchange. Such a stage covers
+  /// its arrays, reads them only at its own index, and cannot fail. Those that it writes have ghosts
+  /// of one width and no border but a constant, and those that it reads have ghosts as wide.
+  bool on_ghosts = false;
+  /// The widths of the seams, on those sides of a tile where there is another.
+  Offsets seam_below{}, seam_above{};
+
+  bool has_seam() const { return seam_below != Offsets{} || seam_above != Offsets{}; }
+  bool operator==(const Skew&) const = default;
+};
+
+struct Stage {
+  Skew skew;
+  std::vector<Action> actions;
+  std::vector<ReductionId> in_lanes;  // Whole reductions that its kernels accumulate.
 };
 
 /// One of a sweep's dimensions counts the entries of a ListPattern, which has these `indices`. An
@@ -153,8 +168,6 @@ struct Sweep {
 
   std::vector<Operand> operands;
   IdVector<ColumnId, std::uint32_t> columns;  // The size of each one's values, in bytes.
-  std::vector<ReductionId> in_lanes;          // Whole reductions that Compute stages accumulate.
-  std::optional<Lead> lead;
   std::vector<Stage> stages;
   bool can_fail = false;  // Whether a kernel may record a trap.
   std::optional<Listed> listed;

@@ -41,8 +41,12 @@ ExitStatus check_program(const CheckOptions& options) {
 
 ExitStatus explain_program(const ExplainOptions& options) {
   const LoadedProgram program = load(options.program, Purpose::look);
-  const compiler::Compiled compiled =
-      compiler::compile(program.tree, {.fuse = !options.program.no_fusion});
+  const compiler::Options how{.fuse = !options.program.no_fusion};
+  if (options.dump_ir) {
+    show(compiler::dump_ir(program.tree, how));
+    return ExitStatus::done;
+  }
+  const compiler::Compiled compiled = compiler::compile(program.tree, how);
   if (options.kernels) show(compiler::dump_kernels(compiled));
   if (options.kernels) return ExitStatus::done;
   const auto detail = options.all ? compiler::Detail::all : compiler::Detail::brief;

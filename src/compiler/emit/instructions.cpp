@@ -1,0 +1,104 @@
+#include "compiler/emit/instructions.h"
+
+#include <fmt/format.h>
+
+#include "compiler/ir/expressions.h"
+#include "compiler/ir/reduction_traits.h"
+
+namespace tessel::emit {
+namespace {
+
+class Speller {
+ public:
+  Speller(Writer& writer, const Operands& operands, NestText& text)
+      : writer_(writer), operands_(operands), text_(text) {}
+
+  /// Neighbours with one mask share a branch, and so a scope for their locals.
+  std::string spell(const loops::Code& code) {
+    std::string lines, open_mask;
+    for (const loops::Instruction& instruction : code) {
+      const std::string mask = instruction.mask ? value(*instruction.mask) : "";
+      if (mask != open_mask)
+        lines += (open_mask.empty() ? "" : "}\n") + (mask.empty() ? "" : "if (" + mask + ") {\n");
+      open_mask = mask;
+      const std::string work = std::visit([this](const auto& s) { return spell(s); }, instruction.work);
+      lines += instruction.result
+                   ? fmt::format("const auto {} = {};\n", value(*instruction.result), work)
+                   : work;
+    }
+    return lines + (open_mask.empty() ? "" : "}\n");
+  }
+
+ private:
+  std::string value(const Expr& expr) {
+    text_.variables.merge(writer_.effects.of(expr).variables.read);
+    return writer_.expression(expr);
+  }
+
+  std::string address(const Expr& element) {
+    const auto [operand, distance] = operands_.find(element);
+    text_.operands.insert(operand);
+    return fmt::format("a{0}[x * step{0} + {1}]", operand, distance);
+  }
+
+  std::string address(plan::ColumnId column) {
+    text_.columns.insert(column.value);
+    return fmt::format("c{}[x]", column.value);
+  }
+
+  std::string spell(const loops::Load& load) {
+    if (!is_table(load.element)) return address(load.element);
+    return fmt::format("tk::table(&{}, view{})", address(load.element),
+                       operands_.find(load.element).operand);
+  }
+  std::string spell(const loops::Let& let) { return value(let.value); }
+  std::string spell(const loops::ReadColumn& read) { return address(read.column); }
+  std::string spell(const loops::Store& store) {
+    return fmt::format("{} = {};\n", address(store.element), value(store.value));
+  }
+  std::string spell(const loops::WriteColumn& write) {
+    return fmt::format("{} = {};\n", address(write.column), value(write.value));
+  }
+
+  std::string spell(const loops::Accumulate& accumulate) {
+    const Reduction& use = writer_.program.reductions[accumulate.reduction];
+    const auto& globals = writer_.effects.of(use.declaration).variables.read;
+    text_.variables.insert(globals.begin(), globals.end());
+    text_.variables.insert(use.parameters.begin(), use.parameters.end());
+
+    const std::string state = fmt::format("lanes{}", accumulate.lanes);
+    std::vector<std::string> inputs;
+    for (const Expr& input : accumulate.inputs) inputs.push_back(value(input));
+    if (!runs_in_lanes(writer_.program, accumulate.reduction)) {
+      const Sifter& sifter =
+          text_.sifters.emplace_back(writer_, accumulate.reduction, state, inputs);
+      text_.lanes[accumulate.lanes] = sifter.type;
+      return sifter.test;
+    }
+    const Lanes lanes(writer_, accumulate.reduction);
+    text_.lanes[accumulate.lanes] = lanes.type();
+    inputs.insert(inputs.begin(), "");
+    return lanes.accumulate(state, fmt::format("{}", fmt::join(inputs, ", ")));
+  }
+
+  Writer& writer_;
+  const Operands& operands_;
+  NestText& text_;
+};
+
+}  // namespace
+
+NestText spell(Writer& writer, const Operands& operands, const loops::Pipeline& pipeline,
+               const loops::Nest& nest) {
+  NestText text;
+  Speller speller(writer, operands, text);
+  text.per_call = speller.spell(nest.per_call);
+  text.per_row = speller.spell(nest.per_row);
+  text.per_index = speller.spell(nest.per_index);
+  text.variables.erase(text.variables.lower_bound(VariableId(pipeline.first_local)),
+                       text.variables.end());
+  for (VariableId index : writer.program.indices) text.variables.erase(index);
+  return text;
+}
+
+}  // namespace tessel::emit

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "compiler/emit/operands.h"
+#include "compiler/emit/reducers.h"
+#include "compiler/loops/nest.h"
+
+namespace tessel::emit {
+
+/// A nest's instructions as C++ for position `x` of a row, in lane `l`, and all that this names.
+struct NestText {
+  std::string per_call, per_row, per_index;
+  std::set<VariableId> variables;       // Of the frame.
+  std::set<std::uint32_t> operands;     // The row starts at aN, and goes on by stepN.
+  std::set<std::uint32_t> columns;      // The row starts at cN.
+  std::map<std::uint32_t, Type> lanes;  // Named lanesN.
+  std::vector<Sifter> sifters;          // Their states are among the lanes.
+};
+
+NestText spell(Writer& writer, const Operands& operands, const loops::Pipeline& pipeline,
+               const loops::Nest& nest);
+
+}  // namespace tessel::emit

@@ -1,0 +1,1 @@
+tessel_component(loops tessel_ir)

@@ -1,0 +1,22 @@
+// From a sweep to its loop nests, and the passes over those. None changes a bit of any result.
+#pragma once
+
+#include <string>
+
+#include "compiler/loops/nest.h"
+
+namespace tessel::loops {
+
+/// Where a variable lies in the frame.
+using SlotOf = std::function<plan::Slot(ir::VariableId)>;
+
+/// Translates the sweep and runs the passes.
+Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, const SlotOf& slot_of);
+
+/// Gives each stage one nest, with everything done at each index. An element is loaded once, and
+/// one that the stage has stored is taken from the local that was stored.
+Pipeline translate(const ir::Program& program, const ir::Sweep& sweep, const SlotOf& slot_of);
+
+std::string print(const ir::Program& program, const Pipeline& pipeline);
+
+}  // namespace tessel::loops

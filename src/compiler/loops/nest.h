@@ -1,0 +1,94 @@
+// The loop IR: what one kernel does at each index of a block.
+//
+// It lies between a sweep's tasks, which say what is wanted, and C++, which only spells it. A nest
+// is a straight line of instructions over locals that are assigned once, so a pass can move or cut
+// it by looking at nothing but which locals each instruction reads.
+//
+//   [Grid] r -= alpha * q        t0 = load r[i0, i1]
+//   let rr = sum(r * r)          t1 = load q[i0, i1]
+//                                t2 = (t0 - (alpha * t1))
+//                                store r[i0, i1] = t2
+//                                t3 = (t2 * t2)
+//                                accumulate sum (t3) in lanes 0
+#pragma once
+
+#include <functional>
+
+#include "compiler/ir/program.h"
+
+namespace tessel::loops {
+
+using ir::Expr;
+using plan::ColumnId;
+
+/// Valid at every index of the block, whatever the masks say. A table gives a view, not a value.
+struct Load {
+  Expr element;
+};
+struct Store {
+  Expr element, value;
+};
+/// The only instruction that computes. Its expression names no element.
+struct Let {
+  Expr value;
+};
+/// Columns carry values to and from what runs on the block before and after the kernel.
+struct ReadColumn {
+  ColumnId column;
+};
+struct WriteColumn {
+  ColumnId column;
+  Expr value;
+};
+/// Takes one element into the `lanes`-th of the states that the sweep keeps in lanes.
+struct Accumulate {
+  ir::ReductionId reduction;
+  std::uint32_t lanes = 0;
+  std::vector<Expr> inputs;
+};
+
+/// Locals are variables that are numbered after all of the program's own.
+struct Instruction {
+  std::variant<Load, Store, Let, ReadColumn, WriteColumn, Accumulate> work;
+  std::optional<Expr> result;  // A local.
+  std::optional<Expr> mask;    // A local. The result may be read only under the same mask.
+
+  template <class Work>
+  const Work* as() const {
+    return std::get_if<Work>(&work);
+  }
+};
+using Code = std::vector<Instruction>;
+
+/// No index depends on another, so they may run in any order, or side by side.
+struct Nest {
+  Code per_call, per_row, per_index;
+};
+
+/// The expressions that an instruction evaluates, without its mask and its subscripts.
+std::vector<Expr*> values_of(Instruction& instruction);
+std::vector<const Expr*> values_of(const Instruction& instruction);
+
+void for_each_instruction(const Nest& nest, const std::function<void(const Instruction&)>& visit);
+
+/// One stage of a sweep. On each block, `before` runs, then the nests in turn, then `after`.
+struct Stage {
+  std::vector<plan::Action> before, after;
+  std::vector<Nest> nests;
+  std::vector<ir::ReductionId> in_lanes;
+};
+
+struct Pipeline {
+  std::vector<Stage> stages;
+  IdVector<ColumnId, Type> columns;
+  std::uint32_t first_local = 0, next_local = 0;
+
+  Expr new_local(const Type& type) {
+    return {.op = ir::Op::variable, .type = type, .id = next_local++};
+  }
+  bool is_local(const Expr& expr) const {
+    return expr.op == ir::Op::variable && expr.id >= first_local;
+  }
+};
+
+}  // namespace tessel::loops

@@ -1,0 +1,49 @@
+#include "compiler/ir/print.h"
+
+#include <fmt/format.h>
+
+#include "base/overloaded.h"
+#include "compiler/loops/loops.h"
+
+namespace tessel::loops {
+namespace {
+
+std::string print(const ir::Program& program, const Instruction& instruction) {
+  const auto show = [&](const auto& part) { return ir::print(program, part); };
+  const std::string work = match(
+      instruction.work, [&](const Load& s) { return "load " + show(s.element); },
+      [&](const Store& s) { return "store " + show(s.element) + " = " + show(s.value); },
+      [&](const Let& s) { return show(s.value); },
+      [&](const ReadColumn& s) { return fmt::format("column {}", s.column.value); },
+      [&](const WriteColumn& s) {
+        return fmt::format("column {} = {}", s.column.value, show(s.value));
+      },
+      [&](const Accumulate& s) {
+        return fmt::format("accumulate {} ({}) in lanes {}", show(s.reduction), show(s.inputs),
+                           s.lanes);
+      });
+  return (instruction.mask ? "if " + show(*instruction.mask) + ": " : "") +
+         (instruction.result ? show(*instruction.result) + " = " : "") + work;
+}
+
+}  // namespace
+
+std::string print(const ir::Program& program, const Pipeline& pipeline) {
+  std::string text;
+  const auto add = [&](const char* heading, const Code& code) {
+    if (!code.empty()) text += fmt::format("    {}\n", heading);
+    for (const Instruction& instruction : code) text += "      " + print(program, instruction) + "\n";
+  };
+  for (int number = 0; const Stage& stage : pipeline.stages) {
+    for (const Nest& nest : stage.nests) {
+      text += fmt::format("  nest of stage {}\n", number);
+      add("once", nest.per_call);
+      add("for each row", nest.per_row);
+      add("for each index", nest.per_index);
+    }
+    ++number;
+  }
+  return text;
+}
+
+}  // namespace tessel::loops

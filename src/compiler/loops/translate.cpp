@@ -1,0 +1,149 @@
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "compiler/ir/columns.h"
+#include "compiler/ir/reduction_traits.h"
+#include "compiler/ir/walk.h"
+#include "compiler/loops/loops.h"
+
+namespace tessel::loops {
+namespace {
+
+class StageTranslator {
+ public:
+  StageTranslator(const ir::Program& program, const SlotOf& slot_of, Pipeline& pipeline)
+      : program_(program), slot_of_(slot_of), pipeline_(pipeline) {}
+
+  void add(const ir::Task& task) {
+    // Loads outside branches vectorise best.
+    for (const Expr* read : elements_read(task)) load(*read);
+    if (task.mask) mask_ = let(*task.mask);
+    mask_column_.reset();
+    std::visit([this](const auto& work) { add(work); }, task.work);
+    const std::optional<Expr> mask = std::exchange(mask_, std::nullopt);
+    if (mask_column_) append(WriteColumn{*mask_column_, *mask});
+  }
+
+  Stage finish() && {
+    stage_.nests = {{.per_index = std::move(code_)}};
+    return std::move(stage_);
+  }
+
+ private:
+  template <class Value>
+  using ByExpr = std::vector<std::pair<Expr, Value>>;
+  template <class Value>
+  static auto find(ByExpr<Value>& known, const Expr& expr) {
+    return std::ranges::find_if(known, [&](const auto& entry) { return same(entry.first, expr); });
+  }
+  static bool same(const Expr& left, const Expr& right) { return ir::same(left, right); }
+
+  template <class Work>
+  void append(Work work) {
+    code_.push_back({std::move(work), std::nullopt, mask_});
+  }
+  template <class Work>
+  Expr append(Work work, const Type& type) {
+    append(std::move(work));
+    return code_.back().result.emplace(pipeline_.new_local(type));
+  }
+
+  Expr let(Expr value) {
+    ir::rewrite(value, [&](Expr& part) {
+      if (part.op == ir::Op::element) part = find(elements_, part)->second;
+    });
+    return pipeline_.is_local(value) ? value : append(Let{value}, value.type);
+  }
+
+  void load(const Expr& element) {
+    if (find(elements_, element) != elements_.end()) return;
+    if (const auto product = program_.arrays[ir::array_of(element)].product) {
+      const ColumnId emitted = pipeline_.columns.add(element.type);
+      stage_.before.push_back(plan::Emit{*product, emitted});
+      elements_.emplace_back(element, append(ReadColumn{emitted}, element.type));
+    } else {
+      elements_.emplace_back(element, append(Load{element}, element.type));
+    }
+  }
+
+  /// Reductions of one value share its column.
+  ColumnId column(const Expr& value) {
+    if (const auto known = find(columns_, value); known != columns_.end()) return known->second;
+    const ColumnId id = pipeline_.columns.add(value.type);
+    append(WriteColumn{id, let(value)});
+    if (!mask_) columns_.emplace_back(value, id);
+    return id;
+  }
+
+  plan::Elements columns(const std::vector<Expr>& inputs) {
+    plan::Elements elements;
+    for (const Expr& input : inputs) elements.inputs.push_back(column(ir::as_column(input)));
+    if (mask_) elements.mask = mask_column_ = pipeline_.columns.add(Type::boolean());
+    return elements;
+  }
+
+  void add(const ir::Store& store) {
+    const Expr stored = let(store.value);
+    if (store.kept) append(Store{store.target, stored});
+    if (const auto old = find(elements_, store.target); old != elements_.end())
+      elements_.erase(old);
+    if (!mask_) elements_.emplace_back(store.target, stored);
+    std::erase_if(columns_, [&](const auto& held) {
+      return ir::contains(held.first, [&](const Expr& part) { return same(part, store.target); });
+    });
+  }
+
+  void add(const ir::Fold& fold) {
+    if (!runs_in_lanes(program_, fold.reduction) && (mask_ || !is_sifted(program_, fold.reduction)))
+      return stage_.after.push_back(plan::Accumulate{fold.reduction, columns(fold.inputs)});
+    Accumulate accumulate{fold.reduction, std::uint32_t(stage_.in_lanes.size())};
+    for (const Stage& earlier : pipeline_.stages) accumulate.lanes += earlier.in_lanes.size();
+    for (const Expr& input : fold.inputs) accumulate.inputs.push_back(let(input));
+    append(std::move(accumulate));
+    stage_.in_lanes.push_back(fold.reduction);
+  }
+
+  void add(const ir::Group& group) {
+    plan::Group action{group.reduction, columns(group.inputs),
+                       program_.reductions[group.reduction].target};
+    match(
+        group.key, [&](const Expr& key) { action.key = column(key); },
+        [&](const std::vector<int>& dimensions) { action.key = dimensions; });
+    stage_.after.push_back(std::move(action));
+  }
+
+  void add(const ir::KeepNonzeros& keep) {
+    plan::KeepNonzeros action{keep.array, column(keep.value)};
+    if (keep.if_few) action.if_few = slot_of_(*keep.if_few);
+    stage_.after.push_back(action);
+  }
+
+  void add(const ir::Feed& feed) {
+    stage_.after.push_back(plan::Feed{feed.product, column(feed.value)});
+  }
+
+  const ir::Program& program_;
+  const SlotOf& slot_of_;
+  Pipeline& pipeline_;
+  Stage stage_;
+  Code code_;
+  ByExpr<Expr> elements_;  // The local that holds each one now.
+  ByExpr<ColumnId> columns_;
+  std::optional<Expr> mask_;  // Of the task in hand,
+  std::optional<ColumnId> mask_column_;  // and the column that it must be written to.
+};
+
+}  // namespace
+
+Pipeline translate(const ir::Program& program, const ir::Sweep& sweep, const SlotOf& slot_of) {
+  Pipeline pipeline;
+  pipeline.first_local = pipeline.next_local = program.source.variables.size();
+  for (const std::span<const ir::Task> tasks : stages_of(sweep)) {
+    StageTranslator stage(program, slot_of, pipeline);
+    for (const ir::Task& task : tasks) stage.add(task);
+    pipeline.stages.push_back(std::move(stage).finish());
+  }
+  return pipeline;
+}
+
+}  // namespace tessel::loops
