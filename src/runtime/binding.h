@@ -85,7 +85,8 @@ class Binding {
   std::vector<kernel::View> views_;
   std::int64_t slabs_ = 0, elements_ = 0, largest_block_ = 0;
   std::vector<BoundOperand> operands_;
-  std::vector<std::uint32_t> moved_, with_ghosts_, fetched_, written_, awaited_;  // Numbers of operands.
+  std::vector<std::uint32_t> moved_, with_ghosts_, fetched_, written_,
+      awaited_;  // Numbers of operands.
 };
 
 }  // namespace tessel::runtime

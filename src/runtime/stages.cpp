@@ -280,13 +280,13 @@ void Stages::run_actions(Workspace& workspace, const Binding& binding, const Sta
 }
 
 void Stages::run_action(Workspace& workspace, const Action& action, int tile, std::int64_t number,
-                       const kernel::Block& block) const {
+                        const kernel::Block& block) const {
   const int own_tile = tile - worker_.team.own_tiles().begin;
   match(
       *action.planned, [](const plan::Compute&) {},
       [&](const plan::Accumulate& accumulate) {
         action.whole->add(workspace.context, tile,
-                         elements_of(accumulate.elements, workspace, box_of(block, sweep_.rank)));
+                          elements_of(accumulate.elements, workspace, box_of(block, sweep_.rank)));
       },
       [&](const plan::Group& group) {
         // With no key to fall back on, the kernel has recorded a trap for any element there is.

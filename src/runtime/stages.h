@@ -63,7 +63,8 @@ class Stages {
   void catch_trap(Workspace& workspace, const Binding& binding, const Action& action,
                   const kernel::Block& block) const;
   /// All that the stage runs on during the pass.
-  static dense::Box box_for(const Stage& stage, const Binding& binding, const Binding::Share& share);
+  static dense::Box box_for(const Stage& stage, const Binding& binding,
+                            const Binding::Share& share);
   static bool in_any_order(Pass pass) { return pass.size() == 1 && pass[0].in_any_order; }
 
   Worker& worker_;

@@ -173,3 +173,16 @@ def test_explain_shows_the_version_that_suits_the_inputs(tessel, ending, version
     text = explained(tessel, OPERATOR + "print sum(A * A)")
     assert ("visiting where" in text) == (version == "sparse")
     assert ("This is for dense inputs" in text) == (version == "dense")
+
+
+def test_the_ir_is_printed_after_each_pass(tessel):
+    text = tessel("explain", tessel.write(in_loop("let d = a + b; c = 2 * d; total += sum(c)")), "--dump-ir").stdout
+    sections = dict(part.split("\n", 1) for part in text.split("== ")[1:])
+    assert "2 * d#" in sections["after lowering"] and "2 * (a#" in sections["after substitute_arrays"]
+    assert "load a#" in sections["loop nests"] and "accumulate sum" in sections["loop nests"]
+
+
+def test_the_profile_lists_every_line_of_a_fused_loop(tessel):
+    lines = ["let d = a@(1, 0) + a@(-1, 0)", "let e = 3 * d + b", "c = e * e + c", "total += sum(c)"]
+    profile = tessel("run", tessel.write(in_loop("\n".join(lines), GRID.replace("20", "900"))), "--profile").stderr
+    assert all(line in profile for line in lines)

@@ -21,7 +21,8 @@ class Speller {
       if (mask != open_mask)
         lines += (open_mask.empty() ? "" : "}\n") + (mask.empty() ? "" : "if (" + mask + ") {\n");
       open_mask = mask;
-      const std::string work = std::visit([this](const auto& s) { return spell(s); }, instruction.work);
+      const std::string work =
+          std::visit([this](const auto& s) { return spell(s); }, instruction.work);
       lines += instruction.result
                    ? fmt::format("const auto {} = {};\n", value(*instruction.result), work)
                    : work;

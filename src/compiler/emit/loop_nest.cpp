@@ -34,8 +34,7 @@ class NestWriter {
       code += fmt::format("for (int64_t p{0} = low{0}; p{0} < high{0}; ++p{0}) {{\n{1}", d,
                           index(d, fmt::format("p{}", d)));
     code += "{\n" + start_row() + nest_.per_row + row(checks);
-    for (std::uint32_t i : nest_.columns)
-      code += fmt::format("c{} += length;\n", i);
+    for (std::uint32_t i : nest_.columns) code += fmt::format("c{} += length;\n", i);
     for (int d = 0; d <= last_; ++d) code += "}\n";
     return code;
   }
@@ -100,8 +99,8 @@ class NestWriter {
       code += fmt::format("auto* c{0} = ({1}*)block->columns[{0}];\n", i,
                           writer_.type(pipeline_.columns[plan::ColumnId(i)]));
     for (const auto& [i, type] : nest_.lanes)
-      code += fmt::format("auto lanes{0} = tk::at<{1}>(block->lanes[{0}]);\n", i,
-                          writer_.type(type));
+      code +=
+          fmt::format("auto lanes{0} = tk::at<{1}>(block->lanes[{0}]);\n", i, writer_.type(type));
     return code;
   }
 
@@ -158,7 +157,7 @@ class NestWriter {
     if (checks == Checks::as_they_come) return row(body);
     // GCC vectorises the noting of failures only if it is done once for each index.
     const bool stores = std::ranges::any_of(
- nest_.operands, [&](std::uint32_t i) { return operands_.list()[i].writes; });
+        nest_.operands, [&](std::uint32_t i) { return operands_.list()[i].writes; });
     return "int64_t failures = 0;\n" +
            row((stores ? "tk::Hopeful k{context};\n" : "tk::Hasty k{{context}};\n") + body +
                "failures |= k.failures;\n") +

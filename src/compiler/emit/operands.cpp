@@ -40,8 +40,7 @@ void Operands::note_reads(const Expr& expr, bool guarded) {
 }
 
 void Operands::note(const Expr& element, bool writes, bool guarded) {
-  guarded =
-      guarded && !(writes ? is_aligned : always_readable)(writer_.program, element, region_);
+  guarded = guarded && !(writes ? is_aligned : always_readable)(writer_.program, element, region_);
   auto use =
       std::ranges::find_if(uses_, [&](const Use& other) { return same(other.element, element); });
   if (use == uses_.end()) use = uses_.insert(use, {.element = element, .guarded = guarded});

@@ -9,8 +9,9 @@ namespace tessel::emit {
 
 plan::Access access_of(const Writer& writer, const Expr& element, int sweep_rank);
 
-/// Sorts the elements that a stage names into operands, which it adds to the plan's sweep. Those that differ only by a
-/// small constant along the last dimension share one, which spares the kernel a pointer each.
+/// Sorts the elements that a stage names into operands, which it adds to the plan's sweep. Those
+/// that differ only by a small constant along the last dimension share one, which spares the kernel
+/// a pointer each.
 class Operands {
  public:
   Operands(Writer& writer, const Region& region, std::span<const Task> tasks, plan::Sweep& sweep);

@@ -71,8 +71,8 @@ class Printer {
                      (s.condition ? " while " + show(*s.condition) : ""),
                  s.body);
         },
-        [&](const tree::Break&) { line("break"); }, [&](const tree::Continue&) { line("continue"); },
-        [&](const auto&) { line("leave"); });
+        [&](const tree::Break&) { line("break"); },
+        [&](const tree::Continue&) { line("continue"); }, [&](const auto&) { line("leave"); });
   }
 
   void add(const Task& task) {
@@ -196,7 +196,7 @@ std::string print(const Program& program, const Expr& expr) {
     case Op::field: case Op::axis: return fmt::format("{}.{}", operand(0), expr.id);
     case Op::small_element: return operand(0) + "[" + operand(1) + "]";
     default: return call(expr.name);
-    // clang-format on
+      // clang-format on
   }
 }
 

@@ -32,7 +32,8 @@ std::string print(const ir::Program& program, const Pipeline& pipeline) {
   std::string text;
   const auto add = [&](const char* heading, const Code& code) {
     if (!code.empty()) text += fmt::format("    {}\n", heading);
-    for (const Instruction& instruction : code) text += "      " + print(program, instruction) + "\n";
+    for (const Instruction& instruction : code)
+      text += "      " + print(program, instruction) + "\n";
   };
   for (int number = 0; const Stage& stage : pipeline.stages) {
     for (const Nest& nest : stage.nests) {

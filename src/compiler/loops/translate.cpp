@@ -129,7 +129,7 @@ class StageTranslator {
   Code code_;
   ByExpr<Expr> elements_;  // The local that holds each one now.
   ByExpr<ColumnId> columns_;
-  std::optional<Expr> mask_;  // Of the task in hand,
+  std::optional<Expr> mask_;             // Of the task in hand,
   std::optional<ColumnId> mask_column_;  // and the column that it must be written to.
 };
 

@@ -14,21 +14,22 @@ using namespace ir;
 using Shift = std::vector<std::int64_t>;
 
 /// The task's reads that ghosts can serve, each with its distance from the anchor.
-std::vector<std::pair<ArrayId, Shift>> shifted_reads(const Program& program, const Sweep& sweep, const Task& task) {
+std::vector<std::pair<ArrayId, Shift>> shifted_reads(const Program& program, const Sweep& sweep,
+                                                     const Task& task) {
   const int rank = sweep.region.rank();
   const auto origin = sweep.anchor ? shift_of(program, *sweep.anchor, rank) : Shift(rank);
   if (!origin || sweep.ordered) return {};
   std::vector<std::pair<ArrayId, Shift>> reads;
-    for (const Expr* read : elements_read(task)) {
-      auto shift = shift_of(program, *read, rank);
-      if (!shift || shift == origin || program.arrays[array_of(*read)].info.is_operator) continue;
-      bool near = true;
-      for (int d = 0; d < rank; ++d) {
-        near = near && !__builtin_sub_overflow((*shift)[d], (*origin)[d], &(*shift)[d]) &&
-               -kWidestGhost <= (*shift)[d] && (*shift)[d] <= kWidestGhost;
-      }
-      if (near) reads.emplace_back(array_of(*read), std::move(*shift));
+  for (const Expr* read : elements_read(task)) {
+    auto shift = shift_of(program, *read, rank);
+    if (!shift || shift == origin || program.arrays[array_of(*read)].info.is_operator) continue;
+    bool near = true;
+    for (int d = 0; d < rank; ++d) {
+      near = near && !__builtin_sub_overflow((*shift)[d], (*origin)[d], &(*shift)[d]) &&
+             -kWidestGhost <= (*shift)[d] && (*shift)[d] <= kWidestGhost;
     }
+    if (near) reads.emplace_back(array_of(*read), std::move(*shift));
+  }
   return reads;
 }
 
@@ -118,7 +119,8 @@ void start_halos_in(const Program& program, Block& block, bool loops) {
     if (const auto* swap = block[i].as<Swap>()) written = {swap->first, swap->second};
     if (const auto* sweep = block[i].as<Sweep>())
       for (const Task& task : sweep->tasks)
-        if (const auto* store = std::get_if<Store>(&task.work); store && store->kept && !skew_of(*sweep, task).on_ghosts)
+        if (const auto* store = std::get_if<Store>(&task.work);
+            store && store->kept && !skew_of(*sweep, task).on_ghosts)
           written.insert(array_of(store->target));
     for (ArrayId array : written)
       if (ghosts_read_next(program, block, i, loops, array)) {
@@ -137,14 +139,14 @@ void size_ghosts(Program& program) {
     const auto* sweep = statement.as<Sweep>();
     if (!sweep) return;
     for (const Task& task : sweep->tasks)
- for (const auto& [array, shift] : shifted_reads(program, *sweep, task)) {
-      plan::Array needed{.corners = std::ssize(shift) - std::ranges::count(shift, 0) > 1};
-      for (std::int64_t distance : shift) {
-        needed.below.push_back(-distance);
-        needed.above.push_back(distance);
+      for (const auto& [array, shift] : shifted_reads(program, *sweep, task)) {
+        plan::Array needed{.corners = std::ssize(shift) - std::ranges::count(shift, 0) > 1};
+        for (std::int64_t distance : shift) {
+          needed.below.push_back(-distance);
+          needed.above.push_back(distance);
+        }
+        widen(program.arrays[array].info, needed);
       }
-      widen(program.arrays[array].info, needed);
-    }
   });
   const auto constraints = ghost_constraints(program);
   for (bool changed = true; std::exchange(changed, false);)

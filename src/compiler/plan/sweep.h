@@ -3,9 +3,9 @@
 // to one another in columns, which are one block long. So generated code, the reduction library and
 // the sparse library all work on the data while it is in cache, without knowing one another.
 //
-// The actions are grouped into a pipeline of stages. A stage may read at a shift what an earlier one
-// stores, because that runs some planes ahead of it (loop skewing). At a tile's edge the values are
-// another tile's. Either the earlier stage computes them too, on its ghosts, or the later stage
+// The actions are grouped into a pipeline of stages. A stage may read at a shift what an earlier
+// one stores, because that runs some planes ahead of it (loop skewing). At a tile's edge the values
+// are another tile's. Either the earlier stage computes them too, on its ghosts, or the later stage
 // leaves a seam, which it finishes after the pass, when the halo has come.
 #pragma once
 
@@ -132,9 +132,10 @@ using Offsets = std::array<std::int64_t, kernel::kMaxRank>;
 /// How a stage's boxes differ from the tile's blocks. If they do at all, it has no columns.
 struct Skew {
   Offsets ahead{};  // Of each block; behind it, if negative.
-  /// It also computes the ghosts of what it stores, which then need no exchange. Such a stage covers
-  /// its arrays, reads them only at its own index, and cannot fail. Those that it writes have ghosts
-  /// of one width and no border but a constant, and those that it reads have ghosts as wide.
+  /// It also computes the ghosts of what it stores, which then need no exchange. Such a stage
+  /// covers its arrays, reads them only at its own index, and cannot fail. Those that it writes
+  /// have ghosts of one width and no border but a constant, and those that it reads have ghosts as
+  /// wide.
   bool on_ghosts = false;
   /// The widths of the seams, on those sides of a tile where there is another.
   Offsets seam_below{}, seam_above{};
