@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cereal/types/set.hpp>
 #include <filesystem>
 #include <future>
 

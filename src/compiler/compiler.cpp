@@ -11,7 +11,7 @@
 namespace tessel::compiler {
 
 Compiled compile(const tree::Program& checked, Options options) {
-  ir::Program program = lower::lower(checked);
+  ir::Program program = lower::lower(checked, options.formats);
   passes::optimise(program, options.fuse);
   auto [plan, source] = emit::generate(program);
   return {std::move(program), std::move(plan), std::move(source)};

@@ -6,12 +6,14 @@
 #include "base/job/job.h"
 #include "compiler/emit/generate.h"
 #include "compiler/ir/program.h"
+#include "compiler/lower/lower.h"
 
 namespace tessel::compiler {
 
 struct Options {
   bool fuse = true;  // Changes the speed, and no bit of any result.
-  TESSEL_FIELDS(fuse)
+  lower::FileFormats formats;
+  TESSEL_FIELDS(fuse, formats.read_whole, formats.written_as_entries)
 };
 
 struct Compiled {
@@ -36,11 +38,8 @@ job::Executable compile_and_build(const tree::Program& program, Options options,
 /// of each query that visits the zeros too.
 enum class Detail { brief, all };
 
-/// A program whose matrices may turn out sparse has a version for each case. `brief` shows one.
-enum class Inputs { sparse, dense };
-
 /// What was fused, what is stored how, and what communicates, by source line.
-std::string explain(const Compiled& compiled, Detail detail, Inputs inputs);
+std::string explain(const Compiled& compiled, Detail detail);
 std::string explain_json(const Compiled& compiled);
 
 /// The IR after lowering and after each pass that changes it, and then the loop nests.

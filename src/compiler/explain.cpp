@@ -25,7 +25,7 @@ struct TripCost {
 std::vector<const Block*> distinct_blocks(const Statement& statement) {
   const auto* branch = statement.as<If>();
   if (!branch || branch->asks == If::Asks::the_program) return blocks_of(statement);
-  return {branch->asks == If::Asks::if_inputs_are_sparse ? &branch->otherwise : &branch->then};
+  return {&branch->then};
 }
 
 /// Of a trip on which no conditional statement runs. Inner loops count once.
@@ -61,8 +61,8 @@ void list_loops(const Program& program, const Block& block, nlohmann::json& loop
 
 class Explainer {
  public:
-  Explainer(const Program& program, Detail detail, Inputs inputs)
-      : program_(program), is_brief_(detail == Detail::brief), inputs_(inputs) {}
+  Explainer(const Program& program, Detail detail)
+      : program_(program), is_brief_(detail == Detail::brief) {}
 
   std::string run() && {
     text_ += "Arrays\n";
@@ -74,10 +74,6 @@ class Explainer {
     }
     if (hid_dense_versions_)
       text_ += "\nThis is for data that is mostly zeros. `--all` adds what runs if it is not.\n";
-    else if (hid_sparse_version_)
-      text_ +=
-          "\nThis is for dense inputs, as their formats suggest. `--all` adds what runs if "
-          "they are mostly zeros.\n";
     return std::move(text_);
   }
 
@@ -123,20 +119,12 @@ class Explainer {
     return fmt::format("{}", fmt::join(all, ", "));
   }
 
-  /// The one branch to show, if it chooses between the versions of the whole program.
-  const Block* version_shown(const If* branch) const {
-    if (!is_brief_ || !branch || branch->asks != If::Asks::if_inputs_are_sparse) return nullptr;
-    return inputs_ == Inputs::dense ? &branch->otherwise : &branch->then;
-  }
-
   void describe_arrays(const Block& block) {
     for (const Statement& statement : block) {
       const std::size_t before = text_.size();
       if (const auto* declare = statement.as<Declare>()) describe(program_.arrays[declare->array]);
       if (!arrays_seen_.insert(text_.substr(before)).second) text_.resize(before);
-      const Block* shown = version_shown(statement.as<If>());
-      for (const Block* inner : blocks_of(statement))
-        if (!shown || inner == shown) describe_arrays(*inner);
+      for (const Block* inner : blocks_of(statement)) describe_arrays(*inner);
     }
   }
 
@@ -257,10 +245,6 @@ class Explainer {
 
   void describe(const If& branch, Span span) {
     if (branch.asks == If::Asks::if_inside) return;
-    if (version_shown(&branch) == &branch.otherwise) {
-      hid_sparse_version_ = true;
-      return describe(branch.otherwise);
-    }
     if (is_brief_ && branch.asks != If::Asks::the_program &&
         branch.asks != If::Asks::if_table_fits) {
       hid_dense_versions_ = true;
@@ -271,10 +255,9 @@ class Explainer {
       return;
     }
     static const char* const kQuestions[] = {"if", "if its operands are stored sparsely",
-                                             "if an input is sparse",
+
                                              "if each tile can hold all that it might look up"};
-    static const char* const kElse[] = {"else", "else, visiting the zeros too",
-                                        "else, the same program for dense inputs", "else"};
+    static const char* const kElse[] = {"else", "else, visiting the zeros too", "else"};
     nested(span, kQuestions[int(branch.asks)], branch.then);
     nested(span, kElse[int(branch.asks)], branch.otherwise);
   }
@@ -341,8 +324,7 @@ class Explainer {
 
   const Program& program_;
   const bool is_brief_;
-  const Inputs inputs_;
-  bool hid_dense_versions_ = false, hid_sparse_version_ = false;
+  bool hid_dense_versions_ = false;
   std::set<std::string> arrays_seen_;  // Each version of a statement declares its own arrays.
   std::string text_;
   int depth_ = 0;
@@ -350,8 +332,8 @@ class Explainer {
 
 }  // namespace
 
-std::string explain(const Compiled& compiled, Detail detail, Inputs inputs) {
-  return Explainer(compiled.program, detail, inputs).run();
+std::string explain(const Compiled& compiled, Detail detail) {
+  return Explainer(compiled.program, detail).run();
 }
 
 std::string explain_json(const Compiled& compiled) {

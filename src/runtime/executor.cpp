@@ -32,6 +32,7 @@ void Executor::run(Meter& meter) try {
     std::visit([this](const auto& action) { execute(action); },
                worker_.plan.steps[current_].action);
     if (timed) meter.end_step(current_);
+    if (worker_.job.survey) note_storage(worker_);
     if (progress.iterations > iterations) meter.end_iteration();
   }
   worker_.traps.check_now();
@@ -257,7 +258,5 @@ void Executor::execute(const plan::TestPattern& test) { run_step(worker_, test);
 void Executor::execute(const plan::ListPattern& list) { kept_[current_].list.run(worker_, list); }
 void Executor::execute(const plan::MultiplyMatrices& multiply) { run_step(worker_, multiply); }
 void Executor::execute(const plan::Clear& clear) { run_step(worker_, clear); }
-void Executor::execute(const plan::AskSparse& ask) { run_step(worker_, ask); }
-void Executor::execute(const plan::MarkSparse& mark) { run_step(worker_, mark); }
 
 }  // namespace tessel::runtime

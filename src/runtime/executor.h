@@ -61,8 +61,6 @@ class Executor {
   void execute(const plan::Traversal& traversal);
   void execute(const plan::MultiplyMatrices& multiply);
   void execute(const plan::Clear& clear);
-  void execute(const plan::AskSparse& ask);
-  void execute(const plan::MarkSparse& mark);
 
   template <class Indirect>
   void run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from, plan::ArrayId positions,

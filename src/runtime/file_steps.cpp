@@ -4,7 +4,6 @@
 
 #include "base/errors.h"
 #include "data/sparse/array_files.h"
-#include "front/tree/sparseness.h"
 #include "runtime/survey.h"
 
 namespace tessel::runtime {
@@ -78,8 +77,8 @@ files::DraftOptions note_write(Worker& worker, const files::Location& location) 
 /// Other inputs are used as dense arrays anyway, so their zeros are not counted.
 bool may_be_sparse(const plan::Array& array, const files::Location& location) {
   if (array.storage != Storage::automatic) return array.storage == Storage::sparse;
-  return array.is_operator || (array.is_queried && tree::is_matrix(array.rank, array.factors)) ||
-         files::lists_entries(files::format_of(location));
+  return files::lists_entries(files::format_of(location)) ||
+         (array.is_operator && !array.keeps_zero_signs);
 }
 
 }  // namespace
@@ -104,17 +103,16 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
     entries = sparse::read_entries(worker.team, location, declared, instance.region, array.storage);
   if (may_be_sparse(array, location) || array.storage != Storage::automatic)
     worker.storage_reasons[instance.declared_as] = storage_reason(array, entries);
-  if (array.storage == Storage::automatic)
-    instance.counts_as_sparse = entries && tree::is_matrix(array.rank, array.factors);
   if (entries) {
     worker.files.note_input(location);
     worker.instances.make_sparse(instance, std::move(*entries), can_be_read_again);
-    if (array.is_queried) instance.sparse->keep_sorted(worker.team);
+    if (array.is_queried && !array.is_operator) instance.sparse->keep_sorted(worker.team);
     if (array.is_operator) worker.products.prepare(instance);
   } else {
     instance.sparse.reset();
     worker.files.read(location, declared, worker.instances.for_writing(instance));
   }
+  instance.version_read = instance.version();
   instance.origin.reset();
   if (can_be_read_again) instance.origin = {location, instance.version()};
 }

@@ -65,8 +65,6 @@ Instances::Instances(collectives::Team& team, const plan::Plan& plan, Traps& tra
       may_be_sparse_[clear->array.value] = true;
     if (const auto* product = std::get_if<plan::MultiplyMatrices>(&step.action))
       may_be_sparse_[product->result.value] = true;
-    if (const auto* mark = std::get_if<plan::MarkSparse>(&step.action))
-      may_be_sparse_[mark->array.value] = true;
   }
 }
 
@@ -92,7 +90,6 @@ SharedInstance Instances::declare(plan::ArrayId id, const dense::Region& region,
                                                   .border = border,
                                                   .border_value = std::move(border_value)}},
                           [this](Instance* unnamed) { retire(unnamed); });
-  instance->counts_as_sparse = array.storage == Storage::sparse;
   std::ranges::copy(array.below, instance->format.below.begin());
   std::ranges::copy(array.above, instance->format.above.begin());
   next_serial_ = std::max(next_serial_, instance->serial + 1);
@@ -170,10 +167,20 @@ void Instances::check_memory(const Instance& added) {
   std::vector<const Instance*> counted{&added};
   for (const auto& [serial, instance] : all_)
     if (counts(instance)) counted.push_back(instance);
-  traps_.raise(
+  Diagnostic diagnostic =
       too_large(plan_, std::move(counted),
                 fmt::format("the job's arrays need {} of memory, but its processes have {}",
-                            show_bytes(needed), show_bytes(available))));
+                            show_bytes(needed), show_bytes(available)));
+  if (added.sparse) {
+    diagnostic.notes.push_back(
+        quoted(plan_.arrays[added.declared_as]) +
+        " is stored sparsely, but its zeros must be visited: a statement does not keep them zeros, "
+        "as with a NaN, an infinity or a minus sign");
+    diagnostic.help =
+        "declare the arrays `sparse` if their zeros should stay plain zeros in any product, or put "
+        "the statement under a mask such as `nonzero(A)`";
+  }
+  traps_.raise(diagnostic);
 }
 
 Diagnostic Instances::out_of_memory() const {

@@ -24,7 +24,6 @@ struct Instance {
   dense::Region region;
   dense::Format format;
   bool needs_zeros = true;
-  bool counts_as_sparse = false;  // By tree/sparseness.h, however it is stored.
 
   dense::SharedLayout layout;
   std::optional<dense::Array> dense;
@@ -41,6 +40,7 @@ struct Instance {
     std::uint64_t version = 0;
   };
   std::optional<Origin> origin;
+  std::uint64_t version_read = 0;  // Just after it was last read from any file.
 
   /// Changes with its values, on all workers at once.
   std::uint64_t version() const {
@@ -54,6 +54,12 @@ using SharedInstance = std::shared_ptr<Instance>;
 /// How many of an array's dimensions are its rows, when it is seen as a matrix.
 inline int row_rank_of(const plan::Array& array) {
   return array.factors.size() > 1 ? array.factors.front() : 1;
+}
+
+/// Which zeros the array leaves out when it is stored sparsely.
+inline sparse::Zeros unstored_zeros(const plan::Array& array) {
+  return array.keeps_zero_signs && array.storage != Storage::sparse ? sparse::Zeros::drop_positive
+                                                                    : sparse::Zeros::drop;
 }
 
 /// All calls are collective. An instance lasts while it has a name, or is on the call stack.

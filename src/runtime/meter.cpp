@@ -15,7 +15,7 @@ constexpr const char* kKinds[] = {
     "scalars", "jump",   "branch",  "call",     "return", "saving", "declare",  "release",
     "alias",   "swap",   "settle",  "prepare",  "sweep",  "halo",   "round",    "deliver",
     "scan",    "gather", "scatter", "multiply", "print",  "fail",   "measure",  "read",
-    "write",   "test",   "list",    "clear",    "ask",    "mark",   "traverse", "join"};
+    "write",   "test",   "list",    "clear",       "traverse", "join"};
 static_assert(std::size(kKinds) == std::variant_size_v<decltype(plan::Step::action)>);
 
 bool reads_a_file(const plan::Step& step) {

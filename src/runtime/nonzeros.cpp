@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "comm/collectives/setup.h"
-#include "front/tree/sparseness.h"
 
 namespace tessel::runtime {
 namespace {
@@ -12,6 +11,8 @@ namespace {
 /// An entry takes about three times an element's memory, so a list that is wanted only if it is
 /// short stops at this share of its tile, unless it is still small.
 constexpr std::int64_t kListedShare = 8, kAlwaysListed = 1 << 20;
+/// Nonzeros are few if they are this share of an array. A small one would gain nothing.
+constexpr std::int64_t kFewShare = 32, kLeastSize = 1 << 16;
 
 }  // namespace
 
@@ -34,7 +35,8 @@ void Nonzeros::add(int tile, const dense::Box& block, const char* column) {
   const std::size_t all = block.size() * bytes;
   if (is_replica_ || (column[0] == 0 && std::memcmp(column, column + 1, all - 1) == 0)) return;
 
-  const sparse::ZeroTest is_zero = sparse::zero_test(worker_.plan.arrays[stage_.array].element);
+  const plan::Array& array = worker_.plan.arrays[stage_.array];
+  const sparse::ZeroTest is_zero = sparse::zero_test(array.element, unstored_zeros(array));
   const sparse::Coordinates coordinates(shape_);
   const int last = block.rank - 1;
   for_each_row(block, [&](dense::Point at) {
@@ -53,10 +55,10 @@ void Nonzeros::end() {
       count += tile.count;
       gave_up |= tile.count > tile.most_listed;
     }
-    const bool are_few = tree::are_few_nonzeros(collectives::sum_of_all(worker_.team, count),
-                                                instance.region.size());
+    const std::int64_t size = instance.region.size();
+    const bool are_few =
+        size >= kLeastSize && collectives::sum_of_all(worker_.team, count) <= size / kFewShare;
     const bool stored = are_few && !collectives::max_of_all(worker_.team, gave_up);
-    instance.counts_as_sparse |= are_few;
     worker_.frame.set(*stage_.if_few, stored);
     if (!stored) return tiles_.clear();
   }

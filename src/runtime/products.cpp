@@ -1,7 +1,9 @@
 #include "runtime/products.h"
 
 #include "base/errors.h"
+#include "comm/collectives/setup.h"
 #include "data/sparse/convert.h"
+#include "runtime/worker.h"
 
 namespace tessel::runtime {
 namespace {
@@ -16,8 +18,8 @@ void check_layout(const sparse::Product& product, bool of_rows, const dense::Lay
 }  // namespace
 
 Products::Products(collectives::Team& team, const plan::Plan& plan, Instances& instances,
-                   Threads& threads)
-    : team_(team), plan_(plan), instances_(instances) {
+                   Threads& threads, Traps& traps, Progress& progress)
+    : team_(team), plan_(plan), instances_(instances), traps_(traps), progress_(progress) {
   for_each_tile_ = [&threads](int count, const std::function<void(int)>& work) {
     if (count == 1) return work(0);
     threads.run(count, [&](int, std::int64_t tile) { work(int(tile)); });
@@ -42,7 +44,7 @@ Products::Prepared& Products::prepared_for(Instance& matrix) {
 std::shared_ptr<const sparse::Operator> Products::make_operator(Instance& matrix) {
   if (matrix.is_sparse()) return matrix.sparse->as_operator(team_, instances_.registry());
   const plan::Array& array = plan_.arrays[matrix.declared_as];
-  const auto zeros = matrix.counts_as_sparse ? sparse::Zeros::drop : sparse::Zeros::keep;
+  const auto zeros = array.storage == Storage::sparse ? sparse::Zeros::drop : sparse::Zeros::keep;
   return std::make_shared<sparse::Operator>(
       team_,
       sparse::entries_of(team_, instances_.dense(matrix), row_rank_of(array), array.element, zeros),
@@ -75,6 +77,48 @@ sparse::Product& Products::begin_feed(plan::ProductId id, const dense::Layout& l
   return product;
 }
 
+std::shared_ptr<const sparse::Operator> Products::pattern_of(Instance& matrix) {
+  auto& pattern = prepared_for(matrix).pattern;
+  if (pattern) return pattern;
+  sparse::Sorted ones = matrix.sparse->sorted(team_);
+  ones.element = Type::real();
+  for (sparse::EntryList& list : ones.tiles) {
+    sparse::LargeVector<std::byte> values(list.size() * sizeof(double));
+    std::fill_n(reinterpret_cast<double*>(values.data()), list.size(), 1.0);
+    list.swap_values(values, sizeof(double));
+  }
+  return pattern =
+             std::make_shared<sparse::Operator>(team_, std::move(ones), instances_.registry());
+}
+
+/// Returns whether NaNs will be put into the result.
+bool Products::check_vector(const plan::Product& planned, sparse::Product& product) {
+  constexpr double kSmallMatrix = 1 << 20;
+  sparse::NonFinite& found = product.non_finite();
+  const auto stop_if = [&](bool fails, int check) {
+    if (fails) traps_.note({.moment = progress_.moment, .details = {.check = check}});
+    traps_.suspect();
+  };
+  found.stop_spreading();
+  if (planned.is_regrouped)
+    stop_if(found.has_infinity() || product.may_have_underflowed(), planned.leaves_range);
+  Instance& matrix = instances_[planned.matrix];
+  if (!matrix.is_sparse() || plan_.arrays[matrix.declared_as].storage == Storage::sparse)
+    return false;
+  if (planned.repeats && team_.tiles() > 1 && matrix.sparse->shape().size() > kSmallMatrix &&
+      progress_.iterations > 0 && !progress_.products_met_nan) {
+    stop_if(found.count() > 0, planned.meets_zeros);
+    return false;
+  }
+  const bool is_copy = product.fed_side().is_replicated && team_.rank() != 0;
+  const std::int64_t total = collectives::sum_of_all(team_, is_copy ? 0 : found.count());
+  if (total == 0) return false;
+  progress_.products_met_nan = true;
+  found.count_met(std::make_shared<sparse::Product>(team_, pattern_of(matrix), planned.transposed),
+                  total, for_each_tile_);
+  return true;
+}
+
 void Products::multiply(plan::ProductId id) {
   Current& current = current_[id];
   TESSEL_CHECK(current.fed, "a product is multiplied before it is fed");
@@ -82,8 +126,10 @@ void Products::multiply(plan::ProductId id) {
   current.multiplied = std::move(current.fed);
   sparse::Product& product = *current.multiplied;
 
+  const bool gets_nans = check_vector(plan_.products[id], product);
   sparse::Product::RoundTrip round_trip;
-  if (const auto& planned = plan_.products[id].round_trip; planned && product.can_round_trip()) {
+  if (const auto& planned = plan_.products[id].round_trip;
+      planned && !gets_nans && product.can_round_trip()) {
     const SharedProduct& back = product_for(planned->back);
     if (back->matrix() == product.matrix())
       round_trip = {back.get(),

@@ -86,23 +86,6 @@ void run_step(Worker& worker, const plan::Clear& clear) {
                  .tiles = std::vector(worker.team.own_tiles().size(), none)});
 }
 
-void run_step(Worker& worker, const plan::AskSparse& ask) {
-  worker.frame.set(ask.result, worker.instances[ask.array].counts_as_sparse);
-}
-
-void run_step(Worker& worker, const plan::MarkSparse& mark) {
-  Instance& instance = worker.instances[mark.array];
-  if (worker.plan.arrays[instance.declared_as].storage == Storage::automatic)
-    instance.counts_as_sparse |= worker.frame.get<bool>(mark.condition);
-  if (instance.is_sparse() && !instance.counts_as_sparse) {
-    if (instance.sparse->nonzeros() > 0) worker.instances.dense(instance);
-    instance.sparse.reset();
-    instance.windows.clear();
-    instance.needs_zeros = true;
-  }
-  note_storage(worker, instance);
-}
-
 void check_listed_sweep(Worker& worker, const plan::Listed& listed) {
   Trap trap = worker.traps.first_anywhere();
   if (!trap) return;
@@ -148,7 +131,8 @@ void scatter_sparse(Worker& worker, const plan::Scatter& scatter) {
   instances.make_sparse(
       target,
       sparse::scatter(worker.team, target.sparse->sorted(worker.team), values, positions,
-                      scatter.adds ? sparse::Collisions::add : sparse::Collisions::last_wins));
+                      scatter.adds ? sparse::Collisions::add : sparse::Collisions::last_wins,
+                      unstored_zeros(worker.plan.arrays[target.declared_as])));
 }
 
 }  // namespace tessel::runtime

@@ -26,8 +26,6 @@ class KeptList {
 void run_step(Worker& worker, const plan::TestPattern& test);
 void run_step(Worker& worker, const plan::MultiplyMatrices& multiply);
 void run_step(Worker& worker, const plan::Clear& clear);
-void run_step(Worker& worker, const plan::AskSparse& ask);
-void run_step(Worker& worker, const plan::MarkSparse& mark);
 
 /// After a sweep over a list: reports any trap now, while its entry's indices are still known.
 void check_listed_sweep(Worker& worker, const plan::Listed& listed);

@@ -43,11 +43,10 @@ struct SavedInstance {
   Plain<dense::Region> region;
   Border border = Border::none;
   Bytes border_value;
-  bool counts_as_sparse = false;
   Values values = Values::none;
   files::Location file;
-  TESSEL_FIELDS(serial, declared_as, region, border, border_value, counts_as_sparse, values,
-                file.path, file.dataset, file.name)
+  TESSEL_FIELDS(serial, declared_as, region, border, border_value, values, file.path, file.dataset,
+                file.name)
 };
 
 /// The serial of each name's instance.
@@ -98,8 +97,7 @@ std::vector<SavedInstance> describe_instances(Worker& worker, const plan::Iterat
                                                             instance->declared_as.value,
                                                             {instance->region},
                                                             instance->format.border,
-                                                            instance->format.border_value,
-                                                            instance->counts_as_sparse});
+                                                            instance->format.border_value});
     if (!live.contains(instance) || instance->version() == 0) continue;
     using enum SavedInstance::Values;
     entry.values = instance->is_as_read() ? in_file : instance->is_sparse() ? in_entries : in_tiles;
@@ -205,8 +203,9 @@ void restore_entries(Worker& worker, Instance& instance, std::span<const job::Sa
         find_piece(image, kFirstArrayKey + instance.serial), entries.element_bytes()));
   }
   worker.instances.make_sparse(
-      instance, sort_entries(worker.team, {instance.region, row_rank_of(array)}, array.element,
-                             std::move(entries), sparse::adding(array.element)));
+      instance,
+      sort_entries(worker.team, {instance.region, row_rank_of(array)}, array.element,
+                   std::move(entries), sparse::adding(array.element), sparse::Zeros::keep));
 }
 
 void restore_names(Worker& worker, const Control& control) {
@@ -285,7 +284,6 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
     if (saved.values == SavedInstance::Values::in_entries)
       restore_entries(worker, instance, images);
     if (saved.values == SavedInstance::Values::in_file) read_into(worker, instance, saved.file);
-    instance.counts_as_sparse = saved.counts_as_sparse;
   }
 }
 

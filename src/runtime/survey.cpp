@@ -15,19 +15,21 @@ std::string storage_reason(const plan::Array& array, const std::optional<sparse:
                      entries->shape.size());
 }
 
-void note_storage(Worker& worker, const Instance& instance) {
-  if (!worker.job.survey) return;
-  const plan::Array& array = worker.plan.arrays[instance.declared_as];
-  const char* const why = array.storage == Storage::automatic
-                              ? "since it is computed from few entries"
-                              : "as annotated";
-  if (instance.is_sparse())
-    worker.storage_reasons[instance.declared_as] =
-        fmt::format("sparse, {}: {} of {:.0f} elements are nonzero", why,
-                    instance.sparse->nonzeros(), instance.sparse->shape().size());
-  else if (instance.counts_as_sparse)
-    worker.storage_reasons[instance.declared_as] =
-        "dense, since its latest statement visited every index";
+void note_storage(Worker& worker) {
+  for (const auto& [serial, instance] : worker.instances.all()) {
+    const plan::Array& array = worker.plan.arrays[instance->declared_as];
+    if (is_temporary(array) || instance->version() == instance->version_read) continue;
+    const bool was_noted = worker.storage_reasons.contains(instance->declared_as);
+    if (instance->is_sparse())
+      worker.storage_reasons[instance->declared_as] =
+          fmt::format("sparse, {}: {} of {:.0f} elements are nonzero",
+                      array.storage == Storage::automatic ? "since it is computed from few entries"
+                                                          : "as annotated",
+                      instance->sparse->nonzeros(), instance->sparse->shape().size());
+    else if (was_noted || array.is_queried)
+      worker.storage_reasons[instance->declared_as] =
+          "dense, since its latest statement visited every index";
+  }
 }
 
 void note_method(Worker& worker, std::string method) {

@@ -8,9 +8,9 @@ namespace tessel::runtime {
 /// `entries` are those that were read, if the array came out sparse.
 std::string storage_reason(const plan::Array& array, const std::optional<sparse::Sorted>& entries);
 
-/// These do nothing unless the job is a survey. The first follows a store to an array that may be
-/// sparse, and the second says how the current statement runs.
-void note_storage(Worker& worker, const Instance& instance);
+/// For a survey. The first follows each step, and the second says how the current statement runs.
+void note_storage(Worker& worker);
+
 void note_method(Worker& worker, std::string method);
 
 inline bool is_left_out_of_survey(const plan::Step& step) {

@@ -336,7 +336,9 @@ void Traverser::store() {
   for (int tile = 0; tile < tiles(); ++tile)
     stored.tiles[tile].swap_values(values_[tile], size_of(element));
   if (collectives::max_of_all(worker_.team, zeros) > 0)
-    return worker_.instances.make_sparse(target, without_zeros(worker_.team, std::move(stored)));
+    return worker_.instances.make_sparse(
+        target, without_zeros(worker_.team, std::move(stored),
+                              unstored_zeros(worker_.plan.arrays[target.declared_as])));
   worker_.instances.make_sparse(target, std::move(stored));
   target.sparse->share(array_->skeleton());
 }

@@ -28,7 +28,7 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
       workspaces(job.threads),
       frame(plan, job.parameters),
       instances(team, plan, traps, host.saves()),
-      products(team, plan, instances, threads) {
+      products(team, plan, instances, threads, traps, progress) {
   for (Workspace& workspace : workspaces)
     workspace.context = {frame.data(), &workspace.trap, kernels.externs(), team.tiles()};
   groupings.items.resize(plan.reductions.size());

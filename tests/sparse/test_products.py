@@ -116,10 +116,10 @@ def test_the_bits_do_not_depend_on_the_files_format(tessel):
     "name, annotation, is_sparse",
     [("wide", "", True), ("wide", "dense", False), ("nearly full", "", False), ("nearly full", "sparse", True)],
 )
-def test_counts_choose_the_storage_and_meaning_unless_an_annotation_does(tessel, name, annotation, is_sparse):
+def test_counts_choose_the_storage_but_only_an_annotation_changes_the_meaning(tessel, name, annotation, is_sparse):
     problem = Problem(tessel, MATRICES[name](), annotation)
     problem.x[3] = np.nan
-    reached = problem.matrix.toarray()[:, 3] != 0 if is_sparse else np.ones(len(problem.w), bool)
+    reached = problem.matrix.toarray()[:, 3] != 0 if annotation == "sparse" else np.ones(len(problem.w), bool)
     for options in (["-n", 3], ["--interpret"]):
         assert (np.isnan(np.load(problem.run(*options) / "u.npy")) == reached).all()
     explained = tessel("explain", *problem.options(), "-n", 2).stdout

@@ -253,7 +253,8 @@ std::int64_t measure(const Location& location, const Declared& array, int dimens
 Description describe(const Location& location) {
   return naming(location, {}, [&] {
     const auto source = open_source(location, {.shape = Shape(3)});  // SEG-Y as a cube, if it is.
-    return Description{source->shape, source->element};
+    return Description{source->shape, source->element,
+                       dynamic_cast<const SparseSource*>(source.get()) != nullptr};
   });
 }
 

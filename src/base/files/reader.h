@@ -61,6 +61,7 @@ std::int64_t measure(const Location& location, const Declared& array, int dimens
 struct Description {
   Shape shape;
   Element element;
+  bool lists_entries = false;  // Rather than every element.
 };
 Description describe(const Location& location);
 

@@ -18,6 +18,12 @@ inline T multiply_sparse(T x, T y, bool x_is_sparse, bool y_is_sparse) {
   return (x_is_sparse & (x == T{})) | (y_is_sparse & (y == T{})) ? T{} : product;
 }
 
+/// An array that is declared `sparse` holds no negative zero.
+template <Number T>
+inline T without_zero_sign(T x, bool is_sparse) {
+  return is_sparse & (x == T{}) ? T{} : x;
+}
+
 // Each takes any index to one of the range's, if it has any. One between strides rounds down.
 
 inline int64_t with_position(Range range, int64_t index, int64_t position) {

@@ -39,7 +39,7 @@ class PlanWriter {
     plan_.sources = program_.source.sources;
     plan_.subnormals = program_.source.subnormals;
     for (const Array& array : program_.arrays) plan_.arrays.add(array.info);
-    for (const Product& product : program_.products) plan_.products.add(product.info);
+    for (const Product& product : program_.products) describe(product.info);
     for (const tree::Extern& function : program_.source.externs)
       plan_.externs.push_back({function.library, function.symbol, function.span});
     for (const Parameter& parameter : program_.parameters) {
@@ -48,6 +48,24 @@ class PlanWriter {
                                   writer_.slot(parameter.given), writer_.slot(parameter.is_set),
                                   declared.span});
     }
+  }
+
+  void describe(plan::Product product) {
+    const std::string matrix = quoted(program_.arrays[product.matrix].info);
+    product.meets_zeros = writer_.add_check(
+        {"this product has met a NaN or an infinity, which would spread through the zeros of " +
+             matrix +
+             ", and those are not stored. Declare it `sparse` if its zeros should give zero, or "
+             "`dense` to store them",
+         false, product.span});
+    if (product.is_regrouped)
+      product.leaves_range =
+          writer_.add_check({"the two factors beside " + matrix +
+                                 " are multiplied first here, and that has overflowed or may have "
+                                 "underflowed. If it is meant, put them in parentheses; if not, "
+                                 "store the matrix times the first in an array",
+                             false, product.span});
+    plan_.products.add(std::move(product));
   }
 
   StepId here() const { return StepId(plan_.steps.size()); }
@@ -179,10 +197,6 @@ class PlanWriter {
     plan::Traversal step = write_traversal(writer_, traversal);
     step.pattern = pattern(traversal.pattern, traversal.bound);
     add(std::move(step));
-  }
-  void write(const AskSparse& ask) { add(plan::AskSparse{ask.array, writer_.slot(ask.result)}); }
-  void write(const MarkSparse& mark) {
-    add(plan::MarkSparse{mark.array, writer_.slot(mark.condition)});
   }
 
   plan::Text text(const tree::Text& pieces) const {

@@ -52,7 +52,8 @@ class Writer {
                             const std::string& helpers = "");
   plan::KernelId next_kernel() const { return plan::KernelId(plan.kernel_count); }
   void add_piece(std::string code) { pieces_.push_back(std::move(code)); }
-  Generated finish() &&;
+  int add_check(plan::Check check);
+ Generated finish() &&;
 
   const Program& program;
   EffectAnalysis effects;
@@ -64,7 +65,6 @@ class Writer {
   std::string call(tree::FunctionId function, const std::string& arguments);
   std::string loop(const tree::Loop& loop);
   std::string failure(const tree::Fail& fail, Span span);
-  int add_check(plan::Check check);
 
   TypeNames types_;
   std::map<VariableId, plan::Slot> slots_;

@@ -92,8 +92,7 @@ bool conflict(const Effects& earlier, const Effects& later) {
 std::vector<Region> regions_laid_out(const Program& program, const Statement& statement,
                                      const Touched<ArrayId>& arrays) {
   if (statement.as<Declare>() || statement.as<Release>() || statement.as<Alias>() ||
-      statement.as<Call>() || statement.as<Return>() || statement.as<Clear>() ||
-      statement.as<AskSparse>() || statement.as<MarkSparse>())
+      statement.as<Call>() || statement.as<Return>() || statement.as<Clear>())
     return {};
   std::vector<Region> regions;
   for (const std::set<ArrayId>* touched : {&arrays.read, &arrays.written})
@@ -367,15 +366,6 @@ Effects EffectAnalysis::of(const Statement& statement) {
           settles(program_.arrays[array].region);
         }
         if (s.values) writes(*s.values);
-      },
-      [&](const AskSparse& s) {
-        reads(s.array);
-        effects.variables.written.insert(s.result);
-      },
-      [&](const MarkSparse& s) {
-        reads(s.array);
-        writes(s.array);
-        effects.variables.read.insert(s.condition);
       },
       [&](const Traversal& s) {
         pattern(s);

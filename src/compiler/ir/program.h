@@ -49,8 +49,11 @@ struct Array {
   /// The array is the result of this product. It is never stored: sweeps emit it as they go.
   std::optional<ProductId> product;
   bool starts_sparse = false;    // It is annotated so, or is built entry by entry.
-  bool made_by_formula = false;  // As in tree::Array.
+  bool made_by_formula = false;  // As in lower/storage.h.
   bool is_list = false;          // Of a ListPattern, which may keep it for the next time.
+
+  /// If it came through a call: a bool that says whether it was declared `sparse`.
+  std::optional<VariableId> is_declared_sparse;
 
   bool is_swappable() const {
     return !is_list && !info.is_queried && !product && !info.is_operator &&
@@ -130,9 +133,8 @@ struct If {
   Block then, otherwise;
   enum class Asks {
     the_program,
-    // In these three both branches mean the same, and `then` is the faster where it serves.
+    // In these two both branches mean the same, and `then` is the faster where it serves.
     if_listable,
-    if_inputs_are_sparse,
     if_table_fits,
     if_inside,  // Has only an `otherwise`, which reports a read outside an array.
   };
@@ -217,14 +219,6 @@ struct Traversal {
   std::optional<Expr> mask, target;
   bool repeats = false;
 };
-struct AskSparse {
-  ArrayId array;
-  VariableId result;
-};
-struct MarkSparse {
-  ArrayId array;
-  VariableId condition;
-};
 
 using plan::Alias;
 using plan::Clear;
@@ -246,7 +240,7 @@ struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
                Swap, Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter,
                Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear,
-               AskSparse, MarkSparse, Traversal, MultiplyMatrices>
+               Traversal, MultiplyMatrices>
       node;
   Span span;
   std::string remark;  // Why a pass left it so, for `tessel explain`.

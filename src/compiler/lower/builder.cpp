@@ -25,6 +25,21 @@ bool has_strides(const tree::Program& source) {
   return found;
 }
 
+/// reduction count(x: int) commutative { state { total: int }; ... }
+tree::ReductionId declare_count(Builder& builder) {
+  tree::Reduction count{.name = "a test that zeros stay zeros", .commutative = true};
+  const Type state = Type::tuple({Type::integer()});
+  count.inputs = {builder.new_local("x", Type::integer())};
+  count.state = builder.new_local("state", state);
+  count.right = builder.new_local("right", state);
+  count.result = Type::integer();
+  const Expr total = field(builder.read(count.state), 0);
+  count.accumulate = {{tree::Assign{total, add(total, builder.read(count.inputs[0]))}}};
+  count.combine = {{tree::Assign{total, add(total, field(builder.read(count.right), 0))}}};
+  count.finalize = {{tree::Return{total}}};
+  return builder.program.source.reductions.add(std::move(count));
+}
+
 }  // namespace
 
 Builder::Builder(tree::Program source) {
@@ -33,6 +48,7 @@ Builder::Builder(tree::Program source) {
   program.procedures.add({.name = "main"});
   for (std::size_t d = 0; d < program.indices.size(); ++d)
     program.indices[d] = new_local("i" + std::to_string(d), Type::integer());
+  count = declare_count(*this);
 }
 
 Block Builder::collect(const std::function<void()>& build) {

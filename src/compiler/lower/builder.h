@@ -77,12 +77,14 @@ class Builder {
   Program program;
   ProcedureId procedure = kMain;
   Span span;  // Of the statement being lowered.
-  /// The program's arrays that may count as sparse, and the compiler's own that may be stored so,
-  /// such as the results of sums, whose zeros are ordinary ones.
-  /// Statements over any of them are emitted as queries too.
+  /// The program's arrays that may be stored sparsely, and the compiler's own, such as the results
+  /// of sums. Statements over any of them are emitted as queries too.
   std::set<ArrayId> may_be_sparse, sparse_temporaries;
-  std::set<ArrayId> changing;  // By the innermost loop.
-  int loop_depth = 0;          // A recursive function counts as a loop.
+  std::set<ArrayId> inputs;              // Read from files.
+  std::set<VariableId> shows_zero_sign;  // See zero_signs.h.
+  tree::ReductionId count;               // A plain sum of ints, for the compiler's own tests.
+  std::set<ArrayId> changing;            // By the innermost loop.
+  int loop_depth = 0;                    // A recursive function counts as a loop.
 
  private:
   Axes axes_of(const Expr& region);

@@ -1,6 +1,7 @@
 // Calls of functions that are not pure. They are inlined, so that their sweeps and rounds can join
 // their callers', unless they recurse.
 
+#include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/statements.h"
 
 namespace tessel::lower {
@@ -26,9 +27,11 @@ ArrayId StatementLowering::array_of_unknown_shape(tree::ArrayId source) {
   const tree::Array& declared = source_.arrays[source];
   plan::Array info{declared.name, declared.element, declared.rank, declared.factors};
   info.span = declared.span;
-  return new_array(source, {info, builder_.unknown_region(declared.rank),
-                            builder_.read(builder_.new_variable("", Type::integer())),
-                            builder_.new_variable("", declared.element)});
+  Array array{info, builder_.unknown_region(declared.rank),
+              builder_.read(builder_.new_variable("", Type::integer())),
+              builder_.new_variable("", declared.element)};
+  array.is_declared_sparse = builder_.new_variable("", Type::boolean());
+  return new_array(source, std::move(array));
 }
 
 std::vector<Expr> StatementLowering::description_of(ArrayId id) {
@@ -37,12 +40,14 @@ std::vector<Expr> StatementLowering::description_of(ArrayId id) {
   const bool has_value =
       constant_of(array.border).value_or(int(Border::constant)) == int(Border::constant);
   return {builder_.read(array.region.variable), array.border,
-          has_value ? builder_.read(array.border_value) : zero(array.info.element)};
+          has_value ? builder_.read(array.border_value) : zero(array.info.element),
+          is_declared_sparse(builder_, id)};
 }
 
 std::vector<VariableId> StatementLowering::description_variables(ArrayId id) const {
   const Array& array = builder_.program.arrays[id];
-  return {array.region.variable, VariableId(array.border.id), array.border_value};
+  return {array.region.variable, VariableId(array.border.id), array.border_value,
+          *array.is_declared_sparse};
 }
 
 void StatementLowering::lower(const tree::Call& call) {
@@ -88,7 +93,8 @@ const StatementLowering::Linkage& StatementLowering::linkage_for(tree::FunctionI
     slots.push_back(builder_.new_variable("", type));
   };
   auto array_slots = [&](std::vector<VariableId>& slots, const tree::Array& array) {
-    for (const Type& type : {Type::region(array.rank), Type::integer(), array.element})
+    for (const Type& type :
+         {Type::region(array.rank), Type::integer(), array.element, Type::boolean()})
       slot(slots, type);
   };
   for (VariableId parameter : function.parameters)

@@ -8,13 +8,16 @@
 namespace tessel::lower {
 
 Factors::Factors(const Builder& builder, const Expr& product, Quotients quotients) {
+  const auto may_be_sparse = [&](const Expr& part) {
+    return part.op == Op::element && builder.may_be_sparse.contains(array_of(part));
+  };
   const std::function<void(const Expr&)> collect = [&](const Expr& expr) {
     if (is_product(expr)) {
       collect(expr.operands[0]);
       return collect(expr.operands[1]);
     }
     if (expr.op != Op::divide || quotients == Quotients::whole || !expr.type.is_float() ||
-        constant_of(is_sparse_factor(builder, expr.operands[0])) == 0)
+        !contains(expr.operands[0], may_be_sparse))
       return factors.push_back(expr);
     collect(expr.operands[0]);
     divisors.push_back(expr.operands[1]);

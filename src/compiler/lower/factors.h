@@ -9,7 +9,7 @@ struct Factors {
   enum class Quotients { whole, apart };
 
   Factors() = default;
-  /// Only quotients of sparse values are ever taken apart, so `divisors` are those of its pattern.
+  /// Only quotients of sparse values are ever taken apart.
   Factors(const Builder& builder, const Expr& product, Quotients quotients);
 
   /// Takes out those that use any of the indices.

@@ -49,8 +49,8 @@ ArrayId emit_matrix(Builder& builder, const Space& space, int row_rank, const Ex
 
 }  // namespace
 
-std::optional<Expr> nest_join(Builder& builder, const Expr& sum,
-                              std::span<const VariableId> outer) {
+std::optional<NestedJoin> nest_join(Builder& builder, const Expr& sum,
+                                    std::span<const VariableId> outer) {
   const tree::Domain& domain = sum.reduce[0].domain;
   if (domain.indices.size() < 2 || !is_plain_sum(builder, sum) ||
       EffectAnalysis(builder.program).of(sum).can_fail)
@@ -58,6 +58,7 @@ std::optional<Expr> nest_join(Builder& builder, const Expr& sum,
   const Indices all = joined(outer, domain.indices),
                 bound = bound_by(builder, sum.reduce[0].inputs[0], all);
   Factors rest(builder, sum.reduce[0].inputs[0], Factors::Quotients::whole);
+  const std::vector<Expr> hazards = of_regrouping(rest.factors);
   auto binds_all = [&](const Expr& factor) { return bound_by(builder, factor, all) == bound; };
   if (std::ranges::any_of(rest.factors, binds_all)) return std::nullopt;
 
@@ -86,14 +87,15 @@ std::optional<Expr> nest_join(Builder& builder, const Expr& sum,
              scale = rest.product(builder, sum.type);
   Indices others = domain.indices;
   std::erase(others, best->second);
-  return over(others,
-              marked_product(scale, over({best->second}, term, {}),
-                             is_sparse_factor(builder, scale), is_sparse_factor(builder, term)),
-              domain.mask);
+  return {{over(others,
+                marked_product(scale, over({best->second}, term, {}),
+                               is_sparse_factor(builder, scale), is_sparse_factor(builder, term)),
+                domain.mask),
+           hazards}};
 }
 
-std::function<void()> match_matrix_product(Builder& builder, const Expr& sum, const Space& space,
-                                           const Expr& result, std::optional<ArrayId> wanted) {
+Shortcut match_matrix_product(Builder& builder, const Expr& sum, const Space& space,
+                              const Expr& result, std::optional<Wanted> wanted) {
   const tree::Reduce& reduce = sum.reduce[0];
   if (!is_plain_sum(builder, sum) || !reduce.domain.mask.empty() ||
       !(sum.type.is_float() || sum.type.is_integer()) ||
@@ -102,6 +104,8 @@ std::function<void()> match_matrix_product(Builder& builder, const Expr& sum, co
   const auto kept = std::span(space.indices).first(result.operands.size());
   for (std::size_t split = 1; split < kept.size(); ++split) {
     Factors of_left(builder, reduce.inputs[0], Factors::Quotients::apart);
+    std::vector<Expr> all = of_left.factors;
+    all.insert(all.end(), of_left.divisors.begin(), of_left.divisors.end());
     const Factors of_right = of_left.take_users(kept.subspan(split));
     const Indices left = joined(kept.first(split), reduce.domain.indices),
                   right = joined(reduce.domain.indices, kept.subspan(split));
@@ -110,12 +114,21 @@ std::function<void()> match_matrix_product(Builder& builder, const Expr& sum, co
     if (of_right.use(kept.first(split)) || bound_by(builder, left_value, left) != left ||
         bound_by(builder, right_value, right) != right)
       continue;
-    return [=, &builder, summed = int(reduce.domain.indices.size())] {
+    const auto emit = [=, &builder, summed = int(reduce.domain.indices.size())] {
       const ArrayId first = emit_matrix(builder, part_of(builder, space, left), split, left_value),
                     second =
                         emit_matrix(builder, part_of(builder, space, right), summed, right_value);
-      builder.emit(MultiplyMatrices{first, second, array_of(result), wanted});
+      const auto multiply = [&](std::optional<ArrayId> only_at) {
+        return builder.collect([&] {
+          builder.emit(MultiplyMatrices{first, second, array_of(result), only_at});
+        });
+      };
+      if (!wanted) return builder.append(multiply({}));
+      if (!wanted->condition) return builder.append(multiply(wanted->array));
+      builder.emit(
+          If{*wanted->condition, multiply(wanted->array), multiply({}), If::Asks::if_listable});
     };
+    return {emit, all.size() > 2 ? of_regrouping(all) : std::vector<Expr>()};
   }
   return {};
 }

@@ -1,27 +1,18 @@
 #include "compiler/lower/patterns.h"
 
 #include <algorithm>
-#include <cmath>
-#include <cstring>
 #include <utility>
 
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/values.h"
+#include "front/tree/walk.h"
 
 namespace tessel::lower {
 namespace {
 
 using Kind = Pattern::Kind;
-
-std::optional<double> real_constant(const Expr& expr) {
-  if (expr.op == Op::convert && !expr.type.is_integer()) return real_constant(expr.operands[0]);
-  if (expr.op != Op::literal || expr.type.kind != Type::Kind::f64) return constant_of(expr);
-  double value;
-  std::memcpy(&value, expr.value.data(), sizeof value);
-  return value;
-}
 
 bool is_leaf(const Builder& builder, const Expr& expr, std::span<const VariableId> indices) {
   return expr.op == Op::element &&
@@ -36,86 +27,117 @@ bool is_leaf(const Builder& builder, const Expr& expr, std::span<const VariableI
 
 bool keeps_zero(const Expr& builtin) {
   static const std::set<std::string> kOfOneOperand = {
-      "abs",  "sign", "sqrt", "floor", "ceil", "round", "trunc", "real",  "imag",
-      "conj", "sin",  "tan",  "sinh",  "tanh", "asin",  "atan",  "is_nan"};
+      "sign", "sqrt", "floor", "ceil", "round", "trunc", "real", "imag",
+      "conj", "sin",  "tan",   "sinh", "tanh",  "asin",  "atan", "is_nan"};
   return kOfOneOperand.contains(builtin.name) ||
          (builtin.name == "power" && real_constant(builtin.operands[1]) > 0.0);
 }
 
 std::optional<Pattern> combine(Kind kind, Pattern left, Pattern right) {
-  std::vector<Expr> divisors = std::exchange(left.divisors, {});
-  std::ranges::copy(std::exchange(right.divisors, {}), std::back_inserter(divisors));
+  std::vector<Expr> hazards = std::exchange(left.hazards, {});
+  std::ranges::copy(std::exchange(right.hazards, {}), std::back_inserter(hazards));
   if (left.kind == Kind::nonzero && right.kind == Kind::nonzero && same(left.leaf, right.leaf))
-    return Pattern{Kind::nonzero, std::move(left.leaf), {}, std::move(divisors)};
-  return Pattern{kind, {}, {std::move(left), std::move(right)}, std::move(divisors)};
+    return Pattern{Kind::nonzero, std::move(left.leaf), {}, std::move(hazards)};
+  return Pattern{kind, {}, {std::move(left), std::move(right)}, std::move(hazards)};
 }
 
 bool is_empty(const Pattern& pattern) {
   return pattern.kind == Kind::either && pattern.parts.empty();
 }
 
-bool follows_fewer(const Expr& expr, std::span<const VariableId> indices) {
-  return std::ranges::any_of(indices, [&](const VariableId& index) {
-    return !uses(expr, {&index, 1});
+std::optional<Pattern> unless(const Hazards& hazards, std::optional<Pattern> pattern) {
+  // A literal zero is no sparse array, and has no entries to visit instead.
+  if (!hazards || !pattern || (is_empty(*pattern) && !hazards->empty())) return std::nullopt;
+  pattern->hazards.insert(pattern->hazards.end(), hazards->begin(), hazards->end());
+  return pattern;
+}
+
+/// Where one side's zeros make the product zero.
+std::optional<Pattern> of_side(const Builder& builder, const Expr& product, int side,
+                               std::span<const VariableId> indices, Signs signs) {
+  const Expr wins = zero_wins(builder, product, side);
+  const bool always_wins = constant_of(wins) == 1;
+  auto pattern = nonzero_pattern(builder, product.operands[side], indices,
+                                 always_wins ? Signs::ignored : signs);
+  if (!pattern || is_empty(*pattern)) return std::nullopt;
+  if (always_wins) return pattern;
+  if (signs == Signs::kept && product.type.is_complex()) return std::nullopt;
+  Hazards hazards = of_factor(builder, product.operands[1 - side], indices, signs);
+  for (std::size_t i = 0; hazards && i < hazards->size(); ++i)
+    (*hazards)[i] = both(negation(wins), (*hazards)[i]);
+  return unless(hazards, std::move(pattern));
+}
+
+/// Spares a side's hazards if the other side can stand in for it.
+std::optional<Pattern> of_product(const Builder& builder, const Expr& product,
+                                  std::span<const VariableId> indices, Signs signs) {
+  auto left = of_side(builder, product, 0, indices, signs),
+       right = of_side(builder, product, 1, indices, signs);
+  if (!left || !right) return left ? left : right;
+  const auto of_left = indices_bound(*left, indices), of_right = indices_bound(*right, indices);
+  const auto is_enough = [&](const Pattern& side) {
+    return indices_bound(side, of_left) == of_left && indices_bound(side, of_right) == of_right;
+  };
+  if (of_left != of_right) {
+    if (is_enough(*left) && !right->hazards.empty()) return left;
+    if (is_enough(*right) && !left->hazards.empty()) return right;
+    return combine(Kind::both, std::move(*left), std::move(*right));
+  }
+  if (left->hazards.empty() || right->hazards.empty())
+    return in_both(std::move(left), std::move(right));
+  return in_either(nonzero_pattern(builder, product.operands[0], indices, signs),
+                   nonzero_pattern(builder, product.operands[1], indices, signs));
+}
+
+/// +0 plus either zero is +0.
+std::optional<Pattern> of_sum(const Builder& builder, const Expr& sum,
+                              std::span<const VariableId> indices, Signs signs) {
+  const auto led_by = [&](int side) {
+    return in_either(
+        nonzero_pattern(builder, sum.operands[0], indices, side == 0 ? signs : Signs::ignored),
+        nonzero_pattern(builder, sum.operands[1], indices, side == 1 ? signs : Signs::ignored));
+  };
+  const auto first = led_by(0);
+  if (signs == Signs::ignored || sum.op == Op::subtract || (first && first->hazards.empty()))
+    return first;
+  const auto second = led_by(1);
+  return second && (!first || second->hazards.size() < first->hazards.size()) ? second : first;
+}
+
+std::optional<Pattern> of_builtin(const Builder& builder, const Expr& call,
+                                  std::span<const VariableId> indices, Signs signs) {
+  const auto of = [&](int i, Signs its) {
+    return nonzero_pattern(builder, call.operands[i], indices, its);
+  };
+  if (call.name == "abs" || (call.name == kWithoutZeroSign && constant_of(call.operands[1]) == 1))
+    return of(0, Signs::ignored);
+  if (call.name == kWithoutZeroSign) return of(0, signs);
+  if (call.name == "min" || call.name == "max" || call.name == "complex")
+    return in_either(of(0, signs), of(1, signs));
+  return keeps_zero(call) && (signs == Signs::ignored || !call.type.is_complex()) ? of(0, signs)
+                                                                                  : std::nullopt;
+}
+
+/// Trying an expression on zeros that it might never have met must not hang or crash.
+bool may_not_return(const Builder& builder, const Expr& expr) {
+  return contains(expr, [&](const Expr& part) {
+    if (part.op != Op::call) return part.op == Op::extern_call;
+    bool found = false;
+    for_each_statement(
+        builder.program.source.functions[tree::FunctionId(part.id)].body,
+        [&](const tree::Stmt& stmt) {
+          const auto* loop = std::get_if<tree::Loop>(&stmt.node);
+          found |= loop && !(loop->counter && builder.is_constant(loop->counter->range));
+          for_each_expression(stmt,
+                              [&](const Expr& inner) { found |= may_not_return(builder, inner); });
+        });
+    return found;
   });
 }
 
-Expr number(const Type& type, int value) { return apply(Op::convert, type, {integer(value)}); }
-
-/// Divisors that follow fewer indices, and that are all usable only if this one is. There are some
-/// for d[i] * d[j], its square root, and d[i] + d[j].
-std::vector<Expr> separated(const Expr& divisor, std::span<const VariableId> indices,
-                            bool positive) {
-  if (follows_fewer(divisor, indices)) return {divisor};
-  if (divisor.op == Op::builtin && divisor.name == "sqrt") {
-    const Expr& square = divisor.operands[0];
-    return is_product(square) || square.op == Op::add ? separated(square, indices, true)
-                                                      : std::vector<Expr>();
-  }
-  if (!is_product(divisor) && divisor.op != Op::add) return {};
-  std::vector<Expr> sides;
-  for (const Expr& side : std::span(divisor.operands).first(2)) {
-    if (!follows_fewer(side, indices)) return {};
-    // If neither square underflows then nor does the product.
-    const Expr square = apply(Op::multiply, side.type, {side, side}), none = zero(side.type);
-    sides.push_back(positive || divisor.op == Op::add
-                        ? select(apply(Op::less, Type::boolean(), {none, side}), square, none)
-                        : square);
-  }
-  return sides;
-}
-
-std::optional<Pattern> divided(std::optional<Pattern> dividend, const Expr& divisor,
-                               std::span<const VariableId> indices) {
-  if (real_constant(divisor) > 0.0) return dividend;
-  if (!dividend || is_empty(*dividend) || !divisor.type.is_float()) return std::nullopt;
-  const std::vector<Expr> divisors = separated(divisor, indices, false);
-  dividend->divisors.insert(dividend->divisors.end(), divisors.begin(), divisors.end());
-  return divisors.empty() ? std::nullopt : dividend;
-}
-
-/// The zeros of a temporary, such as a sum's result, are ordinary ones, which stay zero only
-/// against a finite factor.
-std::optional<Pattern> times(const Builder& builder, std::optional<Pattern> pattern,
-                             const Expr& factor, std::span<const VariableId> indices) {
-  auto is_temporary = [&](const Expr* leaf) {
-    return builder.sparse_temporaries.contains(array_of(*leaf));
-  };
-  if (!pattern || factor.type.is_integer() ||
-      std::ranges::none_of(leaves_of(*pattern), is_temporary) ||
-      std::isfinite(real_constant(factor).value_or(NAN)))
-    return pattern;
-  return divided(std::move(pattern),
-                 apply(Op::divide, factor.type, {number(factor.type, 1), factor}), indices);
-}
-
-/// Keeps a side with divisors unless the other could stand in for it.
-std::optional<Pattern> of_product(std::optional<Pattern> left, std::optional<Pattern> right,
-                                  std::span<const VariableId> indices) {
-  if (left && right && !is_empty(*left) && !is_empty(*right) &&
-      indices_bound(*left, indices) != indices_bound(*right, indices))
-    return combine(Kind::both, std::move(*left), std::move(*right));
-  return in_both(std::move(left), std::move(right));
+bool can_try(const Builder& builder, const Expr& expr) {
+  // Recursion can fail, so the second test never meets it.
+  return !EffectAnalysis(builder.program).of(expr).can_fail && !may_not_return(builder, expr);
 }
 
 void collect_joined(const Pattern& pattern, std::vector<Pattern>& parts) {
@@ -123,25 +145,26 @@ void collect_joined(const Pattern& pattern, std::vector<Pattern>& parts) {
   for (const Pattern& part : pattern.parts) collect_joined(part, parts);
 }
 
-/// Of a branch that is taken only if `condition` holds: elsewhere its divisors do not matter.
-std::optional<Pattern> only_if(const Expr& condition, std::optional<Pattern> branch,
-                               std::span<const VariableId> indices) {
-  if (!branch) return branch;
-  for (Expr& divisor : branch->divisors)
-    if (Expr used = select(condition, divisor, number(divisor.type, 1));
-        follows_fewer(used, indices))
-      divisor = std::move(used);
-  return branch;
-}
-
 }  // namespace
+
+std::optional<Pattern> only_if(const Builder& builder, const Expr& condition,
+                               std::optional<Pattern> pattern,
+                               std::span<const VariableId> indices) {
+  if (!pattern || constant_of(condition) == 1) return pattern;
+  for (Expr& hazard : pattern->hazards) {
+    if (!is_safe_anywhere(builder, hazard)) return std::nullopt;
+    if (Expr met = both(condition, hazard);
+        follows_fewer(met, indices) && is_safe_anywhere(builder, met))
+      hazard = std::move(met);
+  }
+  return pattern;
+}
 
 std::optional<Pattern> in_both(std::optional<Pattern> left, std::optional<Pattern> right) {
   // A literal zero is no sparse array: times a NaN, it gives a NaN.
   if (!left || is_empty(*left)) return right && !is_empty(*right) ? right : std::nullopt;
   if (!right || is_empty(*right)) return left;
-  if (left->divisors.empty() != right->divisors.empty())
-    return left->divisors.empty() ? left : right;
+  if (left->hazards.empty() != right->hazards.empty()) return left->hazards.empty() ? left : right;
   return combine(Kind::both, std::move(*left), std::move(*right));
 }
 
@@ -153,11 +176,13 @@ std::optional<Pattern> in_either(std::optional<Pattern> left, std::optional<Patt
 }
 
 std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
-                                       std::span<const VariableId> indices) {
-  auto of = [&](int i) { return nonzero_pattern(builder, expr.operands[i], indices); };
-  if (is_product(expr))
-    return of_product(times(builder, of(0), expr.operands[1], indices),
-                      times(builder, of(1), expr.operands[0], indices), indices);
+                                       std::span<const VariableId> indices, Signs signs) {
+  if (!expr.type.is_float() && !expr.type.is_complex()) signs = Signs::ignored;
+  auto of = [&](int i) { return nonzero_pattern(builder, expr.operands[i], indices, signs); };
+  auto of_branch = [&](int i, bool taken) {
+    return only_if(builder, taken ? expr.operands[0] : negation(expr.operands[0]), of(i), indices);
+  };
+  if (is_product(expr)) return of_product(builder, expr, indices, signs);
   switch (expr.op) {
     case Op::literal:
       return expr.value == Bytes(expr.value.size()) ? std::optional(Pattern{}) : std::nullopt;
@@ -165,12 +190,19 @@ std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
       return is_leaf(builder, expr, indices) ? std::optional(Pattern{Kind::nonzero, expr})
                                              : std::nullopt;
     case Op::negate:
+      return signs == Signs::kept ? std::nullopt : of(0);
     case Op::convert:
       return of(0);
     case Op::logical_and:
-      return in_both(of(0), of(1));
+      return in_both(of(0), of_branch(1, true));
+    case Op::logical_or:
+      return in_either(of(0), of_branch(1, false));
+    case Op::add:
+    case Op::subtract:
+      return of_sum(builder, expr, indices, signs);
     case Op::divide:
-      return divided(of(0), expr.operands[1], indices);
+      if (signs == Signs::kept && expr.type.is_complex()) return std::nullopt;
+      return unless(of_divisor(expr.operands[1], indices, signs), of(0));
     case Op::less_equal:
       if (real_constant(expr.operands[0]) > 0.0) return of(1);
       return real_constant(expr.operands[1]).value_or(0) < 0.0 ? of(0) : std::nullopt;
@@ -178,34 +210,33 @@ std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
       if (real_constant(expr.operands[0]) >= 0.0) return of(1);
       if (real_constant(expr.operands[1]).value_or(1) <= 0.0) return of(0);
       [[fallthrough]];
-    case Op::add:
-    case Op::subtract:
     case Op::not_equal:
-    case Op::logical_or:
       return in_either(of(0), of(1));
     case Op::select: {
-      const auto if_true = only_if(expr.operands[0], of(1), indices);
+      const auto if_true = of_branch(1, true);
       return in_either(if_true && is_empty(*if_true) ? if_true : in_both(of(0), if_true),
-                       only_if(negation(expr.operands[0]), of(2), indices));
+                       of_branch(2, false));
     }
     case Op::builtin:
-      if (expr.name == "min" || expr.name == "max" || expr.name == "complex")
-        return in_either(of(0), of(1));
-      return keeps_zero(expr) ? of(0) : std::nullopt;
+      return of_builtin(builder, expr, indices, signs);
     default:
       return std::nullopt;
   }
 }
 
 std::optional<Background> background_of(const Builder& builder, const Expr& expr,
-                                        std::span<const VariableId> indices) {
-  if (auto pattern = nonzero_pattern(builder, expr, indices))
-    return Background{std::move(*pattern), zero(expr.type)};
+                                        std::span<const VariableId> indices, Signs signs) {
+  std::optional<Background> of_zeros;
+  if (auto pattern = nonzero_pattern(builder, expr, indices, signs))
+    of_zeros = {std::move(*pattern), zero(expr.type)};
+  if (of_zeros && of_zeros->pattern.hazards.empty()) return of_zeros;
   if (expr.op == Op::select) {
     const auto taken = nonzero_pattern(builder, expr.operands[0], indices);
-    auto elsewhere = background_of(builder, expr.operands[2], indices);
-    if (taken && elsewhere)
-      return Background{*in_either(taken, elsewhere->pattern), elsewhere->value};
+    const auto elsewhere = background_of(builder, expr.operands[2], indices, signs);
+    const auto pattern =
+        elsewhere ? only_if(builder, negation(expr.operands[0]), elsewhere->pattern, indices)
+                  : std::nullopt;
+    if (taken && pattern) return Background{*in_either(taken, pattern), elsewhere->value};
   }
   Background background{{}, expr};
   rewrite(background.value, [&](Expr& part) {
@@ -213,15 +244,14 @@ std::optional<Background> background_of(const Builder& builder, const Expr& expr
     background.pattern = *in_either(background.pattern, Pattern{Kind::nonzero, part});
     part = zero(part.type);
   });
-  // It is evaluated once, before anyone knows whether there is a zero.
   if (uses(background.value, indices) || names_array(background.value) ||
-      EffectAnalysis(builder.program).of(background.value).can_fail)
-    return std::nullopt;
+      !can_try(builder, background.value))
+    return of_zeros;
   return background;
 }
 
 std::optional<Pattern> pattern_by_trial(const Builder& builder, const Expr& expr,
-                                        std::span<const VariableId> indices) {
+                                        std::span<const VariableId> indices, Signs signs) {
   Pattern pattern;
   const std::function<void(Expr&)> put_zeros = [&](Expr& part) {
     if (part.op != Op::element) {
@@ -234,11 +264,10 @@ std::optional<Pattern> pattern_by_trial(const Builder& builder, const Expr& expr
   };
   Expr at_zeros = expr;
   put_zeros(at_zeros);
-  if (is_empty(pattern) || !follows_fewer(at_zeros, indices) ||
+  if (is_empty(pattern) || !follows_fewer(at_zeros, indices) || !can_try(builder, at_zeros) ||
       !(expr.type.is_number() || expr.type == Type::boolean()))
     return std::nullopt;
-  const Expr stays_zero = apply(Op::equal, Type::boolean(), {at_zeros, zero(expr.type)});
-  pattern.divisors = {select(stays_zero, number(Type::real(), 1), zero(Type::real()))};
+  pattern.hazards = {is_not_zero(at_zeros, signs)};
   return pattern;
 }
 
@@ -261,7 +290,7 @@ std::vector<VariableId> indices_bound(const Pattern& pattern, std::span<const Va
 std::vector<Pattern> choices_of(const Builder& builder, const Pattern& pattern,
                                 std::span<const VariableId> indices) {
   if (pattern.kind != Kind::both) return {pattern};
-  std::vector<Pattern> choices{{Kind::both, {}, {}, pattern.divisors}};
+  std::vector<Pattern> choices{{Kind::both, {}, {}, pattern.hazards}};
   collect_joined(pattern, choices[0].parts);
   std::map<std::vector<VariableId>, Pattern> by_indices;
   for (const Pattern& part : choices[0].parts) {
@@ -274,14 +303,14 @@ std::vector<Pattern> choices_of(const Builder& builder, const Pattern& pattern,
       return builder.program.arrays[array_of(*leaf)].info.storage != Storage::sparse &&
              !std::ranges::count(leaves_of(group), leaf->id, &Expr::id);
     };
-    group.divisors = pattern.divisors;
+    group.hazards = pattern.hazards;
     if (std::ranges::any_of(leaves_of(pattern), may_be_dense_alone)) choices.push_back(group);
   }
   return choices;
 }
 
 Pattern normal_form(Builder& builder, Pattern pattern, const Space& space) {
-  pattern.divisors.clear();
+  pattern.hazards.clear();
   for (Pattern& part : pattern.parts) part = normal_form(builder, std::move(part), space);
   if (pattern.kind != Kind::nonzero) return pattern;
   normalise_subscripts(builder, pattern.leaf, {space});

@@ -3,18 +3,26 @@
 #pragma once
 
 #include "compiler/lower/builder.h"
+#include "compiler/lower/hazards.h"
 
 namespace tessel::lower {
 
-/// Outside this pattern the expression is zero or false, provided that the pattern's divisors
-/// pass their test (divisors.h). Nothing if there is no such pattern.
+/// Outside this pattern the expression is zero or false, provided that none of the pattern's
+/// hazards holds. Nothing if there is no such pattern.
 std::optional<Pattern> nonzero_pattern(const Builder& builder, const Expr& expr,
-                                       std::span<const VariableId> indices);
+                                       std::span<const VariableId> indices,
+                                       Signs signs = Signs::ignored);
 
 /// For an expression like log(1 + A), of which `nonzero_pattern` can tell nothing: its sparse
-/// operands, with a divisor that passes only if trying it on zeros gives zero.
+/// operands, with the hazard that trying it on zeros does not give zero.
 std::optional<Pattern> pattern_by_trial(const Builder& builder, const Expr& expr,
-                                        std::span<const VariableId> indices);
+                                        std::span<const VariableId> indices,
+                                        Signs signs = Signs::ignored);
+
+/// The pattern of an expression that is evaluated only if `condition` holds. Elsewhere its hazards
+/// need not matter, and must not fail.
+std::optional<Pattern> only_if(const Builder& builder, const Expr& condition,
+                               std::optional<Pattern> pattern, std::span<const VariableId> indices);
 
 /// The pattern of the expression's sparse operands, if outside it the expression has the same value
 /// at every index; and that value.
@@ -23,7 +31,7 @@ struct Background {
   Expr value;
 };
 std::optional<Background> background_of(const Builder& builder, const Expr& expr,
-                                        std::span<const VariableId> indices);
+                                        std::span<const VariableId> indices, Signs signs);
 
 std::optional<Pattern> in_both(std::optional<Pattern> left, std::optional<Pattern> right);
 std::optional<Pattern> in_either(std::optional<Pattern> left, std::optional<Pattern> right);

@@ -1,9 +1,9 @@
-// Sums of products over an operator:  sum[c](A[i, c] * x(c) * s(i))  is  s(i) * (A x)[i].
-// The factors are sorted by the indices that they use, in whatever order they were written.
+// Sums of products over an operator:  sum[c](A[i, c] * w(c) * x(c))  is  (A v)[i], where v = w * x.
 
 #include <algorithm>
 
 #include "compiler/lower/factors.h"
+#include "compiler/lower/hazards.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/values.h"
 
@@ -41,6 +41,45 @@ std::optional<Match> match_operator(const Builder& builder, const Expr& factor,
   return std::nullopt;
 }
 
+/// What multiplies or divides an operator's element, in the order in which the program does.
+struct Scaling {
+  Expr by;
+  bool divides = false;
+};
+
+std::optional<Match> match_term(const Builder& builder, const Expr& term, const Space& summed,
+                                std::vector<Scaling>& scalings) {
+  if (!is_product(term) && term.op != Op::divide) return match_operator(builder, term, summed);
+  for (int side = 0; side < (is_product(term) ? 2 : 1); ++side) {
+    const auto match = match_term(builder, term.operands[side], summed, scalings);
+    if (!match) continue;
+    scalings.push_back({term.operands[1 - side], term.op == Op::divide});
+    return match;
+  }
+  return std::nullopt;
+}
+
+/// The term, with 1 in place of the operator's element.
+Expr vector_of(const std::vector<Scaling>& scalings, const Type& type, const Expr& is_sparse) {
+  Expr vector = apply(Op::convert, type, {integer(1)});
+  for (bool first = true; const auto& [by, divides] : scalings) {
+    vector = divides ? apply(Op::divide, type, {vector, by})
+             : first ? by
+                     : marked_product(vector, by, is_sparse, boolean(false));
+    first = false;
+  }
+  return vector;
+}
+
+/// A loop cannot afford a round for a test, so two factors are regrouped untested, and the operator
+/// stops the job if that overflows. It rarely could in f64.
+bool may_regroup_untested(const Builder& builder, const Match& match,
+                          const std::vector<Scaling>& scalings) {
+  return builder.loop_depth > 0 && scalings.size() == 2 &&
+         match.element.type.kind == Type::Kind::f64 &&
+         (builder.may_be_sparse.contains(match.matrix) || builder.inputs.contains(match.matrix));
+}
+
 /// The product's result has no rows for the matrix's border.
 bool may_read_border(const Builder& builder, const Match& match, const Space& space) {
   if (constant_of(builder.program.arrays[match.matrix].border) == int(Border::none)) return false;
@@ -51,7 +90,7 @@ bool may_read_border(const Builder& builder, const Match& match, const Space& sp
 
 /// Emits the product, and returns an array that holds its result.
 ArrayId emit_product(Builder& builder, const Match& match, const Space& summed, Expr vector,
-                     Span span) {
+                     bool is_regrouped, Span span) {
   const Array matrix = builder.program.arrays[match.matrix];
   std::vector<std::pair<Region, int>> dimensions;
   Space side;
@@ -69,7 +108,8 @@ ArrayId emit_product(Builder& builder, const Match& match, const Space& summed, 
                          integer(int(Border::none)),
                          {},
                          id});
-  builder.program.products.add({{match.matrix, match.transposed, {}, span}, result});
+  builder.program.products.add(
+      {{match.matrix, match.transposed, {}, span, builder.loop_depth > 0, is_regrouped}, result});
   builder.emit_sweep(summed, {Feed{id, std::move(vector)}});
   builder.emit(Multiply{id});
   return builder.materialise(name, side, builder.at_index(result, side));
@@ -77,42 +117,40 @@ ArrayId emit_product(Builder& builder, const Match& match, const Space& summed, 
 
 }  // namespace
 
-std::function<Expr()> match_product(Builder& builder, const Expr& expr, const Site& site,
-                                    Factors::Quotients quotients) {
+std::optional<ProductLowering> match_product(Builder& builder, const Expr& expr, const Site& site,
+                                             Regrouping regrouping) {
   const tree::Reduce& reduce = expr.reduce[0];
   // A mask would become zeros in the vector, which do not keep out a NaN that the matrix stores.
   if (!expr.type.is_float() || !is_plain_sum(builder, expr) || !reduce.domain.mask.empty())
     return {};
   const Space summed = lower_space(builder, reduce.domain);
-  Factors outside(builder, reduce.inputs[0], quotients);
-  std::optional<Match> match;
-  std::erase_if(outside.factors, [&](const Expr& factor) {
-    return !match && (match = match_operator(builder, factor, summed));
-  });
+  std::vector<Scaling> scalings;
+  const auto match = match_term(builder, reduce.inputs[0], summed, scalings);
   // One row's sum is not worth a whole product.
   if (!match || std::ranges::none_of(match->result_subscripts, [&](const Expr& subscript) {
         return uses(subscript, site.space.indices);
       }))
     return {};
-  const Factors inside = outside.take_users(summed.indices);
-  const Expr vector = inside.product(builder, expr.type);
-  // An operator multiplies by the zeros of its vector as by any other number.
-  if (may_read_border(builder, *match, site.space) || inside.use(site.space.indices) ||
-      constant_of(is_sparse_factor(builder, vector)) == 1)
-    return {};
-
-  return [=, &builder] {
+  if (may_read_border(builder, *match, site.space)) return {};
+  std::vector<Expr> factors, hazards;
+  for (const auto& [by, divides] : scalings) {
+    // An operator multiplies by the zeros of its vector as by any other number.
+    if (uses(by, site.space.indices) || constant_of(is_sparse_factor(builder, by)) != 0) return {};
+    if (divides && regrouping == Regrouping::untested) return {};
+    factors.push_back(divides ? apply(Op::divide, by.type, {vector_of({}, by.type, {}), by}) : by);
+  }
+  const bool is_regrouped = regrouping == Regrouping::untested && scalings.size() > 1;
+  if (is_regrouped && !may_regroup_untested(builder, *match, scalings)) return {};
+  if (regrouping == Regrouping::tested) hazards = of_regrouping(factors);
+  const Expr vector = vector_of(scalings, expr.type, is_declared_sparse(builder, match->matrix));
+  const auto emit = [=, &builder] {
     const Site fed{summed, uniform_guard(site)};
     const Expr value = select(fed.guard, lower_value(builder, vector, fed), zero(vector.type));
-    const ArrayId result = emit_product(builder, *match, summed, value, expr.span);
-    Expr sum = element(builder.program, result, match->result_subscripts, expr.span);
-    if (!outside.empty()) {
-      const Expr scale = outside.product(builder, expr.type);
-      sum = marked_product(scale, sum, is_sparse_factor(builder, scale),
-                           any_is_sparse(builder, {match->matrix}));
-    }
-    return lower_value(builder, std::move(sum), site);
+    const ArrayId result = emit_product(builder, *match, summed, value, is_regrouped, expr.span);
+    return lower_value(builder,
+                       element(builder.program, result, match->result_subscripts, expr.span), site);
   };
+  return {{emit, hazards}};
 }
 
 }  // namespace tessel::lower

@@ -4,7 +4,6 @@
 
 #include "base/overloaded.h"
 #include "compiler/ir/expressions.h"
-#include "front/tree/sparseness.h"
 
 namespace tessel::lower {
 namespace {
@@ -49,33 +48,6 @@ ProgramFacts::ProgramFacts(const tree::Program& program) : program_(program) {
     for_each_statement(program.functions[id].body, note);
     if (reached_from(program.functions[id].body).contains(id)) recursive_.insert(id);
   }
-}
-
-std::optional<tree::ArrayId> ProgramFacts::array_decided_by(const tree::Stmt& stmt) const {
-  const auto* read = std::get_if<tree::Read>(&stmt.node);
-  const auto* store = std::get_if<tree::Parallel>(&stmt.node);
-  if (!read && !store) return std::nullopt;
-  const tree::ArrayId id = read ? read->array : store->array;
-  const tree::Array& array = program_.arrays[id];
-  const bool decides = read ? tree::is_matrix(array.rank, array.factors) && read_.count(id) == 1
-                            : array.made_by_formula;
-  return decides && array.storage == Storage::automatic ? std::optional(id) : std::nullopt;
-}
-
-std::set<tree::ArrayId> ProgramFacts::arrays_that_may_be_sparse(
-    const std::set<tree::ArrayId>& dense_inputs) const {
-  std::set<tree::ArrayId> sources;
-  for (tree::ArrayId id : program_.arrays.ids()) {
-    const tree::Array& array = program_.arrays[id];
-    const bool is_matrix =
-        tree::is_parameter(program_, id) ||
-        (array.storage == Storage::automatic && tree::is_matrix(array.rank, array.factors));
-    if (array.storage == Storage::sparse || array.starts_sparse ||
-        (array.made_by_formula && !dense_inputs.contains(id)) ||
-        (is_matrix && read_.contains(id) && !dense_inputs.contains(id)))
-      sources.insert(id);
-  }
-  return tree::descendants_of(program_, std::move(sources));
 }
 
 std::set<tree::FunctionId> ProgramFacts::reached_from(const tree::Block& block) const {

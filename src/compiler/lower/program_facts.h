@@ -18,12 +18,6 @@ class ProgramFacts {
   bool changes_in_loop(tree::ArrayId array) const { return changed_in_loop_.contains(array); }
 
   bool is_read_from_file(tree::ArrayId array) const { return read_.contains(array); }
-  /// The unannotated array, if any, that this statement alone makes sparse or dense by its values.
-  std::optional<tree::ArrayId> array_decided_by(const tree::Stmt& stmt) const;
-
-  /// Those that may come to count as sparse, if the files of `dense_inputs` are not.
-  std::set<tree::ArrayId> arrays_that_may_be_sparse(
-      const std::set<tree::ArrayId>& dense_inputs) const;
 
   /// These look into the functions that the statement calls.
   std::set<tree::ArrayId> arrays_stored_by(const tree::Stmt& stmt) const;
@@ -39,7 +33,7 @@ class ProgramFacts {
   std::set<tree::VariableId> assigned_;
   std::set<tree::FunctionId> recursive_;
   std::set<tree::ArrayId> changed_in_loop_;
-  std::multiset<tree::ArrayId> read_;
+  std::set<tree::ArrayId> read_;
 };
 
 /// Whether the statement can be scalar code: it names no array, has no effect but on variables,

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "compiler/lower/divisors.h"
+#include "compiler/lower/hazards.h"
 #include "compiler/lower/patterns.h"
 
 namespace tessel::lower {
@@ -27,20 +27,6 @@ void emit_list(Builder& builder, const Query& query, const Pattern& pattern) {
   builder.program.lists[entries.region.axes[0].number] = step.indices;
   builder.emit(std::move(step), query.remark);
   query.over_list(listing);
-}
-
-/// Gives a variable that says whether the pattern serves, and `condition` holds.
-VariableId emit_test(Builder& builder, const Space& space, const Pattern& pattern,
-                     const Expr& condition) {
-  for (const Expr* leaf : leaves_of(pattern))
-    builder.program.arrays[array_of(*leaf)].info.is_queried = true;
-  const VariableId serves = builder.new_variable("", Type::boolean());
-  builder.emit(TestPattern{space.region, normal_form(builder, pattern, space), serves});
-  if (constant_of(condition) != 1)
-    builder.assign(serves, both(builder.read(serves), lower_value(builder, condition)));
-  auto test = [&] { builder.assign(serves, lower_divisor_test(builder, pattern.divisors, space)); };
-  if (!pattern.divisors.empty()) builder.emit(If{serves, builder.collect(test), {}});
-  return serves;
 }
 
 void emit_choices(Builder& builder, const Query& query, std::span<const Pattern> choices) {
@@ -86,17 +72,32 @@ std::vector<Expr> Listing::translate(std::vector<Expr> exprs) const {
   return exprs;
 }
 
+VariableId emit_test(Builder& builder, const Space& space, const Pattern& pattern,
+                     const Expr& condition) {
+  for (const Expr* leaf : leaves_of(pattern))
+    builder.program.arrays[array_of(*leaf)].info.is_queried = true;
+  const VariableId serves = builder.new_variable("", Type::boolean());
+  builder.emit(TestPattern{space.region, normal_form(builder, pattern, space), serves});
+  if (constant_of(condition) != 1)
+    builder.assign(serves, both(builder.read(serves), lower_value(builder, condition)));
+  auto test = [&] { builder.assign(serves, lower_hazard_test(builder, pattern.hazards, space)); };
+  if (!pattern.hazards.empty()) builder.emit(If{serves, builder.collect(test), {}});
+  return serves;
+}
+
 void emit_query(Builder& builder, const Query& query) {
-  auto testable = [&](const Expr& divisor) { return can_test(builder, divisor, query.space); };
-  if (!query.pattern || constant_of(query.condition) == 0 ||
-      !std::ranges::all_of(query.pattern->divisors, testable))
-    return query.otherwise();
+  if (!query.pattern || constant_of(query.condition) == 0) return query.otherwise();
   const std::vector<Pattern> choices = choices_of(builder, *query.pattern, query.space.indices);
-  if (!query.shortcut) return emit_choices(builder, query, choices);
-  const VariableId serves = emit_test(builder, query.space, choices.front(), query.condition);
-  auto others = [&] { emit_choices(builder, query, std::span(choices).subspan(1)); };
+  const Shortcut& shortcut = query.shortcut;
+  if (!shortcut.emit) return emit_choices(builder, query, choices);
+  Pattern tested = choices.front();
+  tested.hazards.insert(tested.hazards.end(), shortcut.hazards.begin(), shortcut.hazards.end());
+  const VariableId serves = emit_test(builder, query.space, tested, query.condition);
+  auto others = [&] {
+    emit_choices(builder, query, std::span(choices).subspan(shortcut.hazards.empty()));
+  };
   builder.emit(
-      If{serves, builder.collect(query.shortcut), builder.collect(others), If::Asks::if_listable});
+      If{serves, builder.collect(shortcut.emit), builder.collect(others), If::Asks::if_listable});
 }
 
 std::optional<Pattern> mask_pattern(const Builder& builder, const tree::Domain& domain,

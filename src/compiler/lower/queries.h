@@ -23,10 +23,15 @@ struct Listing {
   std::vector<Expr> translate(std::vector<Expr> exprs) const;
 };
 
+struct Shortcut {
+  std::function<void()> emit;
+  std::vector<Expr> hazards;  // Besides the pattern's.
+};
+
 struct Query {
   Space space;
   std::optional<Pattern> pattern;
-  std::function<void()> shortcut;  // If there is one, it is the best way over the whole pattern.
+  Shortcut shortcut;  // If there is one, it is the best way over the whole pattern.
   /// What a traversal of that part of the pattern would do, if one is wanted.
   std::function<std::optional<EntryWork>(const Pattern&)> work;
   std::function<void(const Listing&)> over_list;  // If empty, lists are not wanted.
@@ -35,6 +40,10 @@ struct Query {
   std::string remark;
 };
 void emit_query(Builder& builder, const Query& query);
+
+/// Emits what finds whether the pattern serves just now, and `condition` holds.
+VariableId emit_test(Builder& builder, const Space& space, const Pattern& pattern,
+                     const Expr& condition = boolean(true));
 
 std::optional<Pattern> mask_pattern(const Builder& builder, const tree::Domain& domain,
                                     std::span<const VariableId> indices);
@@ -48,8 +57,8 @@ class SparseSums {
   /// starts sparse, and so any sum counts that is zero where no entry falls.
   void find(Expr& value, const Site& site, bool wanted);
   bool empty() const { return found_.empty(); }
-  /// A bool: whether any would be computed from sparse arrays alone, just now.
-  Expr are_sparse() const { return are_sparse_; }
+  /// Emits what finds whether any would be computed from sparse arrays alone, just now.
+  Expr are_sparse() const;
   /// Computes them, and puts their results in their places, where those can join a pattern.
   /// The statement has nothing to do outside `pattern`.
   void compute_first(const std::optional<Pattern>& pattern);
@@ -57,7 +66,6 @@ class SparseSums {
  private:
   Builder& builder_;
   std::vector<std::pair<Expr*, Site>> found_;
-  Expr are_sparse_ = boolean(false);
 };
 
 }  // namespace tessel::lower

@@ -8,7 +8,6 @@
 #include "compiler/lower/joins.h"
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/queries.h"
-#include "compiler/lower/sparse_zeros.h"
 
 namespace tessel::lower {
 namespace {
@@ -18,7 +17,7 @@ using Form = tree::Reduce::Form;
 /// An array over the space whose nonzeros include all the pattern's entries.
 std::optional<ArrayId> array_that_covers(const Builder& builder, const Pattern& pattern,
                                          const Space& space) {
-  if (!pattern.divisors.empty() || pattern.kind == Pattern::Kind::either) return std::nullopt;
+  if (pattern.kind == Pattern::Kind::either) return std::nullopt;
   for (const Pattern& part : pattern.parts)
     if (const auto array = array_that_covers(builder, part, space)) return array;
   if (pattern.kind == Pattern::Kind::both) return std::nullopt;
@@ -39,6 +38,15 @@ bool may_stray(const Builder& builder, const Expr& expr, const Space& space) {
         return true;
     return false;
   });
+}
+
+/// Emits a test of how the array is stored just now.
+Expr is_stored_sparsely(Builder& builder, ArrayId array) {
+  Space all{{}, builder.program.arrays[array].region};
+  for (int d = 0; d < all.region.rank(); ++d)
+    all.indices.push_back(builder.new_local("", Type::integer()));
+  return builder.read(
+      emit_test(builder, all, {Pattern::Kind::nonzero, builder.at_index(array, all)}));
 }
 
 /// A reduction over a pattern's entries.
@@ -84,7 +92,7 @@ class ReduceQuery {
   Expr operands_are_sparse() const {
     Expr all = boolean(true);
     for (const Expr* leaf : pattern_ ? leaves_of(*pattern_) : std::vector<const Expr*>())
-      all = both(all, is_sparse_factor(builder_, *leaf));
+      all = both(all, is_stored_sparsely(builder_, array_of(*leaf)));
     return all;
   }
 
@@ -99,7 +107,7 @@ class ReduceQuery {
     return wanted || (kept_ > 1 && leaves_of(*pattern_).size() > 1 && binds_results(*pattern_));
   }
 
-  Expr emit(bool sparse_result, std::optional<ArrayId> wanted = {}) {
+  Expr emit(bool sparse_result, std::optional<Wanted> wanted = {}) {
     wanted_ = wanted;
     own_ = lower_space(builder_, reduce_.domain).region;
     if (reduce_.form == Form::keyed)
@@ -144,13 +152,18 @@ class ReduceQuery {
       };
       return query;
     }
-    if (!sparse_result && has_sparse_sums()) {
+    if (const auto nested = sparse_result || !has_pattern()
+                                ? std::nullopt
+                                : nest_join(builder_, expr_, outer_.space.indices)) {
+      query.shortcut = {[=, this] { store_value(lower_reduce(builder_, nested->sum, {results_})); },
+                        nested->hazards};
+    } else if (!sparse_result && has_sparse_sums()) {
       Expr copy = expr_;
       query.condition = negation(sums_in(copy).are_sparse());
       query.otherwise = [this] { store_with_sums_first(); };
       return query;
     }
-    if (has_pattern())
+    if (has_pattern() && !query.shortcut.emit)
       query.shortcut = sparse_result
                            ? match_matrix_product(builder_, expr_, space_, result_, wanted_)
                            : as_product();
@@ -169,12 +182,11 @@ class ReduceQuery {
     return query;
   }
 
-  /// A sum of quotients can use an operator once its divisors are tested. Only a loop repays that.
-  std::function<void()> as_product() {
-    if (builder_.loop_depth == 0) return {};
-    const auto product = match_product(builder_, expr_, {results_}, Factors::Quotients::apart);
+  /// A sum can use an operator once its factors have been tested, even if they must be regrouped.
+  Shortcut as_product() {
+    const auto product = match_product(builder_, expr_, {results_}, Regrouping::tested);
     if (!product) return {};
-    return [=, this] { store_value(product()); };
+    return {[=, this] { store_value(product->emit()); }, product->hazards};
   }
 
   bool binds_results(const Pattern& pattern) const {
@@ -204,12 +216,18 @@ class ReduceQuery {
 
   void find_pattern() {
     pattern_ = mask_pattern(builder_, reduce_.domain, indices_);
-    if (is_sum_)
-      pattern_ = in_both(pattern_, nonzero_pattern(builder_, reduce_.inputs[0], indices_));
+    if (is_sum_) {
+      auto of_terms = nonzero_pattern(builder_, reduce_.inputs[0], indices_);
+      for (const Expr& mask : reduce_.domain.mask)
+        of_terms = only_if(builder_, mask, std::move(of_terms), indices_);
+      pattern_ = in_both(pattern_, of_terms);
+    }
     if (pattern_ || !reduce_.domain.mask.empty() || reduce_.form == Form::keyed) return;
     pattern_ = Pattern{};
     for (std::size_t i = 0; pattern_ && i < reduce_.inputs.size() - sees_index_; ++i) {
-      const auto background = background_of(builder_, reduce_.inputs[i], indices_);
+      const VariableId input = builder_.program.source.reductions[reduce_.reduction].inputs[i];
+      const Signs signs = builder_.shows_zero_sign.contains(input) ? Signs::kept : Signs::ignored;
+      const auto background = background_of(builder_, reduce_.inputs[i], indices_, signs);
       pattern_ = background ? in_either(pattern_, background->pattern) : std::nullopt;
       if (background) background_.push_back(background->value);
     }
@@ -306,7 +324,7 @@ class ReduceQuery {
   Region own_;
   Space space_, results_;  // Their regions are known only in `emit`.
   Expr result_;
-  std::optional<ArrayId> wanted_;  // Only the results at its nonzeros matter.
+  std::optional<Wanted> wanted_;
 };
 
 }  // namespace
@@ -316,7 +334,6 @@ void SparseSums::find(Expr& value, const Site& site, bool wanted) {
     const ReduceQuery query(builder_, value, site);
     if (!query.suits_sparse_result(wanted)) return;
     found_.emplace_back(&value, site);
-    are_sparse_ = either(are_sparse_, query.operands_are_sparse());
     return;
   }
   for (std::size_t i = 0; i < value.operands.size(); ++i)
@@ -324,11 +341,24 @@ void SparseSums::find(Expr& value, const Site& site, bool wanted) {
          wanted);
 }
 
+Expr SparseSums::are_sparse() const {
+  Expr any = boolean(false);
+  for (const auto& [sum, site] : found_)
+    any = either(any, ReduceQuery(builder_, *sum, site).operands_are_sparse());
+  return any;
+}
+
 void SparseSums::compute_first(const std::optional<Pattern>& pattern) {
-  for (const auto& [sum, site] : found_) {
-    const auto wanted = pattern ? array_that_covers(builder_, *pattern, site.space) : std::nullopt;
-    *sum = Expr(ReduceQuery(builder_, *sum, site).emit(true, wanted));
+  std::optional<Wanted> wanted;
+  if (pattern && !found_.empty()) {
+    const Space& space = found_.front().second.space;
+    if (const auto array = array_that_covers(builder_, *pattern, space))
+      wanted = {*array, pattern->hazards.empty()
+                            ? std::nullopt
+                            : std::optional(emit_test(builder_, space, *pattern))};
   }
+  for (const auto& [sum, site] : found_)
+    *sum = Expr(ReduceQuery(builder_, *sum, site).emit(true, wanted));
 }
 
 std::optional<Expr> lower_reduce_query(Builder& builder, const Expr& expr, const Site& site) {

@@ -7,7 +7,6 @@
 #include "compiler/ir/affine.h"
 #include "compiler/ir/columns.h"
 #include "compiler/lower/derived_reductions.h"
-#include "compiler/lower/joins.h"
 #include "compiler/lower/strands.h"
 #include "compiler/lower/values.h"
 
@@ -258,10 +257,8 @@ tree::ReductionId declare_pick(Builder& builder, const Type& type) {
 
 Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site) {
   if (auto guarded = lower_with_guarded_finalize(builder, expr, site)) return std::move(*guarded);
-  if (const auto product = match_product(builder, expr, site, Factors::Quotients::whole))
-    return product();
-  if (const auto nested = nest_join(builder, expr, site.space.indices))
-    return lower_reduce(builder, *nested, site);
+  if (const auto product = match_product(builder, expr, site, Regrouping::untested))
+    return product->emit();
   if (auto window = lower_window(builder, expr, site)) return std::move(*window);
   if (auto query = lower_reduce_query(builder, expr, site)) return std::move(*query);
   return lower_dense_reduce(builder, expr, site);

@@ -5,38 +5,31 @@
 namespace tessel::lower {
 namespace {
 
-constexpr const char* kQuestion = "any_is_sparse";  // Its operands are arrays' numbers.
 constexpr const char* kMarkedProduct = "multiply_sparse";
 
 }  // namespace
 
-Expr any_is_sparse(const Builder& builder, const std::vector<ArrayId>& arrays) {
-  std::vector<Expr> asked;
-  for (ArrayId array : std::set(arrays.begin(), arrays.end())) {
-    if (builder.program.arrays[array].info.storage == Storage::sparse) return boolean(true);
-    if (builder.may_be_sparse.contains(array)) asked.push_back(integer(array.value));
-  }
-  return asked.empty() ? boolean(false) : builtin(kQuestion, Type::boolean(), std::move(asked));
+Expr is_declared_sparse(const Builder& builder, ArrayId id) {
+  const Array& array = builder.program.arrays[id];
+  if (!array.is_declared_sparse || !builder.may_be_sparse.contains(id))
+    return boolean(array.info.storage == Storage::sparse);
+  return builder.read(*array.is_declared_sparse);
 }
 
 Expr is_sparse_factor(const Builder& builder, const Expr& factor) {
-  std::vector<ArrayId> arrays;
-  for (const Expr* element : tree::elements_named(factor)) arrays.push_back(array_of(*element));
-  return any_is_sparse(builder, arrays);
+  Expr any = boolean(false);
+  for (const Expr* element : tree::elements_named(factor))
+    any = either(std::move(any), is_declared_sparse(builder, array_of(*element)));
+  return any;
 }
 
-bool is_question(const Expr& expr) { return expr.op == Op::builtin && expr.name == kQuestion; }
-
-Expr lower_question(Builder& builder, const Expr& question) {
-  Expr any = boolean(false);
-  for (const Expr& number : question.operands) {
-    const ArrayId array(*constant_of(number));
-    const VariableId answer = builder.new_variable("", Type::boolean());
-    builder.program.arrays[array].info.is_queried = true;
-    builder.emit(AskSparse{array, answer});
-    any = either(std::move(any), builder.read(answer));
-  }
-  return any;
+Expr as_stored(const Builder& builder, ArrayId array, Expr value) {
+  const Type type = value.type;
+  const Expr is_sparse = is_declared_sparse(builder, array);
+  if (!builder.program.arrays[array].info.keeps_zero_signs || constant_of(is_sparse) == 0 ||
+      !(type.is_float() || type.is_complex()))
+    return value;
+  return builtin(kWithoutZeroSign, type, {std::move(value), is_sparse});
 }
 
 Expr marked_product(Expr left, Expr right, Expr left_is_sparse, Expr right_is_sparse) {
@@ -55,6 +48,12 @@ Expr marked_product(const Builder& builder, Expr left, Expr right) {
 
 bool is_product(const Expr& expr) {
   return expr.op == Op::multiply || (expr.op == Op::builtin && expr.name == kMarkedProduct);
+}
+
+Expr zero_wins(const Builder& builder, const Expr& product, int side) {
+  if (product.op == Op::builtin) return product.operands[2 + side];
+  return product.type.is_integer() ? is_sparse_factor(builder, product.operands[side])
+                                   : boolean(false);
 }
 
 }  // namespace tessel::lower

@@ -7,22 +7,27 @@
 #include "compiler/lower/lower.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/strands.h"
-#include "front/tree/sparseness.h"
 
 namespace tessel::lower {
 
-ir::Program lower(tree::Program program) {
+ir::Program lower(tree::Program program, const FileFormats& formats) {
   unify_integer_sums(program);
   spread_large_results(program);
-  return StatementLowering(program).run();
+  return StatementLowering(program, formats).run();
 }
 
-StatementLowering::StatementLowering(const tree::Program& source)
-    : source_(source), facts_(source), builder_(source) {}
+StatementLowering::StatementLowering(const tree::Program& source, const FileFormats& formats)
+    : source_(source),
+      facts_(source),
+      storage_(choose_storage(source, formats)),
+      zero_signs_(find_visible_zero_signs(source, formats)),
+      builder_(source) {
+  builder_.shows_zero_sign = zero_signs_.variables;
+}
 
 Program StatementLowering::run() && {
   Block body = builder_.collect([&] {
-    lower_main();
+    lower(source_.main);
     builder_.emit(Return{});
   });
   builder_.program.procedures[kMain].body = std::move(body);
@@ -77,8 +82,8 @@ ArrayId StatementLowering::array(tree::ArrayId source) {
   info.span = declared.span;
   info.size_origins = declared.size_origins;
   // [0..rows, 0..columns] is as good a way to declare a matrix as [Rows, Columns].
-  if (declared.rank == 2 && (declared.storage == Storage::sparse || declared.starts_sparse ||
-                             facts_.is_read_from_file(source)))
+  if (declared.rank == 2 &&
+      (storage_.starts_sparse.contains(source) || facts_.is_read_from_file(source)))
     info.factors = {1, 1};
   // Preparing an operator costs tens of products, which one that keeps changing would not repay.
   const bool lasts = builder_.loop_depth == 0 && !facts_.changes_in_loop(source);
@@ -88,12 +93,13 @@ ArrayId StatementLowering::array(tree::ArrayId source) {
 }
 
 ArrayId StatementLowering::new_array(tree::ArrayId source, Array array) {
-  array.made_by_formula = source_.arrays[source].made_by_formula;
-  array.starts_sparse =
-      array.info.storage == Storage::sparse || source_.arrays[source].starts_sparse;
+  array.made_by_formula = storage_.made_by_formula.contains(source);
+  array.starts_sparse = storage_.starts_sparse.contains(source);
+  array.info.keeps_zero_signs = zero_signs_.arrays.contains(source);
   const ArrayId id = builder_.new_array(std::move(array));
   sources_[id] = source;
-  if (may_be_sparse_.contains(source)) builder_.may_be_sparse.insert(id);
+  if (storage_.may_be_sparse.contains(source)) builder_.may_be_sparse.insert(id);
+  if (facts_.is_read_from_file(source)) builder_.inputs.insert(id);
   if (changing_.contains(source)) builder_.changing.insert(id);
   return id;
 }
@@ -205,8 +211,6 @@ void StatementLowering::lower(const tree::DeclareArray& declare) {
   declared.border_value = border_value;
   builder_.emit(Declare{id});
   if (declared.starts_sparse) builder_.emit(Clear{id});
-  if (source_.arrays[declare.array].starts_sparse)
-    builder_.emit(MarkSparse{id, builder_.hold(boolean(true))});
 }
 
 void StatementLowering::lower(const tree::Parallel& parallel) {
@@ -215,18 +219,8 @@ void StatementLowering::lower(const tree::Parallel& parallel) {
   for (Expr& mask : domain.mask) mask = rename(mask);
   Expr target = element(builder_.program, array(parallel.array), {}, builder_.span);
   for (const Expr& subscript : parallel.subscripts) target.operands.push_back(rename(subscript));
-  lower_parallel(builder_, domain, std::move(target), rename(parallel.value));
-
-  const ArrayId stored = array(parallel.array);
-  if (!builder_.may_be_sparse.contains(stored)) return;
-  const bool is_annotated = builder_.program.arrays[stored].info.storage != Storage::automatic;
-  auto is_sparse = [&](tree::ArrayId id) { return any_is_sparse(builder_, {array(id)}); };
-  Expr inherits = boolean(false);
-  for (const auto& [one, other] : tree::parents_of(source_, parallel))
-    if (!is_annotated)
-      inherits =
-          either(inherits, both(is_sparse(one), one == other ? boolean(true) : is_sparse(other)));
-  builder_.emit(MarkSparse{stored, builder_.hold(lower_value(builder_, inherits))});
+  Expr stored = as_stored(builder_, array_of(target), rename(parallel.value));
+  lower_parallel(builder_, domain, std::move(target), std::move(stored));
 }
 
 void StatementLowering::exit_unless(Expr condition, Label label) {

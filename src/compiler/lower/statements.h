@@ -3,19 +3,23 @@
 #include <map>
 
 #include "compiler/lower/program_facts.h"
+#include "compiler/lower/storage.h"
 #include "compiler/lower/values.h"
+#include "compiler/lower/zero_signs.h"
 
 namespace tessel::lower {
 
 /// Lowers statements, giving each inlined call its own copy of the function's names.
 class StatementLowering {
  public:
-  explicit StatementLowering(const tree::Program& source);
+  StatementLowering(const tree::Program& source, const FileFormats& formats);
   Program run() &&;
 
  private:
   /// Where a recursive function's caller leaves its arguments and finds its results. An array
-  /// travels with three values: its region, its kind of border and the border's constant.
+  /// travels with four values: its region, its kind of border, the border's constant and whether it
+  /// was
+  /// declared `sparse`.
   struct Linkage {
     ProcedureId procedure;
     std::vector<VariableId> arguments, results;
@@ -61,10 +65,6 @@ class StatementLowering {
   void exit_unless(Expr condition, Label label);
   void scope(Label label, const std::function<void()>& build);
 
-  // main_program.cpp
-  void lower_main();
-  void assume_dense(const std::set<tree::ArrayId>& inputs);
-
   // calls.cpp
   void lower(const tree::Call& call);
   void lower(const tree::Return& result);
@@ -77,11 +77,13 @@ class StatementLowering {
 
   const tree::Program& source_;
   ProgramFacts facts_;
+  StorageChoices storage_;
+  ZeroSigns zero_signs_;
   Builder builder_;
   Activation main_, *current_ = &main_;
   std::map<std::pair<tree::FunctionId, CountedLoop>, Linkage> linkages_;
   std::map<ArrayId, tree::ArrayId> sources_;
-  std::set<tree::ArrayId> may_be_sparse_, changing_;
+  std::set<tree::ArrayId> changing_;
   std::set<Label> exited_;
   std::uint32_t label_count_ = 0;
   CountedLoop counted_loop_ = CountedLoop::none;

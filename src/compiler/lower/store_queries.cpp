@@ -4,7 +4,6 @@
 
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/queries.h"
-#include "compiler/lower/sparse_zeros.h"
 
 namespace tessel::lower {
 namespace {
@@ -89,23 +88,20 @@ class StoreQuery {
     return banded;
   }
 
-  /// Lets a target that has never been written join a pattern, or take a few entries. Its zeros do
-  /// not yet count as sparse, so no product may name it.
+  /// Lets a target that has never been written join a pattern, or take a few entries.
   void start_target_sparse() const {
-    auto multiplies_target = [&](const Expr& part) {
-      return is_product(part) && contains(part, [&](const Expr& e) {
-               return e.op == Op::element && e.id == target_.id;
-             });
-    };
-    if (storage_ == Storage::automatic && builder_.may_be_sparse.contains(array_) &&
-        !contains(value_, multiplies_target) &&
-        (domain_.mask.empty() || !contains(domain_.mask[0], multiplies_target)))
+    if (storage_ == Storage::automatic && builder_.may_be_sparse.contains(array_))
       builder_.emit(Clear{array_, true});
   }
 
   std::optional<Pattern> pattern() const {
-    auto changed = nonzero_pattern(builder_, value_, space_.indices);
-    if (!changed && replaces_all()) changed = pattern_by_trial(builder_, value_, space_.indices);
+    const Signs signs =
+        builder_.program.arrays[array_].info.keeps_zero_signs ? Signs::kept : Signs::ignored;
+    auto changed = nonzero_pattern(builder_, value_, space_.indices, signs);
+    if (!changed && replaces_all())
+      changed = pattern_by_trial(builder_, value_, space_.indices, signs);
+    for (const Expr& mask : domain_.mask)
+      changed = only_if(builder_, mask, std::move(changed), space_.indices);
     if (!replaces_all())  // Zeros must then be stored over old nonzeros.
       changed = std::ranges::equal(target_.operands, space_.indices, is_variable)
                     ? in_either(changed, nonzero_pattern(builder_, target_, space_.indices))

@@ -7,7 +7,6 @@
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
 #include "compiler/lower/patterns.h"
-#include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/values.h"
 
 namespace tessel::lower {
@@ -154,7 +153,6 @@ ReductionId TraversalLowering::use(tree::ReductionId reduction,
 }
 
 Expr TraversalLowering::lower(Expr expr) {
-  if (is_question(expr)) return lower_question(builder_, expr);
   if (expr.op == Op::reduce && !is_shared_by_entries(expr)) return lower_inner(expr);
   if (expr.op == Op::reduce) {
     std::vector<VariableId> used = indices_;

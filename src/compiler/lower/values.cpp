@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "compiler/lower/sparse_zeros.h"
-
 namespace tessel::lower {
 namespace {
 
@@ -44,7 +42,6 @@ Expr lower_value(Builder& builder, Expr expr, const Site& site) {
   if (expr.op == Op::small_element)
     if (auto element = lower_spread_element(builder, expr, site)) return std::move(*element);
   if (is_lazy(expr)) return lower_lazy(builder, std::move(expr), site);
-  if (is_question(expr)) return lower_question(builder, expr);
   for (Expr& operand : expr.operands) operand = lower_value(builder, std::move(operand), site);
   if (expr.op != Op::element) return expr;
   return site.is_scalar() ? lower_single_element(builder, std::move(expr))

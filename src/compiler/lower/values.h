@@ -3,7 +3,6 @@
 #pragma once
 
 #include "compiler/lower/builder.h"
-#include "compiler/lower/factors.h"
 
 namespace tessel::lower {
 
@@ -96,9 +95,14 @@ std::optional<Expr> lower_window(Builder& builder, const Expr& expr, const Site&
 
 // products.cpp
 
-/// If the reduction is a sum of products over an operator, gives what emits it as a Product.
-/// Quotients may be taken apart only where the divisors have passed their test.
-std::function<Expr()> match_product(Builder& builder, const Expr& expr, const Site& site,
-                                    Factors::Quotients quotients);
+/// What emits a sum of products over an operator as a Product, and the hazards of doing so.
+struct ProductLowering {
+  std::function<Expr()> emit;
+  std::vector<Expr> hazards;
+};
+/// A Product multiplies the other factors together first. Untested, it has no hazards.
+enum class Regrouping { untested, tested };
+std::optional<ProductLowering> match_product(Builder& builder, const Expr& expr, const Site& site,
+                                             Regrouping regrouping);
 
 }  // namespace tessel::lower

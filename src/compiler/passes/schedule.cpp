@@ -61,9 +61,8 @@ class Scheduler {
   /// These wait until something needs them. So arrays are declared late, and scalar code between
   /// two sweeps does not keep them apart.
   static bool is_light(const Node& node) {
-    return node.statement.as<Scalar>() || node.statement.as<AskSparse>() ||
-           node.statement.as<Declare>() || node.statement.as<Settle>() ||
-           node.statement.as<Prepare>();
+    return node.statement.as<Scalar>() || node.statement.as<Declare>() ||
+           node.statement.as<Settle>() || node.statement.as<Prepare>();
   }
 
   /// The statements that wait only for light ones, or if they are sweeps, for the open sweep.

@@ -28,8 +28,10 @@ struct Array {
   std::vector<std::int64_t> below, above;
   bool corners = false;  // Whether some shift moves along two dimensions at once.
   Span span;
-  bool is_queried = false;                // Some step wants to know whether it is sparse.
+  bool is_queried = false;                // Some step wants its entries, if it is stored sparsely.
   std::vector<std::string> size_origins;  // As in files::Declared.
+  bool keeps_zero_signs =
+      false;  // The program could tell -0 from +0, so -0 is stored like a nonzero.
 };
 
 /// The compiler's own arrays are named by a phrase.
@@ -79,6 +81,9 @@ struct Product {
   };
   std::optional<RoundTrip> round_trip;
   Span span;
+  bool repeats = false;                   // It is in a loop, where it must not cost a round.
+  bool is_regrouped = false;              // A * w * x is taken as A * (w * x), untested.
+  int meets_zeros = 0, leaves_range = 0;  // Checks, numbered as in a kernel::Trap.
 };
 
 /// Something that a kernel tests. It is a kernel::Trap if the test fails.
@@ -257,8 +262,8 @@ struct Write {
 struct Step {
   std::variant<Scalars, Jump, JumpUnless, Call, Return, Iteration, Declare, Release, Alias, Swap,
                Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter, Multiply,
-               Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear, AskSparse,
-               MarkSparse, Traversal, MultiplyMatrices>
+               Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear, Traversal,
+               MultiplyMatrices>
       action;
   std::vector<Span> spans;  // The statements whose work it does.
 };

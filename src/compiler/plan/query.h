@@ -20,8 +20,9 @@ struct PatternOf {
   Kind kind = Kind::either;
   Leaf leaf{};
   std::vector<PatternOf> parts;
-  /// Only during lowering, and only of a whole pattern: it holds if none of these is zero or NaN.
-  std::vector<Leaf> divisors{};
+  /// Only during lowering, and only of a whole pattern: it holds if these bools are false at every
+  /// index (lower/hazards.h).
+  std::vector<Leaf> hazards{};
 
   template <class Visit>
   void for_each_leaf(Visit&& visit) const {
@@ -51,24 +52,11 @@ struct ListPattern {
   std::optional<ArrayId> values;  // If the pattern is one leaf.
 };
 
-/// result = left right, for two matrices that count as sparse, of real numbers or integers. If
+/// result = left right, for two sparse matrices of real numbers or integers. If
 /// there is `wanted`, over the result's region, results where that is zero may be left out.
 struct MultiplyMatrices {
   ArrayId left, right, result;
   std::optional<ArrayId> wanted;
-};
-
-/// Sets the bool `result` to whether the array counts as sparse (tree/sparseness.h).
-struct AskSparse {
-  ArrayId array;
-  Slot result;
-};
-
-/// Follows a store to an array. Unless that is annotated, from now on it counts as sparse if the
-/// bool `condition` holds. An array that does not count as sparse is never left stored so.
-struct MarkSparse {
-  ArrayId array;
-  Slot condition;
 };
 
 /// Makes an array all zeros, stored sparsely. It stays so until a sweep writes it.

@@ -50,8 +50,7 @@ Sorted entries_of(collectives::Team& team, const dense::Array& dense, int row_ra
   const Shape shape{dense.region(), row_rank};
   EntryList list(dense.element_bytes());
   for (const dense::Tile& tile : dense.tiles())
-    append_box(tile.patch, dense.layout().box(tile.number), shape,
-               zeros == Zeros::drop ? zero_test(element) : nullptr, list);
+    append_box(tile.patch, dense.layout().box(tile.number), shape, zero_test(element, zeros), list);
   return sort_entries(team, shape, element, std::move(list), adding(element), Zeros::keep);
 }
 

@@ -99,8 +99,9 @@ void EntryList::surround(std::size_t begin, std::size_t end, const EntryList& ot
   *this = EntryList(element_bytes_, std::move(runs), std::move(columns_), std::move(values_));
 }
 
-void EntryList::drop_zeros(const Type& element) {
-  const ZeroTest is_zero = zero_test(element);
+void EntryList::drop_zeros(const Type& element, Zeros zeros) {
+  const ZeroTest is_zero = zero_test(element, zeros);
+  if (!is_zero) return;
   std::size_t kept = 0;
   const auto sift = [&](auto bytes, auto test) {
     for (Run& run : runs_) {
@@ -115,7 +116,7 @@ void EntryList::drop_zeros(const Type& element) {
       run.end = kept;
     }
   };
-  if (element.kind == Type::Kind::f64)
+  if (is_zero == all_parts_zero<double> && element_bytes_ == 8)
     sift(std::integral_constant<std::size_t, 8>(),
          [](auto... at) { return all_parts_zero<double>(at...); });
   else
@@ -167,7 +168,8 @@ EntryList EntryList::from_image(std::span<const std::byte> image, std::size_t el
   return list;
 }
 
-ZeroTest zero_test(const Type& element) {
+ZeroTest zero_test(const Type& element, Zeros zeros) {
+  if (zeros != Zeros::drop) return zeros == Zeros::keep ? nullptr : all_parts_zero<unsigned char>;
   switch (element.kind) {
     case Type::Kind::f32:
     case Type::Kind::c64:

@@ -46,6 +46,9 @@ class Coordinates {
   dense::Box rows_, columns_;
 };
 
+/// Which zeros are left out: both +0 and -0, only +0, or none.
+enum class Zeros { drop, drop_positive, keep };
+
 /// Entries in any order. Neighbours in one row make a run, which stores the row only once.
 class EntryList {
  public:
@@ -82,7 +85,7 @@ class EntryList {
     append(part.row, from.columns(part), from.value(part.begin));
   }
   void append(const EntryList& from);
-  void drop_zeros(const Type& element);
+  void drop_zeros(const Type& element, Zeros zeros);
   /// Keeps only the entries begin <= i < end, and puts those of `others` around them, the first
   /// `earlier` in front. It stays in its own memory, if there is room.
   void surround(std::size_t begin, std::size_t end, const EntryList& others, std::size_t earlier);
@@ -136,8 +139,8 @@ class EntryList {
 /// Where each of some entries is to go.
 using Bins = LargeVector<std::uint32_t>;
 
-/// Whether an element need not be stored. Both of a float's zeros count.
+/// Whether an element need not be stored. Null if all are kept.
 using ZeroTest = bool (*)(const std::byte* value, std::size_t bytes);
-ZeroTest zero_test(const Type& element);
+ZeroTest zero_test(const Type& element, Zeros zeros);
 
 }  // namespace tessel::sparse

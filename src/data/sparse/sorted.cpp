@@ -179,16 +179,16 @@ Sorted sort_entries(Team& team, const Shape& shape, const Type& element, EntryLi
     entries = split_by_key(team, std::move(entries), all.count);
     entries = sort_and_merge(entries, merge);
   }
-  if (zeros == Zeros::drop) entries.drop_zeros(element);
+  entries.drop_zeros(element, zeros);
   Sorted sorted{shape, element};
   deal(team, std::move(entries), sorted);
   return sorted;
 }
 
-Sorted without_zeros(Team& team, Sorted sorted) {
+Sorted without_zeros(Team& team, Sorted sorted, Zeros zeros) {
   EntryList all = std::move(sorted.tiles.front());
   for (const EntryList& tile : std::span(sorted.tiles).subspan(1)) all.append(tile);
-  all.drop_zeros(sorted.element);
+  all.drop_zeros(sorted.element, zeros);
   deal(team, std::move(all), sorted);
   return sorted;
 }

@@ -28,13 +28,11 @@ using Merge = std::function<void(std::byte* earlier, const std::byte* later)>;
 /// Adds numbers, and takes the `or` of booleans. Of other types the later value wins.
 Merge adding(const Type& element);
 
-enum class Zeros { drop, keep };
-
 /// Takes entries held anywhere. Those with one key are merged in the order of their holders' ranks
 /// and then of the list. Entries that are in order already move only to even out the tiles.
 Sorted sort_entries(collectives::Team& team, const Shape& shape, const Type& element,
                     EntryList entries, const Merge& merge, Zeros zeros = Zeros::drop);
 
-Sorted without_zeros(collectives::Team& team, Sorted sorted);
+Sorted without_zeros(collectives::Team& team, Sorted sorted, Zeros zeros);
 
 }  // namespace tessel::sparse

@@ -8,7 +8,6 @@
 #include "front/check/modules.h"
 #include "front/check/statements.h"
 #include "front/check/tidy.h"
-#include "front/tree/sparseness.h"
 
 namespace tessel::check {
 namespace {
@@ -51,7 +50,6 @@ tree::Program check_program(const std::string& name, std::string text,
   check_aliasing(context);
   stop_if_mistaken(context);
   tidy(context.program);
-  tree::find_arrays_built_sparse(context.program);
   return std::move(context.program);
 }
 

@@ -31,11 +31,7 @@ struct Array {
   Storage storage = Storage::automatic;
   Border border = Border::none;
   Bytes border_value;
-  bool is_matrix = false, became_sparse = false;  // As tree/sparseness.h has it.
 
-  bool is_sparse() const {
-    return storage == Storage::automatic ? became_sparse : storage == Storage::sparse;
-  }
   /// The element at `index`, or what the border gives there, if anything.
   std::optional<Bytes> read(Index index) const;
   std::byte* at(std::int64_t position) { return elements.data() + position * element_bytes; }

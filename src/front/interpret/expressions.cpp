@@ -140,7 +140,7 @@ Bytes Interpreter::arithmetic(const Expr& expr) {
 
 bool Interpreter::is_sparse(const Expr& factor) {
   return std::ranges::any_of(tree::elements_named(factor), [&](const Expr* element) {
-    return array(tree::ArrayId(element->id))->is_sparse();
+    return array(tree::ArrayId(element->id))->storage == Storage::sparse;
   });
 }
 

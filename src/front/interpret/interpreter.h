@@ -108,7 +108,8 @@ class Interpreter {
   Flow run(const tree::Print& stmt, Span span);
   Flow run(const tree::Fail& stmt, Span span);
   Flow run(const tree::Measure& stmt, Span span);
-  std::int64_t count_nonzeros(tree::ArrayId id);
+  /// If the array is declared `sparse`.
+  void drop_signs_of_zeros(tree::ArrayId id, const std::vector<std::int64_t>& positions);
   Flow run(const tree::Read& stmt, Span span);
   Flow run(const tree::Write& stmt, Span span);
   std::string show(const tree::Text& text);

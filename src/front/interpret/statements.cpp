@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/files/reader.h"
 #include "base/files/writer.h"
@@ -10,7 +11,6 @@
 #include "base/types/values.h"
 #include "front/interpret/interpreter.h"
 #include "front/interpret/scalars.h"
-#include "front/tree/sparseness.h"
 
 namespace tessel::interpret {
 
@@ -53,8 +53,6 @@ Flow Interpreter::run(const tree::DeclareArray& stmt, Span span) {
     fail(span,
          fmt::format("`{}` does not fit in memory: it needs {:.3g} GB", declared.name, bytes / 1e9),
          "the interpreter stores every element, so use a smaller input, or leave out --interpret");
-  made.is_matrix = tree::is_matrix(declared.rank, declared.factors);
-  made.became_sparse = declared.starts_sparse;
   made.elements.resize(std::size_t(bytes));
   frame().arrays[stmt.array] = std::make_shared<Array>(std::move(made));
   return Flow::next;
@@ -74,12 +72,7 @@ Flow Interpreter::run(const tree::Parallel& stmt, Span span) {
   });
   for (std::size_t i = 0; i < positions.size(); ++i)
     std::copy_n(&values[i * target.element_bytes], target.element_bytes, target.at(positions[i]));
-  for (const auto& [one, other] : tree::parents_of(program_, stmt))
-    target.became_sparse |= array(one)->is_sparse() && array(other)->is_sparse();
-  if (program_.arrays[stmt.array].made_by_formula &&
-      to_region(evaluate(stmt.domain.region)) == target.region)
-    target.became_sparse |=
-        tree::are_few_nonzeros(count_nonzeros(stmt.array), files::volume(shape_of(target.region)));
+  drop_signs_of_zeros(stmt.array, positions);
   return Flow::next;
 }
 
@@ -174,17 +167,20 @@ Flow Interpreter::run(const tree::Read& stmt, Span) {
   const files::Shape shape = shape_of(target.region);
   files::Reader(input_location(stmt.file, stmt.array), describe(stmt.array, shape))
       .read_run(0, files::volume(shape), target.elements.data());
-  target.became_sparse = target.is_matrix && 3 * count_nonzeros(stmt.array) <= files::volume(shape);
+  std::vector<std::int64_t> all(target.storage == Storage::sparse ? files::volume(shape) : 0);
+  std::iota(all.begin(), all.end(), 0);
+  drop_signs_of_zeros(stmt.array, all);
   return Flow::next;
 }
 
-std::int64_t Interpreter::count_nonzeros(tree::ArrayId id) {
-  Array& counted = *array(id);
-  const files::ZeroTest is_zero(program_.arrays[id].element);
-  const std::int64_t size = files::volume(shape_of(counted.region));
-  std::int64_t nonzeros = 0;
-  for (std::int64_t i = 0; i < size; ++i) nonzeros += !is_zero(counted.at(i));
-  return nonzeros;
+void Interpreter::drop_signs_of_zeros(tree::ArrayId id,
+                                      const std::vector<std::int64_t>& positions) {
+  Array& stored = *array(id);
+  const Type& type = program_.arrays[id].element;
+  if (stored.storage != Storage::sparse || !type.is_number()) return;
+  const files::ZeroTest is_zero(type);
+  for (const std::int64_t position : positions)
+    if (is_zero(stored.at(position))) std::fill_n(stored.at(position), size_of(type), std::byte{});
 }
 
 Flow Interpreter::run(const tree::Write& stmt, Span) {

@@ -29,10 +29,6 @@ struct Array {
   Span span;
   /// Of an input: for each dimension, which other input gave its size. As in files::Declared.
   std::vector<std::string> size_origins;
-  bool starts_sparse = false;  // Without an annotation; see sparseness.h.
-  /// Its only store is a formula that may give mostly zeros, and finds it all zeros; see
-  /// sparseness.h.
-  bool made_by_formula = false;
 };
 
 /// Text with values in it. A piece is `literal`, then `value` (if any) as `format` says.

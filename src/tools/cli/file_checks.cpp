@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "base/files/reader.h"
 #include "front/tree/walk.h"
 
 namespace tessel::cli {
@@ -34,6 +35,32 @@ void require_writable(const std::filesystem::path& file) {
       throw UserError(fmt::format("cannot write {}: {}. Choose another place with --output DIR",
                                   file.string(), std::strerror(errno)));
   }
+}
+
+/// The end of the path, which tells the format unless a value is part of it.
+files::Location ending_of(const tree::File& file) {
+  return files::locate(file.path.back().literal);
+}
+
+bool may_list_entries(const tree::File& file, const std::string& directory,
+                      const files::Bindings& bindings) try {
+  const bool is_known = !file.name.empty() || (file.path.size() == 1 && !file.path[0].value);
+  const files::Location location = !file.name.empty()
+                                       ? files::find_input(file.name, directory, bindings)
+                                   : is_known ? files::locate(file.path[0].literal, directory)
+                                              : ending_of(file);
+  const files::Format format = files::format_of(location);
+  // NumPy and SciPy both write .npz files.
+  return format == files::Format::npz && is_known ? files::describe(location).lists_entries
+                                                  : files::lists_entries(format);
+} catch (const std::runtime_error&) {
+  return true;  // It is not there yet, or not on this machine. Whoever reads it reports any fault.
+}
+
+bool will_list_entries(const tree::File& file, const files::Bindings& bindings) {
+  const files::Location location =
+      file.name.empty() ? ending_of(file) : files::place_output(file.name, "", bindings);
+  return files::has_known_ending(location.path) && files::lists_entries(files::format_of(location));
 }
 
 }  // namespace
@@ -67,22 +94,25 @@ void require_directory(const std::string& option, const std::string& path) {
         option, path));
 }
 
-bool inputs_look_dense(const tree::Program& program, const std::string& directory,
-                       const files::Bindings& bindings) {
-  bool dense = true;
-  tree::for_each_statement(program.main, [&](const tree::Stmt& statement) {
+lower::FileFormats formats_of_files(const tree::Program& program,
+                                    const std::string& input_directory,
+                                    const files::Bindings& bindings) {
+  lower::FileFormats formats;
+  std::set<std::uint32_t> written_whole;
+  const auto note = [&](const tree::Stmt& statement) {
     const auto* read = std::get_if<tree::Read>(&statement.node);
-    if (!read) return;
-    const tree::File& file = read->file;
-    try {
-      dense &= !files::lists_entries(
-          files::format_of(file.name.empty() ? files::locate(file.path.back().literal)
-                                             : files::find_input(file.name, directory, bindings)));
-    } catch (const UserError&) {
-      dense = false;  // A program can be explained without its inputs.
-    }
-  });
-  return dense;
+    if (read && !may_list_entries(read->file, input_directory, bindings))
+      formats.read_whole.insert(read->array.value);
+    const auto* write = std::get_if<tree::Write>(&statement.node);
+    if (write && will_list_entries(write->file, bindings))
+      formats.written_as_entries.insert(write->array.value);
+    else if (write)
+      written_whole.insert(write->array.value);
+  };
+  tree::for_each_statement(program.main, note);
+  for (const auto& function : program.functions) tree::for_each_statement(function.body, note);
+  for (const std::uint32_t array : written_whole) formats.written_as_entries.erase(array);
+  return formats;
 }
 
 }  // namespace tessel::cli

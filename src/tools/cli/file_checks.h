@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/files/location.h"
+#include "compiler/lower/lower.h"
 #include "front/tree/program.h"
 
 namespace tessel::cli {
@@ -15,8 +16,9 @@ void require_writable_outputs(const tree::Program& program, const std::string& d
 /// Refuses the name of a file as the value of `option`, which is --input or --output.
 void require_directory(const std::string& option, const std::string& path);
 
-/// Whether the inputs are there, and none is in a format for sparse matrices.
-bool inputs_look_dense(const tree::Program& program, const std::string& directory,
-                       const files::Bindings& bindings);
+/// What the compiler may assume about the files, when it chooses how arrays are stored.
+lower::FileFormats formats_of_files(const tree::Program& program,
+                                    const std::string& input_directory,
+                                    const files::Bindings& bindings);
 
 }  // namespace tessel::cli

@@ -107,6 +107,11 @@ LoadedProgram load(const ProgramOptions& options, Purpose purpose) {
   return loaded;
 }
 
+compiler::Options compiler_options(const ProgramOptions& options, const LoadedProgram& program) {
+  return {.fuse = !options.no_fusion,
+          .formats = formats_of_files(program.tree, program.input_directory, program.bindings)};
+}
+
 std::string full_path(const std::string& path) {
   if (path.empty()) return path;
   std::filesystem::path whole;

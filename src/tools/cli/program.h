@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "compiler/compiler.h"
 #include "front/tree/program.h"
 #include "tools/cli/commands.h"
 
@@ -19,6 +20,8 @@ struct LoadedProgram {
 enum class Purpose { run, look };
 
 LoadedProgram load(const ProgramOptions& options, Purpose purpose);
+
+compiler::Options compiler_options(const ProgramOptions& options, const LoadedProgram& program);
 
 /// Absolute and without dots, so that it means the same to every process. Empty stays empty.
 std::string full_path(const std::string& path);

@@ -4,7 +4,6 @@
 #include "cluster/launch/run.h"
 #include "compiler/compiler.h"
 #include "front/interpret/laws.h"
-#include "tools/cli/file_checks.h"
 #include "tools/cli/program.h"
 
 namespace tessel::cli {
@@ -41,7 +40,7 @@ ExitStatus check_program(const CheckOptions& options) {
 
 ExitStatus explain_program(const ExplainOptions& options) {
   const LoadedProgram program = load(options.program, Purpose::look);
-  const compiler::Options how{.fuse = !options.program.no_fusion};
+  const compiler::Options how = compiler_options(options.program, program);
   if (options.dump_ir) {
     show(compiler::dump_ir(program.tree, how));
     return ExitStatus::done;
@@ -50,11 +49,7 @@ ExitStatus explain_program(const ExplainOptions& options) {
   if (options.kernels) show(compiler::dump_kernels(compiled));
   if (options.kernels) return ExitStatus::done;
   const auto detail = options.all ? compiler::Detail::all : compiler::Detail::brief;
-  const auto inputs = inputs_look_dense(program.tree, program.input_directory, program.bindings)
-                          ? compiler::Inputs::dense
-                          : compiler::Inputs::sparse;
-  show(options.json ? compiler::explain_json(compiled)
-                    : compiler::explain(compiled, detail, inputs));
+  show(options.json ? compiler::explain_json(compiled) : compiler::explain(compiled, detail));
   const bool has_inputs = !options.program.input_directory.empty() || !program.bindings.empty();
   if (has_inputs && !options.json) return survey(options, compiled);
   return ExitStatus::done;

@@ -107,13 +107,13 @@ launch::Ending interpret_program(launch::Request request, const tree::Program& p
   return ending;
 }
 
-launch::Ending compile_and_run(RunOptions& options, const tree::Program& program) {
+launch::Ending compile_and_run(RunOptions& options, const LoadedProgram& program) {
   choose_machines(options);
   launch::Request& request = options.request;
   const Launcher launcher = request.machines.launcher;
   const bool here = launcher == Launcher::none || launcher == Launcher::simulated;
   request.job.executable = compiler::compile_and_build(
-      program, {.fuse = !options.program.no_fusion},
+      program.tree, compiler_options(options.program, program),
       here ? compiler::Processors::this_machine : compiler::Processors::any);
   return launch::run(request);
 }
@@ -126,7 +126,7 @@ ExitStatus run_program(RunOptions options) {
   complete_request(options, program);
   require_writable_outputs(program.tree, options.request.job.output_directory, program.bindings);
   const launch::Ending ending = options.interpret ? interpret_program(options.request, program.tree)
-                                                  : compile_and_run(options, program.tree);
+                                                  : compile_and_run(options, program);
   if (ending.status != ExitStatus::done) complain(ending.status, ending.message);
   if (options.request.job.profile && !ending.summary.steps.empty())
     fmt::print(stderr, "{}", report::profile_table(ending.summary, launch::terminal_width()));

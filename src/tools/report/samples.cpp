@@ -125,7 +125,7 @@ nlohmann::json sample_output(const files::Location& location) {
       location.name.empty() ? std::filesystem::path(location.path).stem().string() : location.name;
   auto samples = nlohmann::json::array();
   try {
-    const auto [shape, element] = files::describe(location);
+    const auto [shape, element, lists_entries] = files::describe(location);
     for (const auto& field : element.fields) {
       if (std::ssize(samples) == kMostFields) break;
       samples.push_back(sample_field(location, shape, field));

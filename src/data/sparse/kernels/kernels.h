@@ -98,6 +98,7 @@ struct Kernels {
   void (*drain16)(char* from, const uint16_t* at, size_t count, char* to);
   /// to[i] += from[i], which becomes zero.
   void (*drain)(char* from, size_t count, char* to);
+  bool (*all_finite)(const char* from, size_t count);
 };
 
 enum class Instructions { baseline, avx2, avx512 };

@@ -4,6 +4,7 @@
 // calls no inline function from elsewhere, whose copies the linker might mix up.
 #pragma once
 
+#include <type_traits>
 #include "data/sparse/kernels/lines.h"
 
 namespace tessel::sparse {
@@ -235,9 +236,23 @@ struct Loops {
     }
   }
 
+  /// Only the largest exponent carries into the sign bit.
+  static bool all_finite(const char* from, size_t count) {
+    using Bits = std::conditional_t<sizeof(Real) == 8, uint64_t, uint32_t>;
+    constexpr Bits kSign = Bits{1} << (8 * sizeof(Real) - 1),
+                   kUnit = Bits{1} << (sizeof(Real) == 8 ? 52 : 23);
+    Bits carries = 0;
+    for (size_t i = 0; i < count; ++i) {
+      Bits bits;
+      __builtin_memcpy(&bits, in(from) + i, sizeof bits);
+      carries |= (bits & ~kSign) + kUnit;
+    }
+    return !(carries & kSign);
+  }
+
   static constexpr Kernels kTable{
       dot, update,           round_trip,       expand, contract, pick<uint16_t>, pick<uint32_t>,
-      put, add_at<uint16_t>, add_at<uint32_t>, add,    drain_at, drain};
+      put, add_at<uint16_t>, add_at<uint32_t>, add,    drain_at, drain,          all_finite};
 };
 
 template <template <class> class Lanes>

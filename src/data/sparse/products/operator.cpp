@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "comm/collectives/setup.h"
 #include "data/sparse/links/transfer.h"
@@ -21,6 +22,15 @@ std::vector<std::int64_t> long_rows(Team& team, const Sorted& matrix) {
       if (std::int64_t(run.size()) >= matrix.longest_whole_row(team.tiles()))
         rows.push_back(run.row);
   return collectives::concatenate(team, rows);
+}
+
+double largest_magnitude(const Sorted& matrix) {
+  return with_real(size_of(matrix.element), [&]<class Real>(Real largest) -> double {
+    for (const EntryList& list : matrix.tiles)
+      for (const Real value : std::span(reinterpret_cast<const Real*>(list.value(0)), list.size()))
+        largest = std::max(largest, std::abs(value));
+    return largest;
+  });
 }
 
 std::vector<std::int64_t> positions_in(const dense::Box& block, const dense::Box& whole) {
@@ -71,6 +81,7 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
                    std::optional<Policy> forced)
     : element_bytes_(size_of(matrix.element)) {
   const Recycling recycling;
+  const double largest = largest_magnitude(matrix);
   Placement placement = place(team, matrix, registry, forced);
   policy_ = placement.policy;
   estimates_ = placement.estimates;
@@ -90,11 +101,11 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
   }
   rows_ = Link(team, placement.rows, rows);
   columns_ = Link(team, placement.columns, columns);
-  count(team);
+  count(team, largest);
 }
 
-void Operator::count(Team& team) {
-  Counts own{.remote_slots = rows_.remote_slots + columns_.remote_slots};
+void Operator::count(Team& team, double largest) {
+  Counts own{.remote_slots = rows_.remote_slots + columns_.remote_slots, .largest = largest};
   for (std::size_t i = 0; const Shard& shard : shards_) {
     own.formats = own.formats + shard.counts();
     own.fullest_tile = std::max(own.fullest_tile, shard.counts().nonzeros());
@@ -104,9 +115,13 @@ void Operator::count(Team& team) {
     ++i;
   }
   counts_ = collectives::combine_all(team, own, [](const Counts& a, const Counts& b) {
-    return Counts{a.formats + b.formats, std::max(a.fullest_tile, b.fullest_tile),
-                  a.guests + b.guests,   a.in_cut_rows + b.in_cut_rows,
-                  a.slots + b.slots,     a.remote_slots + b.remote_slots};
+    return Counts{a.formats + b.formats,
+                  std::max(a.fullest_tile, b.fullest_tile),
+                  a.guests + b.guests,
+                  a.in_cut_rows + b.in_cut_rows,
+                  a.slots + b.slots,
+                  a.remote_slots + b.remote_slots,
+                  std::max(a.largest, b.largest)};
   });
 }
 

@@ -16,6 +16,7 @@ class Operator {
   struct Counts {
     FormatCounts formats;
     std::int64_t fullest_tile = 0, guests = 0, in_cut_rows = 0, slots = 0, remote_slots = 0;
+    double largest = 0;  // Magnitude of an entry.
   };
 
   /// Collective.
@@ -39,7 +40,7 @@ class Operator {
   EntryList entries(collectives::Team& team) const;
 
  private:
-  void count(collectives::Team& team);
+  void count(collectives::Team& team, double largest);
 
   std::size_t element_bytes_;
   Policy policy_;

@@ -1,6 +1,8 @@
 #include "data/sparse/products/product.h"
 
 #include <algorithm>
+#include <cfloat>
+#include <cmath>
 #include <cstring>
 
 #include "base/errors.h"
@@ -15,7 +17,9 @@ Product::Product(collectives::Team& team, std::shared_ptr<const Operator> matrix
       to_(transposed ? Side::columns : Side::rows),
       tiles_(team.own_tiles().size()),
       feeds_home_(matrix_->home() == from_),
-      emits_home_(matrix_->home() == to_) {
+      emits_home_(matrix_->home() == to_),
+      non_finite_(tiles_),
+      has_tiny_(tiles_) {
   const bool has_guests = matrix_->counts().guests > 0;
   if (!feeds_home_ || has_guests)
     spread_.emplace(team, matrix_->link(from_), matrix_->element_bytes());
@@ -33,6 +37,8 @@ Product::Product(collectives::Team& team, std::shared_ptr<const Operator> matrix
 }
 
 void Product::begin_feed(Last last) {
+  non_finite_.forget();
+  std::ranges::fill(has_tiny_, false);
   if (spreads()) spread_->begin(last);
   if (!feeds_home_) return;
   collect_->begin(last);
@@ -42,7 +48,19 @@ void Product::begin_feed(Last last) {
   }
 }
 
+void Product::inspect(int tile, std::int64_t block, const char* column) {
+  // Below this, an underflow in the vector changes a term by less than the smallest normal number.
+  constexpr double kHuge = 0x1p52;
+  const std::size_t count = fed_side().owners[tile].sizes[block], bytes = matrix_->element_bytes();
+  if (!kernels_.all_finite(column, count)) non_finite_.note(tile, block, column, count, bytes);
+  if (matrix_->counts().largest > kHuge && bytes == sizeof(double))
+    has_tiny_[tile] |=
+        !std::ranges::all_of(std::span(reinterpret_cast<const double*>(column), count),
+                             [](double x) { return !(std::abs(x) < DBL_MIN); });
+}
+
 void Product::feed(int tile, std::int64_t block, const char* column) {
+  inspect(tile, block, column);
   if (spreads()) spread_->pack(tile, block, column);
   if (feeds_home_) feeders_[tile].feed(block, column);
 }
@@ -160,6 +178,12 @@ void Product::work_ahead() {
 }
 
 void Product::emit(int tile, std::int64_t block, char* column) {
+  emit_sums(tile, block, column);
+  non_finite_.spread(tile, block, column, matrix_->link(to_).owners[tile].sizes[block],
+                     matrix_->element_bytes());
+}
+
+void Product::emit_sums(int tile, std::int64_t block, char* column) {
   if (emits_home_ && emitters_[tile].recall(block, column)) return;
   if (collect_)
     collect_->sum_into(tile, block, column);

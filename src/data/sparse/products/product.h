@@ -7,12 +7,10 @@
 #include "data/dense/array.h"
 #include "data/sparse/links/transfer.h"
 #include "data/sparse/products/home_work.h"
+#include "data/sparse/products/non_finite.h"
 #include "data/sparse/products/operator.h"
 
 namespace tessel::sparse {
-
-/// Calls `work(i)` for each 0 <= i < count, perhaps on several threads.
-using ForEachTile = std::function<void(int count, const std::function<void(int)>& work)>;
 
 /// y = A x or y = A^T x, computed over and over. Each time goes:
 ///
@@ -30,6 +28,12 @@ class Product {
   Product(collectives::Team& team, std::shared_ptr<const Operator> matrix, bool transposed);
 
   const std::shared_ptr<const Operator>& matrix() const { return matrix_; }
+
+  const Link& fed_side() const { return matrix_->link(from_); }
+  /// Of the vector that has been fed.
+  NonFinite& non_finite() { return non_finite_; }
+  /// Whether it has a zero or a subnormal number. Only looked for if the matrix has huge entries.
+  bool may_have_underflowed() const { return std::ranges::count(has_tiny_, true) > 0; }
 
   /// `last` says whether the sweep that feeds it will also emit its last result.
   void begin_feed(Last last = Last::finished_with);
@@ -53,6 +57,8 @@ class Product {
   void settle();
 
  private:
+  void inspect(int tile, std::int64_t block, const char* column);
+  void emit_sums(int tile, std::int64_t block, char* column);
   void work_ahead();
   void apply_guests(int tile, RoundTrip round_trip);
   void fetch_weights(const dense::Array& weights);
@@ -67,6 +73,8 @@ class Product {
   Side from_, to_;
   int tiles_;
   bool feeds_home_, emits_home_;
+  NonFinite non_finite_;
+  std::vector<char> has_tiny_;  // By tile.
 
   std::optional<Spread> spread_;       // Unless all nonzeros are at home with the vector.
   std::optional<Collect> collect_;     // Unless all are at home with the result.

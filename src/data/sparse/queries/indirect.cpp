@@ -143,7 +143,7 @@ void gather(Team& team, const Sorted& source, const dense::Array& positions, den
 }
 
 Sorted scatter(Team& team, const Sorted& old, const dense::Array& values,
-               const dense::Array& positions, Collisions collisions) {
+               const dense::Array& positions, Collisions collisions, Zeros zeros) {
   // Each value travels behind its turn, so that it does not matter who held it.
   using Turn = std::int64_t;
   const std::size_t bytes = size_of(old.element);
@@ -176,7 +176,7 @@ Sorted scatter(Team& team, const Sorted& old, const dense::Array& values,
   for (const EntryList& tile : merged.tiles)
     tile.for_each(
         [&](Key key, const std::byte* value) { entries.append(key, value + sizeof(Turn)); });
-  return sort_entries(team, old.shape, old.element, std::move(entries), sum);
+  return sort_entries(team, old.shape, old.element, std::move(entries), sum, zeros);
 }
 
 }  // namespace tessel::sparse

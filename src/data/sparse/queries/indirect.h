@@ -28,6 +28,6 @@ enum class Collisions {
 
 /// The entries of `old` after values[i] is stored at positions[i].
 Sorted scatter(collectives::Team& team, const Sorted& old, const dense::Array& values,
-               const dense::Array& positions, Collisions collisions);
+               const dense::Array& positions, Collisions collisions, Zeros zeros = Zeros::drop);
 
 }  // namespace tessel::sparse

@@ -1,0 +1,284 @@
+#include "compiler/lower/hazards.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "compiler/ir/effects.h"
+#include "compiler/lower/factors.h"
+#include "compiler/lower/sparse_zeros.h"
+#include "compiler/lower/values.h"
+
+namespace tessel::lower {
+namespace {
+
+Expr compare(Op op, Expr left, Expr right) { return apply(op, Type::boolean(), {left, right}); }
+
+Type real_type_of(const Type& type) {
+  if (!type.is_complex()) return type;
+  return {type.kind == Type::Kind::c64 ? Type::Kind::f32 : Type::Kind::f64};
+}
+
+/// Numbers of this type are finite below 2 to this power.
+int exponent_range(const Type& type) { return size_of(real_type_of(type)) == 4 ? 127 : 1023; }
+
+/// How much of that range a sum may use up by its number of terms.
+int room_for_terms(const Type& type) { return exponent_range(type) > 127 ? 63 : 31; }
+
+Expr power_of_two(const Type& type, int exponent) {
+  Expr literal = zero(Type::real());
+  const double value = std::ldexp(1.0, exponent);
+  std::memcpy(literal.value.data(), &value, sizeof value);
+  return type == literal.type ? literal : apply(Op::convert, type, {literal});
+}
+
+Expr magnitude(const Expr& x) { return builtin("abs", real_type_of(x.type), {x}); }
+
+/// Whether x is a NaN, or not below 2^exponent. It is written so that patterns.h sees that it is
+/// false for a zero.
+Expr exceeds(const Expr& x, int exponent) {
+  const Expr not_finite = compare(Op::not_equal, apply(Op::subtract, x.type, {x, x}), zero(x.type));
+  if (exponent >= exponent_range(x.type)) return not_finite;
+  return either(not_finite,
+                compare(Op::less, power_of_two(real_type_of(x.type), exponent), magnitude(x)));
+}
+
+Expr has_minus_sign(const Expr& x) {
+  return compare(Op::less, builtin("copysign", x.type, {power_of_two(x.type, 0), x}), zero(x.type));
+}
+
+/// Whether the flag is true at any index of the domain.
+Expr anywhere(const Builder& builder, tree::Domain domain, const Expr& flag) {
+  Expr count = apply(Op::reduce, Type::integer(), {});
+  count.span = builder.span;
+  count.reduce = {{.reduction = builder.count,
+                   .domain = std::move(domain),
+                   .inputs = {apply(Op::convert, Type::integer(), {flag})}}};
+  return compare(Op::not_equal, count, integer(0));
+}
+
+bool is_sum_of_squares(const Expr& x) {
+  if (x.op == Op::add) return std::ranges::all_of(x.operands, is_sum_of_squares);
+  if (is_product(x)) return same(x.operands[0], x.operands[1]);
+  return x.op == Op::builtin &&
+         (x.name == "abs" || (x.name == "power" && constant_of(x.operands[1]) == 2));
+}
+
+/// Finds hazards without which a value is finite, by bounding its operands until those are cheap to
+/// look at: x[i] and x[j] for (x[i] - x[j])^2, say.
+class Bounds {
+ public:
+  Bounds(const Builder& builder, std::span<const VariableId> indices)
+      : builder_(builder), indices_(indices) {}
+
+  bool require_below(const Expr& x, int exponent) {
+    if (std::abs(real_constant(x).value_or(NAN)) <= std::ldexp(1.0, exponent)) return true;
+    const auto is_sparse = [&](const Expr& part) {
+      return part.op == Op::element && builder_.may_be_sparse.contains(array_of(part));
+    };
+    const bool is_cheap = follows_fewer(x, indices_);
+    if (!is_cheap || (x.op != Op::reduce && contains(x, is_sparse))) {
+      const std::size_t before = hazards.size();
+      if (require_of_operands(x, exponent)) return true;
+      hazards.resize(before);
+    }
+    // Looking at every index costs no more than the array that has them all.
+    const auto has_all = [&](const Expr& part) {
+      return part.op == Op::element && !follows_fewer(part, indices_);
+    };
+    hazards.push_back(exceeds(x, exponent));
+    return is_cheap || contains(x, has_all);
+  }
+
+  std::vector<Expr> hazards;
+
+ private:
+  bool require_of_operands(const Expr& x, int exponent) {
+    const auto each_below = [&](std::size_t count, int bound) {
+      return std::all_of(x.operands.begin(), x.operands.begin() + count,
+                         [&](const Expr& operand) { return require_below(operand, bound); });
+    };
+    if (is_product(x)) return each_below(2, exponent / 2 - 1);
+    if (x.op == Op::add || x.op == Op::subtract) return each_below(2, exponent - 1);
+    if (x.op == Op::negate) return each_below(1, exponent);
+    if (x.op == Op::reduce) return is_plain_sum(builder_, x) && require_of_terms(x, exponent);
+    if (x.op == Op::divide && x.type.is_float() && follows_fewer(x.operands[1], indices_))
+      return each_below(1, exponent / 2 - 1) &&
+             require_below(apply(Op::divide, x.type, {power_of_two(x.type, 0), x.operands[1]}),
+                           exponent / 2 - 1);
+    if (x.op == Op::convert) {
+      const Type& from = x.operands[0].type;
+      if (from.is_float() || from.is_complex())
+        return each_below(1, std::min(exponent, exponent_range(from)));
+      return exponent >= 63 && is_safe_anywhere(builder_, x);
+    }
+    if (x.op != Op::builtin || !x.type.is_float() || !x.operands[0].type.is_float()) return false;
+    if (const auto power = x.name == "power" ? constant_of(x.operands[1]) : std::nullopt; power > 0)
+      return each_below(1, exponent / *power - 1);
+    static const std::set<std::string> kNeverLarger = {"abs",  "min",  "max",   "sin",  "cos",
+                                                       "tanh", "atan", "floor", "ceil", "round"};
+    return (kNeverLarger.contains(x.name) ||
+            (x.name == "sqrt" && is_sum_of_squares(x.operands[0]))) &&
+           each_below(x.operands.size(), exponent);
+  }
+
+  bool require_of_terms(const Expr& sum, int exponent) {
+    const tree::Reduce& reduce = sum.reduce[0];
+    std::vector<VariableId> all(indices_.begin(), indices_.end());
+    all.insert(all.end(), reduce.domain.indices.begin(), reduce.domain.indices.end());
+    Bounds terms(builder_, all);
+    if (!reduce.domain.mask.empty() ||
+        !terms.require_below(reduce.inputs[0], exponent - room_for_terms(sum.type)))
+      return false;
+    for (const Expr& hazard : terms.hazards)
+      hazards.push_back(
+          uses(hazard, reduce.domain.indices) ? anywhere(builder_, reduce.domain, hazard) : hazard);
+    return true;
+  }
+
+  const Builder& builder_;
+  std::span<const VariableId> indices_;
+};
+
+/// Adds the hazards that an element outside the reductions is outside its array. Returns a bool
+/// that says that none is, tested in a safe order.
+Expr add_strays(const Builder& builder, const Expr& expr, const Space& space,
+                std::vector<Expr>& hazards) {
+  Expr all = boolean(true);
+  for (const Expr& operand : expr.operands)
+    all = both(all, add_strays(builder, operand, space, hazards));
+  if (expr.op != Op::element) return all;
+  const Array& array = builder.program.arrays[array_of(expr)];
+  if (constant_of(array.border).value_or(int(Border::none)) != int(Border::none)) return all;
+  const Expr subscripts_are_readable = all;
+  for (std::size_t d = 0; d < expr.operands.size(); ++d) {
+    if (builder.runs_over_axis(space, expr, d)) continue;
+    const Expr inside = builtin("range_contains", Type::boolean(),
+                                {axis(builder.program, array.region, d), expr.operands[d]});
+    hazards.push_back(both(subscripts_are_readable, negation(inside)));
+    all = both(all, inside);
+  }
+  return all;
+}
+
+Expr lower_anywhere(Builder& builder, const Expr& hazard, const Space& space) {
+  tree::Domain domain;
+  std::vector<std::pair<Region, int>> dimensions;
+  for (int d = 0; const VariableId& index : space.indices) {
+    if (uses(hazard, {&index, 1})) {
+      domain.indices.push_back(index);
+      dimensions.emplace_back(space.region, d);
+    }
+    ++d;
+  }
+  if (dimensions.empty()) return lower_value(builder, hazard);
+  domain.region = builder.read(builder.product(dimensions).variable);
+  return lower_value(builder, anywhere(builder, std::move(domain), hazard));
+}
+
+}  // namespace
+
+bool follows_fewer(const Expr& expr, std::span<const VariableId> indices) {
+  return std::ranges::any_of(indices, [&](const VariableId& index) {
+    return !uses(expr, {&index, 1});
+  });
+}
+
+std::optional<double> real_constant(const Expr& expr) {
+  if (expr.op == Op::convert && !expr.type.is_integer()) {
+    const auto value = real_constant(expr.operands[0]);
+    return value && exponent_range(expr.type) == 127 ? float(*value) : value;
+  }
+  if (expr.op != Op::literal || !expr.type.is_float()) return constant_of(expr);
+  const auto read = [&](auto value) -> double {
+    std::memcpy(&value, expr.value.data(), sizeof value);
+    return value;
+  };
+  return expr.type.kind == Type::Kind::f32 ? read(0.0f) : read(0.0);
+}
+
+Hazards of_factor(const Builder& builder, const Expr& factor, std::span<const VariableId> indices,
+                  Signs signs) {
+  if (factor.type.is_integer()) {  // Only an error could be missed.
+    if (is_safe_anywhere(builder, factor) && has_plain_subscripts(factor))
+      return std::vector<Expr>();
+    return follows_fewer(factor, indices) ? Hazards({after(factor, boolean(false))}) : std::nullopt;
+  }
+  Bounds bounds(builder, indices);
+  if (!bounds.require_below(factor, exponent_range(factor.type))) return std::nullopt;
+  if (signs == Signs::ignored || real_constant(factor) > 0.0 || is_sum_of_squares(factor))
+    return bounds.hazards;
+  if (!follows_fewer(factor, indices) && factor.op != Op::element) return std::nullopt;
+  bounds.hazards.push_back(has_minus_sign(factor));
+  return bounds.hazards;
+}
+
+Hazards of_divisor(const Expr& divisor, std::span<const VariableId> indices, Signs signs) {
+  if (real_constant(divisor) > 0.0) return std::vector<Expr>();
+  if (!divisor.type.is_float()) return std::nullopt;
+  const auto unless_positive = [](const Expr& x) {
+    return negation(compare(Op::less, zero(x.type), x));
+  };
+  if (follows_fewer(divisor, indices))
+    return Hazards({unless_positive(signs == Signs::kept ? divisor : magnitude(divisor))});
+  // What is left is d[i] * d[j], d[i] + d[j] and their square roots.
+  const bool is_root = divisor.op == Op::builtin && divisor.name == "sqrt";
+  const Expr& inside = is_root ? divisor.operands[0] : divisor;
+  if (!is_product(inside) && inside.op != Op::add) return std::nullopt;
+  std::vector<Expr> hazards;
+  for (const Expr& side : std::span(inside.operands).first(2)) {
+    if (!follows_fewer(side, indices)) return std::nullopt;
+    // If neither square underflows then nor does the product.
+    const Expr vanishes = unless_positive(apply(Op::multiply, side.type, {side, side}));
+    const bool needs_sign = is_root || inside.op == Op::add || signs == Signs::kept;
+    hazards.push_back(needs_sign ? either(vanishes, unless_positive(side)) : vanishes);
+  }
+  return hazards;
+}
+
+std::vector<Expr> of_regrouping(const std::vector<Expr>& factors) {
+  std::vector<Expr> hazards;
+  for (const Expr& x : factors) {
+    if (x.type.is_integer()) continue;
+    const int exponent = (exponent_range(x.type) - room_for_terms(x.type)) / int(factors.size());
+    const Expr is_tiny =
+        both(compare(Op::not_equal, x, zero(x.type)),
+             compare(Op::less, magnitude(x), power_of_two(real_type_of(x.type), -exponent)));
+    hazards.push_back(either(exceeds(x, exponent), is_tiny));
+  }
+  return hazards;
+}
+
+Expr is_not_zero(const Expr& value, Signs signs) {
+  const Expr differs = compare(Op::not_equal, value, zero(value.type));
+  if (signs == Signs::kept && value.type.is_float()) return either(differs, has_minus_sign(value));
+  if (signs == Signs::ignored || !value.type.is_complex()) return differs;
+  const auto of_part = [&](const char* name) {
+    return is_not_zero(builtin(name, real_type_of(value.type), {value}), signs);
+  };
+  return either(of_part("real"), of_part("imag"));
+}
+
+bool is_safe_anywhere(const Builder& builder, const Expr& hazard) {
+  return !EffectAnalysis(builder.program).of(hazard).can_fail &&
+         !contains(hazard, [&](const Expr& part) {
+           return part.op == Op::reduce &&
+                  (part.reduce[0].form != tree::Reduce::Form::fold || !has_plain_subscripts(part));
+         });
+}
+
+Expr lower_hazard_test(Builder& builder, const std::vector<Expr>& hazards, const Space& space) {
+  std::vector<Expr> all;
+  for (const Expr& hazard : hazards) {
+    const Expr is_readable = add_strays(builder, hazard, space, all);
+    all.push_back(both(is_readable, hazard));
+  }
+  Expr any = boolean(false);
+  for (auto hazard = all.begin(); hazard != all.end(); ++hazard)
+    if (std::none_of(all.begin(), hazard,
+                     [&](const Expr& earlier) { return same(earlier, *hazard); }))
+      any = either(std::move(any), lower_anywhere(builder, *hazard, space));
+  return negation(std::move(any));
+}
+
+}  // namespace tessel::lower

@@ -1,0 +1,43 @@
+// A statement may skip an array's zeros only if they stay zeros, and 0 * inf, 0 / 0 and 0 * -1 do
+// not. A hazard is a bool, such as `x[j] is not finite`, that must be false at every index for a
+// pattern to hold. Testing it is cheap if it follows fewer indices than the statement, or is itself
+// a query. If the test fails, the statement visits every index.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "compiler/lower/builder.h"
+
+namespace tessel::lower {
+
+/// Whether a zero must come out as +0, or may as well be -0 (zero_signs.h).
+enum class Signs { ignored, kept };
+
+/// Nothing if there is no cheap test.
+using Hazards = std::optional<std::vector<Expr>>;
+
+/// Of zero times the factor, and of zero over the divisor.
+Hazards of_factor(const Builder& builder, const Expr& factor, std::span<const VariableId> indices,
+                  Signs signs);
+Hazards of_divisor(const Expr& divisor, std::span<const VariableId> indices, Signs signs);
+
+/// Of multiplying and dividing by these numbers in another order than the program's: that one is so
+/// large or so small that a partial product, or a sum of those, could overflow or underflow.
+std::vector<Expr> of_regrouping(const std::vector<Expr>& factors);
+
+/// A bool: whether the value is anything but a zero, or with signs kept, anything but +0.
+Expr is_not_zero(const Expr& value, Signs signs);
+
+bool follows_fewer(const Expr& expr, std::span<const VariableId> indices);
+std::optional<double> real_constant(const Expr& expr);
+
+/// Whether it can be evaluated with no risk of an error, even where the program would not.
+bool is_safe_anywhere(const Builder& builder, const Expr& hazard);
+
+/// Emits what finds whether no hazard holds anywhere in the space, and returns that bool. Each
+/// costs a pass over the dimensions that it follows, and they share a round.
+Expr lower_hazard_test(Builder& builder, const std::vector<Expr>& hazards, const Space& space);
+
+}  // namespace tessel::lower

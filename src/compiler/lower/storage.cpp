@@ -1,0 +1,261 @@
+#include "compiler/lower/storage.h"
+
+#include <algorithm>
+
+#include "compiler/ir/expressions.h"
+#include "front/tree/walk.h"
+
+namespace tessel::lower {
+namespace {
+
+using namespace tree;
+using Arrays = std::set<ArrayId>;
+
+bool is_index(const Expr& subscript, VariableId index) { return ir::is_variable(subscript, index); }
+
+/// The arrays' elements and the reductions in a value or a mask, but not those inside either.
+std::vector<const Expr*> find(Op wanted, const Expr& value, const Domain& domain) {
+  std::vector<const Expr*> found;
+  const auto collect = [&](const auto& self, const Expr& expr) -> void {
+    if (expr.op == wanted) found.push_back(&expr);
+    if (expr.op == Op::element) return;
+    for (const Expr& operand : expr.operands) self(self, operand);
+  };
+  collect(collect, value);
+  for (const Expr& mask : domain.mask) collect(collect, mask);
+  return found;
+}
+
+/// What the program's statements do to arrays.
+struct Uses {
+  explicit Uses(const Program& program) {
+    note(program.main, nullptr);
+    for (const Stmt& stmt : program.main)
+      if (const auto* store = std::get_if<Parallel>(&stmt.node)) top_stores.insert(store);
+    for (const Function& function : program.functions) {
+      note(function.body, &function);
+      parameters.insert(function.array_parameters.begin(), function.array_parameters.end());
+    }
+    for (std::size_t i = 0; i < called_in_loops.size(); ++i)
+      note_in_loop(program.functions[called_in_loops[i]].body);
+  }
+
+  std::vector<const Parallel*> stores;
+  std::vector<const Call*> calls;
+  std::vector<std::pair<const Function*, ArrayId>> returned;
+  std::set<const Parallel*> top_stores, loop_stores;  // Outside all braces; in loops.
+  Arrays read, named_in_loops, parameters;
+  std::vector<FunctionId> called_in_loops;
+
+ private:
+  void note(const Block& body, const Function* function) {
+    for_each_statement(body, [&](const Stmt& stmt) {
+      if (const auto* store = std::get_if<Parallel>(&stmt.node)) stores.push_back(store);
+      if (const auto* call = std::get_if<Call>(&stmt.node)) calls.push_back(call);
+      if (const auto* file = std::get_if<Read>(&stmt.node)) read.insert(file->array);
+      if (const auto* loop = std::get_if<Loop>(&stmt.node)) note_in_loop(loop->body);
+      if (const auto* result = std::get_if<Return>(&stmt.node); result && result->array)
+        returned.emplace_back(function, *result->array);
+    });
+  }
+
+  void note_in_loop(const Block& body) {
+    const auto note_named = [&](const Expr& part) {
+      if (part.op == Op::element) named_in_loops.emplace(part.id);
+    };
+    for_each_statement(body, [&](const Stmt& stmt) {
+      if (const auto* store = std::get_if<Parallel>(&stmt.node)) loop_stores.insert(store);
+      for_each_expression(stmt, [&](const Expr& expr) { ir::walk(expr, note_named); });
+      const auto* call = std::get_if<Call>(&stmt.node);
+      if (call && !std::ranges::count(called_in_loops, call->function))
+        called_in_loops.push_back(call->function);
+    });
+  }
+};
+
+/// The checker writes A[row[e], column[e]] += v[e] as A = A + a sum by key.
+const Reduce* added_by_key(const Parallel& store) {
+  if (store.value.op != Op::add && store.value.op != Op::subtract) return nullptr;
+  const Expr &old = store.value.operands[0], &total = store.value.operands[1];
+ const Expr& sum = total.op == Op::convert ? total.operands[0] : total;
+  const bool adds = old.op == Op::element && old.id == store.array.value && sum.op == Op::reduce &&
+                    sum.reduce[0].form == Reduce::Form::keyed;
+  return adds ? &sum.reduce[0] : nullptr;
+}
+
+/// Whether it is like `a = 0.9 * a`, which fills in no zeros.
+bool rescales(const Parallel& store) {
+  const auto is_target = [&](const Expr& expr) {
+    return expr.op == Op::element && expr.id == store.array.value &&
+           ir::same(expr.operands, store.subscripts);
+  };
+  const auto is_scaled = [&](const auto& self, const Expr& value) -> bool {
+    if (value.op == Op::multiply && self(self, value.operands[1])) return true;
+    if (value.op != Op::multiply && value.op != Op::divide) return is_target(value);
+    return self(self, value.operands[0]);
+  };
+  return is_scaled(is_scaled, store.value);
+}
+
+bool may_give_zeros(const Expr& value) {
+  if (value.op == Op::literal) return value.value == Bytes(value.value.size());
+  if (value.op == Op::convert)
+    return value.operands[0].type.kind == Type::Kind::boolean || may_give_zeros(value.operands[0]);
+  if (value.op != Op::select && value.op != Op::multiply) return false;
+  return std::any_of(value.operands.end() - 2, value.operands.end(), may_give_zeros);
+}
+
+class Chooser {
+ public:
+  explicit Chooser(const Program& program) : program_(program), uses_(program) {}
+
+  StorageChoices choose(const FileFormats& formats) const {
+    StorageChoices choices;
+    for (ArrayId id : program_.arrays.ids()) {
+      const Array& array = program_.arrays[id];
+      const bool is_parameter = uses_.parameters.contains(id), is_matrix = array.factors.size() > 1;
+      if (array.storage == Storage::dense && !is_parameter) continue;
+      if (array.storage == Storage::sparse) choices.starts_sparse.insert(id);
+      if (uses_.read.contains(id)) {
+        if ((is_matrix || array.rank == 2) && !formats.read_whole.contains(id.value))
+          choices.may_be_sparse.insert(id);
+      } else if (is_parameter) {
+        continue;
+      } else if (array.storage == Storage::automatic && is_built_by_entries(id)) {
+        if (!becomes_a_field(id)) choices.starts_sparse.insert(id);
+      } else if (is_made_by_formula(id)) {
+        // A field that a loop reads is a mask or a source term, and serves that loop best if dense.
+        const auto is_named = [&](ArrayId child) { return uses_.named_in_loops.contains(child); };
+        if (array.storage == Storage::sparse ||
+            (!becomes_a_field(id) &&
+             (is_matrix || std::ranges::none_of(descendants_of({id}), is_named))))
+          choices.made_by_formula.insert(id);
+      }
+    }
+    for (const Arrays* sources : {&choices.starts_sparse, &choices.made_by_formula})
+      choices.may_be_sparse.insert(sources->begin(), sources->end());
+    choices.may_be_sparse = descendants_of(std::move(choices.may_be_sparse));
+    return choices;
+  }
+
+ private:
+  /// Whether no store covers much of the array, and some store is not to a box.
+  bool is_built_by_entries(ArrayId array) const {
+    bool scattered = false;
+    for (const Parallel* store : uses_.stores) {
+      if (store->array != array || rescales(*store)) continue;
+      const Reduce* added = added_by_key(*store);
+      const Domain& domain = added ? added->domain : store->domain;
+      const std::vector<Expr>& subscripts = added ? added->keys : store->subscripts;
+      const auto is_used_twice = [&](const VariableId& index) {
+        return std::ranges::count_if(subscripts, [&](const Expr& e) {
+                 return ir::uses(e, {&index, 1});
+               }) > 1;
+      };
+      const bool is_thinner = domain.indices.size() < store->subscripts.size();
+      if (std::ranges::any_of(domain.indices, is_used_twice))
+        scattered = true;
+      else if (!is_thinner)
+        return false;
+    }
+    return scattered;
+  }
+
+  /// Whether a loop fills it in, or something computed from it: as a wave does from a few sources.
+  /// A loop that adds entries to a matrix is only building it.
+  bool becomes_a_field(ArrayId array) const {
+    const Arrays family = descendants_of({array});
+    return std::ranges::any_of(uses_.loop_stores, [&](const Parallel* store) {
+      if (store->array != array) return family.contains(store->array);
+      return !rescales(*store) && program_.arrays[array].factors.size() == 1;
+    });
+  }
+
+  bool is_made_by_formula(ArrayId array) const {
+    const auto stores_it = [&](const Parallel* store) { return store->array == array; };
+    const auto is_given_it = [&](const Call* call) {
+      return std::ranges::count(call->arrays, array);
+    };
+    if (std::ranges::count_if(uses_.stores, stores_it) != 1) return false;
+    const Parallel& store = **std::ranges::find_if(uses_.stores, stores_it);
+    const auto is_wider = [&](const Expr* element) {
+      return element->operands.size() > store.subscripts.size();
+    };
+    return uses_.top_stores.contains(&store) &&
+           std::ranges::equal(store.subscripts, store.domain.indices, is_index) &&
+           find(Op::reduce, store.value, store.domain).empty() &&
+           std::ranges::none_of(find(Op::element, store.value, store.domain), is_wider) &&
+           // A function might have written to it, and a mask would keep that.
+           (store.domain.mask.empty() ? may_give_zeros(store.value)
+                                      : std::ranges::none_of(uses_.calls, is_given_it));
+  }
+
+  /// Whether the store names a sparse array, or multiplies two. A matrix's row is a plain vector.
+  bool is_computed_from(const Parallel& store, const Arrays& sparse) const {
+    const auto is_sparse = [&](const Expr* element) {
+      return sparse.contains(ArrayId(element->id));
+    };
+    const bool is_vector = program_.arrays[store.array].rank == 1;
+    for (const Expr* element : find(Op::element, store.value, store.domain))
+      if (is_sparse(element) && (!is_vector || element->operands.size() == 1)) return true;
+    for (const Expr* use : find(Op::reduce, store.value, store.domain)) {
+      const Reduce& reduce = use->reduce[0];
+      if (is_vector || reduce.inputs.empty()) continue;
+      // With one that has all the target's indices, as for the norms of columns, each gets a term.
+      const auto is_one_side = [&](const Expr* element) {
+        return is_sparse(element) &&
+               (element->operands.size() <= store.subscripts.size() ||
+                std::ranges::any_of(store.domain.indices, [&](const VariableId& index) {
+                  return !ir::uses(*element, {&index, 1});
+                }));
+      };
+      if (std::ranges::count_if(find(Op::element, reduce.inputs[0], reduce.domain), is_one_side) >
+          1)
+        return true;
+    }
+    return false;
+  }
+
+  /// The arrays that may be sparse if these are, and these themselves.
+  Arrays descendants_of(Arrays found) const {
+    Arrays changed = uses_.read;
+    for (const Parallel* store : uses_.stores) changed.insert(store->array);
+    const auto add = [&](ArrayId child) {
+      if (program_.arrays[child].storage != Storage::dense || uses_.parameters.contains(child))
+        found.insert(child);
+    };
+    const auto follow = [&](const Call& call) {
+      const Function& function = program_.functions[call.function];
+      for (std::size_t i = 0; i < call.arrays.size(); ++i) {
+        const ArrayId argument = call.arrays[i], parameter = function.array_parameters[i];
+        if (found.contains(argument)) add(parameter);
+        if (!changed.contains(parameter)) continue;
+        changed.insert(argument);
+        if (found.contains(parameter)) add(argument);
+      }
+      for (const auto& [from, result] : uses_.returned) {
+        if (from != &function || !call.result_array) continue;
+        if (found.contains(result)) add(*call.result_array);
+        if (found.contains(*call.result_array)) add(result);
+      }
+    };
+    for (std::size_t known = 0; known < found.size() + changed.size();) {
+      known = found.size() + changed.size();
+      for (const Parallel* store : uses_.stores)
+        if (is_computed_from(*store, found)) add(store->array);
+      for (const Call* call : uses_.calls) follow(*call);
+    }
+    return found;
+  }
+
+  const Program& program_;
+  const Uses uses_;
+};
+
+}  // namespace
+
+StorageChoices choose_storage(const Program& program, const FileFormats& formats) {
+  return Chooser(program).choose(formats);
+}
+
+}  // namespace tessel::lower
