@@ -19,7 +19,7 @@ Compiled compile(const tree::Program& checked, Options options) {
 
 std::string dump_ir(const tree::Program& checked, Options options) {
   std::string text, latest;
-  ir::Program program = lower::lower(checked);
+  ir::Program program = lower::lower(checked, options.formats);
   passes::optimise(program, options.fuse, [&](std::string_view pass, const ir::Program& now) {
     const std::string before = std::exchange(latest, ir::print(now));
     text += fmt::format("== after {}\n{}", pass, latest == before ? "no change\n" : latest);

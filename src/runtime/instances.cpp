@@ -57,7 +57,8 @@ Instances::Instances(collectives::Team& team, const plan::Plan& plan, Traps& tra
     : team_(team), plan_(plan), traps_(traps), registry_(team.tiles()), saves_(saves) {
   names_.items.resize(plan.arrays.size());
   for (const plan::Array& array : plan.arrays)
-    may_be_sparse_.push_back(array.storage == Storage::sparse || array.is_operator);
+    may_be_sparse_.push_back(array.storage == Storage::sparse || array.is_operator ||
+                             array.is_queried);
   for (const plan::Step& step : plan.steps) {
     if (const auto* read = std::get_if<plan::Read>(&step.action))
       may_be_sparse_[read->array.value] = true;

@@ -121,9 +121,9 @@ fn peak(x: [Grid] f64) -> f64 = max(abs(x))
     assert "squares" not in explained(tessel, program)
 
 
-def test_an_array_is_listed_once_although_the_program_has_two_versions(tessel):
+def test_an_array_is_listed_once_although_its_statements_have_two_versions(tessel):
     text = tessel("explain", ROOT / "examples/sparse_inversion.tsl", "--all").stdout
-    assert "the same program for dense inputs" in text and text.count(" ahead: f64") == 1
+    assert text.count(" ahead: f64") == 1
 
 
 def test_only_the_version_for_sparse_inputs_is_explained_unless_all_are_asked_for(tessel):
@@ -168,11 +168,10 @@ def test_changing_a_parameter_needs_no_compiler(tessel):
 
 
 @pytest.mark.parametrize("ending, version", [("npy", "dense"), ("npz", "sparse")])
-def test_explain_shows_the_version_that_suits_the_inputs(tessel, ending, version):
+def test_a_program_is_compiled_for_the_formats_of_its_inputs(tessel, ending, version):
     (tessel.directory / f"A.{ending}").touch()
     text = explained(tessel, OPERATOR + "print sum(A * A)")
     assert ("visiting where" in text) == (version == "sparse")
-    assert ("This is for dense inputs" in text) == (version == "dense")
 
 
 def test_the_ir_is_printed_after_each_pass(tessel):

@@ -17,7 +17,7 @@ input w: [Rows] f64
 var u: [Rows] f64
 var q: [Columns] f64
 [i in Rows] u = sum[j in Columns](A[i, j] * x[j])
-[j in Columns] q = sum[i in Rows](A[i, j] * w[i] * u[i])
+[j in Columns] q = sum[i in Rows](A[i, j] * (w[i] * u[i]))
 output u, q
 """
 

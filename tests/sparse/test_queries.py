@@ -107,6 +107,11 @@ CASES = {
         "by_column",
         "(w / 2**w) @ A / (1 + P[:, 0]**2)",
     ),
+    "quotients by rows": (
+        "for k in 0..2 { [j in Columns] by_column = sum[i in Rows](A[i, j] * w[i] / 2^w[i] / (k + 1)) }",
+        "by_column",
+        "(w / 2**w) @ A / 2",
+    ),
     "min-plus": (
         "[j in Columns] by_column = min[i in Rows where A[i, j] != 0](A[i, j] + w[i])",
         "by_column",
@@ -162,7 +167,7 @@ WAYS = {
     "matrices": "multiply two sparse matrices",
     "triangles": "multiply two sparse matrices",
     "masked matrices": "row by row, only where `A` is nonzero",
-    "quotients in a loop": "the product with the transpose of `A`",
+    "quotients by rows": "the product with the transpose of `A`",
     "paths": "the product with `C`",
 }
 
@@ -185,7 +190,8 @@ def make_inputs(directory, density):
 @pytest.mark.parametrize("case", CASES)
 def test_meaning(tessel, case, annotation):
     statement, name, meaning = CASES[case]
-    program = tessel.write(DECLARATIONS.replace("ANNOTATION", annotation) + f"{statement}\noutput {name}")
+    # Adding 0 hides the signs of zeros, for which many of these would visit every index.
+    program = tessel.write(DECLARATIONS.replace("ANNOTATION", annotation) + f"{statement}\noutput {name} = {name} + 0")
     way = WAYS.get(case, "visiting where")
     assert way in tessel("explain", program).stdout
     for density, layouts in (0.02, [(1, 1), (3, 3), (2, 50)]), (0, [(3, 3)]), (0.6, [(2, 2)]):

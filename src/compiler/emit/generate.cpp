@@ -52,12 +52,6 @@ class PlanWriter {
 
   void describe(plan::Product product) {
     const std::string matrix = quoted(program_.arrays[product.matrix].info);
-    product.meets_zeros = writer_.add_check(
-        {"this product has met a NaN or an infinity, which would spread through the zeros of " +
-             matrix +
-             ", and those are not stored. Declare it `sparse` if its zeros should give zero, or "
-             "`dense` to store them",
-         false, product.span});
     if (product.is_regrouped)
       product.leaves_range =
           writer_.add_check({"the two factors beside " + matrix +
@@ -65,6 +59,12 @@ class PlanWriter {
                                  "underflowed. If it is meant, put them in parentheses; if not, "
                                  "store the matrix times the first in an array",
                              false, product.span});
+    product.meets_zeros = writer_.add_check(
+        {"this product has met a NaN or an infinity, which would spread through the zeros of " +
+             matrix +
+             ", and those are not stored. Declare it `sparse` if its zeros should give zero, or "
+             "`dense` to store them",
+         false, product.span});
     plan_.products.add(std::move(product));
   }
 

@@ -1,6 +1,7 @@
 #include "compiler/ir/expressions.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/types/values.h"
 
@@ -104,6 +105,21 @@ std::optional<std::int64_t> constant_of(const Expr& expr) {
 
 bool is_variable(const Expr& expr, VariableId id) {
   return expr.op == Op::variable && expr.id == id.value;
+}
+
+std::optional<double> real_constant(const Expr& expr) {
+  if (expr.op == Op::convert && !expr.type.is_integer()) {
+    const auto value = real_constant(expr.operands[0]);
+    return value && (expr.type.kind == Type::Kind::f32 || expr.type.kind == Type::Kind::c64)
+               ? float(*value)
+               : value;
+  }
+  if (expr.op != Op::literal || !expr.type.is_float()) return constant_of(expr);
+  const auto read = [&](auto value) -> double {
+    std::memcpy(&value, expr.value.data(), sizeof value);
+    return value;
+  };
+  return expr.type.kind == Type::Kind::f32 ? read(0.0f) : read(0.0);
 }
 
 bool same(const Expr& left, const Expr& right) {

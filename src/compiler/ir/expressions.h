@@ -33,6 +33,8 @@ Expr after(Expr check, Expr value);
 
 /// The value of a literal int or bool.
 std::optional<std::int64_t> constant_of(const Expr& expr);
+/// Also of a literal float, and through conversions to floats.
+std::optional<double> real_constant(const Expr& expr);
 bool is_variable(const Expr& expr, VariableId id);
 /// Whether its first operand decides which of the others are evaluated.
 inline bool is_lazy(const Expr& expr) {

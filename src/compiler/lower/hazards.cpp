@@ -184,19 +184,6 @@ bool follows_fewer(const Expr& expr, std::span<const VariableId> indices) {
   });
 }
 
-std::optional<double> real_constant(const Expr& expr) {
-  if (expr.op == Op::convert && !expr.type.is_integer()) {
-    const auto value = real_constant(expr.operands[0]);
-    return value && exponent_range(expr.type) == 127 ? float(*value) : value;
-  }
-  if (expr.op != Op::literal || !expr.type.is_float()) return constant_of(expr);
-  const auto read = [&](auto value) -> double {
-    std::memcpy(&value, expr.value.data(), sizeof value);
-    return value;
-  };
-  return expr.type.kind == Type::Kind::f32 ? read(0.0f) : read(0.0);
-}
-
 Hazards of_factor(const Builder& builder, const Expr& factor, std::span<const VariableId> indices,
                   Signs signs) {
   if (factor.type.is_integer()) {  // Only an error could be missed.

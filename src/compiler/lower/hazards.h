@@ -31,7 +31,6 @@ std::vector<Expr> of_regrouping(const std::vector<Expr>& factors);
 Expr is_not_zero(const Expr& value, Signs signs);
 
 bool follows_fewer(const Expr& expr, std::span<const VariableId> indices);
-std::optional<double> real_constant(const Expr& expr);
 
 /// Whether it can be evaluated with no risk of an error, even where the program would not.
 bool is_safe_anywhere(const Builder& builder, const Expr& hazard);

@@ -3,6 +3,7 @@
 #include "compiler/lower/zero_signs.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "base/overloaded.h"
@@ -14,17 +15,18 @@ namespace {
 
 using namespace tree;
 
+/// By a reduction's laws `combine` does what `accumulate` would, so it can be left out.
 std::vector<const Block*> steps_of(const Reduction& reduction) {
-  std::vector steps{&reduction.identity, &reduction.accumulate, &reduction.combine,
-                    &reduction.finalize};
+  std::vector steps{&reduction.identity, &reduction.accumulate, &reduction.finalize};
   if (reduction.accumulate_run) steps.push_back(&reduction.accumulate_run->body);
   return steps;
 }
 
-/// The field of the state that a target is part of, or -1 for all of it.
+/// The field of a variable that a target is part of, or -1 for all of it.
 int field_of(const Expr& target) {
   if (target.op == Op::variable) return -1;
-  return target.operands[0].op == Op::variable ? int(target.id) : field_of(target.operands[0]);
+  const bool is_outermost = target.op == Op::field && target.operands[0].op == Op::variable;
+  return is_outermost ? int(target.id) : field_of(target.operands[0]);
 }
 
 /// The updates of those fields that are only ever added to. They start as +0, so no term's sign of
@@ -63,6 +65,11 @@ bool hides_sign(const Expr& expr) {
   if (expr.type.is_integer() || expr.type == Type::boolean()) return true;
   if (expr.op == Op::multiply)
     return expr.type.is_float() && ir::same(expr.operands[0], expr.operands[1]);
+  if (expr.op == Op::add)
+    return std::ranges::any_of(expr.operands, [](const Expr& term) {
+      const auto value = ir::real_constant(term);
+      return value && !(*value == 0 && std::signbit(*value));
+    });
   return expr.op == Op::builtin && (expr.name == "abs" || expr.name == "hypot");
 }
 
@@ -81,7 +88,6 @@ class Search {
         visit(program_.functions[id].body, functions_.contains(id));
       for (ReductionId id : program_.reductions.ids()) {
         const Reduction& reduction = program_.reductions[id];
-        if (found_.variables.contains(reduction.right)) found_.variables.insert(reduction.state);
         for (const Block* step : steps_of(reduction)) visit(*step, reductions_.contains(id));
       }
     }
@@ -90,12 +96,16 @@ class Search {
 
  private:
   std::size_t count() const {
-    return found_.arrays.size() + found_.variables.size() + functions_.size() + reductions_.size();
+    return found_.arrays.size() + fields_.size() + functions_.size() + reductions_.size();
   }
 
   void visit(const Expr& expr, bool shows) {
     shows = shows && !hides_sign(expr);
-    if (shows && expr.op == Op::variable) found_.variables.emplace(expr.id);
+    if (expr.op == Op::variable || (expr.op == Op::field && expr.operands[0].op == Op::variable)) {
+      if (shows) found_.variables.insert(ir::root_of(expr));
+      if (shows) fields_.emplace(ir::root_of(expr), field_of(expr));
+      return;
+    }
     if (shows && expr.op == Op::element) found_.arrays.emplace(expr.id);
     if (expr.op == Op::call) {
       if (shows) functions_.emplace(expr.id);
@@ -115,6 +125,12 @@ class Search {
   void pass(const std::vector<Expr>& arguments, const std::vector<VariableId>& parameters) {
     for (std::size_t i = 0; i < arguments.size(); ++i)
       visit(arguments[i], found_.variables.contains(parameters[i]));
+  }
+
+  bool target_shows(const Expr& target) const {
+    const VariableId root = ir::root_of(target);
+    if (field_of(target) < 0) return found_.variables.contains(root);
+    return fields_.contains({root, -1}) || fields_.contains({root, field_of(target)});
   }
 
   void equate(ArrayId one, ArrayId other) {
@@ -139,7 +155,7 @@ class Search {
       const auto shows = [&](VariableId id) { return found_.variables.contains(id); };
       const bool values_show = match(
           stmt.node, [&](const Declare& s) { return shows(s.variable); },
-          [&](const Assign& s) { return shows(ir::root_of(s.target)) && !totals_.contains(&s); },
+          [&](const Assign& s) { return target_shows(s.target) && !totals_.contains(&s); },
           [&](const DeclareArray& s) { return found_.arrays.contains(s.array); },
           [&](const Parallel& s) { return found_.arrays.contains(s.array); },
           [&](const Return&) { return result_shows; }, [](const Call&) { return false; },
@@ -156,7 +172,8 @@ class Search {
   const FileFormats& formats_;
   std::set<const Assign*> totals_;
   ZeroSigns found_;
-  std::set<FunctionId> functions_;  // Those whose results show.
+  std::set<std::pair<VariableId, int>> fields_;  // Of those variables, as `field_of` numbers them.
+  std::set<FunctionId> functions_;               // Those whose results show.
   std::set<ReductionId> reductions_;
 };
 
