@@ -103,11 +103,6 @@ def run(tessel, directory, options):
     return Outcome(done.returncode, done.stdout, done.stderr, files)
 
 
-def without_signed_zeros(text):
-    """A sparse array does not store -0."""
-    return re.sub(r"-0(?![.\d])", "0", text)
-
-
 def place_of_error(outcome):
     return re.findall(r"program.tsl:\d+|at index .*", outcome.message)
 
@@ -115,7 +110,7 @@ def place_of_error(outcome):
 def differs_from_meaning(meant, got):
     if got.status != meant.status:
         return f"status {got.status} for {meant.status}: {got.message[-1500:]}{meant.message}"
-    if without_signed_zeros(got.printed) != without_signed_zeros(meant.printed):
+    if got.printed != meant.printed:
         return f"printed:\n{got.printed}instead of\n{meant.printed}"
     if place_of_error(got) != place_of_error(meant):
         return f"error: {got.message}instead of\n{meant.message}"

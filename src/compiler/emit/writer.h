@@ -53,7 +53,7 @@ class Writer {
   plan::KernelId next_kernel() const { return plan::KernelId(plan.kernel_count); }
   void add_piece(std::string code) { pieces_.push_back(std::move(code)); }
   int add_check(plan::Check check);
- Generated finish() &&;
+  Generated finish() &&;
 
   const Program& program;
   EffectAnalysis effects;

@@ -77,7 +77,7 @@ struct Uses {
 const Reduce* added_by_key(const Parallel& store) {
   if (store.value.op != Op::add && store.value.op != Op::subtract) return nullptr;
   const Expr &old = store.value.operands[0], &total = store.value.operands[1];
- const Expr& sum = total.op == Op::convert ? total.operands[0] : total;
+  const Expr& sum = total.op == Op::convert ? total.operands[0] : total;
   const bool adds = old.op == Op::element && old.id == store.array.value && sum.op == Op::reduce &&
                     sum.reduce[0].form == Reduce::Form::keyed;
   return adds ? &sum.reduce[0] : nullptr;

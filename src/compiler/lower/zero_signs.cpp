@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <utility>
 
 #include "base/overloaded.h"
 #include "compiler/ir/expressions.h"
@@ -73,6 +74,12 @@ bool hides_sign(const Expr& expr) {
   return expr.op == Op::builtin && (expr.name == "abs" || expr.name == "hypot");
 }
 
+/// The fields of a value that show, a bit for each. The last bit is also for any beyond it.
+using Fields = std::uint64_t;
+constexpr Fields kNone = 0, kAll = ~Fields{0};
+Fields only(std::size_t field) { return Fields{1} << std::min<std::size_t>(field, 63); }
+Fields all_if(bool shows) { return shows ? kAll : kNone; }
+
 class Search {
  public:
   Search(const Program& program, const FileFormats& formats)
@@ -81,66 +88,67 @@ class Search {
   }
 
   ZeroSigns run() && {
-    for (std::size_t known = SIZE_MAX; known != count();) {
-      known = count();
-      visit(program_.main, false);
+    while (std::exchange(has_grown_, false)) {
+      visit(program_.main, kNone);
       for (FunctionId id : program_.functions.ids())
-        visit(program_.functions[id].body, functions_.contains(id));
-      for (ReductionId id : program_.reductions.ids()) {
-        const Reduction& reduction = program_.reductions[id];
-        for (const Block* step : steps_of(reduction)) visit(*step, reductions_.contains(id));
-      }
+        visit(program_.functions[id].body, functions_[id]);
+      for (ReductionId id : program_.reductions.ids())
+        for (const Block* step : steps_of(program_.reductions[id])) visit(*step, reductions_[id]);
     }
-    return std::move(found_);
+    ZeroSigns found;
+    for (const auto& [array, shown] : arrays_)
+      if (shown) found.arrays.insert(array);
+    for (const auto& [variable, shown] : variables_)
+      if (shown) found.variables.insert(variable);
+    return found;
   }
 
  private:
-  std::size_t count() const {
-    return found_.arrays.size() + fields_.size() + functions_.size() + reductions_.size();
+  void add(Fields& known, Fields more) {
+    has_grown_ |= (more & ~known) != 0;
+    known |= more;
   }
 
-  void visit(const Expr& expr, bool shows) {
-    shows = shows && !hides_sign(expr);
-    if (expr.op == Op::variable || (expr.op == Op::field && expr.operands[0].op == Op::variable)) {
-      if (shows) found_.variables.insert(ir::root_of(expr));
-      if (shows) fields_.emplace(ir::root_of(expr), field_of(expr));
-      return;
+  void visit(const Expr& expr, Fields shown) {
+    if (hides_sign(expr)) shown = kNone;
+    switch (expr.op) {
+      case Op::variable:
+        return add(variables_[VariableId(expr.id)], shown);
+      case Op::field:
+        return visit(expr.operands[0], shown ? only(expr.id) : kNone);
+      case Op::call:
+        add(functions_[FunctionId(expr.id)], shown);
+        return pass(expr.operands, program_.functions[FunctionId(expr.id)].parameters);
+      case Op::reduce: {
+        const Reduce& use = expr.reduce[0];
+        add(reductions_[use.reduction], shown);
+        for_each_child(expr, [&](const Expr& child) { visit(child, kNone); });
+        pass(use.parameters, program_.reductions[use.reduction].parameters);
+        return pass(use.inputs, program_.reductions[use.reduction].inputs);
+      }
+      default:
+        if (expr.op == Op::element) add(arrays_[ArrayId(expr.id)], shown);
+        for (std::size_t i = 0; i < expr.operands.size(); ++i) {
+          const bool shows =
+              (expr.op == Op::make_tuple ? shown & only(i) : shown) || reveals_sign(expr, i);
+          visit(expr.operands[i], expr.op == Op::select ? shown : all_if(shows));
+        }
     }
-    if (shows && expr.op == Op::element) found_.arrays.emplace(expr.id);
-    if (expr.op == Op::call) {
-      if (shows) functions_.emplace(expr.id);
-      return pass(expr.operands, program_.functions[FunctionId(expr.id)].parameters);
-    }
-    if (expr.op == Op::reduce) {
-      const Reduce& use = expr.reduce[0];
-      if (shows) reductions_.insert(use.reduction);
-      for_each_child(expr, [&](const Expr& child) { visit(child, false); });
-      pass(use.parameters, program_.reductions[use.reduction].parameters);
-      return pass(use.inputs, program_.reductions[use.reduction].inputs);
-    }
-    for (std::size_t i = 0; i < expr.operands.size(); ++i)
-      visit(expr.operands[i], shows || reveals_sign(expr, i));
   }
 
   void pass(const std::vector<Expr>& arguments, const std::vector<VariableId>& parameters) {
     for (std::size_t i = 0; i < arguments.size(); ++i)
-      visit(arguments[i], found_.variables.contains(parameters[i]));
-  }
-
-  bool target_shows(const Expr& target) const {
-    const VariableId root = ir::root_of(target);
-    if (field_of(target) < 0) return found_.variables.contains(root);
-    return fields_.contains({root, -1}) || fields_.contains({root, field_of(target)});
+      visit(arguments[i], variables_[parameters[i]]);
   }
 
   void equate(ArrayId one, ArrayId other) {
-    if (found_.arrays.contains(one) || found_.arrays.contains(other))
-      found_.arrays.insert({one, other});
+    add(arrays_[one], arrays_[other]);
+    add(arrays_[other], arrays_[one]);
   }
 
   void visit(const Call& call) {
     const Function& function = program_.functions[call.function];
-    if (call.result && found_.variables.contains(*call.result)) functions_.insert(call.function);
+    if (call.result) add(functions_[call.function], variables_[*call.result]);
     pass(call.values, function.parameters);
     for (std::size_t i = 0; i < call.arrays.size(); ++i)
       equate(call.arrays[i], function.array_parameters[i]);
@@ -150,31 +158,39 @@ class Search {
     });
   }
 
-  void visit(const Block& block, bool result_shows) {
+  Fields shown_of(const Assign& assign) {
+    if (totals_.contains(&assign)) return kNone;
+    const Fields shown = variables_[ir::root_of(assign.target)];
+    if (assign.target.op == Op::variable) return shown;
+    const int field = field_of(assign.target);
+    return all_if(field < 0 ? shown : shown & only(field));
+  }
+
+  void visit(const Block& block, Fields of_result) {
     for_each_statement(block, [&](const Stmt& stmt) {
-      const auto shows = [&](VariableId id) { return found_.variables.contains(id); };
-      const bool values_show = match(
-          stmt.node, [&](const Declare& s) { return shows(s.variable); },
-          [&](const Assign& s) { return target_shows(s.target) && !totals_.contains(&s); },
-          [&](const DeclareArray& s) { return found_.arrays.contains(s.array); },
-          [&](const Parallel& s) { return found_.arrays.contains(s.array); },
-          [&](const Return&) { return result_shows; }, [](const Call&) { return false; },
-          [](const auto&) { return true; });
-      for_each_expression(stmt, [&](const Expr& expr) { visit(expr, values_show); });
+      const Fields shown = match(
+          stmt.node, [&](const Declare& s) { return variables_[s.variable]; },
+          [&](const Assign& s) { return shown_of(s); },
+          [&](const DeclareArray& s) { return arrays_[s.array]; },
+          [&](const Parallel& s) { return arrays_[s.array]; },
+          [&](const Return&) { return of_result; }, [](const Call&) { return kNone; },
+          [](const auto&) { return kAll; });
+      for_each_expression(stmt, [&](const Expr& expr) { visit(expr, shown); });
       if (const auto* call = std::get_if<Call>(&stmt.node)) visit(*call);
       const auto* write = std::get_if<Write>(&stmt.node);
       if (write && !formats_.written_as_entries.contains(write->array.value))
-        found_.arrays.insert(write->array);
+        add(arrays_[write->array], kAll);
     });
   }
 
   const Program& program_;
   const FileFormats& formats_;
   std::set<const Assign*> totals_;
-  ZeroSigns found_;
-  std::set<std::pair<VariableId, int>> fields_;  // Of those variables, as `field_of` numbers them.
-  std::set<FunctionId> functions_;               // Those whose results show.
-  std::set<ReductionId> reductions_;
+  bool has_grown_ = true;
+  std::map<ArrayId, Fields> arrays_;
+  std::map<VariableId, Fields> variables_;
+  std::map<FunctionId, Fields> functions_;  // Of their results.
+  std::map<ReductionId, Fields> reductions_;
 };
 
 }  // namespace
