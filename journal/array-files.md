@@ -66,6 +66,8 @@ rename fails. Replacing an HDF5 dataset leaves a hole, so a replay would change 
 same shape and type is overwritten in place.
 
 ## A file that the job reads back
+(This was not enough: see [rewritten-files.md](rewritten-files.md).)
+
 Suppose iteration k writes a file, the checkpoint is taken, k + 1 reads it and k + 9 overwrites it. After a
 recovery, k + 1 reads the future. Hashing can at best refuse to go on. Keeping the written arrays in the
 checkpoint fails for an adjoint solver, whose snapshots are on disk because they do not fit. So each version

@@ -16,6 +16,7 @@
 #include "base/processor.h"
 #include "base/version.h"
 #include "compiler/compiler.h"
+#include "compiler/kernel_cache.h"
 
 namespace tessel {
 std::span<const EmbeddedFile> kernel_headers();
@@ -49,13 +50,6 @@ Words flags_for(const emit::Source& source, const std::string& level) {
   return flags;
 }
 
-fs::path cache_folder() {
-  if (const char* named = std::getenv("TESSEL_CACHE")) return named;
-  if (const char* caches = std::getenv("XDG_CACHE_HOME")) return fs::path(caches) / "tessel";
-  if (const char* home = std::getenv("HOME")) return fs::path(home) / ".cache/tessel";
-  return {};
-}
-
 /// The compiler is no part of the key: kernels give the same bits whichever one built them.
 std::string cache_name(const emit::Source& source, const std::string& level) {
   std::string name;
@@ -68,25 +62,6 @@ std::string cache_name(const emit::Source& source, const std::string& level) {
     name += fmt::format("{:016x}", hasher.value());
   }
   return name + ".so";
-}
-
-/// A cached file ends with the hash of the rest, so that a damaged one is built again.
-std::string checksum(std::string_view object) { return fmt::format("{:016x}", hash_text(object)); }
-
-std::optional<std::string> read_cached(const fs::path& path) try {
-  constexpr std::size_t kChecksumBytes = 16;
-  const std::string stored = read_file(path);
-  std::string object = stored.substr(0, stored.size() - std::min(stored.size(), kChecksumBytes));
-  return stored == object + checksum(object) ? std::optional(std::move(object)) : std::nullopt;
-} catch (const WorldError&) {
-  return std::nullopt;
-}
-
-void write_cached(const fs::path& path, const std::string& object) try {
-  fs::create_directories(path.parent_path());
-  write_file_atomically(path, object + checksum(object), Durability::cached);
-} catch (const std::runtime_error&) {
-  // A cache that cannot be written only costs time.
 }
 
 /// A cached plan. Its kernels are cached apart, since many builds of Tessel may share them.
@@ -106,12 +81,12 @@ std::string plan_name(const tree::Program& program, Options options, const Words
   return fmt::format("{:016x}{:016x}.plan", hash_text(all, 0), hash_text(all, 1));
 }
 
-std::optional<job::Executable> read_cached_plan(const fs::path& path) {
-  const auto cached = encoding::decode<CachedPlan>(read_cached(path).value_or(""));
+std::optional<job::Executable> read_cached_plan(const KernelCache& cache, const std::string& name) {
+  const auto cached = encoding::decode<CachedPlan>(cache.read(name).value_or(""));
   if (!cached) return std::nullopt;
   job::Executable executable{cached->plan};
   for (const auto& [level, file] : cached->kernel_files) {
-    auto object = read_cached(path.parent_path() / file);
+    auto object = cache.read(file);
     if (!object) return std::nullopt;
     executable.kernels[level] = std::move(*object);
   }
@@ -132,10 +107,28 @@ std::vector<std::string> split(const emit::Source& source, std::size_t most) {
   return units;
 }
 
+/// Another user who could rename it could swap what is compiled in it.
+fs::path make_private_folder() {
+  std::string trouble;
+  for (const char* place :
+       std::initializer_list<const char*>{std::getenv("TMPDIR"), "/tmp", std::getenv("HOME")}) {
+    if (!place) continue;
+    try {
+      std::string path = open_safe_folder(place).name() + "/tessel-XXXXXX";
+      if (!mkdtemp(path.data())) throw_errno(fmt::format("cannot make a folder in {}", place));
+      return path;
+    } catch (const std::runtime_error& error) {
+      if (trouble.empty()) trouble = error.what();
+    }
+  }
+  throw UserError(fmt::format(
+      "there is no safe place to build the kernels: {}. Set TMPDIR to a private folder", trouble));
+}
+
 /// A folder that holds the kernel headers, and is removed with all that is built in it.
 class BuildFolder {
  public:
-  BuildFolder() : folder_(fs::temp_directory_path() / ("tessel-" + unique_suffix())) {
+  BuildFolder() {
     const char* named = std::getenv("TESSEL_CXX");
     const auto found = find_program(named ? named : "g++");
     if (!found)
@@ -143,8 +136,7 @@ class BuildFolder {
           "error: no C++ compiler was found to build the program's kernels\n"
           "  = help: install g++ 12 or later, or name one in TESSEL_CXX\n");
     compiler_ = *found;
-    fs::create_directory(folder_);
-    fs::permissions(folder_, fs::perms::owner_all);
+    folder_ = make_private_folder();
     fs::create_directories(folder_ / "base/kernel");
     for (const EmbeddedFile& header : kernel_headers())
       write_file_atomically(folder_ / header.name, header.text, Durability::cached);
@@ -191,15 +183,11 @@ class BuildFolder {
   std::string compiler_;
 };
 
-}  // namespace
-
-job::Executable build(const Compiled& compiled, Processors processors) {
+job::Executable build(const Compiled& compiled, Processors processors, const KernelCache& cache) {
   job::Executable executable{plan::encode(compiled.plan)};
-  const fs::path cache = cache_folder();
   Words missing;
   for (const std::string& level : levels_for(processors)) {
-    auto cached =
-        cache.empty() ? std::nullopt : read_cached(cache / cache_name(compiled.source, level));
+    auto cached = cache.read(cache_name(compiled.source, level));
     if (cached)
       executable.kernels[level] = std::move(*cached);
     else
@@ -218,25 +206,30 @@ job::Executable build(const Compiled& compiled, Processors processors) {
     });
   for (auto& [level, built] : builds) {
     const std::string& object = executable.kernels[level] = built.get();
-    if (!cache.empty()) write_cached(cache / cache_name(compiled.source, level), object);
+    cache.write(cache_name(compiled.source, level), object);
   }
   return executable;
 }
 
+}  // namespace
+
+job::Executable build(const Compiled& compiled, Processors processors) {
+  return build(compiled, processors, KernelCache());
+}
+
 job::Executable compile_and_build(const tree::Program& program, Options options,
                                   Processors processors) {
-  const fs::path cache = cache_folder();
-  if (cache.empty()) return build(compile(program, options), processors);
+  const KernelCache cache;
   const Words levels = levels_for(processors);
-  const fs::path path = cache / plan_name(program, options, levels);
-  if (auto cached = read_cached_plan(path)) return std::move(*cached);
+  const std::string name = plan_name(program, options, levels);
+  if (auto cached = read_cached_plan(cache, name)) return std::move(*cached);
 
   const Compiled compiled = compile(program, options);
-  job::Executable executable = build(compiled, processors);
+  job::Executable executable = build(compiled, processors, cache);
   CachedPlan entry{executable.plan};
   for (const std::string& level : levels)
     entry.kernel_files[level] = cache_name(compiled.source, level);
-  write_cached(path, encoding::encode(entry));
+  cache.write(name, encoding::encode(entry));
   return executable;
 }
 

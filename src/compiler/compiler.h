@@ -26,8 +26,7 @@ Compiled compile(const tree::Program& program, Options options = {});
 
 enum class Processors { this_machine, any };
 
-/// Builds the kernels with the system's C++ compiler, or finds them in the cache: the folder
-/// $TESSEL_CACHE, by default ~/.cache/tessel.
+/// Builds the kernels with the system's C++ compiler, or finds them in the KernelCache.
 job::Executable build(const Compiled& compiled, Processors processors);
 
 /// Does both, or finds the plan in the cache too, which spares a short job the passes' time.

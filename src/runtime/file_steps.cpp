@@ -1,7 +1,11 @@
 #include "runtime/file_steps.h"
 
+#include <fmt/core.h>
+#include <unistd.h>
+
 #include <filesystem>
 
+#include "base/encoding.h"
 #include "base/errors.h"
 #include "data/sparse/array_files.h"
 #include "runtime/survey.h"
@@ -15,21 +19,45 @@ files::Location output_location(const Worker& worker, const plan::File& file) {
                            : files::place_output(file.name, job.output_directory, job.bindings);
 }
 
+struct FileToRead {
+  files::Location location;
+  bool is_input = true;  // If not, the job wrote it.
+  TESSEL_FIELDS(location, is_input)
+};
+
 /// A path means the file that the program wrote there, if it has, and otherwise an input.
-files::Location input_location(Worker& worker, const plan::File& file, plan::ArrayId array) {
+FileToRead choose_file(Worker& worker, const plan::File& file, plan::ArrayId array) {
   const job::Job& job = worker.job;
+  dense::WrittenFiles& written = worker.written;
   files::Location location;
   if (file.name.empty()) {
     location = output_location(worker, file);
-    if (!worker.written.find(location))
+    if (!written.find(location))
       location = files::locate(worker.frame.format(file.path), job.input_directory);
-    location.name = worker.plan.arrays[array].name;
+    location = files::for_array(location, worker.plan.arrays[array].name);
   } else {
-    dense::together(worker.team, [&] {
-      location = files::find_input(file.name, job.input_directory, job.bindings);
-    });
+    location = files::find_input(file.name, job.input_directory, job.bindings,
+                                 [&](auto& path) { return written.is_from_lost_iterations(path); });
   }
-  return worker.written.find(location).value_or(location);
+  if (const auto own = written.find(location)) return {*own, false};
+  written.note_input(location.path);
+  return {location};
+}
+
+/// Rank 0 chooses for all, since machines may see different directories.
+FileToRead file_to_read(Worker& worker, const plan::File& file, plan::ArrayId array) {
+  const std::string bytes = dense::from_rank_0(
+      worker.team, [&] { return encoding::encode(choose_file(worker, file, array)); });
+  const FileToRead chosen = encoding::decode<FileToRead>(bytes).value();
+  if (chosen.is_input) return chosen;
+  dense::together(worker.team, [&] {
+    if (access(chosen.location.path.c_str(), F_OK) == 0) return;
+    throw UserError(fmt::format(
+        "cannot read back {}, which the job wrote: it is not on {}. A program that reads its own "
+        "files needs an output directory that all the machines share",
+        chosen.location.path, worker.host.machine()));
+  });
+  return chosen;
 }
 
 files::Declared describe(const plan::Array& array, files::Shape shape) {
@@ -57,21 +85,17 @@ bool may_name(const Worker& worker, const plan::File& file, const files::Locatio
   return name == name_of(output_location(worker, file).path);
 }
 
-/// Whether some step of that kind might use the file.
-template <class Action>
-bool may_use(const Worker& worker, const files::Location& location) {
+bool may_be_read(const Worker& worker, const files::Location& location) {
   return std::ranges::any_of(worker.plan.steps, [&](const plan::Step& step) {
-    const auto* action = std::get_if<Action>(&step.action);
-    return action && may_name(worker, action->file, location);
+    const auto* read = std::get_if<plan::Read>(&step.action);
+    return read && may_name(worker, read->file, location);
   });
 }
 
-files::DraftOptions note_write(Worker& worker, const files::Location& location) {
-  constexpr std::int64_t kBeyondAnyRecovery = 100;  // Twice what a job may lose.
-  const std::int64_t now = worker.progress.iterations;
-  worker.written.forget_overwritten(now - kBeyondAnyRecovery, worker.team.rank() == 0);
-  return worker.written.add(location.path,
-                            worker.host.saves() && may_use<plan::Read>(worker, location), now);
+void on_rank_0(Worker& worker, const std::function<void()>& action) {
+  dense::together(worker.team, [&] {
+    if (worker.team.rank() == 0) action();
+  });
 }
 
 /// Other inputs are used as dense arrays anyway, so their zeros are not counted.
@@ -81,30 +105,17 @@ bool may_be_sparse(const plan::Array& array, const files::Location& location) {
          (array.is_operator && !array.keeps_zero_signs);
 }
 
-}  // namespace
-
-void run_step(Worker& worker, const plan::Measure& measure) {
-  worker.traps.settle();
-  const plan::Array& array = worker.plan.arrays[measure.array];
-  worker.frame.set(
-      measure.result,
-      worker.files.measure(input_location(worker, measure.file, measure.array),
-                           describe(array, files::Shape(array.rank)), measure.dimension));
-}
-
-void read_into(Worker& worker, Instance& instance, const files::Location& location) {
+void read_into(Worker& worker, Instance& instance, const files::Location& location,
+               bool can_be_read_again) {
   const plan::Array& array = worker.plan.arrays[instance.declared_as];
   const files::Declared declared = describe(array, dense::shape_of(instance.region));
-  const bool can_be_read_again = worker.host.saves() &&
-                                 !dense::WrittenFiles::is_version(location.path) &&
-                                 !may_use<plan::Write>(worker, location);
   std::optional<sparse::Sorted> entries;
   if (may_be_sparse(array, location))
     entries = sparse::read_entries(worker.team, location, declared, instance.region, array.storage);
   if (may_be_sparse(array, location) || array.storage != Storage::automatic)
     worker.storage_reasons[instance.declared_as] = storage_reason(array, entries);
   if (entries) {
-    worker.files.note_input(location);
+    worker.files.test_checksums(location);
     worker.instances.make_sparse(instance, std::move(*entries), can_be_read_again);
     if (array.is_queried && !array.is_operator) instance.sparse->keep_sorted(worker.team);
     if (array.is_operator) worker.products.prepare(instance);
@@ -114,12 +125,42 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
   }
   instance.version_read = instance.version();
   instance.origin.reset();
-  if (can_be_read_again) instance.origin = {location, instance.version()};
+}
+
+}  // namespace
+
+void start_files(Worker& worker, job::Inputs inputs, dense::WrittenFiles::State written) {
+  const bool writes = std::ranges::any_of(worker.plan.steps, [](const plan::Step& step) {
+    return std::holds_alternative<plan::Write>(step.action);
+  });
+  if (writes && worker.host.saves())
+    on_rank_0(worker, [&] { worker.written.fence_off_earlier_workers(); });
+  worker.inputs.start(std::move(inputs), worker.kernels.libraries());
+  if (worker.progress.iterations > 0)
+    on_rank_0(worker,
+              [&] { worker.written.restore(std::move(written), worker.progress.iterations); });
+}
+
+void run_step(Worker& worker, const plan::Measure& measure) {
+  worker.traps.settle();
+  const plan::Array& array = worker.plan.arrays[measure.array];
+  const auto [location, is_input] = file_to_read(worker, measure.file, measure.array);
+  worker.frame.set(
+      measure.result,
+      worker.files.measure(is_input ? worker.inputs.open(location) : location,
+                           describe(array, files::Shape(array.rank)), measure.dimension));
+}
+
+void read_input(Worker& worker, Instance& instance, const files::Location& location) {
+  read_into(worker, instance, worker.inputs.open(location), worker.host.saves());
+  if (worker.host.saves()) instance.origin = {location, instance.version()};
 }
 
 void run_step(Worker& worker, const plan::Read& read) {
   worker.traps.settle();
-  read_into(worker, worker.instances[read.array], input_location(worker, read.file, read.array));
+  const auto [location, is_input] = file_to_read(worker, read.file, read.array);
+  if (is_input) return read_input(worker, worker.instances[read.array], location);
+  read_into(worker, worker.instances[read.array], location, /*can_be_read_again=*/false);
 }
 
 void run_step(Worker& worker, const plan::Write& write) {
@@ -128,12 +169,17 @@ void run_step(Worker& worker, const plan::Write& write) {
   Instance& instance = worker.instances[write.array];
   const files::Declared declared =
       describe(worker.plan.arrays[write.array], dense::shape_of(instance.region));
-  const files::DraftOptions options = note_write(worker, location);
+  files::DraftOptions options;
+  on_rank_0(worker, [&] {
+    options = worker.written.begin_write(location.path, may_be_read(worker, location),
+                                         worker.progress.iterations);
+  });
   if (instance.is_sparse())
     sparse::write_entries(worker.files, location, declared, instance.sparse->sorted(worker.team),
                           options);
   else
     worker.files.write(location, declared, worker.instances.dense(instance), options);
+  if (worker.team.rank() == 0) worker.written.end_write(location.path);
 }
 
 }  // namespace tessel::runtime

@@ -5,11 +5,15 @@
 
 namespace tessel::runtime {
 
+/// Comes before any of the others, with what the checkpoint holds if there is one. Refuses the job
+/// if an input, an `extern` library or a file of its own has changed.
+void start_files(Worker& worker, job::Inputs inputs, dense::WrittenFiles::State written);
+
 void run_step(Worker& worker, const plan::Measure& measure);
 void run_step(Worker& worker, const plan::Read& read);
 void run_step(Worker& worker, const plan::Write& write);
 
-/// Gives an array the values that a file holds.
-void read_into(Worker& worker, Instance& instance, const files::Location& location);
+/// Gives an array the values that an input held when the job began.
+void read_input(Worker& worker, Instance& instance, const files::Location& location);
 
 }  // namespace tessel::runtime

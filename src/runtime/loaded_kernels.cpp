@@ -2,7 +2,10 @@
 
 #include <dlfcn.h>
 #include <fmt/core.h>
+#include <link.h>
 #include <sys/mman.h>
+
+#include <filesystem>
 
 #include "base/errors.h"
 #include "base/processor.h"
@@ -32,6 +35,23 @@ LoadedKernels::LoadedKernels(const job::Executable& executable, const plan::Plan
   handle_.reset(dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL));
   if (!handle_) throw WorldError(fmt::format("cannot load the program's kernels: {}", dlerror()));
   for (const plan::Extern& function : plan.externs) load_extern(plan, function);
+  list_libraries();
+}
+
+void LoadedKernels::list_libraries() {
+  const auto map_of = [](const Handle& handle) {
+    link_map* map = nullptr;
+    dlinfo(handle.get(), RTLD_DI_LINKMAP, &map);
+    return map;
+  };
+  const auto add = [&](const link_map* map) {
+    const std::filesystem::path path = map->l_name;
+    if (!path.empty())
+      libraries_[path.filename()] = std::filesystem::absolute(path).lexically_normal();
+  };
+  for (const Handle& library : extern_libraries_) add(map_of(library));
+  // The loader lists objects in the order in which it loaded them.
+  for (const link_map* map = map_of(handle_)->l_next; map; map = map->l_next) add(map);
 }
 
 void LoadedKernels::load_extern(const plan::Plan& plan, const plan::Extern& function) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -22,17 +23,21 @@ class LoadedKernels {
   kernel::TraversalKernel traversal_kernel(plan::KernelId id) const;
   const kernel::Reducer& reducer(plan::ReductionId id) const;
   void* const* externs() const { return externs_.data(); }
+  /// The paths, by file name, of the extern functions' libraries and of those that they brought in.
+  const std::map<std::string, std::string>& libraries() const { return libraries_; }
 
  private:
   using Handle = std::unique_ptr<void, int (*)(void*)>;
 
   void* symbol(const std::string& name) const;
+  void list_libraries();
   void load_extern(const plan::Plan& plan, const plan::Extern& function);
 
   FileDescriptor file_;  // The loader knows an object by its path, which must stay taken.
   Handle handle_;
   std::vector<Handle> extern_libraries_;
   std::vector<void*> externs_;
+  std::map<std::string, std::string> libraries_;
 };
 
 }  // namespace tessel::runtime

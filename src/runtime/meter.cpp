@@ -113,7 +113,8 @@ job::Summary Meter::summary() {
                        .median_iteration_s = iterations_.median(),
                        .slowest_iterations_s = iterations_.mean_of_slowest(0.01),
                        .outputs = worker_.written.paths(),
-                       .leftovers = worker_.written.all_versions()};
+                       .inputs = worker_.inputs.all(),
+                       .leftovers = worker_.written.hidden_prefixes()};
   if (worker_.job.profile) add_profile(summary);
   return summary;
 }

@@ -2,6 +2,7 @@
 
 #include "base/large_stack.h"
 #include "runtime/executor.h"
+#include "runtime/file_steps.h"
 #include "runtime/snapshot.h"
 #include "runtime/survey.h"
 
@@ -11,7 +12,10 @@ void run(const job::Job& job, transport::Endpoint& endpoint, job::Host& host) {
   on_large_stack([&] {
     const auto start = Meter::Clock::now();
     Worker worker(job, endpoint, host);
-    if (const auto images = host.restore()) restore(worker, *images);
+    if (const auto images = host.restore())
+      restore(worker, *images);
+    else
+      start_files(worker, {}, {});
     host.running(worker.progress.iterations);
 
     Meter meter(worker, start);

@@ -45,8 +45,7 @@ struct SavedInstance {
   Bytes border_value;
   Values values = Values::none;
   files::Location file;
-  TESSEL_FIELDS(serial, declared_as, region, border, border_value, values, file.path, file.dataset,
-                file.name)
+  TESSEL_FIELDS(serial, declared_as, region, border, border_value, values, file)
 };
 
 /// The serial of each name's instance.
@@ -64,8 +63,9 @@ struct Control {
   std::vector<SavedInstance> instances;
   Names names;
   std::vector<SavedCaller> stack;
-  dense::WrittenFiles written;
-  TESSEL_FIELDS(progress, instances, names, stack, written)
+  job::Inputs inputs;
+  dense::WrittenFiles::State written;
+  TESSEL_FIELDS(progress, instances, names, stack, inputs, written)
 };
 
 job::Snapshot::Piece piece_of(Key key, std::uint64_t version, std::string bytes) {
@@ -111,7 +111,8 @@ std::string encode_control(Worker& worker, std::vector<SavedInstance> instances)
   control.progress.value.earlier_rounds += worker.team.rounds();
   for (const Caller& caller : worker.stack)
     control.stack.push_back({caller.call.value, caller.slots, serials_of(caller.arrays)});
-  control.written = worker.written;
+  control.inputs = worker.inputs.all();
+  control.written = worker.written.snapshot(worker.progress.iterations);
   return encoding::encode(control);
 }
 
@@ -260,9 +261,7 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
   };
   const auto control = decode<Control>(from_tile_0(kControlKey));
   worker.progress = control.progress.value;
-  worker.written = control.written;
-  if (worker.team.rank() == 0)
-    for (const std::string& path : worker.written.current_versions()) worker.host.depends_on(path);
+  start_files(worker, control.inputs, control.written);
   const Bytes frame = from_tile_0(kFrameKey);
   TESSEL_CHECK(frame.size() == worker.frame.bytes().size(), "a checkpoint is of another program");
   std::ranges::copy(frame, worker.frame.bytes().begin());
@@ -283,7 +282,7 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
     if (saved.values == SavedInstance::Values::in_tiles) restore_tiles(worker, instance, images);
     if (saved.values == SavedInstance::Values::in_entries)
       restore_entries(worker, instance, images);
-    if (saved.values == SavedInstance::Values::in_file) read_into(worker, instance, saved.file);
+    if (saved.values == SavedInstance::Values::in_file) read_input(worker, instance, saved.file);
   }
 }
 

@@ -28,6 +28,8 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
       workspaces(job.threads),
       frame(plan, job.parameters),
       instances(team, plan, traps, host.saves()),
+      inputs(team, job, host),
+      written(job, host),
       products(team, plan, instances, threads, traps, progress) {
   for (Workspace& workspace : workspaces)
     workspace.context = {frame.data(), &workspace.trap, kernels.externs(), team.tiles()};

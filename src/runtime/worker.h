@@ -7,6 +7,7 @@
 #include "base/job/host.h"
 #include "comm/collectives/team.h"
 #include "data/dense/array_files.h"
+#include "data/dense/input_files.h"
 #include "data/dense/written_files.h"
 #include "data/reductions/keyed.h"
 #include "data/reductions/whole.h"
@@ -82,6 +83,7 @@ struct Worker {
   Frame frame;
   Instances instances;
   std::vector<Caller> stack;
+  dense::InputFiles inputs;
   dense::WrittenFiles written;
 
   Products products;

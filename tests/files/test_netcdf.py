@@ -52,3 +52,22 @@ def test_the_library_reads_what_is_written(tmp_path):
 def test_netcdf_3_is_refused_with_the_cure(tmp_path):
     path = write(tmp_path / "x.nc", random_array((5, 6)), "f4", format="NETCDF3_CLASSIC")
     assert "nccopy -k nc4" in refusal(path, [5, 6])
+
+
+@pytest.mark.parametrize("dtype", ["i1", "i2"])
+@pytest.mark.parametrize("attributes", [{}, dict(scale_factor=0.5), dict(valid_max=np.int8(-3)), dict(valid_range=np.int8([2, 100]))], ids=str)
+def test_unsigned_values_and_valid_ranges_are_read_as_the_library_reads_them(tmp_path, dtype, attributes):
+    path = write(tmp_path / "x.nc", np.array([[1, -100, -2, 7, 50]]), dtype, fill_value=7)
+    with netCDF4.Dataset(path, "a") as file:
+        file["heat"].setncatts({"_Unsigned": "true"} | {name: value if name == "scale_factor" else value.astype(dtype) for name, value in attributes.items()})
+    with netCDF4.Dataset(path) as file:
+        file.set_auto_mask(False)
+        expected = file["heat"][:].astype(float)
+    expected[0, {"valid_max": [2, 3], "valid_range": [0, 1, 2, 3]}.get(next(iter(attributes), ""), [3])] = np.nan
+    assert_reads_as(path, expected)
+    assert_reads_as(path, np.array([[1, -100, -2, 7, 50]], dtype).view("u" + dtype[1]), "i32")
+
+
+def test_a_dimension_is_not_read_as_zeros(tmp_path):
+    path = write(tmp_path / "x.nc", random_array((5, 6)), "f4")
+    assert "dimension that has no values" in refusal(f"{path}:place", [6])

@@ -137,3 +137,25 @@ def test_one_row_or_column_is_a_vector(tessel, tmp_path, shape, ending):
         file["d"] = np.load(tmp_path / "d.npy")
     program = tessel.write("input d: [0..?] f64\nprint d")
     assert tessel("run", program, "-n", 3, "--bind", f"d=d.{ending}").stdout == "[0 1 2 3]\n"
+
+
+@pytest.mark.parametrize("how", [["-n", 2], ["--interpret"]], ids=str)
+def test_a_missing_dataset_is_not_filled_from_another(tessel, tmp_path, how):
+    for name in "model.h5", "vs.h5":
+        with h5py.File(tmp_path / name, "w") as file:
+            file["vp"] = np.full(3, 6000.0)
+    np.savez(tmp_path / "model.npz", vp=np.ones(3))
+    for ending in "h5", "npz":
+        program = tessel.write(f'input vp, vs: [0..3] f64 from "model.{ending}"\nprint vp, vs')
+        assert "expected an array called vs, but found vp" in tessel("run", program, *how, status=1).stderr
+    program = tessel.write("input vp, vs: [0..3] f64\nprint sum(vp + vs)")
+    tessel("run", program, *how, "--bind", "vp=model.h5", "--bind", "vs=model.h5", status=1)
+    assert tessel("run", program, *how, "--bind", "vp=model.h5").stdout == "36000\n"  # vs.h5 is named for vs.
+
+
+def test_a_virtual_dataset_without_its_source_is_not_read_as_zeros(tessel, tmp_path):
+    layout = h5py.VirtualLayout((3,), "f8")
+    layout[:] = h5py.VirtualSource("part.h5", "x", (3,))
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.create_virtual_dataset("a", layout)
+    assert "expected part.h5:x" in tessel("run", tessel.write("input a: [0..3] f64\nprint a"), status=1).stderr

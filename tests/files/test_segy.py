@@ -48,3 +48,16 @@ def test_what_is_wrong_is_said(tmp_path):
         path.write_bytes(path.read_bytes()[:length])
         assert "truncated" in refusal(path, [6, 8])
     assert [path.name for path in tmp_path.iterdir()] == ["x.sgy"]
+
+
+def test_ibm_floats_need_not_be_normalised_nor_fit_float32(tmp_path):
+    def make(*samples):
+        segyio.tools.from_array(str(tmp_path / "x.sgy"), np.zeros((1, len(samples)), "f4"))
+        (tmp_path / "x.sgy").write_bytes((tmp_path / "x.sgy").read_bytes()[:3840] + np.array(samples, ">u4").tobytes())
+        return tmp_path / "x.sgy"
+
+    for element in "f32", "f64":
+        assert_reads_as(make(0x40000000, 0x42010000, 0x46000001, 0xC276A000), np.array([0, 1, 1, -118.625]), element)
+    assert_reads_as(make(0x7F100000, 0x00100000), np.array([16.0**62, 16.0**-65]))
+    assert "float32 holds exactly" in refusal(tmp_path / "x.sgy", [2], "f32")
+    assert_reads_as(make(0x00100000, 0x41100000), np.array([0, 1]), "f32")

@@ -134,3 +134,16 @@ def test_scipy_reads_what_is_written(tmp_path, name, load, element):
     copy(tmp_path / "A.npy", tmp_path / name, matrix.shape, element)
     np.testing.assert_array_equal(load(tmp_path / name).toarray(), matrix)
     assert sorted(path.name for path in tmp_path.iterdir()) == ["A.npy", name]
+
+
+@pytest.mark.parametrize("element", ["f32", "c64"])
+def test_matrix_market_in_single_precision(tmp_path, element):
+    values = np.random.default_rng(5).lognormal(0, 9, (40, 50, 2)).view("c16")[..., 0]
+    values = values if element == "c64" else values.real
+    single = values.astype(DTYPES[element])
+    scipy.io.mmwrite(tmp_path / "A.mtx", sp.coo_matrix(single), precision=9)
+    assert_reads_as(tmp_path / "A.mtx", single, element)
+    scipy.io.mmwrite(tmp_path / "A.mtx", sp.coo_matrix(single))
+    assert_reads_as(tmp_path / "A.mtx", scipy.io.mmread(tmp_path / "A.mtx").toarray().astype(DTYPES[element]), element)
+    scipy.io.mmwrite(tmp_path / "A.mtx", sp.coo_matrix(values))
+    assert "holds exactly" in refusal(tmp_path / "A.mtx", values.shape, element)

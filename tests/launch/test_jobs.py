@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import socket
+import subprocess
 import time
 from pathlib import Path
 
@@ -285,3 +286,32 @@ def test_nodes_that_wait_for_a_stopped_job_do_not_make_it_a_running_one(tessel, 
     wait_until(lambda: tessel.status("job")["state"] != "stopped", "the nodes")
     persistent.check(tessel(*persistent.command("-n", 3, "--allow-resize", "--machines", 2, "--interface", "lo")))
     assert events_in(persistent.events, "resumed")[-1]["processes"] == 3
+
+
+def test_lines_that_went_to_a_lost_log_are_said_to_be_missing(tessel, persistent, tmp_path):
+    run = persistent.start(*TWO)
+    wait_until((tmp_path / "job" / "log.length").exists, "lines to be logged")
+    saved = events_in(persistent.events, "saved")[-1]["iteration"]
+    run.wait_for_event(persistent.events, "saved", lambda event: event["iteration"] > saved + 50)
+    INTERRUPTIONS["stop"](tessel, run)
+    for name in "log", "log.length":
+        (tmp_path / "job" / name).unlink()
+    result = tessel(*persistent.command(*TWO))
+    missing = persistent.printed.count("\n") - result.stdout.count("\n")
+    assert persistent.printed.endswith(result.stdout) and f"lines 1 to {missing} are missing" in result.stderr
+
+
+def test_a_full_disk_under_the_jobs_directory_is_named(tessel, persistent, tmp_path):
+    (tmp_path / "job").mkdir()
+    if subprocess.run(["unshare", "-rm", "true"]).returncode:
+        pytest.skip("there are no mount namespaces here")
+    small_disk = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o size=1m none job && exec "$@"', "sh"]
+    run = tessel.start(*persistent.command(*TWO, "--scratch", "scratch/%n", pause=30_000), prefix=small_disk)
+    persistent.wait_for_checkpoint(run)
+    filler = Path(f"/proc/{run.pid}/root{tmp_path}/job/filler")
+    with pytest.raises(OSError), open(filler, "wb", buffering=0) as file:
+        while True:
+            file.write(bytes(4096))
+    wait_until(lambda: "No space left" in run.stderr, "the reason")
+    filler.unlink()
+    assert run.wait().stdout == persistent.printed

@@ -1,6 +1,6 @@
 pkg_check_modules(zip REQUIRED IMPORTED_TARGET GLOBAL libdeflate libzip zlib)
 find_library(SEGYIO_LIBRARY segyio REQUIRED)
-tessel_component(files tessel_types PkgConfig::zip ${SEGYIO_LIBRARY})
+tessel_component(files tessel_types tessel_job PkgConfig::zip ${SEGYIO_LIBRARY})
 target_compile_options(tessel_files PRIVATE -fopenmp-simd)
 
 # HDF5 is loaded on first use (hdf5_library.h), so only its headers and its name are needed here.

@@ -1,9 +1,9 @@
 // A conversion is allowed value by value: int64 indices that fit are good i32s, and 0.5 is a good
 // f32, but 0.1 stored as a float64 is not.
 #include <fmt/format.h>
-#include <segyio/segy.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 
@@ -27,10 +27,17 @@ Wide from_half(std::uint16_t bits) {
   return bits >> 15 ? -size : size;
 }
 
+/// A sign, a power of 16 and a fraction, which need not be normalised. Every one is a double.
+double from_ibm(std::uint32_t bits) {
+  const std::uint64_t exponent = 1023 + 4 * (int(bits >> 24 & 127) - 64) - 24;
+  return (bits & 0xffffff) *
+         std::bit_cast<double>(std::uint64_t{bits >> 31} << 63 | exponent << 52);
+}
+
 Wide load_real(Number number, const std::byte* stored) {
   alignas(Wide) std::byte bytes[16] = {};
-  const bool reverse = number.big_endian != (number.kind == Kind::ibm_real);  // segyio wants big.
-  for (int i = 0; i < number.bytes; ++i) bytes[i] = stored[reverse ? number.bytes - 1 - i : i];
+  for (int i = 0; i < number.bytes; ++i)
+    bytes[i] = stored[number.big_endian ? number.bytes - 1 - i : i];
   const int spare_bits = 64 - 8 * number.bytes;
   switch (number.kind) {
     case Kind::boolean:
@@ -40,8 +47,7 @@ Wide load_real(Number number, const std::byte* stored) {
     case Kind::natural:
       return from_bytes<std::uint64_t>(bytes);
     case Kind::ibm_real:
-      segy_to_native(SEGY_IBM_FLOAT_4_BYTE, 1, bytes);
-      return from_bytes<float>(bytes);
+      return from_ibm(from_bytes<std::uint32_t>(bytes));
     default:
       if (number.bytes == 2) return from_half(from_bytes<std::uint16_t>(bytes));
       if (number.bytes == 4) return from_bytes<float>(bytes);
@@ -99,8 +105,24 @@ void widen(const std::byte* in, std::int64_t in_step, std::byte* out, std::int64
   }
 }
 
-/// The loop for a common conversion that cannot fail, or null.
+/// Samples below 1e-38 are rounded. They are noise, and no reason to refuse a whole survey.
+template <bool kBigEndian>
+void ibm_to_float(const std::byte* in, std::int64_t in_step, std::byte* out, std::int64_t out_step,
+                  std::int64_t count) {
+  for (std::int64_t i = 0; i < count; ++i) {
+    const auto bits = from_bytes<std::uint32_t>(in + i * in_step);
+    const double value = from_ibm(kBigEndian ? __builtin_bswap32(bits) : bits);
+    if (std::abs(value) > std::numeric_limits<float>::max())  // This throws.
+      convert_number({Kind::ibm_real, 4, kBigEndian}, in + i * in_step, {Kind::real, 4}, out);
+    const float narrow = float(value);
+    std::memcpy(out + i * out_step, &narrow, sizeof narrow);
+  }
+}
+
+/// The loop for a common conversion, or null.
 auto fast_loop(Number from, Number to) -> decltype(&widen<float, float>) {
+  if (from.kind == Kind::ibm_real && to == Number{Kind::real, 4})
+    return from.big_endian ? ibm_to_float<true> : ibm_to_float<false>;
   if (from.big_endian || from.kind != to.kind) return nullptr;
   if (from == to && from.bytes == 4) return widen<std::uint32_t, std::uint32_t>;
   if (from == to && from.bytes == 8) return widen<std::uint64_t, std::uint64_t>;

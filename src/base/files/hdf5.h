@@ -9,6 +9,12 @@ namespace tessel::files {
 /// A NetCDF variable is unpacked (see netcdf.h), unless integers are wanted.
 std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wanted);
 
+/// Whether any of the dataset's values lie outside the file that `location` names.
+bool reaches_other_files(const Location& location);
+
+/// As `hash_share`, of the dataset's shape and values.
+std::uint64_t hash_hdf5_values(const Location& location, Share share);
+
 /// Makes the empty file `draft` a copy of the output, if that exists, and gives it a dataset of
 /// zeros for the array. Returns the offset at which its packed elements lie, in row-major order.
 /// So the serial library is enough for any number of processes to write at once.

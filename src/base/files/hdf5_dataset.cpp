@@ -3,12 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/files/source.h"
 
 namespace tessel::files {
 namespace {
 
+namespace fs = std::filesystem;
 using Kind = Number::Kind;
 
 Element element_of_native(hid_t type);
@@ -77,14 +79,62 @@ bool is_scale(hid_t file, const std::string& name) {
   return hdf5().H5Aexists_by_name(file, name.c_str(), "REFERENCE_LIST", H5P_DEFAULT) > 0;
 }
 
-Hdf5Id open_dataset(hid_t file, const Location& location) {
+Hdf5Id open_dataset(hid_t file, const Location& location, bool* crossed_link) {
+  const Hdf5Id access(hdf5().H5Pcreate(*hdf5().H5P_CLS_DATASET_ACCESS_ID_g));
+  const auto note = [](const char*, const char*, const char*, const char*, unsigned*, hid_t,
+                       void* crossed) {
+    *static_cast<bool*>(crossed) = true;
+    return herr_t{0};
+  };
+  hdf5().H5Pset_elink_cb(access, note, crossed_link);
   const std::string& wanted = location.dataset.empty() ? location.name : location.dataset;
-  const hid_t direct = hdf5().H5Dopen2(file, wanted.c_str(), H5P_DEFAULT);
-  if (direct >= 0) return Hdf5Id(direct);
+  const hid_t direct = hdf5().H5Dopen2(file, wanted.c_str(), access);
+  if (direct >= 0 || *crossed_link)
+    return Hdf5Id(direct, "the link " + wanted + " to lead to a dataset");
   std::vector<std::string> names = datasets_in(file);
   if (location.dataset.empty())
     std::erase_if(names, [&](const std::string& name) { return is_scale(file, name); });
-  return Hdf5Id(hdf5().H5Dopen2(file, choose_dataset(location, names).c_str(), H5P_DEFAULT));
+  return Hdf5Id(hdf5().H5Dopen2(file, choose_dataset(location, names).c_str(), access));
+}
+
+/// A name that the library gives by filling a buffer.
+template <class Getter, class... Arguments>
+std::string name_from(Getter get, Arguments... arguments) {
+  std::string name(hdf5_check(get(arguments..., nullptr, 0), "a name"), '\0');
+  get(arguments..., name.data(), name.size() + 1);
+  return name;
+}
+
+/// Looks where the library does: see its manual on H5Pset_virtual.
+bool source_exists(const fs::path& virtual_file, const fs::path& file, const std::string& dataset) {
+  const fs::path directory = virtual_file.parent_path();
+  const fs::path relative = file.is_absolute() ? file.filename() : file;
+  const char* prefix = std::getenv("HDF5_VDS_PREFIX");
+  if (prefix && *prefix)
+    return true;  // The library has more rules for that than are worth copying.
+  for (const fs::path& path :
+       {file == "." ? virtual_file : directory / file, directory / relative, relative}) {
+    const hid_t opened = hdf5().H5Fopen(path.c_str(), kHdf5ReadOnly, hdf5_file_access());
+    if (opened < 0) continue;
+    const hid_t found = hdf5().H5Dopen2(Hdf5Id(opened), dataset.c_str(), H5P_DEFAULT);
+    return found >= 0 && Hdf5Id(found) >= 0;
+  }
+  return false;
+}
+
+/// The library would read a missing source as the fill value, without a word.
+void expect_sources(hid_t dataset, hid_t creation) {
+  const auto& h5 = hdf5();
+  std::size_t count = 0;
+  h5.H5Pget_virtual_count(creation, &count);
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::string file = name_from(h5.H5Pget_virtual_filename, creation, i);
+    const std::string name = name_from(h5.H5Pget_virtual_dsetname, creation, i);
+    const bool is_pattern = (file + name).find('%') != std::string::npos;
+    if (!is_pattern && !source_exists(name_from(h5.H5Fget_name, dataset), file, name))
+      throw Malformed(fmt::format("expected {}:{}, a part of this virtual dataset, but found none",
+                                  file, name));
+  }
 }
 
 }  // namespace
@@ -92,7 +142,7 @@ Hdf5Id open_dataset(hid_t file, const Location& location) {
 Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack)
     : file_(hdf5().H5Fopen(location.path.c_str(), kHdf5ReadOnly, hdf5_file_access()),
             "a whole HDF5 or NetCDF-4 file"),
-      dataset_(open_dataset(file_, location)),
+      dataset_(open_dataset(file_, location, &reaches_other_files_)),
       space_(hdf5().H5Dget_space(dataset_)),
       type_(hdf5().H5Tget_native_type(Hdf5Id(hdf5().H5Dget_type(dataset_)), H5T_DIR_ASCEND)) {
   if (hdf5().H5Sget_simple_extent_type(space_) == H5S_NULL)
@@ -102,8 +152,17 @@ Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack)
   shape_.assign(extents, extents + hdf5_check(rank, "a shape"));
   if (std::ranges::any_of(shape_, [](std::int64_t extent) { return extent < 0; }))
     throw Malformed("expected a shape, but found an extent of 2^63 or more");
+  const Hdf5Id creation(hdf5().H5Dget_create_plist(dataset_));
+  const bool is_virtual = hdf5().H5Pget_layout(creation) == H5D_VIRTUAL;
+  if (is_virtual) expect_sources(dataset_, creation);
+  reaches_other_files_ |= is_virtual || hdf5().H5Pget_external_count(creation) > 0;
   element_ = element_of_native(type_);
   if (unpack && !element_.is_record()) packing_ = packing_of(dataset_, element_.fields[0].number);
+  if (is_bare_dimension(dataset_))
+    throw Malformed("expected a variable, but found a NetCDF dimension that has no values");
+  if (!element_.is_record() && element_.fields[0].number.kind == Kind::integer &&
+      is_netcdf(location) && is_unsigned(dataset_))
+    element_.fields[0].number.kind = Kind::natural;
   if (packing_) element_ = Element::of({Kind::real, sizeof(double)});
 }
 

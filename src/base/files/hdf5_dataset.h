@@ -19,11 +19,13 @@ class Hdf5Dataset {
 
   const Shape& shape() const { return shape_; }
   const Element& element() const { return element_; }
+  bool reaches_other_files() const { return reaches_other_files_; }
 
   /// The elements of a box, packed in row-major order.
   std::string read(const Box& box) const;
 
  private:
+  bool reaches_other_files_ = false;  // Set while `dataset_` is opened.
   Hdf5Id file_, dataset_, space_, type_;
   Shape shape_;
   Element element_;

@@ -22,11 +22,14 @@ namespace tessel::files {
   X(H5Tget_super) X(H5Tget_nmembers) X(H5Tget_member_name) X(H5Tget_member_type)                   \
   X(H5Tget_member_offset) X(H5Tget_array_dims2) X(H5Tcreate) X(H5Tcopy) X(H5Tinsert) X(H5Tequal)   \
   X(H5Tenum_create) X(H5Tenum_insert) X(H5Tarray_create2) X(H5Aexists_by_name) X(H5Aopen)          \
-  X(H5Aread) X(H5Aget_space) X(H5Aget_type) X(H5Sget_simple_extent_npoints)
+  X(H5Aread) X(H5Aget_space) X(H5Aget_type) X(H5Sget_simple_extent_npoints)                    \
+  X(H5Dget_create_plist) X(H5Pget_layout) X(H5Pget_external_count) X(H5Pset_elink_cb)              \
+  X(H5Pget_virtual_count) X(H5Pget_virtual_filename) X(H5Pget_virtual_dsetname) X(H5Fget_name) \
+  X(H5Tis_variable_str)
 #define TESSEL_HDF5_CONSTANTS(X)                                                                   \
   X(H5P_CLS_FILE_ACCESS_ID_g) X(H5P_CLS_FILE_CREATE_ID_g) X(H5P_CLS_DATASET_CREATE_ID_g)           \
   X(H5P_CLS_LINK_CREATE_ID_g) X(H5T_STD_I8LE_g) X(H5T_STD_I32LE_g) X(H5T_STD_I64LE_g)              \
-  X(H5T_IEEE_F32LE_g) X(H5T_IEEE_F64LE_g)
+  X(H5T_IEEE_F32LE_g) X(H5T_IEEE_F64LE_g) X(H5P_CLS_DATASET_ACCESS_ID_g)
 // clang-format on
 
 struct Hdf5Library {

@@ -6,6 +6,7 @@
 #include "base/files/hdf5_dataset.h"
 #include "base/files/quarantine.h"
 #include "base/files/strided.h"
+#include "base/hash.h"
 
 namespace tessel::files {
 namespace {
@@ -13,15 +14,18 @@ namespace {
 struct Header {
   Shape shape;
   Element element;
-  TESSEL_FIELDS(shape, element)
+  bool reaches_other_files = false;
+  TESSEL_FIELDS(shape, element, reaches_other_files)
 };
 
 /// Answers the first request with a Header, and each later one, a Box, with its elements.
 Quarantine::Server dataset_server(const Location& location, bool unpack) {
+  hdf5();  // Loaded once, and not by each child.
   return [=, dataset = std::shared_ptr<Hdf5Dataset>()](std::string_view request) mutable {
     if (dataset) return dataset->read(encoding::decode<Box>(request).value());
     dataset = std::make_shared<Hdf5Dataset>(location, unpack);
-    return encoding::encode(Header{dataset->shape(), dataset->element()});
+    return encoding::encode(
+        Header{dataset->shape(), dataset->element(), dataset->reaches_other_files()});
   };
 }
 
@@ -30,6 +34,7 @@ class Hdf5Source : public DenseSource {
   Hdf5Source(const Location& location, bool unpack)
       : library_(kHdf5Name, dataset_server(location, unpack)) {
     Header header = encoding::decode<Header>(library_.ask("")).value();
+    reaches_other_files = header.reaches_other_files;
     shape = std::move(header.shape);
     element = std::move(header.element);
     for (const Element::Field& field : element.fields)
@@ -59,6 +64,29 @@ class Hdf5Source : public DenseSource {
     convert_box(converter, box.count, stored.data(), view.strides(strides), out, out_strides);
   }
 
+  /// Of the numbers alone, since text is read as pointers.
+  std::uint64_t hash_values(Share share) {
+    const std::int64_t count = volume(shape);
+    const std::int64_t step =
+        std::max<std::int64_t>(1, kBufferBytes / std::max<std::size_t>(element.bytes, 1));
+    std::uint64_t sum = share.index == 0 ? hash_text(encoding::encode(Header{shape, element})) : 0;
+    const std::int64_t chunks = (count + step - 1) / step;
+    for (std::int64_t i = share.begin(chunks); i < share.end(chunks); ++i) {
+      Hasher hasher(i);
+      for (const Box& box : boxes_of_run(shape, i * step, std::min(step, count - i * step))) {
+        const std::string_view stored = library_.ask(encoding::encode(box));
+        if (!element.is_record()) hasher.add(stored);
+        for (std::size_t at = 0; element.is_record() && at < stored.size(); at += element.bytes)
+          for (const Element::Field& field : element.fields)
+            hasher.add(stored.substr(at + field.offset, field.number.bytes));
+      }
+      sum += hasher.value();
+    }
+    return sum;
+  }
+
+  bool reaches_other_files = false;
+
  private:
   static constexpr std::int64_t kBufferBytes = 8 << 20;
 
@@ -81,9 +109,16 @@ class Hdf5Source : public DenseSource {
 }  // namespace
 
 std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wanted) {
-  hdf5();  // Loaded once, and not by each child.
   const bool wants_stored = wanted.is_integer() || wanted == Type::boolean();
   return std::make_unique<Hdf5Source>(location, is_netcdf(location) && !wants_stored);
+}
+
+bool reaches_other_files(const Location& location) {
+  return Hdf5Source(location, false).reaches_other_files;
+}
+
+std::uint64_t hash_hdf5_values(const Location& location, Share share) {
+  return Hdf5Source(location, is_netcdf(location)).hash_values(share);
 }
 
 }  // namespace tessel::files

@@ -70,17 +70,29 @@ Location locate(const std::string& text, const std::string& directory) {
   return location;
 }
 
-Location find_input(const std::string& name, const std::string& directory, const Bindings& bound) {
-  if (bound.contains(name)) return named(locate(bound.at(name)), name);
+Location for_array(Location location, const std::string& name) {
+  location.is_own_file = fs::path(location.path).stem() == name;
+  return named(std::move(location), name);
+}
+
+Location find_input(const std::string& name, const std::string& directory, const Bindings& bound,
+                    const std::function<bool(const std::string& path)>& ignored) {
+  if (bound.contains(name)) {
+    Location location = for_array(locate(bound.at(name)), name);
+    location.is_own_file |=
+        std::ranges::count(bound, bound.at(name), &Bindings::value_type::second) == 1;
+    return location;
+  }
   const fs::path stem = fs::path(directory) / name;
-  const std::vector<std::string> found = files_named(stem);
+  std::vector<std::string> found = files_named(stem);
+  if (ignored) std::erase_if(found, ignored);
   if (found.size() == 1) return {.path = found[0], .name = name};
   if (!found.empty())
     throw UserError(
         fmt::format("the input `{0}` could be {1}. Remove one, or choose with --bind {0}=PATH",
                     name, fmt::join(found, " or ")));
-  std::error_code ignored;
-  const bool has_directory = directory.empty() || fs::is_directory(directory, ignored);
+  std::error_code error;
+  const bool has_directory = directory.empty() || fs::is_directory(directory, error);
   throw UserError(fmt::format(
       "the input `{0}` is missing: expected {1}.* with one of the endings {2}, but found no such "
       "{3}. Name its directory with --input DIR, or the file with --bind {0}=PATH",

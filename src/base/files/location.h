@@ -1,8 +1,11 @@
 // Where an array's file is, and which format its name asks for.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
+
+#include "base/fields.h"
 
 namespace tessel::files {
 
@@ -10,10 +13,12 @@ enum class Format { npy, npz, matrix_market, hdf5, segy };
 
 struct Location {
   std::string path;
-  /// Inside an HDF5 file or an archive of dense arrays. If empty, it is the one called `name`, or
-  /// the only one.
+  /// Inside an HDF5 file or an archive of dense arrays. If empty, it is the one called `name`.
   std::string dataset;
   std::string name;  // What the program calls the input or output, if anything.
+  /// The file is meant for this array alone, so its only dataset will do, whatever its name.
+  bool is_own_file = true;
+  TESSEL_FIELDS(path, dataset, name, is_own_file)
 };
 
 /// Paths by the name of an input or output. Each may end in `:dataset`.
@@ -22,9 +27,13 @@ using Bindings = std::map<std::string, std::string>;
 /// Splits `path` or `path:dataset`. A relative path is taken from `directory`.
 Location locate(const std::string& text, const std::string& directory = "");
 
+/// `location`, as where the program reads the array `name` from.
+Location for_array(Location location, const std::string& name);
+
 /// The path bound to `name`, or else the one file `name.*` of a known format in `directory`.
-/// Throws a UserError if there is none, or several.
-Location find_input(const std::string& name, const std::string& directory, const Bindings& bound);
+/// Throws a UserError if there is none, or several, not counting those that are `ignored`.
+Location find_input(const std::string& name, const std::string& directory, const Bindings& bound,
+                    const std::function<bool(const std::string& path)>& ignored = {});
 
 /// The path bound to `name`, or else `name.npy` in `directory`.
 Location place_output(const std::string& name, const std::string& directory, const Bindings& bound);

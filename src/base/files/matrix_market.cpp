@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 #include <optional>
 
 #include "base/files/entry_batch.h"
@@ -55,6 +56,22 @@ class Lines {
   std::string_view rest_;
 };
 
+/// The float32 that `word` is the rounded form of, if there is one, and otherwise its `value`. Text
+/// does not say how wide its numbers were: 1.0000000e-01 may be a float32, 1.000000000e-01 not.
+double as_single(std::string_view word, double value) {
+  float single = 0;
+  if (std::from_chars(word.begin(), word.end(), single).ec != std::errc() ||
+      !std::isfinite(single) || single == value)
+    return value;
+  const std::string_view digits =
+      word.substr(0, word.find_first_of("eE")).substr(word.find_first_of("123456789"));
+  const int count = std::ssize(digits) - std::ranges::count(digits, '.');
+  const std::string printed = fmt::format("{:.{}e}", double{single}, count - 1);
+  double read_back = 0;
+  std::from_chars(printed.data(), printed.data() + printed.size(), read_back);
+  return read_back == value ? single : value;
+}
+
 class Words {
  public:
   explicit Words(std::string_view line) : line_(line), rest_(line) {}
@@ -69,12 +86,18 @@ class Words {
 
   template <class T>
   T number(std::string_view expected) {
-    std::string_view word = next();
-    if (word.starts_with('+')) word.remove_prefix(1);
+    word_ = next();
+    if (word_.starts_with('+')) word_.remove_prefix(1);
     T value{};
-    const auto [end, error] = std::from_chars(word.begin(), word.end(), value);
-    if (error != std::errc() || end != word.end()) fail(expected);
+    const auto [end, error] = std::from_chars(word_.begin(), word_.end(), value);
+    if (error != std::errc() || end != word_.end()) fail(expected);
     return value;
+  }
+
+  double real(std::string_view expected, const Type& wanted) {
+    const double value = number<double>(expected);
+    const bool is_single = wanted.kind == Type::Kind::f32 || wanted.kind == Type::Kind::c64;
+    return is_single ? as_single(word_, value) : value;
   }
 
   std::int64_t integer(std::string_view what, std::int64_t low, std::int64_t high) {
@@ -100,7 +123,7 @@ class Words {
   }
 
  private:
-  std::string_view line_, rest_;
+  std::string_view line_, rest_, word_;
 };
 
 class MatrixMarket : public SparseSource {
@@ -135,7 +158,7 @@ class MatrixMarket : public SparseSource {
     while (const auto line = lines.next_data(end)) {
       Words words(*line);
       const auto [row, column] = next_place(words, place);
-      const Value value = read_value(words);
+      const Value value = read_value(words, type);
       add(row, column, value);
       if (symmetry_ != Symmetry::general && row != column) add(column, row, mirrored(value));
     }
@@ -208,12 +231,12 @@ class MatrixMarket : public SparseSource {
     return place;
   }
 
-  Value read_value(Words& words) const {
+  Value read_value(Words& words, const Type& wanted) const {
     Value value{.parts = {1, 0}};
     if (field_ == Field::integer) value.integer = words.number<std::int64_t>("an integer value");
     if (field_ == Field::real || field_ == Field::complex)
-      value.parts[0] = words.number<double>("a value");
-    if (field_ == Field::complex) value.parts[1] = words.number<double>("an imaginary part");
+      value.parts[0] = words.real("a value", wanted);
+    if (field_ == Field::complex) value.parts[1] = words.real("an imaginary part", wanted);
     if (!words.next().empty()) words.fail("nothing after an entry");
     return value;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <memory>
 
 namespace tessel::files {
 namespace {
@@ -24,6 +25,26 @@ Attribute read_attribute(hid_t variable, const char* name) {
   return {values, h5.H5Tget_size(Hdf5Id(h5.H5Aget_type(attribute))) > sizeof(float)};
 }
 
+/// Empty if there is no such attribute, or if it is not one text.
+std::string read_text(hid_t variable, const char* name) {
+  const auto& h5 = hdf5();
+  if (h5.H5Aexists_by_name(variable, ".", name, H5P_DEFAULT) <= 0) return "";
+  const Hdf5Id attribute(h5.H5Aopen(variable, name, H5P_DEFAULT));
+  const Hdf5Id type(h5.H5Aget_type(attribute));
+  if (h5.H5Tget_class(type) != H5T_STRING ||
+      h5.H5Sget_simple_extent_npoints(Hdf5Id(h5.H5Aget_space(attribute))) != 1)
+    return "";
+  if (h5.H5Tis_variable_str(type) > 0) {
+    char* text = nullptr;
+    hdf5_check(h5.H5Aread(attribute, type, &text), "sound attributes");
+    const std::unique_ptr<char, decltype(h5.H5free_memory)> owner(text, h5.H5free_memory);
+    return text ? text : "";
+  }
+  std::string text(h5.H5Tget_size(type), '\0');
+  hdf5_check(h5.H5Aread(attribute, type, text.data()), "sound attributes");
+  return text.c_str();
+}
+
 /// What the NetCDF library stores for a missing value if the variable has no `_FillValue`.
 std::vector<double> default_fill(Number stored) {
   if (stored.kind == Number::Kind::real) return {0x1.ep122};
@@ -34,8 +55,19 @@ std::vector<double> default_fill(Number stored) {
 
 }  // namespace
 
+bool is_unsigned(hid_t variable) {
+  const std::string text = read_text(variable, "_Unsigned");
+  return text == "true" || text == "True";
+}
+
+bool is_bare_dimension(hid_t dataset) {
+  return read_text(dataset, "NAME")
+      .starts_with("This is a netCDF dimension but not a netCDF variable");
+}
+
 double Packing::unpack(double stored) const {
-  if (std::ranges::count(missing, stored)) return NAN;
+  if (stored < 0) stored += wrap;
+  if (std::ranges::count(missing, stored) || stored < lowest || stored > highest) return NAN;
   if (scale == 1 && offset == 0) return stored;
   return is_single ? float(stored) * float(scale) + float(offset) : stored * scale + offset;
 }
@@ -49,8 +81,25 @@ std::optional<Packing> packing_of(hid_t variable, Number stored) {
   packing.missing = read_attribute(variable, "_FillValue").values;
   if (packing.missing.empty()) packing.missing = default_fill(stored);
   for (const double value : read_attribute(variable, "missing_value").values)
-    packing.missing.push_back(is_float && stored.bytes == 4 ? float(value) : value);
-  if (packing.missing.empty() && scale.values.empty() && offset.values.empty()) return std::nullopt;
+    packing.missing.push_back(value);
+  std::vector<double> range = read_attribute(variable, "valid_range").values;
+  const Attribute lowest = read_attribute(variable, "valid_min");
+  const Attribute highest = read_attribute(variable, "valid_max");
+  const bool has_range = range.size() == 2 || !lowest.values.empty() || !highest.values.empty();
+  if (packing.missing.empty() && scale.values.empty() && offset.values.empty() && !has_range)
+    return std::nullopt;
+
+  if (stored.kind == Number::Kind::integer && is_unsigned(variable))
+    packing.wrap = std::ldexp(1, 8 * stored.bytes);
+  const auto as_stored = [&](double value) {
+    if (is_float) return stored.bytes == 4 ? double(float(value)) : value;
+    return value < 0 ? value + packing.wrap : value;
+  };
+  for (double& value : packing.missing) value = as_stored(value);
+  if (range.size() == 2 || !lowest.values.empty())
+    packing.lowest = as_stored(range.size() == 2 ? range[0] : lowest.values[0]);
+  if (range.size() == 2 || !highest.values.empty())
+    packing.highest = as_stored(range.size() == 2 ? range[1] : highest.values[0]);
   if (!scale.values.empty()) packing.scale = scale.values[0];
   if (!offset.values.empty()) packing.offset = offset.values[0];
   return packing;

@@ -16,7 +16,6 @@
 #include "base/files/npz.h"
 #include "base/files/segy.h"
 #include "base/files/zip_archive.h"
-#include "base/hash.h"
 #include "base/types/subnormals.h"
 
 namespace tessel::files {
@@ -268,20 +267,6 @@ void expect_intact(const Location& location, std::uint32_t all_shares) {
   naming(location, {}, [&] {
     if (all_shares) throw Malformed("expected bytes that match its checksums, but found damage");
   });
-}
-
-std::uint64_t hash_share(const std::string& path, Share share) {
-  constexpr std::int64_t kChunkBytes = 256 << 10;
-  const auto file = naming({path}, {}, [&] { return open_input(path); });
-  const std::int64_t size = file.size(), chunks = size / kChunkBytes + 1;
-  std::uint64_t sum = 0;
-  Bytes chunk;
-  for (std::int64_t i = share.begin(chunks); i < share.end(chunks); ++i) {
-    chunk.resize(std::min(kChunkBytes, size - i * kChunkBytes));
-    file.read_at(i * kChunkBytes, chunk);
-    sum += hash_bytes(chunk, i);
-  }
-  return sum;
 }
 
 }  // namespace tessel::files

@@ -70,8 +70,4 @@ Description describe(const Location& location);
 std::uint32_t checksum_share(const Location& location, Share share);
 void expect_intact(const Location& location, std::uint32_t all_shares);
 
-/// One share of the hash of a file's bytes. The shares' sum, modulo 2^64, is the hash, whatever
-/// their count.
-std::uint64_t hash_share(const std::string& path, Share share = {});
-
 }  // namespace tessel::files

@@ -30,7 +30,9 @@ std::string choose_dataset(const Location& location, const std::vector<std::stri
   std::string wanted = location.dataset.empty() ? location.name : location.dataset;
   wanted.erase(0, wanted.find_first_not_of('/'));
   if (std::ranges::count(names, wanted)) return wanted;
-  if (location.dataset.empty() && names.size() == 1) return names[0];
+  // `numpy.savez` gives this name to an array that has none.
+  const bool any_name_will_do = location.is_own_file || (names.size() == 1 && names[0] == "arr_0");
+  if (location.dataset.empty() && names.size() == 1 && any_name_will_do) return names[0];
   if (names.empty()) throw Malformed("expected an array, but found none");
   const auto shown = std::span(names).first(std::min<std::size_t>(names.size(), 20));
   throw Malformed(fmt::format("expected {}, but found {}{}. Choose one, as in {}:{}",

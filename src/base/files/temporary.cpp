@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "base/errors.h"
+#include "base/files/originals.h"
 
 namespace tessel::files {
 namespace {
@@ -52,11 +53,7 @@ Temporary::Temporary(std::string target, bool anonymous) : target_(std::move(tar
 Temporary::~Temporary() { unlink(hidden_.c_str()); }
 
 void Temporary::remove_earlier(const std::string& target) {
-  const std::string prefix = hidden_prefix(target);
-  std::error_code error;
-  for (fs::directory_iterator entry(directory_of(target), error), end; entry != end;
-       entry.increment(error))
-    if (entry->path().filename().string().starts_with(prefix)) unlink(entry->path().c_str());
+  remove_prefixed(fs::path(directory_of(target)) / hidden_prefix(target));
 }
 
 void Temporary::mark_all(std::string mark) { process_mark = std::move(mark); }

@@ -40,7 +40,7 @@ std::int64_t start_file(const Temporary& draft, const Location& location, const 
                                 to_string(array.shape)));
   if (format == Format::hdf5) {
     Location earlier = location;
-    if (!options.earlier_contents.empty()) earlier.path = options.earlier_contents;
+    earlier.path = options.earlier_contents.value_or(location.path);
     return start_hdf5(draft.path(), earlier, array);
   }
   if (format == Format::segy) {
@@ -55,8 +55,16 @@ std::int64_t start_file(const Temporary& draft, const Location& location, const 
 
 }  // namespace
 
+void expect_unfenced(const std::string& fence) {
+  if (!fence.empty() && !FileDescriptor(open(fence.c_str(), O_RDONLY | O_CLOEXEC)))
+    throw WorldError("other workers have taken over the outputs, or their directory was removed");
+}
+
 Draft::Draft(Location location, Declared array, DraftOptions options)
-    : location_(std::move(location)), array_(std::move(array)), second_name_(options.second_name) {
+    : location_(std::move(location)),
+      array_(std::move(array)),
+      second_name_(options.second_name),
+      fence_(options.fence) {
   naming(location_, [&] {
     const bool is_hdf5 = format_of(location_) == Format::hdf5;
     if (!location_.dataset.empty() && !is_hdf5)
@@ -74,6 +82,7 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
 Draft::~Draft() = default;
 
 void Draft::publish(Durability durability) {
+  expect_unfenced(fence_);  // Whoever takes over after this will remove the draft.
   const Format format = format_of(location_);
   if (!lists_entries(format)) return file_->publish(durability, second_name_);
   const EntryList list(array_, address_.entries);

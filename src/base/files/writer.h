@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/file.h"
@@ -35,8 +36,14 @@ struct DraftOptions {
   /// If given, the finished file has this path too, and has it first.
   std::string second_name;
   /// If given, an HDF5 output keeps this file's other contents, not those of the file it replaces.
-  std::string earlier_contents;
+  /// An empty path stands for no contents.
+  std::optional<std::string> earlier_contents;
+  /// If given, the draft is published only while this file exists.
+  std::string fence;
 };
+
+/// Throws a WorldError if `fence` is given, and gone.
+void expect_unfenced(const std::string& fence);
 
 /// A hidden file beside the output, at first all zeros. Unless it is published, it is removed.
 ///
@@ -58,7 +65,7 @@ class Draft {
  private:
   Location location_;
   Declared array_;
-  std::string second_name_;
+  std::string second_name_, fence_;
   std::unique_ptr<Temporary> file_;
   DraftAddress address_;
 };

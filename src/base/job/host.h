@@ -50,13 +50,21 @@ class Host {
   /// Their bytes stay valid until `running`.
   virtual std::optional<std::vector<SavedImage>> restore() = 0;
 
-  /// Rank 0 reports each input file's content hash as it is read. A resumed job is refused, by a
-  /// UserError, if the file was different before.
-  virtual void read_input(const std::string& path, std::uint64_t hash) = 0;
+  /// Rank 0 reports each input when the job first reads it, and on starting asks for all that were
+  /// reported. A checkpoint would not do: lines are printed from inputs that no checkpoint knows.
+  virtual void read_input(const Input& /*input*/) {}
+  virtual Inputs known_inputs() { return {}; }
 
-  /// Rank 0 reports each file of the job's own that the restored state may read. Such files are
-  /// kept only for the latest checkpoint, so a host that may go back further can refuse this one.
-  virtual void depends_on(const std::string& /*path*/) {}
+  /// Rank 0 says that the UserError that it is about to throw is no mistake: something has changed
+  /// that the job had read.
+  virtual void refuse(const std::string& /*message*/) {}
+
+  /// Rank 0 reports a file of the job's own that is no longer as the restored state had it. A host
+  /// that may go back further can then reject this checkpoint.
+  virtual void lacks(const std::string& /*path*/) {}
+
+  /// This worker's machine, for messages.
+  virtual std::string machine() const { return "this machine"; }
 
   /// Whether the job is ever saved. If not, inputs need not be hashed.
   virtual bool saves() const = 0;
@@ -73,8 +81,12 @@ class Host {
   /// Rank 0 reports each printed line. Numbers start at 0, and a replay repeats them.
   virtual void print(std::int64_t number, const std::string& line) = 0;
 
-  /// Rank 0 reports each output file as soon as it is whole.
-  virtual void wrote(const std::string& /*path*/) {}
+  /// Rank 0 reports each output file as soon as it is whole, and whether a recovery may need the
+  /// file that it replaces.
+  virtual void wrote(const std::string& /*path*/, bool /*keep_original*/) {}
+
+  /// Replaces this machine's file by the submitter's, if that is another file. Says whether it did.
+  virtual bool fetch_output(const std::string& /*path*/) { return false; }
 
   /// Rank 0 calls this once every worker has finished and every output is whole.
   virtual void finished(const Summary& summary) = 0;

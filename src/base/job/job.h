@@ -24,6 +24,31 @@ struct Submitter {
   TESSEL_FIELDS(addresses, sign)
 };
 
+/// Something that a job has read, and that must not change while the job lives.
+struct Input {
+  enum class Kind {
+    file,
+    linked_dataset,  // Of HDF5, with values in other files. So it is the values that are hashed.
+    library,         // Of an `extern fn`, or one that such a library needs.
+  };
+  Kind kind = Kind::file;
+  std::string path;
+  std::string dataset, array;  // Which dataset, as in a files::Location.
+  std::uint64_t hash = 0;
+  std::uint64_t stamp = 0;  // If the file still has this files::Stamp, it need not be hashed again.
+  TESSEL_FIELDS(kind, path, dataset, array, hash, stamp)
+
+  std::string name() const {
+    if (kind == Kind::library) return path.substr(path.rfind('/') + 1);
+    return kind == Kind::file ? path : path + ":" + (dataset.empty() ? array : dataset);
+  }
+  std::string description() const {
+    if (kind == Kind::library) return "the library " + path;
+    return "the input " + name() + (kind == Kind::file ? "" : ", or a file that it links to,");
+  }
+};
+using Inputs = std::map<std::string, Input>;  // By name.
+
 struct Job {
   Executable executable;
   std::map<std::string, std::string> parameters;  // Values as the user wrote them.
@@ -35,8 +60,10 @@ struct Job {
   /// arrays are stored.
   bool survey = false;
   Submitter submitter;
+  std::string name;  // No other job has it. Empty for a run on one machine.
+  Inputs inputs;     // What the submitter knows that earlier runs of the job have read.
   TESSEL_FIELDS(executable, parameters, input_directory, output_directory, bindings, processes,
-                tiles, threads, profile, survey, submitter)
+                tiles, threads, profile, survey, submitter, name, inputs)
 };
 
 /// The cost of one step of the plan.
@@ -62,11 +89,13 @@ struct Summary {
   std::vector<StepProfile> steps;                           // If a profile was asked for.
   std::vector<double> busy_s;                               // By rank, if a profile was asked for.
   std::vector<std::string> outputs;                         // The paths written.
-  /// Files that only a recovery needs. The launcher removes them once the end is recorded.
+  Inputs inputs;                                            // If the job saves.
+  /// How the paths start of the files that only a recovery needs. The launcher removes them once
+  /// the end is recorded.
   std::vector<std::string> leftovers;
   TESSEL_FIELDS(iterations, rounds, resumed_from, setup_s, solve_s, sent_bytes, max_received_bytes,
                 peak_memory_bytes, nonzero_imbalance, median_iteration_s, slowest_iterations_s,
-                steps, busy_s, outputs, leftovers)
+                steps, busy_s, outputs, inputs, leftovers)
 };
 
 }  // namespace tessel::job

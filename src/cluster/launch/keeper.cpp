@@ -14,6 +14,7 @@
 #include "cluster/net/background.h"
 #include "cluster/net/frames.h"
 #include "cluster/node/client.h"
+#include "cluster/node/job_directory.h"
 
 namespace tessel::launch {
 namespace {
@@ -23,6 +24,8 @@ using namespace std::chrono_literals;
 node::Submission submission_of(const Request& request, const job::Submitter& submitter) {
   job::Job job = request.job;
   job.submitter = submitter;
+  job.name = node::JobDirectory(request.job_directory).job_name();
+  job.inputs = Ledger(request.job_directory).inputs().read();
   return {.job = job,
           .machines = request.machines.count,
           .spares = request.machines.spares,
@@ -125,7 +128,8 @@ class Keeper {
             .on_end =
                 [this](const protocol::Outcome& outcome, const job::Summary& summary) {
                   end({outcome.status, outcome.message, outcome.stopped, summary});
-                }};
+                },
+            .on_lost_lines = [this](std::int64_t count) { scribe_.lost_lines(count); }};
   }
 
   void progress(std::int64_t iteration, std::int64_t saved) {

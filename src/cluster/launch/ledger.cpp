@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 
+#include <sys/stat.h>
 #include <unistd.h>
+
+#include "base/files/originals.h"
 
 namespace tessel::job {
 
@@ -105,7 +108,26 @@ void Ledger::set_summary(const job::Summary& summary) const {
                         Durability::cached);
 }
 
+void Ledger::remove_leftovers(const job::Summary& summary) const {
+  if (summary.leftovers.empty()) return;
+  for (const char* name : {"summary.json", "state.json"})
+    FileDescriptor::open(directory_ / name, O_RDONLY).sync();
+  sync_directory(directory_);
+  for (const std::string& prefix : summary.leftovers) files::remove_prefixed(prefix);
+  // Removing a file's hidden name counts as a change to it.
+  ::utimensat(AT_FDCWD, (directory_ / "summary.json").c_str(), nullptr, 0);
+}
+
+bool Ledger::changed_since_end(const fs::path& path) const {
+  struct stat file, end;
+  return ::stat(path.c_str(), &file) < 0 ||
+         ::stat((directory_ / "summary.json").c_str(), &end) < 0 ||
+         std::tie(file.st_ctim.tv_sec, file.st_ctim.tv_nsec) >
+             std::tie(end.st_mtim.tv_sec, end.st_mtim.tv_nsec);
+}
+
 void Ledger::clear() const {
+  inputs().clear();
   for (const fs::path& path : {log(), log_length(), events(), directory_ / "state.json",
                                directory_ / "summary.json", directory_ / "job.json"}) {
     fs::remove(path);

@@ -21,6 +21,7 @@
 
 #include "base/file.h"
 #include "cluster/launch/events.h"
+#include "cluster/node/input_list.h"
 
 namespace tessel::launch {
 
@@ -54,6 +55,7 @@ class Ledger {
   std::filesystem::path log_length() const { return directory_ / "log.length"; }
   std::filesystem::path events() const { return directory_ / "events.jsonl"; }
   std::filesystem::path node_logs() const { return directory_ / "nodes"; }
+  node::InputList inputs() const { return node::InputList(directory_); }
 
   std::optional<Json> description() const;
   void describe(const Json& description) const;
@@ -63,6 +65,10 @@ class Ledger {
   void set_state(const RunState& state) const;
   std::optional<job::Summary> summary() const;
   void set_summary(const job::Summary& summary) const;
+  /// Removes the files that only a recovery needs, once no power cut can undo the job's end.
+  void remove_leftovers(const job::Summary& summary) const;
+  /// Whether the file was changed, or removed, after that.
+  bool changed_since_end(const std::filesystem::path& path) const;
 
   /// Forgets the job, and what its runs printed and did.
   void clear() const;

@@ -15,7 +15,6 @@ class LocalHost final : public job::Host {
   LocalHost(int rank, int channel) : rank_(rank), channel_(channel) {}
 
   std::optional<std::vector<job::SavedImage>> restore() override { return std::nullopt; }
-  void read_input(const std::string&, std::uint64_t) override {}
   bool saves() const override { return false; }
   void running(std::int64_t) override {}
   void print(std::int64_t, const std::string& line) override { send(line); }

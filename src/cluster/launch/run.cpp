@@ -3,15 +3,18 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
-#include "base/files/location.h"
+#include "base/files/fingerprint.h"
+#include "base/files/originals.h"
 #include "base/version.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/keeper.h"
 #include "cluster/launch/local_run.h"
 #include "cluster/launch/status.h"
 #include "cluster/launch/viewer.h"
+#include "cluster/node/drafts.h"
 #include "cluster/node/job_directory.h"
 
 namespace tessel::launch {
@@ -58,59 +61,72 @@ void make_keys(const Request& request) {
       .set_site_credentials(request.etcd_urls.empty() ? std::nullopt : std::optional(site));
 }
 
-/// Whether the job has finished and left no checkpoint to repeat its end from. The default scratch
-/// is cleared, and so are the versions of its own files that a checkpoint would read.
-bool is_spent(const Request& request, const Ledger& ledger) {
-  const auto state = ledger.state();
-  const auto summary = ledger.summary();
-  if (!request.saves() || !state || state->state != "finished" || !summary) return false;
+/// Whether a finished job has left no checkpoint to repeat its end from. The default scratch is
+/// cleared, and so are the versions of its own files that a checkpoint would read.
+bool is_spent(const Request& request, const job::Summary& summary) {
   const Machines& machines = request.machines;
   const bool cleared = machines.scratch.empty() && !machines.simulated;
-  return cleared || !summary->leftovers.empty();
+  return cleared || !summary.leftovers.empty();
 }
 
-bool names_an_array(const fs::path& path) {
-  try {
-    files::format_of({path});
-    return true;
-  } catch (const UserError&) {
-    return false;
-  }
+/// Whether a finished job's outputs are where they are wanted.
+bool outputs_stand(const Request& request, const job::Summary& summary, const Json& earlier) {
+  return earlier.value("output", "") == request.job.output_directory &&
+         std::ranges::all_of(summary.outputs, [](auto& path) { return fs::exists(path); });
 }
 
-/// Whether a finished job's outputs are where they are wanted, and no input is newer.
-bool outputs_stand(const Request& request, const Ledger& ledger, const Json& earlier) {
-  const job::Job& job = request.job;
-  const job::Summary summary = ledger.summary().value();
-  std::error_code ignored;
-  std::vector<fs::path> inputs;
-  for (const auto& [name, path] : job.bindings) inputs.push_back(path);
-  for (const auto& entry : fs::directory_iterator(job.input_directory, ignored)) {
-    if (entry.is_regular_file(ignored) && names_an_array(entry.path()))
-      inputs.push_back(entry.path());
-  }
-  const auto finished = fs::last_write_time(ledger.directory() / "summary.json");
-  return earlier.value("output", "") == job.output_directory &&
-         std::ranges::all_of(summary.outputs, [](auto& path) { return fs::exists(path); }) &&
-         std::ranges::none_of(
-             inputs, [&](auto& path) { return fs::last_write_time(path, ignored) > finished; });
+/// The inputs that the job itself has replaced, by name.
+std::set<std::string> replaced_inputs(const job::Inputs& inputs, const job::Summary& summary) {
+  std::set<std::string> written, replaced;
+  for (const std::string& path : summary.outputs) written.insert(files::entry_of(path));
+  for (const auto& [name, input] : inputs)
+    for (const std::string& entry : files::Originals("").follow(input.path).entries)
+      if (written.contains(entry)) replaced.insert(name);
+  return replaced;
+}
+
+/// The workers would notice too, but by then the job would no longer count as finished.
+void require_unchanged(const job::Input& input, bool is_replaced, const Ledger& ledger) {
+  // This machine's own system libraries need not be those of the job's machines.
+  const bool is_systems = input.path.starts_with("/lib") || input.path.starts_with("/usr/lib");
+  if ((input.kind == job::Input::Kind::library && is_systems) || !files::has_changed(input)) return;
+  throw Refusal(fmt::format(
+      "refusing to run the finished job in {} again, because {} has changed since the job read "
+      "it{}. Put the old file back, or start afresh with another --job",
+      ledger.directory().string(), input.description(),
+      is_replaced ? " (the job itself wrote to it)" : ""));
 }
 
 /// Shows a spent job's log if its results stand, for a user who was detached when it finished.
 /// Otherwise the job runs again, and finds that it must do so from the start.
 std::optional<Ending> recall(Request& request, const Ledger& ledger) {
   const std::optional<Json> earlier = ledger.description();
-  if (!earlier || !is_spent(request, ledger)) return std::nullopt;
+  const auto state = ledger.state();
+  const auto summary = ledger.summary();
+  if (!earlier || !earlier->value("checkpoints", false) || !state || state->state != "finished" ||
+      !summary)
+    return std::nullopt;
   settle(request, earlier);
+  const job::Inputs inputs = ledger.inputs().read();
+  const std::set<std::string> replaced = replaced_inputs(inputs, *summary);
+  const bool stands = is_spent(request, *summary) && outputs_stand(request, *summary, *earlier) &&
+                      std::ranges::none_of(replaced, [&](const std::string& name) {
+                        return ledger.changed_since_end(inputs.at(name).path);
+                      });
+  for (const auto& [name, input] : inputs)
+    if (!stands || !replaced.contains(name))
+      require_unchanged(input, replaced.contains(name), ledger);
+  if (!is_spent(request, *summary)) return std::nullopt;
   Display display(request);
-  if (!outputs_stand(request, ledger, *earlier)) {
+  if (!stands) {
     display.say("the job finished earlier, but its files have changed, so it runs from the start");
     return std::nullopt;
   }
+  ledger.remove_leftovers(*summary);  // The keeper may have died before it could.
   display.print(read_file(ledger.log()));
   display.say(fmt::format("the job finished earlier; remove {} to run it afresh",
                           ledger.directory().string()));
-  return Ending{.summary = ledger.summary().value()};
+  return Ending{.summary = *summary};
 }
 
 /// `--accept-older` answers the pause that the user has seen, if there is one.
@@ -145,6 +161,9 @@ void prepare(Request& request, const Ledger& ledger) {
   }
   complete_consent(request.consent, ledger.state().value_or(RunState{}), live);
   ledger.take_order();
+  // A checkpoint lists its own inputs, so a user may mend one that nothing else has come of.
+  std::error_code no_log;
+  if (!live && fs::is_empty(ledger.log(), no_log)) ledger.inputs().clear();
   if (request.machines.launcher != Launcher::none) make_keys(request);
   ledger.describe(describe(request));
   write_file_atomically(ledger.directory() / "program.tsl", request.program_text,
@@ -192,6 +211,13 @@ Ending run_in_directory(Request& request) {
                                (ledger.node_logs() / "keeper.log").string()));
 }
 
+/// For a job that can never be resumed.
+void remove_hidden_files(const Request& request) {
+  const files::Originals originals(node::JobDirectory(request.job_directory).job_name());
+  for (const std::string& place : node::output_directories(request.job))
+    files::remove_prefixed(originals.prefix_in(place));
+}
+
 /// The directory is where other machines are likely to see it, and is kept only if it is of use.
 Ending run_in_new_directory(Request& request) {
   const fs::path place = request.machines.launcher == Launcher::simulated
@@ -203,6 +229,7 @@ Ending run_in_new_directory(Request& request) {
     ending.message += fmt::format("\nTo resume, add: --job {}", request.job_directory.string());
   } else {
     std::error_code ignored;
+    if (ending.status == ExitStatus::mistake) remove_hidden_files(request);
     fs::remove_all(request.job_directory, ignored);
   }
   return ending;

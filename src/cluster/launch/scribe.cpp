@@ -70,6 +70,14 @@ void Scribe::lines(const std::vector<std::string>& lines) {
   if (log_.append(text)) written_ = received_;
 }
 
+void Scribe::lost_lines(std::int64_t count) {
+  event(
+      notice_event(fmt::format("the printed lines {} to {} are missing here: they were written to "
+                               "the log in an earlier copy of the job's directory",
+                               received_.lines + 1, received_.lines + count)));
+  received_.lines += count;  // The job goes by their numbers.
+}
+
 void Scribe::progress(std::int64_t iteration, std::int64_t saved) {
   const bool was_starting = std::exchange(state_.state, "running") == "starting";
   state_.saved = std::max(state_.saved, saved);
@@ -97,7 +105,7 @@ std::vector<Json> Scribe::end(const Ending& ending) {
                 "directory and run the same command again"});
   }
   if (ending.status == ExitStatus::done) {
-    if (ledger_) ledger_->set_summary(ending.summary);
+    if (ledger_) record_summary(ending.summary);
     state_.iteration = ending.summary.iterations;
     events.push_back(
         finished_event(ending.summary, std::chrono::steady_clock::now() - request_.start));
@@ -107,16 +115,25 @@ std::vector<Json> Scribe::end(const Ending& ending) {
   state_.ended = true;
   state_.reason = ending.message;
   state_.workers.clear();
-  write_state();
+  if (write_state() && ledger_) ledger_->remove_leftovers(ending.summary);
   for (const Json& last : events) event(last);
-  for (const std::string& path : ending.summary.leftovers) ::unlink(path.c_str());
   return events;
+}
+
+void Scribe::record_summary(const job::Summary& summary) {
+  const node::InputList list = ledger_->inputs();
+  const job::Inputs listed = list.read();  // All, if the machines share this directory.
+  for (const auto& [name, input] : summary.inputs)
+    if (!listed.contains(name)) list.add(input);
+  list.sync();
+  ledger_->set_summary(summary);
 }
 
 bool Scribe::sync_log(Length length) {
   const std::scoped_lock lock(syncing_);
   if (length.lines <= synced_lines_) return true;
   try {
+    ledger_->inputs().sync();  // The lines may depend on them.
     log_.file().sync();
     write_file_atomically(ledger_->log_length(),
                           fmt::format("{} {}\n", length.lines, length.bytes));
@@ -127,15 +144,16 @@ bool Scribe::sync_log(Length length) {
   }
 }
 
-void Scribe::write_state() {
+bool Scribe::write_state() {
   state_written_ = std::chrono::steady_clock::now();
   public_events_.append();
   all_events_.append();
   lines({});
   try {
     if (ledger_) ledger_->set_state(state_);
+    return true;
   } catch (const WorldError&) {
-    // A full disk is no reason to end a job. This is written again soon.
+    return false;  // A full disk is no reason to end a job. This is written again soon.
   }
 }
 

@@ -17,6 +17,7 @@ class Scribe {
   /// Remembers which checkpoint a pause names, for a later `--accept-older`.
   void note_stake(const protocol::Event& event);
   void lines(const std::vector<std::string>& lines);
+  void lost_lines(std::int64_t count);
   void progress(std::int64_t iteration, std::int64_t saved);
   void workers(std::vector<int> pids);
   /// Returns the last events, which it has written.
@@ -34,7 +35,8 @@ class Scribe {
 
  private:
   void open_ledger();
-  void write_state();
+  void record_summary(const job::Summary& summary);
+  bool write_state();
 
   const Request& request_;
   std::optional<Ledger> ledger_;

@@ -1,6 +1,7 @@
 #include "cluster/launch/viewer.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -58,12 +59,33 @@ std::optional<Ending> Viewer::follow(int keeper) {
     read_events(/*catching_up=*/false);
     const auto state = ledger_.state();
     if (state && !state->ended) display_.progress(state->iteration, state->saved);
+    if (kept) look_for_full_disk();
   }
   if (keeper >= 0) ::wait(nullptr);
   if (ending_ && ending_->status == ExitStatus::done) {
     ending_->summary = ledger_.summary().value_or(job::Summary{});
   }
   return ending_;
+}
+
+/// The keeper tells all through files, so it cannot tell that it cannot write them.
+void Viewer::look_for_full_disk() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_probe_) return;
+  next_probe_ = now + kProbePeriod;
+  const std::string probe = ledger_.directory() / ("probe." + unique_suffix());
+  std::string trouble;
+  try {
+    write_file_atomically(probe, std::string(4096, ' '), Durability::cached);
+    ::unlink(probe.c_str());
+  } catch (const WorldError& error) {
+    trouble = error.what();
+  }
+  if (std::exchange(is_disk_full_, !trouble.empty()) || trouble.empty()) return;
+  display_.say(
+      fmt::format("nothing can be written in {}{}. The job goes on and keeps its printed lines, "
+                  "but shows nothing more until there is room",
+                  ledger_.directory().string(), trouble.substr(trouble.rfind(':'))));
 }
 
 void Viewer::read_log() { display_.print(new_lines(ledger_.log(), log_read_)); }

@@ -18,6 +18,7 @@ class Viewer {
   std::optional<Ending> follow(int keeper);
 
  private:
+  void look_for_full_disk();
   void read_log();
   void read_events(bool catching_up);
   void pass_on_signals();
@@ -30,6 +31,10 @@ class Viewer {
   std::int64_t log_read_ = 0, events_read_ = 0;
   int signals_seen_ = 0;
   std::optional<Ending> ending_;
+  static constexpr std::chrono::seconds kProbePeriod{2};
+  std::chrono::steady_clock::time_point next_probe_ =
+      std::chrono::steady_clock::now() + kProbePeriod;
+  bool is_disk_full_ = false;
 };
 
 }  // namespace tessel::launch

@@ -1,6 +1,7 @@
 #include "cluster/node/client.h"
 
 #include "base/encoding.h"
+#include "base/files/originals.h"
 #include "cluster/checkpoint/archive.h"
 #include "cluster/node/drafts.h"
 #include "cluster/node/mesh.h"
@@ -57,7 +58,8 @@ class Client::Implementation {
                      [this](std::int64_t iteration, std::int64_t saved) {
                        if (handlers_.on_progress) handlers_.on_progress(iteration, saved);
                      },
-                 .on_end = [this](const protocol::Outcome& outcome) { end(outcome); }}) {
+                 .on_end = [this](const protocol::Outcome& outcome) { end(outcome); },
+                 .on_lost_lines = handlers_.on_lost_lines}) {
     for (std::size_t i = 1; i < options.lasting_ports.size(); ++i) {
       const net::Address later{net::own_host(options.interface), options.lasting_ports[i]};
       directory_.publish("later." + std::to_string(i), Mesh::peer(later, directory_.job_name()));
@@ -99,6 +101,7 @@ class Client::Implementation {
 
   void end(const protocol::Outcome& outcome) {
     directory_.mark_end();
+    files::remove_prefixed(files::Originals(job_.name).fence_prefix_in(job_.output_directory));
     remove_drafts(job_, directory_.job_name());
     handlers_.on_end(outcome,
                      encoding::decode<job::Summary>(outcome.summary).value_or(job::Summary{}));

@@ -57,6 +57,8 @@ class Client {
     /// Once, after the last line. The summary is empty unless the job finished. The nodes then
     /// exit by themselves. The last checkpoint stays in their scratch directories.
     std::function<void(const protocol::Outcome&, const job::Summary&)> on_end;
+    /// So many lines come before the next, but were given to a client whose log is lost.
+    std::function<void(std::int64_t count)> on_lost_lines;
   };
 
   Client(net::Loop& loop, const ClientOptions& options, const Submission& submission,

@@ -51,6 +51,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
   WorkerOrder order{
       .job = shift_->job.payload,
       .job_name = setting_.job_name,
+      .machine = setting_.machine,
       .draft_mark = draft_mark_,
       .rows = roster.rows,
       .first_rank = ranks().begin,

@@ -18,7 +18,7 @@ class Crew final : public protocol::Crew {
  public:
   struct Setting {
     NodeOptions options;
-    std::string job_name, host;
+    std::string job_name, machine, host;
     std::filesystem::path store;
     std::shared_ptr<Activity> activity;
   };

@@ -8,6 +8,7 @@
 #include <map>
 #include <thread>
 
+#include "base/files/originals.h"
 #include "base/job/job.h"
 #include "cluster/net/listener.h"
 
@@ -17,30 +18,43 @@ namespace tessel::node {
 /// A replay, or a worker that wakes after it was replaced, cannot then undo a later write.
 using WriteNumber = std::pair<std::int64_t, std::int64_t>;
 
-/// The first frame. The file's bytes follow, and the answer is empty or says what went wrong.
+/// The first frame. After `put` the file's bytes follow, and the answer is empty or says what went
+/// wrong. `get` is answered by the file's size, or -1 if there is none, and then its bytes.
 struct Heading {
+  enum class Verb { put, get };
+  Verb verb = Verb::put;
   std::string path;
   WriteNumber number;
   std::int64_t bytes = 0;
-  TESSEL_FIELDS(path, number.first, number.second, bytes)
+  bool keep_original = false;
+  TESSEL_FIELDS(verb, path, number, bytes, keep_original)
 };
 
-/// Does nothing if this machine shares the submitter's directory. Throws a WorldError if the
-/// submitter stays out of reach, or cannot write the file.
-void deliver(const job::Submitter& submitter, const std::function<net::Security()>& keys,
-             const std::string& path, WriteNumber number);
+/// Rank 0's end. It does nothing if this machine shares the submitter's directory, and throws a
+/// WorldError if the submitter stays out of reach, or cannot write the file.
+struct Sender {
+  void deliver(const std::string& path, WriteNumber number, bool keep_original) const;
+  /// Replaces this machine's file by the submitter's, if that has one. Says whether it did.
+  bool fetch(const std::string& path) const;
+
+  const job::Submitter& submitter;
+  std::function<net::Security()> keys;
+};
 
 /// The submitter's end. It has a thread of its own, since it waits for the disk.
 class Receiver {
  public:
-  Receiver(const net::Security& security, const std::string& host, net::PortRange ports);
+  Receiver(const net::Security& security, const std::string& host, net::PortRange ports,
+           files::Originals originals);
   ~Receiver();
 
  private:
   struct Transfer;
   void accept(std::unique_ptr<net::Connection> connection);
   void take(Transfer& transfer, const std::string& frame);
+  void begin(Transfer& transfer);
 
+  files::Originals originals_;
   net::Loop loop_;
   net::Listener listener_;
   std::list<Transfer> transfers_;

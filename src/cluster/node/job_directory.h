@@ -3,6 +3,7 @@
 //   keys/            from net::make_keys, before any node starts
 //   addresses/NAME   where each node and the client listen, and where a later client may
 //   witness          the latest iteration and epoch of which a client heard that they were saved
+//   inputs           see input_list.h
 //   ended            changes whenever the job ends, so that nodes which missed the end leave too
 //
 // A node needs only a copy of keys/ and addresses/, taken once the Client has been made.

@@ -55,7 +55,7 @@ class Node {
                    }}),
         disk_(loop_, store_, activity_),
         crew_(loop_, zygote,
-              {options, directory_.job_name(), host_, store_.directory(), activity_}),
+              {options, directory_.job_name(), options.name, host_, store_.directory(), activity_}),
         dock_(loop_, host_, options.ports, store_.directory(),
               [this](auto& copy, auto socket) { crew_.take_delivery(copy, std::move(socket)); }),
         etcd_(loop_, directory_, store_.directory() / "etcd", host_, options.ports),

@@ -18,6 +18,7 @@ void Audience::attach(const Peer& client, const Attach& attach) {
   post_.send(client, Event{.kind = Event::Kind::saved, .iteration = saved(), .saved = saved_});
   saved_.include(attach.witnessed);
   forget_lines(attach.logged_lines);
+  if (first_line_ > attach.logged_lines) post_.send(client, Lines{first_line_});  // Shows the gap.
   send_lines(client, 0);
 }
 

@@ -174,6 +174,8 @@ void Watcher::tell_failures() {
 void Watcher::pass_on(Lines lines) {
   std::int64_t end = lines.first + std::ssize(lines.lines);
   if (end <= next_line_) return;
+  if (lines.first > next_line_ && handlers_.on_lost_lines)
+    handlers_.on_lost_lines(lines.first - next_line_);
   std::int64_t repeated = std::max<std::int64_t>(next_line_ - lines.first, 0);
   lines.lines.erase(lines.lines.begin(), lines.lines.begin() + repeated);
   next_line_ = end;

@@ -17,6 +17,7 @@ class Watcher {
     std::function<void(const std::vector<std::string>&)> on_lines;
     std::function<void(std::int64_t iteration, std::int64_t saved)> on_progress;
     std::function<void(const Outcome&)> on_end;
+    std::function<void(std::int64_t count)> on_lost_lines;
   };
 
   /// `memory` is what the job's directory says.

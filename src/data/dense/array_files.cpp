@@ -8,7 +8,6 @@
 #include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
 #include "data/dense/output.h"
-#include "data/dense/written_files.h"
 
 namespace tessel::dense {
 namespace {
@@ -66,6 +65,15 @@ void together(collectives::Team& team, const std::function<void()>& action) {
   throw WorldError(failure.substr(1));
 }
 
+std::string from_rank_0(collectives::Team& team, const std::function<std::string()>& action) {
+  std::string result;
+  together(team, [&] {
+    if (team.rank() == 0) result = action();
+  });
+  const Bytes bytes = collectives::broadcast(team, 0, std::as_bytes(std::span(result)));
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
 files::Shape shape_of(const Region& region) { return first_of(region.box().high, region.rank); }
 
 std::int64_t ArrayFiles::measure(const files::Location& location, const files::Declared& declared,
@@ -74,7 +82,7 @@ std::int64_t ArrayFiles::measure(const files::Location& location, const files::D
   together(team_, [&] {
     if (team_.rank() == 0) extent = files::measure(location, declared, dimension);
   });
-  note_input(location);
+  test_checksums(location);
   return collectives::max_of_all(team_, extent);
 }
 
@@ -87,29 +95,17 @@ void ArrayFiles::read(const files::Location& location, const files::Declared& de
       reader.read_entries({team_.rank(), team_.size()}, [](const files::Entries&) {});
     for (const Tile& tile : array.tiles()) read_tile(reader, tile);
   });
-  note_input(location);
+  test_checksums(location);
   array.mark_written();
 }
 
-void ArrayFiles::note_input(const files::Location& location) {
-  if (!host_.saves() && files::format_of(location) != files::Format::npz) return;
-  if (WrittenFiles::is_version(location.path) || !noted_.insert(location.path).second) return;
-  struct Digest {
-    std::uint64_t hash = 0, damage = 0;
-  } digest;
-  together(team_, [&] {
-    const files::Share share{team_.rank(), team_.size()};
-    if (host_.saves()) digest.hash = files::hash_share(location.path, share);
-    digest.damage = files::checksum_share(location, share);
-  });
-  digest = collectives::combine_all(team_, digest, [](Digest a, Digest b) {
-    return Digest{a.hash + b.hash, a.damage ^ b.damage};
-  });
-  files::expect_intact(location, digest.damage);
-  if (!host_.saves()) return;
-  together(team_, [&] {
-    if (team_.rank() == 0) host_.read_input(location.path, digest.hash);
-  });
+void ArrayFiles::test_checksums(const files::Location& location) {
+  const bool is_new = files::format_of(location) == files::Format::npz &&
+                      collectives::max_of_all(team_, tested_.insert(location.path).second);
+  if (!is_new) return;
+  std::uint32_t damage = 0;
+  together(team_, [&] { damage = files::checksum_share(location, {team_.rank(), team_.size()}); });
+  files::expect_intact(location, collectives::combine_all(team_, damage, std::bit_xor()));
 }
 
 void ArrayFiles::write(const files::Location& location, const files::Declared& declared,
@@ -122,8 +118,6 @@ void ArrayFiles::write(const files::Location& location, const files::Declared& d
   Output output(team_, location, declared, host_.saves(), options);
   output.write(array);
   output.publish();
-  noted_.insert(location.path);  // What the job wrote itself is no input.
-  if (team_.rank() == 0) host_.wrote(location.path);
 }
 
 void ArrayFiles::write_entries(const files::Location& location, const files::Declared& declared,
@@ -136,8 +130,7 @@ void ArrayFiles::write_entries(const files::Location& location, const files::Dec
   Output output(team_, location, declared, host_.saves(), options);
   output.write_entries(first, own_entries);
   output.publish();
-  noted_.insert(location.path);
-  if (team_.rank() == 0) host_.wrote(location.path);
+  tested_.insert(location.path);
 }
 
 }  // namespace tessel::dense

@@ -17,6 +17,9 @@ namespace tessel::dense {
 /// WorldError anywhere, every worker throws that of the lowest such rank.
 void together(collectives::Team& team, const std::function<void()>& action);
 
+/// Runs `action` on rank 0, and gives its result, or throws its error, on every worker.
+std::string from_rank_0(collectives::Team& team, const std::function<std::string()>& action);
+
 /// The shape of a region, as files::Declared wants it.
 files::Shape shape_of(const Region& region);
 
@@ -32,10 +35,9 @@ class ArrayFiles {
   /// Fills every tile, and marks the array written.
   void read(const files::Location& location, const files::Declared& declared, Array& array);
 
-  /// Tests the file's checksums and, if the job saves, tells the host its hash. `read` and
-  /// `measure` call this; so must whatever else reads an input. It is free for a file that was seen
-  /// before.
-  void note_input(const files::Location& location);
+  /// Tests the file's checksums. `read` and `measure` call this; so must whatever else reads a
+  /// file. It is free for a file that was seen before.
+  void test_checksums(const files::Location& location);
 
   /// When this returns the file is whole, and if the job saves, synced.
   void write(const files::Location& location, const files::Declared& declared, const Array& array,
@@ -50,7 +52,7 @@ class ArrayFiles {
  private:
   collectives::Team& team_;
   job::Host& host_;
-  std::set<std::string> noted_;
+  std::set<std::string> tested_;
 };
 
 }  // namespace tessel::dense

@@ -4,59 +4,132 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <fstream>
+
+#include "base/errors.h"
+#include "base/files/fingerprint.h"
 
 namespace tessel::dense {
 namespace {
 
-constexpr std::string_view kPrefix = ".tessel-version-";
+constexpr std::int64_t kBeyondAnyRecovery = 100;  // Iterations: twice what a job may lose.
 
-std::filesystem::path normal(const std::string& path) {
-  return std::filesystem::absolute(path).lexically_normal();
-}
+bool is_there(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
 
 }  // namespace
 
+void WrittenFiles::fence_off_earlier_workers() {
+  const std::string prefix = originals_.fence_prefix_in(job_.output_directory);
+  files::remove_prefixed(prefix);
+  std::error_code ignored;  // The directory need not be writable if all the outputs go elsewhere.
+  std::filesystem::create_directories(job_.output_directory, ignored);
+  const std::string fence = prefix + unique_suffix();
+  if (std::ofstream(fence)) fence_ = fence;
+}
+
+const WrittenFiles::State& WrittenFiles::snapshot(std::int64_t iteration) {
+  last_snapshot_ = iteration;
+  state_.directory = job_.output_directory;
+  return state_;
+}
+
+void WrittenFiles::restore(State state, std::int64_t iteration) {
+  state_ = std::move(state);
+  last_snapshot_ = iteration;
+  for (const auto& [entry, version] : state_.versions) {
+    if (version.path.empty()) continue;
+    const std::uint64_t stamp = files::stamp_of(version.path).written;
+    const bool has_moved = state_.directory != job_.output_directory;
+    if (stamp != version.stamp || has_moved) host_.lacks(entry);
+    if (has_moved)
+      refuse(
+          fmt::format("it may need {}, which it wrote. Use --output {}", entry, state_.directory));
+    // A missing one may be on another machine, and never be read.
+    if (stamp != 0 && stamp != version.stamp)
+      refuse(fmt::format(
+          "{} has changed since the job wrote it. Add --accept-older to compute it again", entry));
+  }
+}
+
+void WrittenFiles::refuse(const std::string& why) {
+  const std::string message = "the job cannot resume, because " + why;
+  host_.refuse(message);
+  throw UserError(message);
+}
+
 std::optional<files::Location> WrittenFiles::find(files::Location location) const {
-  const auto found = versions_.find(normal(location.path));
-  if (found == versions_.end()) return std::nullopt;
-  if (!found->second.empty()) location.path = found->second;
-  return location;
+  if (state_.versions.empty()) return std::nullopt;
+  for (const std::string& entry : originals_.follow(location.path).entries) {
+    const auto found = state_.versions.find(entry);
+    if (found == state_.versions.end()) continue;
+    if (!host_.saves()) return location;
+    if (found->second.path.empty())
+      throw UserError(fmt::format(
+          "cannot read {}: it is a link to {}, which the job wrote. Use one name for both, so that "
+          "the file is kept for a recovery",
+          location.path, entry));
+    location.path = found->second.path;
+    return location;
+  }
+  return std::nullopt;
 }
 
-bool WrittenFiles::is_version(const std::string& path) {
-  return std::filesystem::path(path).filename().string().starts_with(kPrefix);
+bool WrittenFiles::is_from_lost_iterations(const std::string& path) const {
+  return host_.saves() && originals_.follow(path).file.empty() && !find({path});
 }
 
-files::DraftOptions WrittenFiles::add(const std::string& path, bool keep, std::int64_t iteration) {
-  const std::filesystem::path whole = normal(path);
-  if (!versions_.contains(whole)) paths_.push_back(path);
-  std::string& version = versions_[whole];
-  const std::string previous = std::exchange(version, "");
-  if (!previous.empty()) overwritten_.emplace(iteration, previous);
-  if (keep)
-    version =
-        whole.parent_path() / fmt::format("{}{}-{}", kPrefix, ++writes_, whole.filename().string());
-  return {.second_name = version, .earlier_contents = previous};
+void WrittenFiles::note_input(const std::string& path) {
+  if (!host_.saves()) return;
+  for (const std::string& entry : originals_.follow(path).entries) state_.read.insert(entry);
 }
 
-void WrittenFiles::forget_overwritten(std::int64_t iteration, bool remove) {
-  const auto end = overwritten_.lower_bound(iteration);
-  for (auto version = overwritten_.begin(); remove && version != end; ++version)
-    unlink(version->second.c_str());
-  overwritten_.erase(overwritten_.begin(), end);
+files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_be_read,
+                                              std::int64_t iteration) {
+  files::DraftOptions options{.fence = fence_};
+  files::expect_unfenced(options.fence);
+  const std::string entry = files::entry_of(path);
+  const bool is_hdf5 = files::format_of({path}) == files::Format::hdf5;
+  const bool keeps = host_.saves() && (may_be_read || is_hdf5 || state_.read.contains(entry));
+  const auto [place, is_first] = state_.versions.try_emplace(entry);
+  Version& version = place->second;
+  if (is_first) state_.paths.push_back(path);
+  if (keeps && (is_first || !is_there(version.path))) originals_.keep(entry);
+  if (is_hdf5) options.earlier_contents = earlier_contents(path, is_first ? nullptr : &version);
+
+  if (!version.path.empty() && version.iteration < last_snapshot_)
+    state_.superseded.emplace(iteration, version.path);
+  else
+    unsaved_version_ = version.path;
+  // The name is new in each replay, so a worker that was replaced never removes its successor's.
+  version = {keeps ? originals_.hidden_name(entry, unique_suffix()) : "", iteration};
+  options.second_name = version.path;
+  return options;
 }
 
-std::vector<std::string> WrittenFiles::current_versions() const {
-  std::vector<std::string> current;
-  for (const auto& [path, version] : versions_)
-    if (!version.empty()) current.push_back(version);
-  return current;
+/// The file whose other datasets a write to an HDF5 file keeps. Empty for none.
+std::string WrittenFiles::earlier_contents(const std::string& path, const Version* previous) {
+  if (previous && !host_.saves()) return path;
+  if (previous && is_there(previous->path)) return previous->path;
+  // The submitter may have datasets that this machine lacks: the user's, or another machine's.
+  if (host_.fetch_output(path) || previous || !host_.saves()) return path;
+  return originals_.follow(path).file;
 }
 
-std::vector<std::string> WrittenFiles::all_versions() const {
-  std::vector<std::string> all = current_versions();
-  for (const auto& [iteration, version] : overwritten_) all.push_back(version);
-  return all;
+void WrittenFiles::end_write(const std::string& path) {
+  Version& version = state_.versions.at(files::entry_of(path));
+  version.stamp = files::stamp_of(version.path).written;
+  unlink(std::exchange(unsaved_version_, "").c_str());
+  const auto end = state_.superseded.lower_bound(version.iteration - kBeyondAnyRecovery);
+  for (auto old = state_.superseded.begin(); old != end; ++old) unlink(old->second.c_str());
+  state_.superseded.erase(state_.superseded.begin(), end);
+  host_.wrote(path, /*keep_original=*/!version.path.empty());
+}
+
+std::vector<std::string> WrittenFiles::hidden_prefixes() const {
+  std::set<std::string> prefixes;
+  for (const auto& [entry, version] : state_.versions)
+    if (!version.path.empty()) prefixes.insert(originals_.prefix_in(directory_of(entry)));
+  return {prefixes.begin(), prefixes.end()};
 }
 
 }  // namespace tessel::dense

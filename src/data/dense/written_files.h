@@ -3,44 +3,78 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/fields.h"
+#include "base/files/originals.h"
 #include "base/files/writer.h"
+#include "base/job/host.h"
 
 namespace tessel::dense {
 
-/// The files that a job has written. It is the same on every worker, and part of a snapshot.
+/// The files that a job has written. Only rank 0's is in use, and nothing here is collective.
 ///
-/// A job that reads a file of its own must, after a recovery, find it as it was at the checkpoint,
-/// though the lost iterations may have overwritten it. So each **version** of such a file also gets
-/// a hidden name, a hard link, by which it is read. That name goes once no recovery can need it.
+/// After a recovery a job must find each file as it was at the checkpoint, though the lost
+/// iterations may have replaced it. If the job had not yet written it, that is its original
+/// (files/originals.h). Otherwise it is a **version**: a hidden hard link that is made with each
+/// write, and goes once no recovery can need it. Both are kept for the files that the job may read,
+/// and for HDF5 files, since a write to one keeps its other datasets.
 class WrittenFiles {
  public:
-  /// In the order in which they were first written.
-  const std::vector<std::string>& paths() const { return paths_; }
+  struct Version {
+    std::string path;  // Empty if none is kept.
+    std::int64_t iteration = 0;
+    std::uint64_t stamp = 0;
+    TESSEL_FIELDS(path, iteration, stamp)
+  };
+  /// What a snapshot holds. Files are known by their `files::entry_of`.
+  struct State {
+    std::string directory;
+    std::vector<std::string> paths;  // In the order in which they were first written.
+    std::map<std::string, Version> versions;
+    std::multimap<std::int64_t, std::string> superseded;  // Versions, by when that happened.
+    std::set<std::string> read;                           // As inputs.
+    TESSEL_FIELDS(directory, paths, versions, superseded, read)
+  };
+
+  WrittenFiles(const job::Job& job, job::Host& host)
+      : job_(job), host_(host), originals_(job.name) {}
+
+  /// From now on, no worker of an earlier epoch that wakes up can publish a file.
+  void fence_off_earlier_workers();
+
+  const State& snapshot(std::int64_t iteration);
+  /// Refuses the job if its versions are not as it left them.
+  void restore(State state, std::int64_t iteration);
 
   /// If the job has written that file, where to read what it wrote.
   std::optional<files::Location> find(files::Location location) const;
+  /// Whether the file is there only because lost iterations wrote it.
+  bool is_from_lost_iterations(const std::string& path) const;
+  void note_input(const std::string& path);
 
-  static bool is_version(const std::string& path);
+  /// These go round each write. `may_be_read` says whether any step might read that path.
+  files::DraftOptions begin_write(const std::string& path, bool may_be_read,
+                                  std::int64_t iteration);
+  void end_write(const std::string& path);
 
-  /// Notes a write that is about to be made, and says how its version is to be kept, if it is.
-  files::DraftOptions add(const std::string& path, bool keep, std::int64_t iteration);
-
-  /// Forgets the versions that were overwritten before `iteration`. One worker removes them.
-  void forget_overwritten(std::int64_t iteration, bool remove);
-  std::vector<std::string> current_versions() const;
-  std::vector<std::string> all_versions() const;
-
-  TESSEL_FIELDS(paths_, versions_, overwritten_, writes_)
+  const std::vector<std::string>& paths() const { return state_.paths; }
+  /// How the paths of the hidden files start.
+  std::vector<std::string> hidden_prefixes() const;
 
  private:
-  std::vector<std::string> paths_;
-  std::map<std::string, std::string> versions_;           // By normal path. Empty if none is kept.
-  std::multimap<std::int64_t, std::string> overwritten_;  // By iteration.
-  std::int64_t writes_ = 0;
+  std::string earlier_contents(const std::string& path, const Version* previous);
+  [[noreturn]] void refuse(const std::string& why);
+
+  const job::Job& job_;
+  job::Host& host_;
+  files::Originals originals_;
+  State state_;
+  std::int64_t last_snapshot_ = 0;
+  std::string unsaved_version_;  // Superseded by the write in progress, and in no snapshot.
+  std::string fence_;  // An empty file, which the next epoch removes, and so does the job's end.
 };
 
 }  // namespace tessel::dense

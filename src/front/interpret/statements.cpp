@@ -145,7 +145,7 @@ files::Location Interpreter::input_location(const tree::File& file, tree::ArrayI
   files::Location location = files::locate(show(file.path), settings_.output_directory);
   if (!std::ranges::count(outcome_.outputs, location.path))
     location = files::locate(show(file.path), settings_.input_directory);
-  location.name = program_.arrays[array].name;
+  location = files::for_array(location, program_.arrays[array].name);
   return location;
 }
 

@@ -6,8 +6,10 @@
 #include <numeric>
 
 #include "base/errors.h"
+#include "base/files/fingerprint.h"
 #include "base/files/reader.h"
 #include "base/files/writer.h"
+#include "data/dense/input_files.h"
 #include "quiet_host.h"
 #include "samples.h"
 #include "support/workers.h"
@@ -120,7 +122,8 @@ TEST_P(ArrayFilesTest, TheHostHearsAHashThatIgnoresTheProcessCount) {
   files::write_array(file("x.npy"), declared(Region::of({1'000'000})), zeros.data());
   testing::run_workers(GetParam(), [&](Team& team) {
     QuietHost host(true);
-    EXPECT_EQ(ArrayFiles(team, host).measure(file("x.npy"), {"x", Type::integer(), {0}}, 0), 1e6);
+    const job::Job job;
+    InputFiles(team, job, host).open(file("x.npy"));
     if (team.rank() != 0) return;
     EXPECT_EQ(host.hashes[file("x.npy").path], files::hash_share(file("x.npy").path));
   });

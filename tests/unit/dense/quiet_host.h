@@ -11,7 +11,7 @@ struct QuietHost : job::Host {
   explicit QuietHost(bool saves) : does_save(saves) {}
 
   std::optional<std::vector<job::SavedImage>> restore() override { return std::nullopt; }
-  void read_input(const std::string& path, std::uint64_t hash) override { hashes[path] = hash; }
+  void read_input(const job::Input& input) override { hashes[input.path] = input.hash; }
   bool saves() const override { return does_save; }
   void running(std::int64_t) override {}
   void end_iteration(std::int64_t, const std::function<job::Snapshot()>&,

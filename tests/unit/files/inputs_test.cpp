@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/errors.h"
+#include "base/files/fingerprint.h"
 #include "base/files/reader.h"
 #include "base/files/writer.h"
 #include "temporary_directory.h"

@@ -37,14 +37,5 @@ TEST(Keepsakes, EveryLineThatIsNotLoggedComesBackInOrder) {
   EXPECT_TRUE(carry(first, 3000, second).empty());
 }
 
-TEST(Keepsakes, AnInputMustNotChangeAcrossCheckpoints) {
-  Keepsakes first, second, third;
-  EXPECT_TRUE(first.note_input("A.npz", 1));
-  carry(first, 0, second);
-  carry(second, 0, third);
-  EXPECT_FALSE(third.note_input("A.npz", 2));
-  EXPECT_TRUE(third.note_input("A.npz", 1));
-}
-
 }  // namespace
 }  // namespace tessel::node

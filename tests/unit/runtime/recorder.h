@@ -65,8 +65,8 @@ class Recorder : public job::Host {
   }
   void log(const std::string& line) { std::ofstream(to_ / "log", std::ios::app) << line << '\n'; }
 
-  void read_input(const std::string& path, std::uint64_t hash) override {
-    if (path.ends_with("scratch.npy")) log(fmt::format("took scratch for an input: {}", hash));
+  void read_input(const job::Input& input) override {
+    if (input.path.ends_with("scratch.npy")) log("took scratch for an input");
   }
   bool saves() const override { return true; }
   void running(std::int64_t) override { restored_.clear(); }

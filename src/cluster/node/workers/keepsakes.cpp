@@ -7,7 +7,7 @@
 namespace tessel::node {
 namespace {
 
-constexpr std::uint64_t kInputsKey = ~std::uint64_t{0} << 32;  // The keys of batches follow it.
+constexpr std::uint64_t kFirstKey = ~std::uint64_t{0} << 32;
 constexpr std::size_t kSealedBytes = 16 << 10;
 
 job::Snapshot::Piece piece_of(std::uint64_t key, std::uint64_t version, const std::string& bytes) {
@@ -23,16 +23,9 @@ T decode(std::span<const std::byte> bytes) {
 
 }  // namespace
 
-bool Keepsakes::note_input(const std::string& name, std::uint64_t hash) {
-  auto before = restored_inputs_.find(name);
-  if (before != restored_inputs_.end() && before->second != hash) return false;
-  inputs_[name] = hash;
-  return true;
-}
-
 void Keepsakes::note_line(const says::Line& line) {
   if (batches_.empty() || !batches_.back().encoded.empty()) {
-    batches_.push_back({kInputsKey + ++batches_made_});
+    batches_.push_back({kFirstKey + batches_made_++});
   }
   batches_.back().lines.push_back(line);
   batches_.back().end = line.number + 1;
@@ -40,9 +33,6 @@ void Keepsakes::note_line(const says::Line& line) {
 
 void Keepsakes::add_to(job::Snapshot::Image& image, std::int64_t logged_lines) {
   ++version_;
-  encoded_inputs_ = encoding::encode(inputs_);
-  image.pieces.push_back(piece_of(kInputsKey, version_, encoded_inputs_));
-
   while (!batches_.empty() && batches_.front().end <= logged_lines) batches_.pop_front();
   for (Batch& batch : batches_) {
     if (batch.encoded.empty()) {
@@ -62,15 +52,12 @@ std::vector<says::Line> Keepsakes::take_from(job::SavedImage& image) {
   std::vector<says::Line> lines;
   // A loaded image has its pieces in the order of their keys.
   for (const job::SavedImage::Piece& piece : image.pieces) {
-    if (piece.key == kInputsKey) {
-      inputs_ = restored_inputs_ = decode<decltype(inputs_)>(piece.bytes);
-    } else if (piece.key > kInputsKey) {
-      for (says::Line& line : decode<std::vector<says::Line>>(piece.bytes)) {
-        lines.push_back(std::move(line));
-      }
+    if (piece.key < kFirstKey) continue;
+    for (says::Line& line : decode<std::vector<says::Line>>(piece.bytes)) {
+      lines.push_back(std::move(line));
     }
   }
-  std::erase_if(image.pieces, [](const auto& piece) { return piece.key >= kInputsKey; });
+  std::erase_if(image.pieces, [](const auto& piece) { return piece.key >= kFirstKey; });
   return lines;
 }
 

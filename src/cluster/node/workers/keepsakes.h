@@ -1,20 +1,16 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "base/job/host.h"
 #include "cluster/node/workers/worker_messages.h"
 
 namespace tessel::node {
 
-/// What rank 0's host adds to the image of tile 0: the hashes of the inputs, and the printed lines
-/// that are not yet in the job's log. Their keys are the highest 2^32, which the runtime leaves
-/// free.
+/// What rank 0's host adds to the image of tile 0: the printed lines that are not yet in the job's
+/// log. Their keys are the highest 2^32, which the runtime leaves free.
 class Keepsakes {
  public:
-  /// False if the file had another hash before the checkpoint that was restored.
-  bool note_input(const std::string& name, std::uint64_t hash);
   void note_line(const says::Line& line);
 
   /// The pieces are valid until the next call to this object.
@@ -31,8 +27,7 @@ class Keepsakes {
     std::string encoded;  // Once it is sealed, in place of `lines`.
   };
 
-  std::map<std::string, std::uint64_t> inputs_, restored_inputs_;
-  std::string encoded_inputs_, encoded_tail_;
+  std::string encoded_tail_;
   std::deque<Batch> batches_;
   std::uint64_t batches_made_ = 0, version_ = 0;
 };

@@ -16,14 +16,6 @@ namespace {
 using namespace std::chrono_literals;
 using Seconds = std::chrono::duration<double>;
 
-/// What an input is known by, wherever the job's inputs have been moved to.
-std::string input_name(const job::Job& job, const std::string& path) {
-  for (const auto& [name, bound] : job.bindings) {
-    if (bound == path) return name + "=";
-  }
-  return std::filesystem::path(path).lexically_proximate(job.input_directory);
-}
-
 }  // namespace
 
 WorkerHost::WorkerHost(const job::Job& job, const WorkerOrder& order, int index, Board& board,
@@ -85,20 +77,26 @@ void WorkerHost::load_checkpoint() {
     print(line.number, line.text);
 }
 
-void WorkerHost::read_input(const std::string& path, std::uint64_t hash) {
-  if (keepsakes_.note_input(input_name(job_, path), hash)) return;
-  std::string text = fmt::format(
-      "the job cannot resume, because the input {} has changed since it was saved. Put the old "
-      "file back, or start afresh with another --job",
-      path);
-  tell(says::Failed{protocol::Fault::Kind::refusal, text});
-  throw UserError(text);
+InputList WorkerHost::input_list() const { return InputList(directory_of(order_.keys)); }
+
+void WorkerHost::read_input(const job::Input& input) { input_list().add(input); }
+
+job::Inputs WorkerHost::known_inputs() {
+  job::Inputs inputs = input_list().read();
+  inputs.insert(job_.inputs.begin(), job_.inputs.end());
+  return inputs;
 }
 
-void WorkerHost::depends_on(const std::string& path) {
-  if (!order_.accept_older || std::filesystem::exists(path)) return;
-  throw checkpoint::Damaged(fmt::format("the checkpoint of iteration {} needs {}, which is gone",
-                                        order_.from.iteration, path));
+void WorkerHost::refuse(const std::string& message) {
+  tell(says::Failed{protocol::Fault::Kind::refusal, message});
+}
+
+void WorkerHost::lacks(const std::string& path) {
+  if (!order_.accept_older) return;
+  tell(says::Failed{protocol::Fault::Kind::unreadable,
+                    fmt::format("the checkpoint of iteration {} needs {} as it was then",
+                                order_.from.iteration, path)});
+  wait_until([] { return false; }, nullptr);  // The node ends this epoch.
 }
 
 void WorkerHost::running(std::int64_t iteration) {
@@ -167,11 +165,16 @@ void WorkerHost::print(std::int64_t number, const std::string& text) {
   tell(std::move(line));
 }
 
-void WorkerHost::wrote(const std::string& path) {
-  const auto keys = [this] { return security_of(order_.keys, order_.job_name); };
-  deliver(job_.submitter, keys, path, next_write_);
+Sender WorkerHost::sender() const {
+  return {job_.submitter, [this] { return security_of(order_.keys, order_.job_name); }};
+}
+
+void WorkerHost::wrote(const std::string& path, bool keep_original) {
+  sender().deliver(path, next_write_, keep_original);
   ++next_write_.second;
 }
+
+bool WorkerHost::fetch_output(const std::string& path) { return sender().fetch(path); }
 
 void WorkerHost::finished(const job::Summary& summary) {
   tell(says::Finished{encoding::encode(summary)});

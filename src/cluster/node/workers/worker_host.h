@@ -3,6 +3,7 @@
 #include "base/job/host.h"
 #include "cluster/checkpoint/stager.h"
 #include "cluster/node/delivery.h"
+#include "cluster/node/input_list.h"
 #include "cluster/node/workers/board.h"
 #include "cluster/node/workers/keepsakes.h"
 #include "cluster/node/workers/worker_messages.h"
@@ -22,14 +23,18 @@ class WorkerHost final : public job::Host {
   std::string address_of(int rank);
 
   std::optional<std::vector<job::SavedImage>> restore() override { return images_; }
-  void read_input(const std::string& path, std::uint64_t hash) override;
-  void depends_on(const std::string& path) override;
+  void read_input(const job::Input& input) override;
+  job::Inputs known_inputs() override;
+  void refuse(const std::string& message) override;
+  void lacks(const std::string& path) override;
+  std::string machine() const override { return order_.machine; }
   bool saves() const override { return order_.saves; }
   void running(std::int64_t iteration) override;
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot,
                      const std::function<void()>& progress) override;
   void print(std::int64_t number, const std::string& line) override;
-  void wrote(const std::string& path) override;
+  void wrote(const std::string& path, bool keep_original) override;
+  bool fetch_output(const std::string& path) override;
   void finished(const job::Summary& summary) override;
 
  private:
@@ -37,6 +42,8 @@ class WorkerHost final : public job::Host {
 
   /// Sleeps until a post on the board makes `done` true. `progress` may be empty.
   void wait_until(const std::function<bool()>& done, const std::function<void()>& progress);
+  Sender sender() const;
+  InputList input_list() const;
   std::vector<checkpoint::Origin> origins() const;
   void stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot);
 

@@ -11,7 +11,7 @@ namespace tessel::node {
 /// The same for all the workers of a machine.
 struct WorkerOrder {
   std::string job;  // An encoded job::Job.
-  std::string job_name, draft_mark;
+  std::string job_name, machine, draft_mark;
   std::vector<protocol::Roster::Row> rows;
   int first_rank = 0, workers = 0;
   std::string host, rdma;
@@ -24,8 +24,8 @@ struct WorkerOrder {
   checkpoint::CheckpointId from;
   std::string store, archive;             // Directories. The archive's may be empty.
   std::vector<protocol::Source> sources;  // Other machines that have `from`.
-  TESSEL_FIELDS(job, job_name, draft_mark, rows, first_rank, workers, host, rdma, ports, secret,
-                keys, saves, accept_older, from, store, archive, sources)
+  TESSEL_FIELDS(job, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
+                secret, keys, saves, accept_older, from, store, archive, sources)
 };
 
 namespace says {

@@ -1,0 +1,95 @@
+#include "base/files/originals.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "base/errors.h"
+#include "base/file.h"
+
+namespace tessel::files {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// For a file system without hard links, or another user's file, which may not be linked.
+void copy_whole(const std::string& from, const std::string& to) {
+  const std::string partial = to + "." + unique_suffix();
+  std::error_code error;
+  fs::copy(from, partial, fs::copy_options::copy_symlinks, error);
+  if (!error && !fs::is_symlink(partial)) FileDescriptor::open(partial, O_RDONLY).sync();
+  if (!error) fs::rename(partial, to, error);
+  if (!error) return;
+  unlink(partial.c_str());
+  throw WorldError(
+      fmt::format("cannot keep a copy of {} to recover from: {}", from, error.message()));
+}
+
+}  // namespace
+
+std::string entry_of(const std::string& path) {
+  const fs::path whole = fs::absolute(path);
+  std::error_code error;
+  const fs::path directory = fs::weakly_canonical(whole.parent_path(), error);
+  return error ? whole.lexically_normal() : directory / whole.filename();
+}
+
+std::string Originals::prefix_in(const std::string& directory) const {
+  return fs::path(directory) / fmt::format(".tessel-{}-", job_);
+}
+
+std::string Originals::hidden_name(const std::string& path, const std::string& tag) const {
+  return prefix_in(directory_of(path)) + tag + "-" + fs::path(path).filename().string();
+}
+
+void Originals::keep(const std::string& path) const {
+  const std::string kept = hidden_name(path, "original");
+  std::error_code error;
+  fs::create_directories(directory_of(path), error);
+  // The write itself will say what is wrong with such a place.
+  if (fs::is_directory(path, error) || access(directory_of(path).c_str(), W_OK) != 0) return;
+  if (!fs::exists(fs::symlink_status(kept, error))) {
+    if (!fs::exists(fs::symlink_status(path, error)))
+      FileDescriptor::open(kept, O_WRONLY | O_CREAT);
+    else if (link(path.c_str(), kept.c_str()) < 0 && errno != EEXIST)
+      copy_whole(path, kept);
+  }
+  if (const FileDescriptor file(open(kept.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW), kept); file)
+    file.sync();
+  sync_directory(directory_of(path));
+}
+
+Originals::Trail Originals::follow(const std::string& path) const {
+  constexpr std::size_t kMostLinks = 40;  // As in Linux, which then reports the loop.
+  Trail trail{.file = path};
+  bool is_replaced = false;
+  std::error_code error;
+  for (std::string entry = entry_of(path); trail.entries.size() < kMostLinks;) {
+    trail.entries.push_back(entry);
+    // Opening a directory makes NFS forget which names it did not find there before.
+    const FileDescriptor directory(open(directory_of(entry).c_str(), O_RDONLY | O_CLOEXEC));
+    const std::string kept = hidden_name(entry, "original");
+    const bool is_kept = fs::exists(fs::symlink_status(kept, error));
+    const std::string file = is_kept ? kept : entry;
+    is_replaced |= is_kept;
+    if (fs::is_symlink(file, error)) {
+      entry = entry_of(fs::path(directory_of(entry)) / fs::read_symlink(file, error));
+      continue;
+    }
+    if (is_replaced) trail.file = is_kept && fs::is_empty(kept, error) ? "" : file;
+    break;
+  }
+  return trail;
+}
+
+void remove_prefixed(const std::string& prefix) {
+  const std::string start = fs::path(prefix).filename();
+  std::error_code error;
+  for (fs::directory_iterator entry(directory_of(prefix), error), end; entry != end;
+       entry.increment(error))
+    if (entry->path().filename().string().starts_with(start)) unlink(entry->path().c_str());
+}
+
+}  // namespace tessel::files
