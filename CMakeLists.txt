@@ -21,7 +21,7 @@ include(cmake/components.cmake)
 
 # In the order of a program's journey. A component may depend only on those before it.
 tessel_components(
-  base base/kernel base/types base/job base/files
+  base base/kernel base/types base/fourier base/job base/files
   front/syntax front/tree front/check front/interpret
   compiler/plan compiler/ir compiler/lower compiler/passes compiler/loops compiler/emit
   compiler

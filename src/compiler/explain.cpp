@@ -287,6 +287,11 @@ class Explainer {
         [&](const Multiply& s) {
           tell("start the exchange for the product with " + name(s.product));
         },
+        [&](const Fourier& s) {
+          tell(fmt::format(
+              "{} of {} along dimension {}: two transposes, if tiles cut that dimension",
+              fourier::name_of(s.kind), name(s.source), s.dimension));
+        },
         [&](const Gather& s) {
           tell("gather from " + name(s.source) + ": requests, then replies");
         },

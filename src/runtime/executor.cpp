@@ -216,6 +216,10 @@ void Executor::execute(const plan::Scan& scan) {
   after_combining({&scan.reduction, 1});
 }
 
+void Executor::execute(const plan::Fourier& transform) {
+  kept_[current_].fourier.run(worker_, transform);
+}
+
 void Executor::execute(const plan::Gather& gather) {
   if (instances_[gather.source].is_sparse()) return gather_sparse(worker_, gather);
   run_indirect(kept_[current_].gather, gather.source, gather.positions, gather.target);

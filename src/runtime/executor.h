@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "data/dense/indirect.h"
+#include "runtime/fourier_step.h"
 #include "runtime/meter.h"
 #include "runtime/query_steps.h"
 #include "runtime/sweeper.h"
@@ -26,6 +27,7 @@ class Executor {
     std::unique_ptr<Sweeper> sweeper;
     std::unique_ptr<Traverser> traverser;
     KeptList list;
+    FourierStep fourier;
     std::unique_ptr<dense::Gather> gather;
     std::unique_ptr<dense::Scatter> scatter;
     bool has_run = false;
@@ -48,6 +50,7 @@ class Executor {
   void execute(const plan::Round& round);
   void execute(const plan::Deliver& deliver);
   void execute(const plan::Scan& scan);
+  void execute(const plan::Fourier& transform);
   void execute(const plan::Gather& gather);
   void execute(const plan::Scatter& scatter);
   void execute(const plan::Multiply& multiply);

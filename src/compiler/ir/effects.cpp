@@ -346,6 +346,10 @@ Effects EffectAnalysis::of(const Statement& statement) {
         for (ArrayId input : s.inputs) reads(input);
         if (s.mask) reads(*s.mask);
       },
+      [&](const Fourier& s) {
+        reads(s.source);
+        writes(s.target);
+      },
       [&](const Gather& s) {
         reads(s.source, s.positions);
         writes(s.target);

@@ -223,6 +223,7 @@ struct Traversal {
 using plan::Alias;
 using plan::Clear;
 using plan::Deliver;
+using plan::Fourier;
 using plan::Gather;
 using plan::Iteration;
 using plan::Multiply;
@@ -238,9 +239,9 @@ using plan::Swap;
 
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
-               Swap, Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter,
-               Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear,
-               Traversal, MultiplyMatrices>
+               Swap, Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Fourier, Gather,
+               Scatter, Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern,
+               Clear, Traversal, MultiplyMatrices>
       node;
   Span span;
   std::string remark;  // Why a pass left it so, for `tessel explain`.

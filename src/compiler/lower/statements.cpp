@@ -165,6 +165,9 @@ void StatementLowering::lower(const tree::Stmt& stmt) {
         const VariableId result(current_->variables.at(s.variable).id);
         builder_.emit(Measure{result, file(s.file), array(s.array), s.dimension});
       },
+      [&](const tree::Fourier& s) {
+        builder_.emit(Fourier{s.kind, s.dimension, array(s.source), array(s.array)});
+      },
       [&](const tree::Read& s) {
         builder_.emit(Read{array(s.array), file(s.file)});
       },

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/fourier/transform.h"
 #include "base/types/subnormals.h"
 #include "base/types/type.h"
 #include "compiler/plan/query.h"
@@ -231,6 +232,13 @@ struct Scatter {
   bool adds = false;  // Colliding stores add up instead. Only just after a Clear of the target.
 };
 
+/// As tree::Fourier.
+struct Fourier {
+  fourier::Kind kind = fourier::Kind::fft;
+  int dimension = 0;
+  ArrayId source, target;
+};
+
 /// Starts a product whose vector has been fed. The first sweep that emits it waits for it.
 struct Multiply {
   ProductId product;
@@ -261,9 +269,9 @@ struct Write {
 
 struct Step {
   std::variant<Scalars, Jump, JumpUnless, Call, Return, Iteration, Declare, Release, Alias, Swap,
-               Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Gather, Scatter, Multiply,
-               Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear, Traversal,
-               MultiplyMatrices>
+               Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Fourier, Gather, Scatter,
+               Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear,
+               Traversal, MultiplyMatrices>
       action;
   std::vector<Span> spans;  // The statements whose work it does.
 };

@@ -8,6 +8,7 @@ const BuiltinRules& rules() {
     BuiltinRules made;
     add_number_builtins(made);
     add_region_builtins(made);
+    add_fourier_builtins(made);
     return made;
   }();
   return all;

@@ -68,6 +68,7 @@ Footprint footprint_of(const Context& context, const tree::Function& function,
     match(
         statement.node, [&](const tree::Parallel& store) { footprint.written.insert(store.array); },
         [&](const tree::Read& read) { footprint.written.insert(read.array); },
+        [&](const tree::Fourier& transform) { footprint.used.insert(transform.source); },
         [&](const tree::Write& write) { footprint.used.insert(write.array); },
         [&](const tree::DeclareArray& declare) { local.insert(declare.array); },
         [&](const tree::Call& call) {

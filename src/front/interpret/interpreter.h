@@ -110,6 +110,7 @@ class Interpreter {
   Flow run(const tree::Measure& stmt, Span span);
   /// If the array is declared `sparse`.
   void drop_signs_of_zeros(tree::ArrayId id, const std::vector<std::int64_t>& positions);
+  Flow run(const tree::Fourier& stmt, Span span);
   Flow run(const tree::Read& stmt, Span span);
   Flow run(const tree::Write& stmt, Span span);
   std::string show(const tree::Text& text);

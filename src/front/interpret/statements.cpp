@@ -162,6 +162,24 @@ Flow Interpreter::run(const tree::Measure& stmt, Span) {
   return Flow::next;
 }
 
+Flow Interpreter::run(const tree::Fourier& stmt, Span) {
+  Array &source = *array(stmt.source), &target = *array(stmt.array);
+  if (source.elements.empty()) return Flow::next;
+  const files::Shape shape = shape_of(source.region);
+  const std::int64_t from = shape[stmt.dimension], to = target.region[stmt.dimension].count;
+  const std::int64_t step = files::row_major_strides(shape)[stmt.dimension];
+  const auto transform =
+      fourier::Transform::make(stmt.kind, program_.arrays[stmt.source].element, std::max(from, to));
+  for (std::int64_t i = 0; i < files::volume(shape) / from; ++i) {
+    const fourier::Line line{reinterpret_cast<char*>(source.at(i / step * from * step + i % step)),
+                             reinterpret_cast<char*>(target.at(i / step * to * step + i % step))};
+    transform->run({{&line, 1},
+                    std::int64_t(step * source.element_bytes),
+                    std::int64_t(step * target.element_bytes)});
+  }
+  return Flow::next;
+}
+
 Flow Interpreter::run(const tree::Read& stmt, Span) {
   Array& target = *array(stmt.array);
   const files::Shape shape = shape_of(target.region);

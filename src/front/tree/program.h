@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/fourier/transform.h"
 #include "base/types/subnormals.h"
 #include "front/tree/expr.h"
 
@@ -77,6 +78,14 @@ struct Parallel {
   Expr value;
 };
 
+/// Transforms each line of `source` along one dimension, into `array`, which was declared for it.
+/// The two regions differ only in that dimension, and only if one side is real.
+struct Fourier {
+  fourier::Kind kind;
+  int dimension = 0;
+  ArrayId source, array;
+};
+
 struct If {
   Expr condition;
   Block then, otherwise;
@@ -141,8 +150,8 @@ struct Write {
 };
 
 struct Stmt {
-  std::variant<Declare, Assign, DeclareArray, Parallel, If, Loop, Break, Continue, Call, Return,
-               Print, Fail, Measure, Read, Write>
+  std::variant<Declare, Assign, DeclareArray, Parallel, Fourier, If, Loop, Break, Continue, Call,
+               Return, Print, Fail, Measure, Read, Write>
       node;
   Span span;
 };

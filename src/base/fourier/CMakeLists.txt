@@ -1,0 +1,1 @@
+tessel_component(fourier tessel_types)
