@@ -25,7 +25,7 @@ tessel_components(
   front/syntax front/tree front/check front/interpret
   compiler/plan compiler/ir compiler/lower compiler/passes compiler/loops compiler/emit
   compiler
-  comm/transport comm/collectives
+  comm/transport comm/collectives comm/scatter
   data/dense data/reductions data/sparse
   runtime
   cluster/net cluster/etcd cluster/checkpoint cluster/protocol cluster/simulator cluster/node

@@ -5,9 +5,9 @@
 #include <span>
 #include <string>
 
+#include "base/buffer.h"
 #include "compiler/plan/plan.h"
 #include "data/dense/box.h"
-#include "data/dense/buffer.h"
 
 namespace tessel::runtime {
 

@@ -110,7 +110,7 @@ bool Products::check_vector(const plan::Product& planned, sparse::Product& produ
     stop_if(found.count() > 0, planned.meets_zeros);
     return false;
   }
-  const bool is_copy = product.fed_side().is_replicated && team_.rank() != 0;
+  const bool is_copy = product.fed_side().plan->is_replicated() && team_.rank() != 0;
   const std::int64_t total = collectives::sum_of_all(team_, is_copy ? 0 : found.count());
   if (total == 0) return false;
   progress_.products_met_nan = true;

@@ -151,10 +151,9 @@ void Traverser::fill(const Table& table, KeptTable& kept) {
 }
 
 void Traverser::start_fetching(const Table& table, KeptTable& kept, const dense::Array& source) {
-  if (kept.layout != source.shared_layout()) {
-    kept.layout = source.shared_layout();
-    kept.route = std::make_unique<sparse::RouteToTables>(
-        worker_.team, kept.layout, source.element_bytes(), contents_of(table, kept.positions));
+  if (!kept.route || !kept.route->serves(source)) {
+    kept.route = std::make_unique<sparse::RouteToTables>(worker_.team, source,
+                                                         contents_of(table, kept.positions));
     kept.waits.clear();
     const auto* slots = slots_of(table);
     for (int tile = 0; tile < tiles(); ++tile)
@@ -293,26 +292,33 @@ void Traverser::reduce_along(plan::ReductionId id) {
   aim(step_.result, result_, instance);
   if (result_.layout != target.shared_layout()) {
     result_.layout = target.shared_layout();
-    result_.route = std::make_unique<sparse::RouteToOwners>(
-        worker_.team, *result_.layout, bytes, contents_of(step_.result, result_.positions));
+    result_.route = std::make_unique<scatter::Reduce>(
+        sparse::plan_to_owners(worker_.team, *result_.layout, bytes,
+                               contents_of(step_.result, result_.positions)),
+        operation.combiner());
   }
-  result_.buffers.resize(tiles());
-  for (int tile = 0; tile < tiles(); ++tile)
-    result_.buffers[tile].reserve(size_of_table(step_.result, tile) * bytes);
+  result_.route->begin();
   run_kernel([&](const kernel::Context& context, int tile) {
-    char* const states = result_.buffers[tile].data();
+    char* const states = result_.route->leaves(tile);
     operation.reducer->identity(&context, states, size_of_table(step_.result, tile));
     return states;
   });
 
-  result_.route->deliver(operation, result_.buffers);
+  result_.route->start();
+  result_.route->finish();
+  Buffer states;
   for (int t = 0; const dense::Tile& tile : target.tiles()) {
     dense::Buffer packed;
     if (target.format().has_ghosts()) packed.reserve(tile.box.size() * target.element_bytes());
     char* const results = packed.data() ? packed.data() : tile.patch.at(tile.box.low);
-    operation.finalize(result_.route->totals(operation, t++, tile.box.size()), results,
-                       tile.box.size());
+    states.reserve(std::min<std::int64_t>(scatter::kBlock, tile.box.size()) * bytes);
+    for (std::int64_t done = 0; done < tile.box.size(); done += scatter::kBlock) {
+      const auto count = std::min<std::int64_t>(scatter::kBlock, tile.box.size() - done);
+      result_.route->totals(t, done / scatter::kBlock, count, states.data());
+      operation.finalize(states.data(), results + done * target.element_bytes(), count);
+    }
     if (packed.data()) dense::unpack(results, tile.patch, tile.box);
+    ++t;
   }
   target.mark_written();
   dense::replicate(worker_.team, target);

@@ -76,7 +76,7 @@ class Traverser {
 
   std::vector<std::vector<Piece>> pieces_;  // By tile.
   std::vector<KeptTable> tables_;
-  Kept<sparse::RouteToOwners> result_;
+  Kept<scatter::Reduce> result_;
   std::vector<sparse::LargeVector<std::byte>> values_;  // To be stored, by tile.
 };
 

@@ -15,21 +15,20 @@ class Stack {
 
   std::span<const std::byte> packed() const { return states_; }
 
-  void push(Run node, const std::byte* state) {
-    nodes_.push_back(node);
-    states_.resize(nodes_.size() * stride_);
-    std::copy_n(state, field_->bytes(), at(nodes_.size() - 1));
-    for (std::size_t top = nodes_.size() - 1;
-         top > 0 && are_siblings(nodes_[top - 1], nodes_[top], tiles_); --top) {
-      field_->combine(at(top - 1), at(top), field_->parts);
-      nodes_[top - 1].end = nodes_[top].end;
-      nodes_.pop_back();
-    }
-    states_.resize(nodes_.size() * stride_);
-  }
   /// Appends the packed nodes that cover `run`.
   void push_forest(Run run, const std::byte* packed) {
-    for (const Run node : cover(run, tiles_)) push(node, std::exchange(packed, packed + stride_));
+    const Forest added = cover(run, tiles_);
+    const std::size_t kept = nodes_.size();
+    nodes_.insert(nodes_.end(), added.begin(), added.end());
+    const Fold fold(nodes_, tiles_);
+    Bytes registers(fold.registers() * stride_);
+    fold_parts(
+        fold, *field_, field_->parts,
+        [&](std::size_t i) { return i < kept ? at(i) : packed + (i - kept) * stride_; },
+        [&](std::size_t r) { return registers.data() + r * stride_; });
+    nodes_ = fold.outputs();
+    registers.resize(nodes_.size() * stride_);
+    states_ = std::move(registers);
   }
 
   /// Leaves `result` alone if there are no nodes.
@@ -56,7 +55,7 @@ Stack earlier_tiles(Team& team, const Ownership& ownership, const Field& field) 
   const Stack empty(field, ownership.tiles());
   Stack group = empty, earlier = empty;  // The latest stage's tiles, and those of them before ours.
   for (int tile = own.begin; tile < own.end; ++tile)
-    group.push({tile, tile + 1}, field.states + (tile - own.begin) * field.stride);
+    group.push_forest({tile, tile + 1}, field.states + (tile - own.begin) * field.stride);
 
   for (const Stage& stage : team.routes().stages()) {
     for (const int rank : stage.audience()) endpoint.send(rank, tag, group.packed());
@@ -84,7 +83,7 @@ void scan_tiles(Team& team, const Ownership& ownership, const Field& field) {
   for (int tile = own.begin; tile < own.end; ++tile) {
     const std::size_t offset = (tile - own.begin) * field.stride;
     earlier.fold_into(field.result + offset);
-    earlier.push({tile, tile + 1}, field.states + offset);
+    earlier.push_forest({tile, tile + 1}, field.states + offset);
   }
 }
 

@@ -5,12 +5,6 @@
 
 namespace tessel::collectives {
 
-bool are_siblings(Run left, Run right, int tiles) {
-  const std::int64_t half = left.size();
-  return left.end == right.begin && left.begin % (2 * half) == 0 &&
-         right.end == std::min<std::int64_t>(left.end + half, tiles);
-}
-
 Forest cover(Run run, int tiles) {
   Forest forest;
   for (int begin = run.begin; begin < run.end; begin = forest.back().end) {
@@ -32,24 +26,37 @@ Forest cover(std::vector<Run> runs, int tiles) {
   return forest;
 }
 
-Fold::Fold(const Forest& inputs, int tiles) {
-  Forest& stack = outputs_;
-  const auto top = [&] { return static_cast<int>(stack.size()) - 1; };
-  for (int i = 0; i < std::ssize(inputs); ++i) {
-    if (!stack.empty() && are_siblings(stack.back(), inputs[i], tiles)) {
-      steps_.push_back({Step::append_input, top(), i});
-      stack.back().end = inputs[i].end;
-    } else {
-      stack.push_back(inputs[i]);
-      steps_.push_back({Step::load, top(), i});
-      registers_ = std::max(registers_, top() + 1);
-    }
-    while (top() > 0 && are_siblings(stack[top() - 1], stack.back(), tiles)) {
-      steps_.push_back({Step::append_register, top() - 1, top()});
-      stack[top() - 1].end = stack.back().end;
-      stack.pop_back();
-    }
+Fold::Fold(const Forest& inputs, int tiles) : outputs_(cover(inputs, tiles)) {
+  std::vector<int> firsts;
+  for (const Run input : inputs) firsts.push_back(input.begin);
+  auto begin = firsts.begin();
+  for (int target = 0; const Run output : outputs_) {
+    const auto end = std::lower_bound(begin, firsts.end(), output.end);
+    add_node({begin, end}, int(begin - firsts.begin()), target++);
+    begin = end;
   }
+}
+
+Fold Fold::of_some(std::span<const int> tiles) {
+  Fold fold;
+  fold.add_node(tiles, 0, 0);
+  return fold;
+}
+
+/// The smallest node that has all these tiles divides them by the highest bit in which they differ.
+void Fold::add_node(std::span<const int> tiles, int first_input, int target) {
+  if (tiles.size() == 1) {
+    registers_ = std::max(registers_, target + 1);
+    return steps_.push_back({Step::load, target, first_input});
+  }
+  const int bit = std::bit_floor(unsigned(tiles.front() ^ tiles.back()));
+  const int left =
+      std::ranges::partition_point(tiles, [&](int tile) { return !(tile & bit); }) - tiles.begin();
+  add_node(tiles.first(left), first_input, target);
+  if (left + 1 == std::ssize(tiles))
+    return steps_.push_back({Step::append_input, target, first_input + left});
+  add_node(tiles.subspan(left), first_input + left, target + 1);
+  steps_.push_back({Step::append_register, target, target + 1});
 }
 
 Fold Fold::of_tiles(Run run, int tiles) {

@@ -16,20 +16,20 @@ namespace tessel::collectives {
 /// Nodes of the fixed tree that do not overlap, in ascending order.
 using Forest = std::vector<Run>;
 
-/// Whether two nodes are the halves of one.
-bool are_siblings(Run left, Run right, int tiles);
-
 /// The fewest nodes that make up `run`: at most 2 log2 of its length.
 Forest cover(Run run, int tiles);
 
 /// Combines the states of a forest's nodes as far as the fixed tree allows. It is worked out once,
-/// and can be run on any states.
+/// and can be run on any states. Rounds, scans and scatters all get their order from it.
 class Fold {
  public:
   Fold() = default;
   Fold(const Forest& inputs, int tiles);
   /// Its inputs are the single tiles of `run`.
   static Fold of_tiles(Run run, int tiles);
+  /// Its inputs are all the parts of one node that have anything, each named by any of its tiles,
+  /// in rising order. The others are left out, and the result is in register 0.
+  static Fold of_some(std::span<const int> tiles);
 
   const Forest& outputs() const { return outputs_; }
   /// How many states `run` needs room for. The first of them end up as those of `outputs()`.
@@ -58,6 +58,8 @@ class Fold {
     enum Kind { load, append_input, append_register } kind;
     int to, from;
   };
+
+  void add_node(std::span<const int> tiles, int first_input, int target);
 
   std::vector<Step> steps_;
   Forest outputs_;

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/errors.h"
+#include "base/rounding.h"
 
 namespace tessel::dense {
 namespace {
@@ -15,7 +16,19 @@ std::uint64_t new_version() {
   return latest.fetch_add(1, std::memory_order_relaxed) + 1;
 }
 
+bool divides_line(std::int64_t bytes) { return bytes > 0 && kLine % bytes == 0; }
+
 }  // namespace
+
+Box Format::stored_box(const Box& box) const {
+  Box stored = grown(box, below, above);
+  const int last = box.rank - 1;
+  const auto element = static_cast<std::int64_t>(element_bytes);
+  if (divides_line(element) && stored.extent(last) > box.extent(last) &&
+      box.extent(last) * element >= kLeastAlignedRow)
+    stored.high[last] = stored.low[last] + round_up(stored.extent(last), kLine / element);
+  return stored;
+}
 
 void for_each_outside(Box box, const Box& inner, const std::function<void(const Box&)>& visit) {
   if (box.empty()) return;
@@ -50,15 +63,9 @@ void Array::allocate(Tile& tile, Buffer::Start start) const {
   const auto element = static_cast<std::int64_t>(format_.element_bytes);
   tile.patch.element_bytes = element;
   if (tile.box.empty()) return;
-  Box stored = grown(tile.box, format_.below, format_.above);
-  const int last = stored.rank - 1;
-  std::int64_t lead_bytes = 0;
-  if (element > 0 && kLine % element == 0 && stored.extent(last) > tile.box.extent(last)) {
-    const std::int64_t per_line = kLine / element;
-    lead_bytes = (per_line - format_.below[last] % per_line) % per_line * element;
-    if (tile.box.extent(last) * element >= kLeastAlignedRow)
-      stored.high[last] = stored.low[last] + divide_up(stored.extent(last), per_line) * per_line;
-  }
+  const Box stored = format_.stored_box(tile.box);
+  const std::int64_t ghost_bytes = format_.below[stored.rank - 1] * element;
+  const std::int64_t lead_bytes = divides_line(element) ? (kLine - ghost_bytes % kLine) % kLine : 0;
   tile.memory = Buffer(lead_bytes + stored.size() * element, start);
   tile.patch = Patch::packed(tile.memory.data() + lead_bytes, stored, element);
 }

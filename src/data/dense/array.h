@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "base/buffer.h"
 #include "base/types/type.h"
-#include "data/dense/buffer.h"
 #include "data/dense/layout.h"
 #include "data/dense/patch.h"
 
@@ -26,6 +26,8 @@ struct Format {
   Bytes border_value;  // Of a constant border.
 
   bool has_ghosts() const { return below != Point{} || above != Point{}; }
+  /// What a tile with this box has memory for: its ghosts too, and any padding of its rows.
+  Box stored_box(const Box& box) const;
   bool operator==(const Format&) const = default;
 };
 

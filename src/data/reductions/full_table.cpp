@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "data/reductions/copying.h"
+#include "base/copying.h"
 #include "data/reductions/table.h"
 
 namespace tessel::reductions {
@@ -79,7 +79,7 @@ class FullTable : public Table {
       offsets[i] = static_cast<std::uint16_t>(changed_[i] - stretch->first_key + stretch->offset);
     }
     char* states = arena.make<char>(count * identity_.size());
-    gather(states, states_, changed_.data(), count, identity_.size());
+    copy_from_places(states, states_, changed_.data(), count, identity_.size());
     return {{.count = static_cast<std::int32_t>(count)}, offsets, states};
   }
 

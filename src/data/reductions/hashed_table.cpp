@@ -3,8 +3,8 @@
 #include <bit>
 #include <numeric>
 
+#include "base/copying.h"
 #include "base/errors.h"
-#include "data/reductions/copying.h"
 #include "data/reductions/table.h"
 
 namespace tessel::reductions {
@@ -79,7 +79,7 @@ class HashedTable : public Table {
     char* states = arena.make<char>(count_ * bytes);
     for (std::size_t i = 0; i < count_; ++i)
       offsets[places[i]] = std::uint64_t(located[i]) % Bins::kKeys;
-    scatter(states, states_.data(), places, count_, bytes);
+    copy_to_places(states, states_.data(), places, count_, bytes);
     for (const Piece::Label& label : labels) {
       pieces.push_back({label, offsets, states});
       offsets += label.count;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/copying.h"
 #include "comm/collectives/setup.h"
-#include "data/reductions/copying.h"
 #include "data/reductions/courier.h"
 #include "data/reductions/table.h"
 
@@ -154,7 +154,7 @@ void Keyed::finalize_bin(std::span<const Piece> pieces, std::int64_t keys, char*
     return operation_.finalize(all.states, results + all.label.first * bytes, count);
   scratch_.resize(std::max(scratch_.size(), count * bytes));
   operation_.finalize(all.states, scratch_.data(), count);
-  scatter(results, scratch_.data(), all.offsets, count, bytes);
+  copy_to_places(results, scratch_.data(), all.offsets, count, bytes);
 }
 
 /// Order and grouping do not matter, so the pieces go straight into a state for every key.

@@ -5,8 +5,8 @@
 #include <cstring>
 #include <numeric>
 
+#include "base/copying.h"
 #include "data/reductions/bins.h"
-#include "data/reductions/copying.h"
 
 namespace tessel::reductions {
 
@@ -91,12 +91,12 @@ class Merger::Accumulator {
 
     const std::size_t bytes = operation.state_bytes();
     const char* states = piece.states + from * bytes;
-    gather(states_.data() + old_count * bytes, states, fresh, fresh_count, bytes);
+    copy_from_places(states_.data() + old_count * bytes, states, fresh, fresh_count, bytes);
     const std::int32_t known_count = count - fresh_count;
     if (known_count == 0) return;
     if (fresh_count > 0) {
       if (rights_.size() < known_count * bytes) rights_.resize(known_count * bytes);
-      gather(rights_.data(), states, known, known_count, bytes);
+      copy_from_places(rights_.data(), states, known, known_count, bytes);
       states = rights_.data();
     }
     operation.reducer->combine_at(operation.context, states_.data(), slots_, states, known_count);

@@ -1,6 +1,6 @@
 #include "data/reductions/operation.h"
 
-#include "data/reductions/copying.h"
+#include "base/copying.h"
 
 namespace tessel::reductions {
 
@@ -21,7 +21,7 @@ Elements Sieve::keep(const plan::Reduction& reduction, const Elements& elements)
     const std::size_t bytes = reduction.input_bytes[input];
     std::vector<char>& column = columns_[input];
     if (column.size() < kept * bytes) column.resize(elements.count * bytes);
-    gather(column.data(), elements.inputs[input], origins_.data(), kept, bytes);
+    copy_from_places(column.data(), elements.inputs[input], origins_.data(), kept, bytes);
     inputs_[input] = column.data();
   }
   return {inputs_.data(), nullptr, kept};

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/kernel/abi.h"
+#include "comm/scatter/moves.h"
 #include "compiler/plan/plan.h"
 
 namespace tessel::reductions {
@@ -25,6 +26,10 @@ struct Operation {
   }
   void finalize(const char* states, char* results, std::int64_t count = 1) const {
     reducer->finalize(context, states, results, count);
+  }
+  scatter::Combiner combiner() const {
+    return {state_bytes(), std::bind_front(&Operation::combine, *this),
+            std::bind_front(&Operation::identity, *this)};
   }
 };
 

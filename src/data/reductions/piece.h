@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "data/dense/buffer.h"
+#include "base/buffer.h"
 
 namespace tessel::reductions {
 

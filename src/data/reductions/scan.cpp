@@ -5,9 +5,9 @@
 
 #include <algorithm>
 
+#include "base/copying.h"
 #include "base/errors.h"
 #include "data/reductions/carries.h"
-#include "data/reductions/copying.h"
 
 namespace tessel::reductions {
 namespace {

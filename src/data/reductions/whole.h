@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/buffer.h"
 #include "comm/collectives/team.h"
-#include "data/dense/buffer.h"
 #include "data/reductions/operation.h"
 
 namespace tessel::reductions {

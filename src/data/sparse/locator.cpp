@@ -1,5 +1,6 @@
 #include "data/sparse/locator.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "base/errors.h"
@@ -60,6 +61,17 @@ void Locator::find_address(std::int64_t position, Run& run) {
   const std::int64_t before = point[last] - box.low[last];
   run = {position - before, position - before + box.extent(last), owner,
          Address(block * kBlock + offset - before)};
+}
+
+scatter::Leaves leaves_at(const dense::Layout& layout, std::span<const std::int64_t> positions) {
+  if (positions.empty()) return {};
+  LargeVector<scatter::Root> roots(positions.size());
+  Locator locator(layout);
+  std::ranges::transform(positions, roots.begin(), [&](std::int64_t position) {
+    const std::uint64_t place = locator.place(position);
+    return scatter::Root{int(place >> 32), Address(place)};
+  });
+  return scatter::Leaves(roots);
 }
 
 }  // namespace tessel::sparse

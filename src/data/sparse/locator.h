@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "comm/scatter/leaves.h"
 #include "data/dense/blocks.h"
 #include "data/dense/layout.h"
 #include "data/sparse/large_vector.h"
@@ -64,5 +65,8 @@ class Locator {
   std::vector<int> place_of_tile_;  // In `blocks_`, or -1.
   std::vector<dense::Blocks> blocks_;
 };
+
+/// Leaf i stands for the element at `positions[i]`, by its address.
+scatter::Leaves leaves_at(const dense::Layout& layout, std::span<const std::int64_t> positions);
 
 }  // namespace tessel::sparse

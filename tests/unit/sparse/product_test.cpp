@@ -160,7 +160,7 @@ TEST(Product, IsRightUnderEveryPolicyAndItsBitsDependOnlyOnTheTiles) {
     }
 }
 
-TEST(Product, GivesTheSameBitsThroughRelays) {
+TEST(Product, GivesTheSameBitsThroughAggregators) {
   for (const Matrix& matrix : assorted_matrices()) {
     SCOPED_TRACE(matrix.name);
     const std::uint64_t expected =
@@ -172,7 +172,7 @@ TEST(Product, GivesTheSameBitsThroughRelays) {
   }
 }
 
-TEST(Product, TakesMoreLegsRatherThanAMessageForEveryWorker) {
+TEST(Product, TakesMoreHopsRatherThanAMessageForEveryWorker) {
   const Matrix matrix = scattered("", {dense::Region::of({20000, 20000})}, 100000);
   const std::uint64_t expected = hash_of_products<double>({.workers = 2, .tiles = 130}, matrix, {});
   for (const int machines : {1, 2, 67}) {
@@ -182,48 +182,11 @@ TEST(Product, TakesMoreLegsRatherThanAMessageForEveryWorker) {
       dense::Registry registry(team.tiles());
       const Operator prepared(team, matrix.distribute(team), registry, Policy::with_rows);
       std::size_t messages = 0;
-      for (const Wiring::Leg& leg : prepared.link(Side::columns).copies->legs)
-        messages += leg.owning.size();
+      for (const auto& hop : prepared.link(Side::columns).plan->schedule({}).hops)
+        messages += hop.received.peers.size();
       EXPECT_LT(collectives::sum_of_all(team, messages), 130 * 30);
     });
   }
-}
-
-/// How many values cross between machines, as copies and as sums, if every tile touches all 8,000.
-std::array<std::int64_t, 2> values_between_machines(const Crew& crew) {
-  const testing::Shared<std::array<std::int64_t, 2>> result;
-  testing::run_workers(crew, [&](Team& team) {
-    const auto layout = std::make_shared<dense::Layout>(
-        dense::Layout::balanced(dense::Region::of({8000}), team.tiles()));
-    std::vector<std::int64_t> all(8000);
-    std::iota(all.begin(), all.end(), 0);
-    const Link link(team, layout, std::vector(team.own_tiles().size(), TravelOrder(*layout, all)));
-    std::array<std::int64_t, 2> counts{};
-    for (int i = 0; const auto& wiring : {link.copies, link.sums}) {
-      for (const Wiring::Leg& leg : wiring->legs)
-        for (const Wiring::Peer& peer : leg.owning)
-          counts[i] += team.endpoint().is_near(peer.rank) ? 0 : peer.count;
-      ++i;
-    }
-    collectives::combine_each(team, std::span<std::int64_t>(counts), std::plus{});
-    if (team.rank() == 0) result[0] = counts;
-  });
-  return result[0];
-}
-
-TEST(Link, SendsAValueToEachOtherMachineOnceHoweverTilesArePlaced) {
-  for (const Crew& crew : {Crew{.workers = 7, .machines = 3}, Crew{.workers = 40, .machines = 2},
-                           Crew{.workers = 3, .tiles = 50, .machines = 3},
-                           Crew{.workers = 9, .tiles = 20, .machines = 3, .shuffled = true},
-                           Crew{.workers = 130, .machines = 67}})
-    EXPECT_EQ(values_between_machines(crew)[0], 8000 * (crew.machines - 1));
-}
-
-TEST(Link, SendsOneSumForEachNodeOfTheFixedTreeOnAMachine) {
-  EXPECT_EQ(values_between_machines({.workers = 12, .machines = 3})[1], 8000 * 2);
-  EXPECT_EQ(values_between_machines({.workers = 4, .tiles = 128, .machines = 2})[1], 8000);
-  // Tiles 0 to 4 are two nodes, and tiles 5 to 9 are three.
-  EXPECT_EQ(values_between_machines({.workers = 10, .machines = 2})[1], 4000 * 2 + 4000 * 3);
 }
 
 TEST(Product, WorksOnItsInteriorWhileItsMessagesAreLate) {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <vector>
 
-#include "data/dense/buffer.h"
+#include "base/buffer.h"
 #include "data/sparse/filing/formats.h"
 
 namespace tessel::sparse {

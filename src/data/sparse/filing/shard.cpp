@@ -128,16 +128,16 @@ enum class SlotOrder {
 
 /// Turns one side's provisional numbers into slots. `renumber` must apply a Renumbering to them
 /// all.
-TravelOrder assign_slots(Numbering numbering, const dense::Layout& layout, SlotOrder order,
-                         auto renumber) {
-  TravelOrder travel(layout, numbering.positions());
+scatter::Leaves assign_slots(Numbering numbering, const dense::Layout& layout, SlotOrder order,
+                             auto renumber) {
+  scatter::Leaves travel = leaves_at(layout, numbering.positions());
   if (!layout.is_replicated() && order == SlotOrder::travel &&
       std::ranges::is_sorted(travel.numbers))
     return travel;
   Renumbering slots(travel.numbers.size());
   for (std::uint32_t i = 0; i < travel.numbers.size(); ++i)
     if (layout.is_replicated() || order == SlotOrder::travel)
-      slots.fix(travel.numbers[i], layout.is_replicated() ? travel.addresses[i] : i);
+      slots.fix(travel.numbers[i], layout.is_replicated() ? travel.roots[i] : i);
   renumber(slots);
   if (layout.is_replicated()) return {};
   for (std::uint32_t& number : travel.numbers) slots.apply(number);
@@ -146,11 +146,11 @@ TravelOrder assign_slots(Numbering numbering, const dense::Layout& layout, SlotO
 
 /// The last few blocks that have nonzeros, and no slot of another tile's position.
 std::vector<std::int64_t> interior_blocks(const Draft& home, const Nonzeros& nonzeros,
-                                          const Nonzeros& factors, const TravelOrder& slots,
+                                          const Nonzeros& factors, const scatter::Leaves& slots,
                                           int tile) {
   // They are copied, so there should be no more than take as long as a message on a network does.
   constexpr std::size_t kMostBlocks = 4, kEnoughNonzeros = 40'000;
-  const auto own = std::ranges::find(slots.owners, tile, &TravelOrder::Owner::tile);
+  const auto own = std::ranges::find(slots.owners, tile, &scatter::Leaves::Owner::tile);
   if (own == slots.owners.end() || slots.owners.size() == 1) return {};
   std::vector<char> is_own(slots.numbers.size());
   for (std::size_t i = own->begin; i < own->end; ++i) is_own[slots.numbers[i]] = true;
@@ -192,7 +192,7 @@ struct Drafts {
   }
 
   /// `slots` are those of the side that is not home.
-  Shard file(const TravelOrder& slots, int tile) && {
+  Shard file(const scatter::Leaves& slots, int tile) && {
     std::vector<std::int64_t> interior = interior_blocks(home, at_home, factors, slots, tile);
     cut_into_strips(home, at_home);
     cut_into_panels(whole_rows);

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "data/sparse/filing/panels.h"
-#include "data/sparse/links/travel_order.h"
+#include "data/sparse/locator.h"
 #include "data/sparse/placing/placement.h"
 
 namespace tessel::sparse {
@@ -32,7 +32,7 @@ struct Shard {
 
 /// A tile's slots on each side, numbered as its shard does. None on a replicated side.
 struct Slots {
-  TravelOrder rows, columns;
+  scatter::Leaves rows, columns;
 };
 
 /// Files the entries of a tile's two bins. `cut` lists, in order, the rows that may have entries on

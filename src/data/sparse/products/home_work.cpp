@@ -6,13 +6,11 @@ namespace tessel::sparse {
 
 using dense::Buffer;
 
-HomeFeeder::HomeFeeder(const Shard& shard, const Link::Owner& owner, std::size_t element_bytes,
-                       char* slots)
+HomeFeeder::HomeFeeder(const Shard& shard, const Link::Owner& owner, std::size_t element_bytes)
     : shard_(shard),
       owner_(owner),
       element_bytes_(element_bytes),
       kernels_(kernels_for(element_bytes)),
-      slots_(slots),
       by_factor_(shard.factors.minors.size() * element_bytes, Buffer::Start::zeros),
       interior_(shard.interior.size() * dense::Blocks::kMostElements * element_bytes,
                 Buffer::Start::anything) {}
@@ -51,17 +49,16 @@ void HomeFeeder::update(std::int64_t block, const char* column, char* sums) cons
   for (const Panel& panel : shard_.home.of_block(block)) kernels_.update(panel, column, sums);
 }
 
-HomeEmitter::HomeEmitter(const Shard& shard, const Link::Owner& owner, std::size_t element_bytes,
-                         const char* slots)
+HomeEmitter::HomeEmitter(const Shard& shard, const Link::Owner& owner, std::size_t element_bytes)
     : shard_(shard),
       owner_(owner),
       element_bytes_(element_bytes),
       block_bytes_(owner.blocks.most_elements() * element_bytes),
       kernels_(kernels_for(element_bytes)),
-      slots_(slots),
       by_factor_(shard.factors.minors.size() * element_bytes, Buffer::Start::anything) {}
 
-void HomeEmitter::take_slots() {
+void HomeEmitter::take_slots(const char* slots) {
+  slots_ = slots;
   if (by_factor_.data()) kernels_.expand(shard_.factors.view(), slots_, by_factor_.data());
 }
 

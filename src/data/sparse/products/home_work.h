@@ -5,9 +5,9 @@
 #include <map>
 #include <vector>
 
-#include "data/dense/buffer.h"
+#include "base/buffer.h"
 #include "data/sparse/filing/shard.h"
-#include "data/sparse/links/link.h"
+#include "data/sparse/products/link.h"
 
 namespace tessel::sparse {
 
@@ -15,10 +15,11 @@ namespace tessel::sparse {
 /// the home side.
 class HomeFeeder {
  public:
-  /// Adds its sums to `slots`.
-  HomeFeeder(const Shard& shard, const Link::Owner& owner, std::size_t element_bytes, char* slots);
+  HomeFeeder(const Shard& shard, const Link::Owner& owner, std::size_t element_bytes);
 
-  void begin() {
+  /// It will add its sums to `slots`.
+  void begin(char* slots) {
+    slots_ = slots;
     next_ = 0;
     set_aside_ = 0;
   }
@@ -40,7 +41,7 @@ class HomeFeeder {
   const Link::Owner& owner_;
   std::size_t element_bytes_;
   const Kernels& kernels_;
-  char* slots_;
+  char* slots_ = nullptr;
   dense::Buffer by_factor_, interior_;
   std::int64_t next_ = 0;
   std::map<std::int64_t, std::vector<char>> early_;
@@ -50,12 +51,10 @@ class HomeFeeder {
 /// The same for a product whose result is on the home side.
 class HomeEmitter {
  public:
-  /// Takes its vector from `slots`.
-  HomeEmitter(const Shard& shard, const Link::Owner& owner, std::size_t element_bytes,
-              const char* slots);
+  HomeEmitter(const Shard& shard, const Link::Owner& owner, std::size_t element_bytes);
 
-  /// Comes after the slots change.
-  void take_slots();
+  /// Its vector is in `slots`. Comes after they change.
+  void take_slots(const char* slots);
   /// Unless `adds` is set, the column is zeros.
   void emit(std::int64_t block, char* column, bool adds) const;
 
@@ -74,7 +73,7 @@ class HomeEmitter {
   const Link::Owner& owner_;
   std::size_t element_bytes_, block_bytes_;
   const Kernels& kernels_;
-  const char* slots_;
+  const char* slots_ = nullptr;
   dense::Buffer by_factor_, kept_;
   std::vector<char> is_kept_;  // For each block, once there is room.
 };

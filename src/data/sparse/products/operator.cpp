@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "comm/collectives/setup.h"
-#include "data/sparse/links/transfer.h"
 #include "data/sparse/ship.h"
 
 namespace tessel::sparse {
@@ -45,28 +44,26 @@ std::vector<std::int64_t> positions_in(const dense::Box& block, const dense::Box
 /// Slots do not remember their positions. They get them back as they would a vector's elements.
 class SlotFinder {
  public:
-  SlotFinder(Team& team, const Link& link) : spread_(team, link, sizeof(std::int64_t)) {
+  explicit SlotFinder(const Link& link) : fetch_(link.plan, sizeof(std::int64_t)) {
     const dense::Box whole = link.layout->region().box();
-    spread_.begin();
+    fetch_.begin();
     for (int tile = 0; tile < std::ssize(link.owners); ++tile) {
-      const Link::Owner& owner = link.owners[tile];
-      for (std::int64_t block = 0; block < owner.blocks.count(); ++block)
-        if (link.layout->is_replicated() || !link.copies->owners[tile].in_block(block).empty())
-          spread_.pack(
-              tile, block,
-              reinterpret_cast<const char*>(positions_in(owner.blocks[block], whole).data()));
+      const dense::Blocks& blocks = link.owners[tile].blocks;
+      for (std::int64_t block = 0; block < blocks.count(); ++block)
+        if (fetch_.wants(tile, block))
+          link.put(fetch_, tile, block, positions_in(blocks[block], whole).data());
     }
-    spread_.send();
-    spread_.wait();
-    for (int tile = 0; tile < std::ssize(link.owners); ++tile) spread_.unpack(tile);
+    fetch_.start();
+    fetch_.finish();
+    for (int tile = 0; tile < std::ssize(link.owners); ++tile)
+      positions_.push_back(reinterpret_cast<const std::int64_t*>(fetch_.take(tile)));
   }
 
-  std::int64_t position(int tile, std::uint32_t slot) const {
-    return reinterpret_cast<const std::int64_t*>(spread_.slots(tile))[slot];
-  }
+  std::int64_t position(int tile, std::uint32_t slot) const { return positions_[tile][slot]; }
 
  private:
-  Spread spread_;
+  scatter::Fetch fetch_;
+  std::vector<const std::int64_t*> positions_;
 };
 
 std::string describe_layout(const dense::Layout& layout) {
@@ -90,7 +87,7 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
   std::vector<EntryList> bins =
       ship(team, element_bytes_, std::move(matrix.tiles), std::move(placement.bins), kBinsPerTile);
 
-  std::vector<TravelOrder> rows, columns;
+  std::vector<scatter::Leaves> rows, columns;
   for (int i = 0; i < team.own_tiles().size(); ++i) {
     Slots slots;
     shards_.push_back(build_shard(placement, team.own_tiles().begin + i,
@@ -99,8 +96,8 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
     rows.push_back(std::move(slots.rows));
     columns.push_back(std::move(slots.columns));
   }
-  rows_ = Link(team, placement.rows, rows);
-  columns_ = Link(team, placement.columns, columns);
+  rows_ = Link(team, placement.rows, std::move(rows), element_bytes_);
+  columns_ = Link(team, placement.columns, std::move(columns), element_bytes_);
   count(team, largest);
 }
 
@@ -111,7 +108,7 @@ void Operator::count(Team& team, double largest) {
     own.fullest_tile = std::max(own.fullest_tile, shard.counts().nonzeros());
     own.guests += shard.counts().nonzeros() - shard.home.counts().nonzeros();
     own.in_cut_rows += shard.cut_rows.counts().nonzeros();
-    own.slots += rows_.slot_counts[i] + columns_.slot_counts[i];
+    own.slots += rows_.slots(i) + columns_.slots(i);
     ++i;
   }
   counts_ = collectives::combine_all(team, own, [](const Counts& a, const Counts& b) {
@@ -164,8 +161,8 @@ std::string Operator::describe() const {
   return text + "\n";
 }
 
-EntryList Operator::entries(Team& team) const {
-  const SlotFinder rows(team, rows_), columns(team, columns_);
+EntryList Operator::entries(Team&) const {
+  const SlotFinder rows(rows_), columns(columns_);
   EntryList list(element_bytes_);
   const auto add = [&](Key key, double value) {
     const auto narrow = float(value);

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "data/sparse/filing/shard.h"
-#include "data/sparse/links/link.h"
 #include "data/sparse/placing/placement.h"
+#include "data/sparse/products/link.h"
 
 namespace tessel::sparse {
 

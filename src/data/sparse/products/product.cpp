@@ -10,8 +10,7 @@
 namespace tessel::sparse {
 
 Product::Product(collectives::Team& team, std::shared_ptr<const Operator> matrix, bool transposed)
-    : team_(team),
-      matrix_(std::move(matrix)),
+    : matrix_(std::move(matrix)),
       kernels_(kernels_for(matrix_->element_bytes())),
       from_(transposed ? Side::rows : Side::columns),
       to_(transposed ? Side::columns : Side::rows),
@@ -22,17 +21,16 @@ Product::Product(collectives::Team& team, std::shared_ptr<const Operator> matrix
       has_tiny_(tiles_) {
   const bool has_guests = matrix_->counts().guests > 0;
   if (!feeds_home_ || has_guests)
-    spread_.emplace(team, matrix_->link(from_), matrix_->element_bytes());
+    spread_.emplace(matrix_->link(from_).plan, matrix_->element_bytes());
   if (!emits_home_ || has_guests)
-    collect_.emplace(team, matrix_->link(to_), matrix_->element_bytes());
+    collect_.emplace(matrix_->link(to_).plan,
+                     scatter::Combiner::sum(matrix_->element_bytes(), matrix_->element_bytes()));
   for (int tile = 0; tile < tiles_; ++tile) {
     const Shard& shard = matrix_->shards()[tile];
     if (feeds_home_)
-      feeders_.emplace_back(shard, matrix_->link(from_).owners[tile], matrix_->element_bytes(),
-                            collect_->slots(tile));
+      feeders_.emplace_back(shard, matrix_->link(from_).owners[tile], matrix_->element_bytes());
     if (emits_home_)
-      emitters_.emplace_back(shard, matrix_->link(to_).owners[tile], matrix_->element_bytes(),
-                             spread_->slots(tile));
+      emitters_.emplace_back(shard, matrix_->link(to_).owners[tile], matrix_->element_bytes());
   }
 }
 
@@ -43,8 +41,8 @@ void Product::begin_feed(Last last) {
   if (!feeds_home_) return;
   collect_->begin(last);
   for (int tile = 0; tile < tiles_; ++tile) {
-    collect_->clear(tile);
-    feeders_[tile].begin();
+    clear_slots(tile);
+    feeders_[tile].begin(collect_->leaves(tile));
   }
 }
 
@@ -61,7 +59,7 @@ void Product::inspect(int tile, std::int64_t block, const char* column) {
 
 void Product::feed(int tile, std::int64_t block, const char* column) {
   inspect(tile, block, column);
-  if (spreads()) spread_->pack(tile, block, column);
+  if (spreads()) matrix_->link(from_).put(*spread_, tile, block, column);
   if (feeds_home_) feeders_[tile].feed(block, column);
 }
 
@@ -74,7 +72,7 @@ void Product::multiply(const ForEachTile& for_each_tile, RoundTrip round_trip) {
     if (emitted_again_ && emitter.is_worth_keeping()) emitter.make_room_to_keep();
   }
   const bool spreading = spreads();
-  if (spreading) spread_->send();
+  if (spreading) spread_->start();
   unpacked_ = !spreading;
 
   if (matrix_->counts().guests > 0 || (collect_ && !feeds_home_)) {
@@ -82,29 +80,30 @@ void Product::multiply(const ForEachTile& for_each_tile, RoundTrip round_trip) {
     if (round_trip.back) round_trip.back->collect_->begin(Last::still_wanted);
     if (round_trip.weights) fetch_weights(*round_trip.weights);
     collect_->begin();
-    if (spreading) spread_->wait();
+    if (spreading) spread_->finish();
     for_each_tile(tiles_, [&](int tile) {
-      if (spreading) spread_->unpack(tile);
-      if (emits_home_) emitters_[tile].take_slots();
-      if (!feeds_home_ && !whole_rows_done_) collect_->clear(tile);
-      apply_guests(tile, round_trip);
+      const char* const vector = spreading ? spread_->take(tile) : nullptr;
+      if (emits_home_) emitters_[tile].take_slots(vector);
+      if (!feeds_home_ && !whole_rows_done_) clear_slots(tile);
+      apply_guests(tile, vector, round_trip);
     });
     unpacked_ = true;
     if (round_trip.back) round_trip.back->whole_rows_done_ = true;
   }
   whole_rows_done_ = false;
-  collected_ = !collect_;
   if (!collect_) return;
-  collect_->send();
+  collect_->start();
   if (std::ranges::any_of(feeders_, &HomeFeeder::has_set_aside))
     for_each_tile(tiles_, [&](int tile) { feeders_[tile].feed_set_aside(); });
-  collect_->send_own();
 }
 
-void Product::apply_guests(int tile, RoundTrip round_trip) {
+void Product::clear_slots(int tile) {
+  std::fill_n(collect_->leaves(tile), matrix_->link(to_).slots(tile) * matrix_->element_bytes(), 0);
+}
+
+void Product::apply_guests(int tile, const char* vector, RoundTrip round_trip) {
   const Shard& shard = matrix_->shards()[tile];
-  const char* vector = spread_->slots(tile);
-  char* result = collect_->slots(tile);
+  char* result = collect_->leaves(tile);
   const auto apply = [&](const Panels& panels) {
     for (const Panel& panel : panels) {
       if (from_ == Side::rows)
@@ -114,11 +113,11 @@ void Product::apply_guests(int tile, RoundTrip round_trip) {
     }
   };
   if (round_trip.back) {
-    Collect& back = *round_trip.back->collect_;
-    back.clear(tile);
-    const char* weights = round_trip.weights ? weights_->slots(tile) : nullptr;
+    round_trip.back->clear_slots(tile);
+    char* const back = round_trip.back->collect_->leaves(tile);
+    const char* weights = round_trip.weights ? weights_in_slots_[tile] : nullptr;
     for (const Panel& panel : shard.whole_rows)
-      kernels_.round_trip(panel, vector, weights, result, back.slots(tile));
+      kernels_.round_trip(panel, vector, weights, result, back);
   } else if (!whole_rows_done_) {
     apply(shard.whole_rows);
   }
@@ -129,7 +128,7 @@ void Product::fetch_weights(const dense::Array& weights) {
   if (weights_ && weights_version_ == weights.version()) return;
   const Link& link = matrix_->link(Side::rows);
   TESSEL_CHECK(weights.layout() == *link.layout, "weights are not laid out like the rows");
-  if (!weights_) weights_.emplace(team_, link, matrix_->element_bytes());
+  if (!weights_) weights_.emplace(link.plan, matrix_->element_bytes());
   weights_version_ = weights.version();
 
   std::vector<double> column(dense::Blocks::kMostElements);
@@ -137,37 +136,34 @@ void Product::fetch_weights(const dense::Array& weights) {
   for (int tile = 0; tile < tiles_; ++tile)
     for (std::int64_t block = 0; block < link.owners[tile].blocks.count(); ++block) {
       dense::pack(weights.tiles()[tile].patch, link.owners[tile].blocks[block], column.data());
-      weights_->pack(tile, block, reinterpret_cast<const char*>(column.data()));
+      link.put(*weights_, tile, block, column.data());
     }
-  weights_->send();
-  weights_->wait();
-  for (int tile = 0; tile < tiles_; ++tile) weights_->unpack(tile);
+  weights_->start();
+  weights_->finish();
+  weights_in_slots_.clear();
+  for (int tile = 0; tile < tiles_; ++tile) weights_in_slots_.push_back(weights_->take(tile));
 }
 
 void Product::begin_emit(const ForEachTile& for_each_tile) {
   ++emissions_;
   if (!std::exchange(unpacked_, true)) {
     work_ahead();
-    spread_->wait();
-    for_each_tile(tiles_, [&](int tile) {
-      spread_->unpack(tile);
-      emitters_[tile].take_slots();
-    });
+    spread_->finish();
+    for_each_tile(tiles_, [&](int tile) { emitters_[tile].take_slots(spread_->take(tile)); });
   }
-  if (!std::exchange(collected_, true)) collect_->wait();
+  if (collect_) collect_->finish();
 }
 
 /// Goes on only until the messages are there. Inside a machine they take no time, and this measured
 /// slower than waiting.
 void Product::work_ahead() {
-  if (!matrix_->link(from_).reaches_another_machine) return;
+  if (!matrix_->link(from_).plan->reaches_another_machine()) return;
   for (int tile = 0; tile < tiles_; ++tile) {
     HomeEmitter& emitter = emitters_[tile];
     for (bool first = true; const std::int64_t block : matrix_->shards()[tile].interior) {
       if (spread_->has_arrived()) return;
       if (std::exchange(first, false)) {
-        spread_->unpack_own(tile);
-        emitter.take_slots();
+        emitter.take_slots(spread_->take_own(tile));
         emitter.make_room_to_keep();
       }
       alignas(64) char column[dense::Blocks::kMostElements * sizeof(double)] = {};
@@ -185,10 +181,11 @@ void Product::emit(int tile, std::int64_t block, char* column) {
 
 void Product::emit_sums(int tile, std::int64_t block, char* column) {
   if (emits_home_ && emitters_[tile].recall(block, column)) return;
+  const std::size_t count = matrix_->link(to_).owners[tile].sizes[block];
   if (collect_)
-    collect_->sum_into(tile, block, column);
+    collect_->totals(tile, block, count, column);
   else
-    std::memset(column, 0, matrix_->link(to_).owners[tile].sizes[block] * matrix_->element_bytes());
+    std::memset(column, 0, count * matrix_->element_bytes());
   if (!emits_home_) return;
   HomeEmitter& emitter = emitters_[tile];
   emitter.emit(block, column, collect_.has_value());
@@ -196,8 +193,8 @@ void Product::emit_sums(int tile, std::int64_t block, char* column) {
 }
 
 void Product::settle() {
-  if (!unpacked_) spread_->wait();
-  if (collect_) collect_->begin();
+  if (spread_) spread_->finish();
+  if (collect_) collect_->finish();
 }
 
 }  // namespace tessel::sparse

@@ -5,12 +5,13 @@
 #include <optional>
 
 #include "data/dense/array.h"
-#include "data/sparse/links/transfer.h"
 #include "data/sparse/products/home_work.h"
 #include "data/sparse/products/non_finite.h"
 #include "data/sparse/products/operator.h"
 
 namespace tessel::sparse {
+
+using scatter::Last;
 
 /// y = A x or y = A^T x, computed over and over. Each time goes:
 ///
@@ -60,14 +61,14 @@ class Product {
   void inspect(int tile, std::int64_t block, const char* column);
   void emit_sums(int tile, std::int64_t block, char* column);
   void work_ahead();
-  void apply_guests(int tile, RoundTrip round_trip);
+  void clear_slots(int tile);
+  void apply_guests(int tile, const char* vector, RoundTrip round_trip);
   void fetch_weights(const dense::Array& weights);
   /// Whether the slots of the vector are needed this time.
   bool spreads() const {
     return spread_ && !(whole_rows_done_ && matrix_->counts().in_cut_rows == 0);
   }
 
-  collectives::Team& team_;
   std::shared_ptr<const Operator> matrix_;
   const Kernels& kernels_;
   Side from_, to_;
@@ -76,16 +77,17 @@ class Product {
   NonFinite non_finite_;
   std::vector<char> has_tiny_;  // By tile.
 
-  std::optional<Spread> spread_;       // Unless all nonzeros are at home with the vector.
-  std::optional<Collect> collect_;     // Unless all are at home with the result.
-  std::vector<HomeFeeder> feeders_;    // By tile, if the vector is at home.
-  std::vector<HomeEmitter> emitters_;  // Or if the result is.
-  bool unpacked_ = true, collected_ = true;
+  std::optional<scatter::Fetch> spread_;    // Unless all nonzeros are at home with the vector.
+  std::optional<scatter::Reduce> collect_;  // Unless all are at home with the result.
+  std::vector<HomeFeeder> feeders_;         // By tile, if the vector is at home.
+  std::vector<HomeEmitter> emitters_;       // Or if the result is.
+  bool unpacked_ = true;
   int emissions_ = 0;           // Of this result.
   bool emitted_again_ = false;  // Once some result has been, costly ones are kept.
 
   bool whole_rows_done_ = false;  // By a round trip.
-  std::optional<Spread> weights_;
+  std::optional<scatter::Fetch> weights_;
+  std::vector<const char*> weights_in_slots_;  // By tile.
   std::uint64_t weights_version_ = 0;
 };
 

@@ -1,4 +1,4 @@
-#include "data/dense/buffer.h"
+#include "base/buffer.h"
 
 #include <sys/mman.h>
 
@@ -14,7 +14,7 @@
 #include "base/huge_pages.h"
 #include "base/rounding.h"
 
-namespace tessel::dense {
+namespace tessel {
 namespace {
 
 constexpr std::size_t kLine = 64;
@@ -111,4 +111,4 @@ Buffer::~Buffer() {
     pool().give_back(data_, mapped_length(size_));
 }
 
-}  // namespace tessel::dense
+}  // namespace tessel

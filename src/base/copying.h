@@ -7,7 +7,7 @@
 #include <cstring>
 #include <type_traits>
 
-namespace tessel::reductions {
+namespace tessel {
 
 /// Calls `work(bytes)`, with a compile-time constant for the common sizes.
 template <class Work>
@@ -21,6 +21,10 @@ decltype(auto) with_size(std::size_t bytes, Work work) {
       return work(std::integral_constant<std::size_t, 8>());
     case 16:
       return work(std::integral_constant<std::size_t, 16>());
+    case 32:
+      return work(std::integral_constant<std::size_t, 32>());
+    case 64:
+      return work(std::integral_constant<std::size_t, 64>());
     default:
       return work(bytes);
   }
@@ -28,8 +32,8 @@ decltype(auto) with_size(std::size_t bytes, Work work) {
 
 /// to[i] = from[places[i]].
 template <class Place>
-void gather(char* to, const char* from, const Place* places, std::int64_t count,
-            std::size_t bytes) {
+void copy_from_places(char* to, const char* from, const Place* places, std::int64_t count,
+                      std::size_t bytes) {
   with_size(bytes, [=](auto size) {
     for (std::int64_t i = 0; i < count; ++i)
       std::memcpy(to + i * size, from + places[i] * size, size);
@@ -38,8 +42,8 @@ void gather(char* to, const char* from, const Place* places, std::int64_t count,
 
 /// to[places[i]] = from[i].
 template <class Place>
-void scatter(char* to, const char* from, const Place* places, std::int64_t count,
-             std::size_t bytes) {
+void copy_to_places(char* to, const char* from, const Place* places, std::int64_t count,
+                    std::size_t bytes) {
   with_size(bytes, [=](auto size) {
     for (std::int64_t i = 0; i < count; ++i)
       std::memcpy(to + places[i] * size, from + i * size, size);
@@ -70,4 +74,4 @@ inline void copy_strided(char* to, std::int64_t to_step, const char* from, std::
   });
 }
 
-}  // namespace tessel::reductions
+}  // namespace tessel

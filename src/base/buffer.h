@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <utility>
 
-namespace tessel::dense {
+namespace tessel {
 
 /// Memory for elements, aligned to 64 bytes.
 ///
@@ -40,4 +40,8 @@ class Buffer {
   std::size_t size_ = 0;
 };
 
-}  // namespace tessel::dense
+namespace dense {
+using tessel::Buffer;
+}
+
+}  // namespace tessel

@@ -1,0 +1,1 @@
+tessel_component(scatter tessel_collectives)

@@ -1,0 +1,112 @@
+#include "comm/scatter/carrier.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/rounding.h"
+
+namespace tessel::scatter {
+namespace {
+
+using collectives::Exchange;
+using Kind = Schedule::Port::Kind;
+
+std::vector<Exchange::Peer> in_bytes(const Schedule::Messages& messages, std::size_t bytes) {
+  std::vector<Exchange::Peer> peers;
+  for (const auto& [rank, packed, in_place] : messages.peers)
+    peers.push_back({rank, packed * bytes, in_place * bytes});
+  return peers;
+}
+
+char* as_row(const std::byte* bytes) {
+  return const_cast<char*>(reinterpret_cast<const char*>(bytes));
+}
+
+}  // namespace
+
+Carrier::Carrier(collectives::Team& team, const Schedule& schedule, Combiner combiner,
+                 const std::vector<std::size_t>& shown)
+    : schedule_(schedule),
+      combiner_(std::move(combiner)),
+      rows_(schedule.rows),
+      hop_(schedule.hops.size()) {
+  constexpr std::size_t kLine = 64;
+  const std::size_t bytes = combiner_.element_bytes;
+  window_offsets_.push_back(round_up(shown.size() * sizeof(std::size_t), kLine));
+  for (const std::size_t count : shown)
+    window_offsets_.push_back(window_offsets_.back() + round_up(count * bytes, kLine));
+  for (const Schedule::Hop& hop : schedule.hops) {
+    const bool shows = std::ranges::any_of(hop.sent.peers, &Schedule::Peer::in_place);
+    if (shows) window_hop_ = exchanges_.size();
+    exchanges_.emplace_back(team, in_bytes(hop.sent, bytes), in_bytes(hop.received, bytes),
+                            shows ? window_offsets_.back() : 0);
+  }
+}
+
+std::vector<char*> Carrier::next_window() {
+  char* const window = as_row(exchanges_[window_hop_].next_window());
+  const auto offsets = std::span(window_offsets_).first(window_offsets_.size() - 1);
+  if (windows_begun_ < Exchange::kWindows) {
+    std::memcpy(window, offsets.data(), offsets.size_bytes());
+    ++windows_begun_;
+  }
+  std::vector<char*> tiles;
+  for (const std::size_t offset : offsets) tiles.push_back(window + offset);
+  return tiles;
+}
+
+void Carrier::open() {
+  for (std::size_t hop = 0; hop < exchanges_.size(); ++hop) {
+    exchanges_[hop].start();
+    for (const auto& [row, kind, peer, at] : schedule_.hops[hop].sent.ports)
+      if (kind == Kind::packed)
+        rows_[row] = as_row(exchanges_[hop].outgoing(peer).data()) + at * combiner_.element_bytes;
+  }
+}
+
+void Carrier::send() {
+  hop_ = 0;
+  send_hop();
+  const auto& hops = schedule_.hops;
+  const std::size_t network =
+      std::ranges::find(hops, true, &Schedule::Hop::crosses_network) - hops.begin();
+  while (hop_ < network && network < hops.size()) advance();
+}
+
+void Carrier::send_hop() {
+  Exchange& exchange = exchanges_[hop_];
+  for (std::size_t peer = 0; peer < exchange.sends().size(); ++peer) exchange.send(peer);
+}
+
+void Carrier::advance() {
+  const Schedule::Hop& hop = schedule_.hops[hop_];
+  Exchange& exchange = exchanges_[hop_];
+  const std::size_t bytes = combiner_.element_bytes;
+  for (const auto& [row, kind, peer, at] : hop.received.ports) {
+    if (kind == Kind::packed) {
+      rows_[row] = as_row(exchange.incoming(peer).data()) + at * bytes;
+    } else {
+      const std::byte* window = exchange.window_of(peer);
+      rows_[row] = as_row(window + reinterpret_cast<const std::size_t*>(window)[at]);
+    }
+  }
+  for (std::size_t group = 0; const auto& [row, first, count] : hop.tasks) {
+    char* const subject = rows_[row] + first * bytes;
+    if (combiner_.real_bytes > 0) combiner_.identity(subject, count);
+    run(hop.forwarding, group++, subject);
+  }
+  if (++hop_ < exchanges_.size()) send_hop();
+}
+
+bool Carrier::has_arrived() {
+  for (; hop_ < exchanges_.size(); advance())
+    for (std::size_t peer = 0; peer < exchanges_[hop_].receives().size(); ++peer)
+      if (!exchanges_[hop_].has_arrived(peer)) return false;
+  return true;
+}
+
+void Carrier::finish() {
+  while (hop_ < exchanges_.size()) advance();
+}
+
+}  // namespace tessel::scatter

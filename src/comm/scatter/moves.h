@@ -1,0 +1,91 @@
+// All that a scatter does to memory is worked out beforehand, as lists of moves.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+namespace tessel::scatter {
+
+/// Counts elements from the start of a tile's roots, its leaves, or a message's part.
+using Index = std::uint32_t;
+
+/// How the elements of a Reduce combine.
+struct Combiner {
+  /// Adds up elements that are each some f32 or f64, side by side.
+  static Combiner sum(std::size_t element_bytes, std::size_t real_bytes);
+
+  std::size_t element_bytes = 0;
+  /// left[i] = left[i] followed by right[i].
+  std::function<void(char* left, const char* right, std::int64_t count)> append;
+  std::function<void(char* elements, std::int64_t count)> identity;
+  /// Not 0 for a `sum`. That has loops of its own, and may add zeros, which change no bit. Nothing
+  /// else is ever combined with its identity, since that may round.
+  std::size_t real_bytes = 0;
+};
+
+/// A row of elements: a register if it is negative, and otherwise one of the caller's `rows`.
+/// Register 0 is what the caller is working on, and the others are scratch.
+using RowId = std::int32_t;
+constexpr RowId register_row(int number) { return ~number; }
+
+/// Some indices of a row: `first` + 0, 1, 2, ... or, if there is a list, `first` + each of it.
+struct Selection {
+  RowId row = register_row(0);
+  std::int64_t first = 0;
+  std::span<const Index> list;
+
+  Index operator[](std::size_t i) const { return Index(first + (list.empty() ? i : list[i])); }
+  Selection after(std::size_t count) const {
+    if (list.empty()) return {row, first + std::int64_t(count)};
+    return {row, first, list.subspan(count)};
+  }
+};
+
+/// Moves in numbered groups, each of which runs by itself. Groups may run on different threads.
+class Moves {
+ public:
+  enum class Action : std::uint8_t { copy, append, zero };
+
+  /// Later moves belong to this group. Groups must come in rising order, and may be skipped.
+  void begin_group(std::size_t group) { starts_.resize(group + 1, moves_.size()); }
+  /// Long runs of consecutive indices lose their lists. Appends happen in order, so only they may
+  /// name an index of `to` twice, and then only if that is `from`'s row too.
+  void add(Action action, Selection from, Selection to, std::size_t count);
+
+  std::size_t size() const { return moves_.size(); }
+  /// Makes the moves since `first_move` store into `row` in place of `old_row`.
+  void redirect(std::size_t first_move, RowId old_row, RowId row);
+  /// Has these elements of `row` zeroed before the move that is now `first_move`.
+  void zero_before(std::size_t first_move, RowId row, Index first, Index count);
+
+  std::size_t groups() const { return starts_.size(); }
+  bool is_empty(std::size_t group) const { return of_group(group).empty(); }
+  /// For copies alone, the combiner need have only its size.
+  void run(std::size_t group, const Combiner& combiner, char* const* rows, char* subject) const;
+
+ private:
+  struct Operand {
+    RowId row;
+    Index first;  // In the row, or if `is_listed`, in `lists_`.
+    bool is_listed;
+  };
+  struct Move {
+    Action action;
+    Index count;
+    Operand from, to;
+  };
+
+  Operand keep(const Selection& selection, std::size_t count);
+  std::span<const Move> of_group(std::size_t group) const;
+
+  std::vector<std::size_t> starts_;
+  std::vector<Move> moves_;
+  std::vector<Index> lists_;
+  int scratch_registers_ = 0;
+  Index register_elements_ = 0;
+};
+
+}  // namespace tessel::scatter

@@ -1,0 +1,141 @@
+#include "comm/scatter/route.h"
+
+#include <algorithm>
+#include <bit>
+#include <set>
+
+#include "comm/collectives/setup.h"
+
+namespace tessel::scatter {
+namespace {
+
+using collectives::Run;
+
+constexpr int kMostBranches = 64, kManyPeers = 100, kManyMachines = 48;
+constexpr std::int64_t kStripeBytes = 32 << 10;
+
+/// The sizes of the groups between one thing and `count` things: one at least. They are powers of
+/// 2, so that groups are nodes of the fixed tree where they can be.
+std::vector<int> sizes_below(int count) {
+  const int bits = std::bit_width(unsigned(count - 1));
+  const int most_bits = std::bit_width(unsigned(kMostBranches - 1));
+  const int steps = std::max(2, (bits + most_bits - 1) / most_bits);
+  std::vector<int> sizes;
+  for (int step = 1; step < steps; ++step) sizes.push_back(1 << (bits * step + steps - 1) / steps);
+  return sizes;
+}
+
+Run run_around(int number, int size, int count) {
+  const int first = number / size * size;
+  return {first, std::min(first + size, count)};
+}
+
+/// The member of `group` that stands for `number`, which is that number if it is a member.
+int stand_in(Run group, int number) {
+  return group.contains(number) ? number : group.begin + number % group.size();
+}
+
+}  // namespace
+
+Route::Traffic Route::measure(collectives::Team& team,
+                              const std::map<int, std::int64_t>& bytes_for) {
+  const transport::Placement& placement = team.endpoint().placement();
+  if (placement.machines() == 1 && team.size() < kManyPeers) return {};
+  std::map<int, std::int64_t> by_machine;
+  std::vector<collectives::Parcel> calls;
+  for (const auto& [rank, bytes] : bytes_for) {
+    if (!team.endpoint().is_near(rank)) by_machine[placement.machine_of(rank)] += bytes;
+    calls.push_back({rank});
+  }
+  Traffic own{int(bytes_for.size()), int(by_machine.size())};
+  for (const auto& [machine, bytes] : by_machine)
+    own.bytes_for_a_machine = std::max(own.bytes_for_a_machine, bytes);
+  if (team.size() >= std::min(kManyPeers, kManyMachines)) {
+    calls = collectives::all_to_all(team, std::move(calls));
+    std::set<int> callers;
+    for (const collectives::Parcel& call : calls) callers.insert(placement.machine_of(call.rank));
+    own.peers = std::max(own.peers, int(calls.size()));
+    own.peer_machines = std::max(own.peer_machines, int(callers.size()));
+  }
+  return collectives::combine_all(team, own, [](const Traffic& a, const Traffic& b) {
+    return Traffic{std::max(a.peers, b.peers), std::max(a.peer_machines, b.peer_machines),
+                   std::max(a.bytes_for_a_machine, b.bytes_for_a_machine)};
+  });
+}
+
+Route::Route(const collectives::Team& team, Traffic traffic)
+    : team_(team),
+      placement_(team.endpoint().placement()),
+      machine_(placement_.machine_of(team.rank())),
+      seat_(placement_.seat_of(team.rank())) {
+  using enum Hop::Kind;
+  const int machines = placement_.machines();
+  int seats = 1;
+  for (int machine = 0; machine < machines; ++machine) seats = std::max(seats, seats_on(machine));
+  stripes_ = int(std::clamp<std::int64_t>(traffic.bytes_for_a_machine / kStripeBytes, 1, seats));
+
+  if (seats > kMostBranches && traffic.peers >= kManyPeers)
+    hops_.push_back({among_seats, sizes_below(seats).back()});
+  std::vector<int> groups;
+  if (traffic.peer_machines >= kManyMachines) groups = sizes_below(machines);
+  if (machines > 1) groups.push_back(machines);
+  for (int inner = 1; const int size : groups) {
+    if (seats > 1 || (inner == 1 && team.tiles() > machines))
+      hops_.push_back({to_aggregator, inner});
+    hops_.push_back({across, inner = size});
+  }
+  if (machines == 1 || stripes_ < seats) hops_.push_back({to_owner});
+}
+
+Run Route::group_of(int machines) const {
+  return run_around(machine_, machines, placement_.machines());
+}
+
+int Route::stripe_of(int rank) const {
+  return placement_.seat_of(rank) * stripes_ / seats_on(placement_.machine_of(rank));
+}
+
+int Route::aggregator_seat(int machine, int next_machine, int owner) const {
+  return (next_machine * stripes_ + stripe_of(owner)) % seats_on(machine);
+}
+
+/// Who on `machine` hears from this one. It is the owner, if that has a stripe to itself.
+int Route::gateway(int machine, int owner) const {
+  const std::vector<int>& ranks = placement_.ranks_on(machine);
+  const auto same = std::ranges::equal_range(ranks, stripe_of(owner), {},
+                                             [&](int rank) { return stripe_of(rank); });
+  return same.empty() ? ranks[stripe_of(owner) % ranks.size()] : same[machine_ % same.size()];
+}
+
+int Route::next(int hop, int owner) const {
+  using enum Hop::Kind;
+  const auto [kind, size] = hops_[hop];
+  const int home = placement_.machine_of(owner);
+  const std::vector<int>& ranks = placement_.ranks_on(machine_);
+  if (kind == among_seats) {
+    const int seat = placement_.seat_of(next(hop + 1, owner));
+    return ranks[stand_in(run_around(seat_, size, seats_on(machine_)), seat)];
+  }
+  if (home == machine_) return owner;
+  const int machine = stand_in(group_of(kind == across ? size : hops_[hop + 1].size), home);
+  if (kind == to_aggregator) return ranks[aggregator_seat(machine_, machine, owner)];
+  return machine == machine_ ? team_.rank() : gateway(machine, owner);
+}
+
+collectives::Forest Route::nodes_after(int hop) const {
+  using enum Hop::Kind;
+  const auto [kind, size] = hops_[hop];
+  const bool is_gateway = hop + 1 < hops() && !crosses_network(hop + 1);
+  if (kind == to_owner || (kind == across && is_gateway)) return {};
+  std::vector<Run> tiles;
+  const Run machines = group_of(kind == among_seats ? 1 : size);
+  for (int machine = machines.begin; machine < machines.end; ++machine) {
+    const Run seats = kind == among_seats ? run_around(seat_, size, seats_on(machine))
+                                          : Run{0, seats_on(machine)};
+    for (int seat = seats.begin; seat < seats.end; ++seat)
+      tiles.push_back(team_.ownership().tiles_of(placement_.ranks_on(machine)[seat]));
+  }
+  return collectives::cover(std::move(tiles), team_.tiles());
+}
+
+}  // namespace tessel::scatter

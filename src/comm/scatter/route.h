@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "comm/collectives/team.h"
+#include "comm/collectives/tree.h"
+
+namespace tessel::scatter {
+
+/// The way from any worker to the owner of a root, a hop at a time.
+///
+///   leaves --memory--> aggregator ==network==> gateway --memory--> owner
+///
+/// All that a machine has for another meets at one aggregator, and so crosses in one message. With
+/// many machines the first two hops repeat, within ever larger groups of machines, and each machine
+/// talks to a few dozen others on each of O(log P) hops. A hop with nothing to do is left out.
+class Route {
+ public:
+  /// The most that any worker has, if it sent straight to the owners.
+  struct Traffic {
+    int peers = 0, peer_machines = 0;
+    std::int64_t bytes_for_a_machine = 0;
+  };
+  /// Takes what this worker has for each rank. Collective.
+  static Traffic measure(collectives::Team& team, const std::map<int, std::int64_t>& bytes_for);
+
+  Route(const collectives::Team& team, Traffic traffic);
+
+  int hops() const { return int(hops_.size()); }
+  bool crosses_network(int hop) const { return hops_[hop].kind == Hop::Kind::across; }
+  /// Who is next, for something that this worker has at the start of `hop`.
+  int next(int hop, int owner) const;
+  /// The nodes of the fixed tree of which this worker, after `hop`, has all that there is for the
+  /// owners that it serves. None if it only passes things on.
+  collectives::Forest nodes_after(int hop) const;
+
+ private:
+  struct Hop {
+    enum class Kind {
+      among_seats,    // Within so many consecutive seats of a crowded machine.
+      to_aggregator,  // Within a machine, which speaks for a group of so many machines.
+      across,         // Within a group of so many machines.
+      to_owner,
+    } kind;
+    int size = 1;
+  };
+
+  collectives::Run group_of(int machines) const;
+  int seats_on(int machine) const { return int(placement_.ranks_on(machine).size()); }
+  int stripe_of(int rank) const;
+  int aggregator_seat(int machine, int next_machine, int owner) const;
+  int gateway(int machine, int owner) const;
+
+  const collectives::Team& team_;
+  const transport::Placement& placement_;
+  int machine_, seat_;
+  /// One worker would be too slow to combine and send a long message, so that is cut by its owners
+  /// into stripes, each with an aggregator and a gateway of its own.
+  int stripes_ = 1;
+  std::vector<Hop> hops_;
+};
+
+}  // namespace tessel::scatter

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "comm/scatter/combination.h"
+#include "comm/scatter/leaves.h"
+#include "comm/scatter/route.h"
+
+namespace tessel::scatter {
+
+/// Roots are read and written in blocks: block b has the indices from b * kBlock on.
+constexpr Index kBlock = 2048;
+
+/// What the indices of a Reduce's totals count.
+enum class Totals {
+  of_every_root,
+  of_reached_roots,  // Only those that have a leaf, in rising order.
+};
+
+/// One worker's part in one direction of a plan: its messages, and the moves between them.
+struct Schedule {
+  /// A fetch, if there are no `gaps`.
+  struct Purpose {
+    std::optional<Gaps> gaps;
+    Totals totals = Totals::of_every_root;
+    auto operator<=>(const Purpose&) const = default;
+  };
+
+  /// A row that moves read or write.
+  struct Port {
+    enum class Kind {
+      packed,    // Part of a message, from the element `at` on.
+      in_place,  // The sender's window, where it has its tile number `at`, counted from its first.
+    };
+    RowId row = 0;
+    Kind kind = Kind::packed;
+    int peer = 0;
+    std::size_t at = 0;
+  };
+  struct Peer {
+    int rank = 0;
+    std::size_t packed = 0, in_place = 0;  // Elements.
+  };
+  /// A hop's messages in one direction.
+  struct Messages {
+    std::vector<Peer> peers;
+    std::vector<Port> ports;
+  };
+  /// An aggregator's work on one block, whose register 0 is `count` elements of a row.
+  struct Task {
+    RowId row = 0;
+    Index first = 0, count = 0;
+  };
+  struct Hop {
+    Messages sent, received;
+    bool crosses_network = false;
+    /// From what was received to what the next hop sends, with a group for each task.
+    std::vector<Task> tasks;
+    Moves forwarding;
+  };
+  struct Tile {
+    Moves of_roots;  // With a group for each block.
+    Moves of_leaves, of_repeats;
+    std::vector<Index> reached;           // The roots, if only those have totals.
+    std::vector<Index> reached_in_block;  // How many.
+    std::size_t shown_roots = 0;          // How many of the first may be read in place.
+  };
+
+  /// `leaves` has those of each of this worker's tiles. Collective.
+  Schedule(collectives::Team& team, const Route& route, const std::vector<Leaves>& leaves,
+           Purpose purpose);
+
+  /// The first rows are the leaves of this worker's tiles, and the next their roots in the window.
+  RowId leaves_row(int tile) const { return tile; }
+  RowId shown_row(int tile) const { return RowId(tiles.size()) + tile; }
+
+  std::vector<Hop> hops;  // In the order in which they happen.
+  std::vector<Tile> tiles;
+  RowId rows = 0;
+  bool has_window = false;  // Whether others read this worker's leaves or roots in place.
+};
+
+}  // namespace tessel::scatter
