@@ -102,10 +102,11 @@ class Bounds {
     if (x.op == Op::add || x.op == Op::subtract) return each_below(2, exponent - 1);
     if (x.op == Op::negate) return each_below(1, exponent);
     if (x.op == Op::reduce) return is_plain_sum(builder_, x) && require_of_terms(x, exponent);
-    if (x.op == Op::divide && x.type.is_float() && follows_fewer(x.operands[1], indices_))
-      return each_below(1, exponent / 2 - 1) &&
-             require_below(apply(Op::divide, x.type, {power_of_two(x.type, 0), x.operands[1]}),
-                           exponent / 2 - 1);
+    if (x.op == Op::divide && x.type.is_float() && follows_fewer(x.operands[1], indices_)) {
+      const Expr one = power_of_two(x.type, 0);
+      return !same(x.operands[0], one) && each_below(1, exponent / 2 - 1) &&
+             require_below(apply(Op::divide, x.type, {one, x.operands[1]}), exponent / 2 - 1);
+    }
     if (x.op == Op::convert) {
       const Type& from = x.operands[0].type;
       if (from.is_float() || from.is_complex())
