@@ -31,6 +31,13 @@ def environment():
 
 
 @pytest.fixture(autouse=True)
+def lockstep(request, monkeypatch):
+    """Where programs vary most, workers check that they decide alike. That costs a message a step."""
+    if request.path.parent.name in ("language", "library", "random", "runtime", "sparse"):
+        monkeypatch.setenv("TESSEL_LOCKSTEP", "1")
+
+
+@pytest.fixture(autouse=True)
 def turn_of_heavy_test(request, shared_directory):
     if request.node.get_closest_marker("heavy"):
         with locked(shared_directory / "heavy.lock"):

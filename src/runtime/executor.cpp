@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/hash.h"
 #include "data/reductions/scan.h"
 #include "runtime/file_steps.h"
 #include "runtime/snapshot.h"
@@ -26,6 +27,7 @@ void Executor::run(Meter& meter) try {
     ++progress.next.value;
     ++progress.moment;
     if (worker_.job.survey && is_left_out_of_survey(worker_.plan.steps[current_])) continue;
+    worker_.team.endpoint().check_lockstep([this] { return describe_common_state(); });
     const std::int64_t iterations = progress.iterations;
     const bool timed = meter.times(current_);
     if (timed) meter.start_step();
@@ -42,6 +44,20 @@ void Executor::run(Meter& meter) try {
     diagnostic.labels.insert(diagnostic.labels.begin(), {spans.front(), "while running this"});
   const std::string details = render(worker_.plan.sources, diagnostic);
   throw WorldError("ran out of memory\n" + details.substr(0, details.size() - 1));
+}
+
+/// What every worker must have alike before a step, since the step's decisions rest on it.
+std::string Executor::describe_common_state() const {
+  std::vector<std::uint64_t> arrays;
+  for (const SharedInstance& instance : instances_.names())
+    if (instance)
+      arrays.insert(arrays.end(),
+                    {instance->serial, instance->dense.has_value(), instance->is_sparse(),
+                     instance->version() == 0, instance->is_as_read(),
+                     instance->dense && instance->dense->ghosts_are_fresh()});
+  return fmt::format("step {}, scalars {:x}, arrays {:x}", current_.value,
+                     hash_bytes(worker_.frame.bytes()),
+                     hash_bytes(std::as_bytes(std::span(arrays))));
 }
 
 void Executor::fail_here(Diagnostic diagnostic) {

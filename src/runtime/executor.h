@@ -69,6 +69,7 @@ class Executor {
   void run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from, plan::ArrayId positions,
                     plan::ArrayId to);
   void after_combining(std::span<const plan::ReductionId> reductions);
+  std::string describe_common_state() const;
   [[noreturn]] void fail_here(Diagnostic diagnostic);
 
   Worker& worker_;

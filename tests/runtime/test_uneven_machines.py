@@ -14,4 +14,12 @@ print sum(row)
 @pytest.mark.parametrize("processes, machines", [(3, 2), (5, 3), (4, 2)])
 def test_a_large_row_sum(tessel, processes, machines):
     options = ["-n", processes, "--simulate-machines", machines, "--checkpoint", "off"]
-    assert tessel("run", tessel.write(ROW_SUMS), *options, env={"TESSEL_LOCKSTEP": "1"}).stdout == "800000\n"
+    assert tessel("run", tessel.write(ROW_SUMS), *options).stdout == "800000\n"
+
+
+def test_workers_that_decide_differently_are_stopped(tessel):
+    program = tessel.write("""
+        extern fn getpid() -> i32 from "libc.so.6"
+        var a: [0..100] int = 1
+        iterate k in 0..int(getpid()) { a += sum(a) % 7 }""")
+    assert "workers are out of step" in tessel("run", program, "-n", 2, status=70).stderr

@@ -65,6 +65,11 @@ AllReduce::AllReduce(transport::Endpoint& endpoint, const Ownership& ownership)
                [&](Run ranks) { return cover(ownership.tiles_of(ranks), ownership.tiles()); }) {}
 
 void AllReduce::start(std::span<const Field> fields) {
+  endpoint_.check_lockstep([&] {
+    std::string sizes;
+    for (const Field& field : fields) sizes += std::to_string(field.bytes()) + " bytes ";
+    return sizes;
+  });
   short_.clear();
   long_.clear();
   for (const Field& field : fields) {

@@ -1,5 +1,6 @@
 #include "comm/transport/endpoint.h"
 
+#include <fmt/core.h>
 #include <sched.h>
 #include <sys/resource.h>
 
@@ -137,6 +138,24 @@ Endpoint::Endpoint(const SharedMemory& memory, Placement placement, int rank, Op
 Endpoint::~Endpoint() = default;
 
 std::string Endpoint::address() const { return parts_->network ? parts_->network->address() : ""; }
+
+/// Workers compare around a ring, so if any two differ, some pair of neighbours does.
+void Endpoint::compare_with_neighbour(const std::string& details, std::source_location where) {
+  constexpr Tag kLockstepTag = 0;  // Never given out.
+  if (size() == 1) return;
+  const Counters before = counters_;
+  const std::string_view file = where.file_name();
+  const std::string here =
+      fmt::format("{}:{} {}", file.substr(file.rfind('/') + 1), where.line(), details);
+  const int neighbour = (rank_ + size() - 1) % size();
+  send((rank_ + 1) % size(), kLockstepTag, std::as_bytes(std::span(here)));
+  flush();
+  const Buffer message = receive(neighbour, kLockstepTag);
+  const std::string_view there(reinterpret_cast<const char*>(message.data()), message.size());
+  TESSEL_CHECK(here == there, fmt::format("workers are out of step: {} is at `{}`, and {} at `{}`",
+                                          rank_, here, neighbour, there));
+  counters_ = before;
+}
 
 void Endpoint::connect(std::function<std::string(int rank)> address_of) {
   if (parts_->network) parts_->network->set_addresses(std::move(address_of));

@@ -14,8 +14,10 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <cstdlib>
 #include <functional>
 #include <memory>
+#include <source_location>
 #include <span>
 #include <string>
 
@@ -69,7 +71,19 @@ class Endpoint {
   bool is_crowded() const;
 
   /// Workers that ask for tags in the same order get the same ones.
-  Tag new_tag() { return ++last_tag_; }
+  Tag new_tag(std::source_location where = std::source_location::current()) {
+    check_lockstep([] { return std::string(); }, where);
+    return ++last_tag_;
+  }
+
+  /// Does nothing unless TESSEL_LOCKSTEP is set. Then it stops the job as a bug, where it might
+  /// have hung, unless every worker's next such call is from this place and describes the same.
+  template <class Describe>
+  void check_lockstep(Describe describe,
+                      std::source_location where = std::source_location::current()) {
+    if (checks_lockstep_) [[unlikely]]
+      compare_with_neighbour(describe(), where);
+  }
 
   /// Uninitialised memory for a message to `to`, who may be this worker.
   Buffer allocate(int to, std::size_t bytes);
@@ -121,6 +135,7 @@ class Endpoint {
     bool operator()() const { return test(argument); }
   };
 
+  void compare_with_neighbour(const std::string& details, std::source_location where);
   void wait(Condition done, int rank);
   bool wait_awake(Condition done, std::chrono::steady_clock::time_point start);
   void wait_asleep(Condition done, int rank, std::chrono::steady_clock::time_point start);
@@ -129,6 +144,7 @@ class Endpoint {
   int rank_;
   std::byte* shared_;
   Tag last_tag_ = 0;
+  bool checks_lockstep_ = std::getenv("TESSEL_LOCKSTEP") != nullptr;
   Counters counters_;
   std::unique_ptr<Parts> parts_;
 };

@@ -1,0 +1,11 @@
+"""Random call graphs must give the same bytes under faults. interrupt.py runs more of them."""
+
+import pytest
+
+from interrupt import try_seed
+
+
+@pytest.mark.parametrize("seed", range(500))
+def test_an_interrupted_call_graph(seed, tmp_path):
+    _, failures = try_seed(seed, 1, tmp_path)
+    assert not failures, f"{failures[0]}\nTo replay it: tests/random/interrupt.py {seed} --runs 1 --keep DIRECTORY"
