@@ -90,17 +90,21 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   above_[region_.rank - 1] = operand.after;
   for (int a : operand.anywhere) above_[a] = region_.ranges[a].count - 1;
   writes_ = operand.writes;
+  is_table_ = !operand.anywhere.empty();
+  is_packed_ = operand.packed;
+  // A kernel goes on after a failed check, and reads the table's first element.
+  stand_in_.resize(is_table_ && region_.box().empty() ? array.element_bytes() : 0);
   lender_ = nullptr;
   const std::optional<Affine> positions = to_positions(indices, region_);
   cells_ = positions.value_or(indices);
   spread_ = !positions;
 
-  if (is_produced || setting.partition.whole().empty()) {
+  if (is_produced || setting.partition.whole().empty() || !stand_in_.empty()) {
     reach_ = Reach::own;
-  } else if (operand.anywhere.empty() && is_scattered(setting, array)) {
+  } else if (!is_table_ && is_scattered(setting, array)) {
     reach_ = Reach::scattered;
     picked_ = PickedCells(operand, indices, region_);
-  } else if (spread_ ||
+  } else if (spread_ || is_packed_ ||
              (setting.partition.layout().is_replicated() && !array.layout().is_replicated())) {
     reach_ = Reach::anywhere;
   } else if (const std::optional<Reach> reach = reach_by_shift(setting, indices, array)) {
@@ -135,7 +139,7 @@ bool BoundOperand::is_scattered(const Setting& setting, const Array& array) cons
 bool BoundOperand::share_copies_with(BoundOperand& other) {
   constexpr std::int64_t kFurthest = 8;
   const auto copies = [](const BoundOperand& one) {
-    return one.reach_ == Reach::anywhere && !one.writes_ && !one.lender_;
+    return one.reach_ == Reach::anywhere && !one.writes_ && !one.lender_ && !one.is_packed_;
   };
   if (!copies(*this) || !copies(other) || spread_ != other.spread_ ||
       cells_.slope != other.cells_.slope)
@@ -232,7 +236,7 @@ BoundOperand::Reach BoundOperand::reach_by_tiles(const Setting& setting, const A
 }
 
 bool BoundOperand::must_copy(int tile, const Box& needed, const Array& array) const {
-  return spread_ || !held_by(tile, array).contains(needed);
+  return spread_ || is_packed_ || !held_by(tile, array).contains(needed);
 }
 
 void BoundOperand::find_storage(Share& share, const Box& box, int tile, const Array& array) const {
@@ -291,10 +295,10 @@ void BoundOperand::plan_fetch(const Setting& setting, const Array& array) {
 }
 
 void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
-  constexpr double kKeptBytes = 256 << 10;
+  const double most_kept = is_table_ ? 64 << 20 : 256 << 10;
   // Every worker must decide alike, so this goes by the size of the array and not of its copies.
   const bool keeps = !writes_ && array.version() != 0 &&
-                     double(region_.size()) * array.element_bytes() <= kKeptBytes;
+                     double(region_.size()) * array.element_bytes() <= most_kept;
   const Values values{keeps ? array.version() : 0, array.format().border_value};
   is_fetching_ = !keeps || values != fetched_;
   fetched_ = values;
@@ -341,6 +345,8 @@ void BoundOperand::drop_copies() {
 }
 
 void BoundOperand::set_steps(std::size_t i, kernel::View& view) const {
+  view = {};
+  if (!stand_in_.empty()) return;
   std::ranges::copy(shares_[i].step, view.step);
   std::ranges::copy(shares_[i].array_step, view.array_step);
 }

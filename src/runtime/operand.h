@@ -50,6 +50,7 @@ class BoundOperand {
   /// For this worker's i-th tile. Steps are fixed by `bind`, and the origin by a fetch or a Swap.
   void set_steps(std::size_t i, kernel::View& view) const;
   char* origin(std::size_t i, const dense::Array& array) const {
+    if (!stand_in_.empty()) return reinterpret_cast<char*>(std::uintptr_t(stand_in_.data()));
     const Share& share = (lender_ ? lender_ : this)->shares_[i];
     const std::uintptr_t start =
         share.copied ? std::uintptr_t(share.copy.data()) : array.tiles()[share.home].patch.origin;
@@ -92,7 +93,8 @@ class BoundOperand {
   dense::Region region_;
   Border border_ = Border::none;
   dense::Point below_{}, above_{};  // The further cells read around each one.
-  bool writes_ = false;
+  bool writes_ = false, is_table_ = false, is_packed_ = false;
+  Bytes stand_in_;                        // For the elements of a table that has none.
   const BoundOperand* lender_ = nullptr;  // Whose copies it uses, if not its own.
 
   Reach reach_ = Reach::own;
@@ -101,7 +103,8 @@ class BoundOperand {
   std::vector<dense::Patch> targets_;
   std::optional<dense::Transfer> transfer_;
 
-  /// The copies of a small array, such as a profile or a table, last for as long as its values do.
+  /// The copies of a table, or of a small array such as a profile, last for as long as its values
+  /// do.
   struct Values {
     std::uint64_t version = 0;  // 0 if the copies are not kept.
     Bytes border;

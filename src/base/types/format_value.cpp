@@ -89,8 +89,10 @@ std::string format_value(const Type& type, const std::byte* value, std::string_v
       const char* text = reinterpret_cast<const char*>(value);
       return format_scalar(std::string_view(text, strnlen(text, Type::kStringBytes)), spec);
     }
+    case Kind::table:
+      break;
   }
-  TESSEL_UNREACHABLE("unknown kind of type");
+  TESSEL_UNREACHABLE("this kind of type has no values to show");
 }
 
 std::optional<std::string> check_format(const Type& type, std::string_view spec) {

@@ -49,6 +49,7 @@ class Reader : public Scanner {
           return read_as<kernel::Range>(out + i * sizeof(kernel::Range));
         });
       case Kind::string:
+      case Kind::table:
         return false;
     }
     TESSEL_UNREACHABLE("unknown kind of type");

@@ -44,6 +44,8 @@ std::size_t size_of(const Type& type) {
       return type.length * sizeof(kernel::Range);
     case Kind::string:
       return Type::kStringBytes;
+    case Kind::table:
+      return 2 * sizeof(void*);
   }
   TESSEL_UNREACHABLE("unknown kind of type");
 }
@@ -77,6 +79,8 @@ std::string to_string(const Type& type) {
       return fmt::format("region({})", type.length);
     case Kind::string:
       return "string";
+    case Kind::table:
+      return "table of " + to_string(type.fields[0]);
     default:
       return kScalars[static_cast<int>(type.kind)];
   }

@@ -53,7 +53,7 @@ void Operands::assign(Use& use) {
   const plan::Access wanted = access(use.element);
   std::vector<int> anywhere;
   for (int d = 0; d < std::ssize(use.element.name); ++d)
-    if (use.element.name[d] == kAnywhere) anywhere.push_back(d);
+    if (use.element.name[d] != kFollowed) anywhere.push_back(d);
   const bool dense_rows = writer_.program.arrays[wanted.array].region.axes.back().unit_stride;
   for (std::uint32_t i = 0; dense_rows && i < operands_.size(); ++i) {
     plan::Operand& operand = operands_[i];
@@ -73,8 +73,8 @@ void Operands::assign(Use& use) {
     return;
   }
   use.reference = {std::uint32_t(operands_.size())};
-  operands_.push_back(
-      {wanted, use.reads, use.writes, 0, 0, use.guarded, use.element.span, anywhere, stage_});
+  operands_.push_back({wanted, use.reads, use.writes, 0, 0, use.guarded, use.element.span, anywhere,
+                       stage_, use.element.name.starts_with(kPacked)});
 }
 
 Operands::Reference Operands::find(const Expr& element) const {

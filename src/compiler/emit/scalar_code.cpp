@@ -82,18 +82,40 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
     case Op::product: return generic("product");
     case Op::axis: return fmt::format("tk::axis({}, {})", operand(0), expr.id);
     case Op::element: return element(expr);
+    case Op::extern_call: return fmt::format("{}(k{}{})", extern_caller(expr), expr.operands.empty() ? "" : ", ", operands());
     // clang-format on
-    case Op::extern_call: {
-      std::vector<std::string> types;
-      for (const Expr& argument : expr.operands) types.push_back(type(argument.type));
-      return fmt::format("(({} (*)({}))k.context->externs[{}])({})", type(expr.type),
-                         fmt::join(types, ", "), expr.id, operands());
-    }
     case Op::region_of:
     case Op::reduce:
       break;
   }
   TESSEL_UNREACHABLE("an expression was not lowered");
+}
+
+/// Defines a function that calls the C function as tree::Extern says, and gives its name.
+std::string Writer::extern_caller(const Expr& call) {
+  const std::string name = fmt::format("c_function{}", call.id);
+  if (!externs_written_.insert(call.id).second) return name;
+  const tree::Extern& function = program.source.externs[call.id];
+  std::string head;
+  std::vector<std::string> c_types, arguments, outcome;
+  for (const tree::Extern::Parameter& parameter : function.parameters) {
+    const std::string own = type(parameter.type), p = fmt::format("p{}", arguments.size());
+    head += fmt::format(parameter.inout ? fmt::runtime(", {} {}") : fmt::runtime(", const {}& {}"),
+                        own, p);
+    c_types.push_back(parameter.is_pointer() ? "const void*" : own);
+    arguments.push_back(parameter.type.kind == Type::Kind::table ? p + ".first"
+                        : parameter.is_pointer()                 ? "&" + p
+                                                                 : p);
+    if (parameter.inout) outcome.push_back(p);
+  }
+  if (function.result) outcome.push_back("result");
+  define(fmt::format(
+      "template <class K> static inline {0} {1}(K& k{2}) {{\n"
+      "{4}(({5} (*)({6}))k.context->externs[{3}])({7});\nreturn {0}{{{8}}};\n}}\n",
+      type(call.type), name, head, call.id, function.result ? "const auto result = " : "",
+      function.result ? type(*function.result) : "void", fmt::join(c_types, ", "),
+      fmt::join(arguments, ", "), fmt::join(outcome, ", ")));
+  return name;
 }
 
 /// A function takes the variables of main that it needs as further arguments.

@@ -48,6 +48,8 @@ std::string TypeNames::name(const Type& type) {
       return type.length == 1 ? "tk::Range" : fmt::format("tk::Region<{}>", type.length);
     case Kind::string:
       return "tk::String";
+    case Kind::table:
+      return fmt::format("tk::Table<{}>", name(type.fields[0]));
     case Kind::tuple: {
       std::string members;
       for (std::size_t i = 0; i < type.fields.size(); ++i)

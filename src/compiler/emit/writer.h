@@ -63,6 +63,7 @@ class Writer {
   std::string list(const std::vector<Expr>& exprs, const ElementName& element);
   std::string lazy(const Expr& expr, const ElementName& element);
   std::string call(tree::FunctionId function, const std::string& arguments);
+  std::string extern_caller(const Expr& call);
   std::string loop(const tree::Loop& loop);
   std::string failure(const tree::Fail& fail, Span span);
 
@@ -70,6 +71,7 @@ class Writer {
   std::map<VariableId, plan::Slot> slots_;
   std::map<ProcedureId, std::pair<plan::Slot, plan::Slot>> frames_;
   std::set<tree::FunctionId> written_;
+  std::set<std::uint32_t> externs_written_;
   std::string declarations_, definitions_, give_up_ = "return;";
   std::vector<std::string> pieces_;
 };

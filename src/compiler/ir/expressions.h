@@ -40,10 +40,10 @@ bool is_variable(const Expr& expr, VariableId id);
 inline bool is_lazy(const Expr& expr) {
   return expr.op == Op::select || expr.op == Op::logical_and || expr.op == Op::logical_or;
 }
-/// An element with a `name` is the first operand of the builtin `look_up`, and stands for a table
-/// that starts there. The name has this for each dimension that the table spans.
-constexpr char kAnywhere = '*';
-inline bool is_table(const Expr& element) { return !element.name.empty(); }
+/// Once it is lowered, a table starts at the element that its subscripts name. Its `name` has one
+/// of these for each dimension: it spans none of that, all of it, or all of it without any gaps.
+constexpr char kFollowed = '-', kAnywhere = '*', kPacked = '=';
+using tree::is_table;
 inline ArrayId array_of(const Expr& element) { return ArrayId(element.id); }
 
 /// Whether two expressions are the same but for their places in the source.

@@ -82,12 +82,6 @@ Expr unless_on_border(const Builder& builder, const Expr& element, Expr inside, 
                 outside, inside);
 }
 
-Expr checked_index(const Expr& range, const Expr& subscript, const std::string& what, Span span) {
-  auto of_range = [&](const char* name) { return builtin(name, Type::integer(), {range}); };
-  return check(Op::within, {subscript, of_range("range_first"), of_range("range_end")},
-               "this index is outside " + what, span);
-}
-
 Expr is_inside(const Builder& builder, const Region& region, const std::vector<Expr>& subscripts) {
   Expr inside = boolean(true);
   for (int d = 0; d < region.rank(); ++d)
@@ -96,21 +90,28 @@ Expr is_inside(const Builder& builder, const Region& region, const std::vector<E
   return inside;
 }
 
+Expr checked_position(const Builder& builder, const Region& region, int dimension,
+                      const Expr& subscript, const std::string& what, Span span) {
+  const Expr range = axis(builder.program, region, dimension);
+  const Expr first = builtin("range_first", Type::integer(), {range});
+  const Expr index =
+      check(Op::within, {subscript, first, builtin("range_end", Type::integer(), {range})},
+            "this index is outside " + what, span);
+  if (region.axes[dimension].unit_stride)
+    return apply(Op::subtract, Type::integer(), {index, first});
+  const Expr hit = builtin("range_contains", Type::boolean(), {range, index});
+  return after(check(Op::nonzero, {apply(Op::convert, Type::integer(), {hit})},
+                     "this index falls between the strides of " + what, span),
+               builtin("range_position", Type::integer(), {range, index}));
+}
+
 Expr checked_position(const Builder& builder, const Region& region,
                       const std::vector<Expr>& subscripts, const std::string& what, Span span) {
   Expr position = integer(0);
   for (int d = 0; d < region.rank(); ++d) {
-    const Expr range = axis(builder.program, region, d);
-    auto of_range = [&](const char* name) { return builtin(name, Type::integer(), {range}); };
-    const Expr index = checked_index(range, subscripts[d], what, span);
-    Expr here = apply(Op::subtract, Type::integer(), {index, of_range("range_first")});
-    if (!region.axes[d].unit_stride) {
-      const Expr hit = builtin("range_contains", Type::boolean(), {range, index});
-      here = after(check(Op::nonzero, {apply(Op::convert, Type::integer(), {hit})},
-                         "this index falls between the strides of " + what, span),
-                   builtin("range_position", Type::integer(), {range, index}));
-    }
-    position = d == 0 ? here : add(multiply(position, of_range("range_count")), here);
+    const Expr count = builtin("range_count", Type::integer(), {axis(builder.program, region, d)});
+    const Expr here = checked_position(builder, region, d, subscripts[d], what, span);
+    position = d == 0 ? here : add(multiply(position, count), here);
   }
   return position;
 }
@@ -145,7 +146,7 @@ Expr lower_element(Builder& builder, Expr element, const Site& site) {
   if (may_stride_far_outside(builder, element, site) ||
       is_sparse_diagonal(builder, element, site.space) ||
       !normalise_subscripts(builder, element, site))
-    return lower_gather(builder, element, site);
+    return computed_read(std::move(element));
   // The runtime checks the box of an unguarded read before the sweep. Under a guard only the kernel
   // knows which indices are really read.
   if (!site.is_guarded() || at_own_index(builder, element, site.space)) return element;

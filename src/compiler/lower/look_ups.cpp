@@ -1,62 +1,33 @@
 // Reads at subscripts that are computed, such as  table[material]  or  trace[s, int(time)].
 //
-// If a tile can afford to hold all that it might read, it indexes that directly, at about a tenth
-// of the cost of a gather. That is known only from the sizes, so the program has both.
+// If each tile can afford to hold all that it might read, the sweep indexes that table in its own
+// loop. Otherwise the elements are gathered first, at ten times the cost and more. That is known
+// only from the sizes, so the program has both.
 
 #include <algorithm>
 
-#include "compiler/ir/affine.h"
-#include "compiler/lower/values.h"
+#include "compiler/ir/walk.h"
+#include "compiler/lower/tables.h"
 
 namespace tessel::lower {
 namespace {
 
-/// For each subscript, the sweep's dimension whose index it is, or -1 if it may be anything.
-std::vector<int> dimensions_followed(const Expr& element, const Space& space) {
-  std::vector<int> followed;
-  for (const Expr& subscript : element.operands) {
-    const int d = std::ranges::find_if(space.indices,
-                                       [&](VariableId id) { return is_variable(subscript, id); }) -
-                  space.indices.begin();
-    followed.push_back(d < std::ssize(space.indices) && !std::ranges::count(followed, d) ? d : -1);
-  }
-  return followed;
+/// It surrounds the first subscript, so that nothing takes the element for one in normal form.
+constexpr std::string_view kMark = "computed";
+
+bool is_computed(const Expr& expr) {
+  return expr.op == Op::element && expr.operands[0].op == Op::builtin &&
+         expr.operands[0].name == kMark;
 }
 
-Expr of_range(const char* name, const Expr& range) {
-  return builtin(name, Type::integer(), {range});
+Expr unmarked(Expr element) {
+  element.operands[0] = Expr(element.operands[0].operands[0]);
+  return element;
 }
 
-/// A bit for each dimension that `is_wanted`.
-Expr bits(int rank, const std::function<bool(int)>& is_wanted) {
-  std::int64_t all = 0;
-  for (int d = 0; d < rank; ++d) all |= std::int64_t(is_wanted(d)) << d;
-  return integer(all);
-}
-
-Expr looked_up(Builder& builder, const Expr& element, const Site& site,
-               const std::vector<int>& followed) {
-  const Array source = builder.program.arrays[array_of(element)];
-  const std::vector<Expr> folded = fold_into(builder, source, element.operands);
-  Expr table = element;
-  std::vector<Expr> operands(1);
-  for (int d = 0; d < source.region.rank(); ++d) {
-    const Expr range = axis(builder.program, source.region, d);
-    const bool is_inside =
-        followed[d] >= 0 && site.space.region.axes[followed[d]] == source.region.axes[d];
-    const Expr index =
-        is_inside ? integer(0) : checked_index(range, folded[d], quoted(source.info), element.span);
-    table.name += followed[d] < 0 ? kAnywhere : '-';
-    if (followed[d] < 0) table.operands[d] = of_range("range_first", range);
-    operands.push_back(followed[d] < 0
-                           ? apply(Op::subtract, Type::integer(), {index, table.operands[d]})
-                           : after(index, integer(0)));
-  }
-  normalise_subscripts(builder, table, site);
-  operands[0] = table;
-  const Expr inside = builtin("look_up", element.type, operands);
-  if (constant_of(has_border(source, Border::constant)) == 0) return inside;
-  return unless_on_border(builder, element, inside, builder.read(source.border_value));
+Table table_for(const Builder& builder, const Expr& element, const Space& space) {
+  return Table(builder, array_of(element), {element.operands.begin(), element.operands.end()},
+               space);
 }
 
 void gather_into(Builder& builder, ArrayId values, const Expr& element, const Site& site) {
@@ -77,34 +48,153 @@ void gather_into(Builder& builder, ArrayId values, const Expr& element, const Si
       {Store{builder.at_index(values, site.space), builder.read(source.border_value)}, on_border});
 }
 
-}  // namespace
+class ComputedReads {
+ public:
+  /// The sweep has one task, as all have until the passes join them.
+  ComputedReads(Builder& builder, const Sweep& sweep)
+      : builder_(builder),
+        sweep_(sweep),
+        space_{{builder.program.indices.begin(),
+                builder.program.indices.begin() + sweep.region.rank()},
+               sweep.region} {
+    for (const Expr* value : values_of(sweep.tasks[0]))
+      walk(*value, [&](const Expr& part) {
+        if (!is_computed(part)) return;
+        const Expr fits = table_for(builder, unmarked(part), space_).fits(builder);
+        if (std::ranges::none_of(conditions_, [&](const Expr& c) { return same(c, fits); }))
+          conditions_.push_back(fits);
+      });
+  }
 
-Expr lower_gather(Builder& builder, const Expr& element, const Site& site) {
-  const Array source = builder.program.arrays[array_of(element)];
-  const ArrayId values = builder.temporary("the values gathered from " + source.info.name,
-                                           element.type, site.space.region);
-  const Expr result = builder.at_index(values, site.space);
-  const auto gather = [&] { gather_into(builder, values, element, site); };
-  const std::vector<int> followed = dimensions_followed(element, site.space);
-  if (!std::ranges::all_of(source.region.axes, &Axis::unit_stride) ||
-      !std::ranges::all_of(site.space.region.axes, &Axis::unit_stride)) {
-    gather();
+  /// Emits the sweep, and then `rest` if that ends its reduction. Both are emitted in two versions.
+  void emit_in_versions(const std::optional<Statement>& rest) {
+    auto version = [&](Way way) {
+      return builder_.collect([&] {
+        emit(way);
+        if (rest) builder_.append({*rest});
+      });
+    };
+    Expr all_fit = boolean(true);
+    for (const Expr& fits : conditions_) all_fit = both(all_fit, fits);
+    builder_.emit(If{builder_.hold(all_fit), version(Way::in_place),
+                     version(conditions_.size() == 1 ? Way::gathered : Way::stored_first),
+                     If::Asks::if_table_fits});
+  }
+
+  enum class Way { in_place, gathered, stored_first };
+
+  void emit(Way way) {
+    Sweep sweep = sweep_;
+    Task& task = sweep.tasks[0];
+    done_.clear();
+    if (task.mask) replace(*task.mask, boolean(true), way);
+    for (Expr* value : values_of(task)) replace(*value, task.mask.value_or(boolean(true)), way);
+    builder_.emit(std::move(sweep));
+  }
+
+ private:
+  void replace(Expr& expr, const Expr& guard, Way way) {
+    for (std::size_t i = 0; i < expr.operands.size(); ++i) {
+      if (!contains(expr.operands[i], is_computed)) continue;
+      const Expr& condition = expr.operands[0];
+      const bool if_true = i == 1 && expr.op != Op::logical_or;
+      const bool is_guarded = way != Way::in_place && is_lazy(expr) && i > 0;
+      replace(expr.operands[i],
+              is_guarded ? both(guard, if_true ? condition : negation(condition)) : guard, way);
+    }
+    if (!is_computed(expr)) return;
+    const Expr element = unmarked(expr);
+    expr = way == Way::in_place ? looked_up(element)
+                                : once(select(guard, element, zero(element.type)), [&] {
+                                    return stored(element, {space_, guard}, way);
+                                  });
+  }
+
+  Expr once(const Expr& key, const std::function<Expr()>& make) {
+    for (const auto& [known, value] : done_)
+      if (same(known, key)) return value;
+    Expr value = make();
+    done_.emplace_back(key, value);
+    return value;
+  }
+
+  Expr looked_up(const Expr& element) {
+    const Table table = table_for(builder_, element, space_);
+    Expr operand = table.operand(builder_);
+    operand.span = element.span;
+    const Expr view = once(Expr(operand), [&] {
+      normalise_subscripts(builder_, operand, {space_});
+      return operand;
+    });
+    return table.read(builder_, view, element);
+  }
+
+  Expr stored(const Expr& element, const Site& site, Way way) {
+    const std::string name = builder_.program.arrays[array_of(element)].info.name;
+    const ArrayId values =
+        builder_.temporary("the values gathered from " + name, element.type, space_.region);
+    const Expr result = builder_.at_index(values, space_);
+    const auto gather = [&] { gather_into(builder_, values, element, site); };
+    const auto look_up = [&] {
+      const auto outside = done_;  // What is made in this branch does not outlive it.
+      builder_.emit_sweep(
+          space_, {Store{result, select(site.guard, looked_up(element), zero(element.type))}});
+      done_ = outside;
+    };
+    if (way == Way::gathered)
+      gather();
+    else
+      builder_.emit(If{builder_.hold(table_for(builder_, element, space_).fits(builder_)),
+                       builder_.collect(look_up), builder_.collect(gather),
+                       If::Asks::if_table_fits});
     return result;
   }
 
-  const Expr fits = builtin(
-      "can_look_up", Type::boolean(),
-      {builtin("tile_count", Type::integer(), {}), builder.read(site.space.region.variable),
-       bits(site.space.region.rank(), [&](int d) { return std::ranges::count(followed, d); }),
-       builder.read(source.region.variable),
-       bits(source.region.rank(), [&](int d) { return followed[d] < 0; })});
-  const auto look_up = [&] {
-    const Expr value = looked_up(builder, element, site, followed);
-    builder.emit_sweep(site.space, {Store{result, select(site.guard, value, zero(element.type))}});
-  };
-  builder.emit(If{builder.hold(fits), builder.collect(look_up), builder.collect(gather),
-                  If::Asks::if_table_fits});
-  return result;
+  Builder& builder_;
+  const Sweep& sweep_;
+  const Space space_;
+  std::vector<Expr> conditions_;
+  std::vector<std::pair<Expr, Expr>> done_;  // Equal reads share a table, or an array of values.
+};
+
+bool has_computed_reads(const Statement& statement) {
+  const Sweep* sweep = statement.as<Sweep>();
+  return sweep && std::ranges::any_of(values_of(sweep->tasks[0]), [](const Expr* value) {
+           return contains(*value, is_computed);
+         });
+}
+
+}  // namespace
+
+Expr computed_read(Expr element) {
+  element.operands[0] = builtin(std::string(kMark), Type::integer(), {element.operands[0]});
+  return element;
+}
+
+void lower_computed_reads(Builder& builder, Block& block) {
+  Block before = std::move(block);
+  block = builder.collect([&] {
+    for (auto next = before.begin(); next != before.end();) {
+      Statement& statement = *next++;
+      for (Block* inner : blocks_of(statement)) lower_computed_reads(builder, *inner);
+      if (!has_computed_reads(statement)) {
+        builder.append({std::move(statement)});
+        continue;
+      }
+      builder.span = statement.span;
+      ComputedReads reads(builder, *statement.as<Sweep>());
+      // A reduction must end in the block where it begins, and so must the feeding of a product.
+      const auto& work = statement.as<Sweep>()->tasks[0].work;
+      const bool reduces =
+          std::holds_alternative<Fold>(work) || std::holds_alternative<Group>(work);
+      if (std::holds_alternative<Store>(work))
+        reads.emit_in_versions(std::nullopt);
+      else if (reduces && next != before.end() && (next->as<Round>() || next->as<Deliver>()))
+        reads.emit_in_versions(*next++);
+      else
+        reads.emit(ComputedReads::Way::stored_first);
+    }
+  });
 }
 
 }  // namespace tessel::lower

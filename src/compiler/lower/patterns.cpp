@@ -15,7 +15,7 @@ namespace {
 using Kind = Pattern::Kind;
 
 bool is_leaf(const Builder& builder, const Expr& expr, std::span<const VariableId> indices) {
-  return expr.op == Op::element &&
+  return expr.op == Op::element && !is_table(expr) &&
          (builder.may_be_sparse.contains(array_of(expr)) ||
           builder.sparse_temporaries.contains(array_of(expr))) &&
          std::ranges::all_of(expr.operands, [&](const Expr& subscript) {

@@ -31,6 +31,10 @@ Program StatementLowering::run() && {
     builder_.emit(Return{});
   });
   builder_.program.procedures[kMain].body = std::move(body);
+  for (ProcedureId id : builder_.program.procedures.ids()) {
+    builder_.procedure = id;
+    lower_computed_reads(builder_, builder_.program.procedures[id].body);
+  }
   // Until now `is_operator` has said only that an array could be one.
   Program& program = builder_.program;
   for (Array& array : program.arrays) array.info.is_operator = false;

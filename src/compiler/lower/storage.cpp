@@ -17,7 +17,7 @@ bool is_index(const Expr& subscript, VariableId index) { return ir::is_variable(
 std::vector<const Expr*> find(Op wanted, const Expr& value, const Domain& domain) {
   std::vector<const Expr*> found;
   const auto collect = [&](const auto& self, const Expr& expr) -> void {
-    if (expr.op == wanted) found.push_back(&expr);
+    if (expr.op == wanted && !is_table(expr)) found.push_back(&expr);
     if (expr.op == Op::element) return;
     for (const Expr& operand : expr.operands) self(self, operand);
   };

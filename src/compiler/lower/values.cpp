@@ -42,7 +42,10 @@ Expr lower_value(Builder& builder, Expr expr, const Site& site) {
   if (expr.op == Op::small_element)
     if (auto element = lower_spread_element(builder, expr, site)) return std::move(*element);
   if (is_lazy(expr)) return lower_lazy(builder, std::move(expr), site);
+  if (is_table(expr)) return expr;
   for (Expr& operand : expr.operands) operand = lower_value(builder, std::move(operand), site);
+  if (std::ranges::any_of(expr.operands, tree::is_table))
+    return lower_tables(builder, std::move(expr), site);
   if (expr.op != Op::element) return expr;
   return site.is_scalar() ? lower_single_element(builder, std::move(expr))
                           : lower_element(builder, std::move(expr), site);

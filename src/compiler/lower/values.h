@@ -28,7 +28,8 @@ Expr uniform_guard(const Site& site);
 
 // elements.cpp
 
-/// Reads an element whose subscripts are lowered: in place if they are affine, else by a gather.
+/// Reads an element whose subscripts are lowered: in place if they are affine, else as a
+/// computed read.
 Expr lower_element(Builder& builder, Expr element, const Site& site);
 
 /// Puts affine subscripts in normal form. Returns false, having changed nothing, for others.
@@ -43,9 +44,6 @@ std::vector<Expr> fold_into(const Builder& builder, const Array& array,
 /// `outside` where the element is its array's constant border, and otherwise `inside`.
 Expr unless_on_border(const Builder& builder, const Expr& element, Expr inside, Expr outside);
 
-/// The subscript. It fails, with a message that names `what`, if that is beyond the range's ends.
-Expr checked_index(const Expr& range, const Expr& subscript, const std::string& what, Span span);
-
 /// Whether the subscripts are an index of the region.
 Expr is_inside(const Builder& builder, const Region& region, const std::vector<Expr>& subscripts);
 
@@ -54,10 +52,21 @@ Expr is_inside(const Builder& builder, const Region& region, const std::vector<E
 Expr checked_position(const Builder& builder, const Region& region,
                       const std::vector<Expr>& subscripts, const std::string& what, Span span);
 
+/// The same along one dimension.
+Expr checked_position(const Builder& builder, const Region& region, int dimension,
+                      const Expr& subscript, const std::string& what, Span span);
+
 // look_ups.cpp
 
-/// Reads an element at any lowered subscripts into an array over the site, and gives that.
-Expr lower_gather(Builder& builder, const Expr& element, const Site& site);
+/// Marks an element whose subscripts are lowered, but are not to be taken as affine. A task may
+/// read it like any other, until `lower_computed_reads` has seen all the sweeps of a procedure.
+Expr computed_read(Expr element);
+void lower_computed_reads(Builder& builder, Block& block);
+
+// tables.cpp
+
+/// Gives a call whose other operands are lowered the tables that it needs at this site.
+Expr lower_tables(Builder& builder, Expr call, const Site& site);
 
 // stores.cpp
 

@@ -33,7 +33,8 @@ namespace plan {
 TESSEL_MEMBERS(Integer, constant, slot)
 TESSEL_MEMBERS(Subscript, offset, factors)
 TESSEL_MEMBERS(Access, array, subscripts)
-TESSEL_MEMBERS(Operand, access, reads, writes, before, after, guarded, span, anywhere, stage)
+TESSEL_MEMBERS(Operand, access, reads, writes, before, after, guarded, span, anywhere, stage,
+               packed)
 TESSEL_MEMBERS(Compute, kernel)
 TESSEL_MEMBERS(Elements, inputs, mask)
 TESSEL_MEMBERS(Accumulate, reduction, elements)

@@ -72,6 +72,7 @@ struct Operand {
   /// Dimensions of the array whose subscript is only the first index: the kernel may read them all.
   std::vector<int> anywhere;
   std::uint32_t stage = 0;  // The one that uses it.
+  bool packed = false;      // All dimensions are `anywhere`, and the view has no gaps between rows.
 };
 
 /// Runs a kernel::BlockKernel.

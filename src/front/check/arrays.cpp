@@ -152,18 +152,17 @@ Expr read_view(Context& context, const ArrayView& array, std::vector<Expr> subsc
                     unflatten(context, context.arrays[array.id].region.box, position), span);
 }
 
-Expr subscript_array(Context& context, const ArrayView& array, std::vector<Expr> subscripts,
-                     const Syntax& written) {
+void require_subscript_count(const Context& context, const ArrayView& array, std::size_t count,
+                             const Syntax& written) {
   const std::size_t rank = region_of(context, array).rank();
-  if (subscripts.size() == rank)
-    return read_view(context, array, std::move(subscripts), written.span);
+  if (count == rank) return;
   const bool small = element_type(context, array).kind == Type::Kind::small;
   throw Mistake("subscript-count", written.span, "{} has {}, but is given {}",
                 quote(context, written.operands[0].span), counted(rank, "dimension"),
-                counted(subscripts.size(), "subscript"))
+                counted(count, "subscript"))
       .see(context.program.arrays[array.id].span, "it is declared here")
       .help(small ? "subscript the array first and its element after, as in `a[c][k]`"
-            : subscripts.size() == 1
+            : count == 1
                 ? "write `a[i, j]`; `unflatten(n, Grid)` turns a row-major position into an index"
                 : "");
 }

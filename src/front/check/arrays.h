@@ -24,8 +24,8 @@ Region region_of(const Context& context, const ArrayView& array);
 
 Expr element_at(const Context& context, ArrayId array, std::vector<Expr> subscripts, Span span);
 Expr read_view(Context& context, const ArrayView& array, std::vector<Expr> subscripts, Span span);
-Expr subscript_array(Context& context, const ArrayView& array, std::vector<Expr> subscripts,
-                     const Syntax& written);
+void require_subscript_count(const Context& context, const ArrayView& array, std::size_t count,
+                             const Syntax& written);
 Expr check_shift(Context& context, const Syntax& written);
 
 ArrayView as_array(const Context& context, const Entity& entity, Span span);

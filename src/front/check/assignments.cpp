@@ -9,6 +9,7 @@
 #include "front/check/nests.h"
 #include "front/check/statements.h"
 #include "front/check/stores.h"
+#include "front/check/types.h"
 
 namespace tessel::check {
 namespace {
@@ -48,31 +49,15 @@ Expr check_target(Context& context, const Syntax& written) {
         .help("to compare, write `==`");
   Expr target = check_value(context, written);
   const Expr& root = root_of(target);
+  if (written.kind == Kind::subscript && root.op != Op::element && root.op != Op::variable &&
+      is_composite(root.type))
+    throw Mistake("not-assignable", written.span, "a slice cannot be assigned to")
+        .help("put its region before the statement: `[j in 0..4] a[i, j] = row[j]`");
   if (root.op == Op::element)
     require_writable(context, ArrayId(root.id), name.span);
   else
     require_variable(context, root, name);
   return target;
-}
-
-void assign(Context& context, const Syntax& written, Expr target, const std::string& operation,
-            Expr value, Span span) {
-  const bool to_array = root_of(target).op == Op::element, parallel = !context.nests.empty();
-  if (parallel && !to_array)
-    throw Mistake("scalar-in-parallel", written.span,
-                  "{} is one value, but this statement runs for each element",
-                  quote(context, written.span))
-        .help("to gather elements into one value, use a reduction: `total = sum[Grid](a)`");
-  const Update update{operation, fmt::format("a value for {}", quote(context, written.span)), span};
-  if (parallel)
-    return store_to(context, context.nests.back(), std::move(target), std::move(value), update);
-  if (!to_array) {
-    value = new_value(context, target, std::move(value), update);
-    return emit(context, tree::Assign{std::move(target), std::move(value)}, span);
-  }
-  Nest once;
-  close_nest(context, once, Region::whole(range(integer(0), integer(1))), span);
-  store_to(context, once, std::move(target), std::move(value), update);
 }
 
 /// The targets of a tuple assignment, in the order written. `_` has none.
@@ -108,7 +93,7 @@ void assign_parts(Context& context, const Syntax& written, std::span<Expr>& targ
                   const std::string& operation, Expr value, Span span) {
   if (written.is(Kind::name, "_")) return;
   if (written.kind != Kind::tuple) {
-    assign(context, written, std::move(targets[0]), operation, std::move(value), span);
+    assign(context, written.span, std::move(targets[0]), operation, std::move(value), span);
     targets = targets.subspan(1);
     return;
   }
@@ -118,6 +103,26 @@ void assign_parts(Context& context, const Syntax& written, std::span<Expr>& targ
 }
 
 }  // namespace
+
+void assign(Context& context, Span written, Expr target, const std::string& operation, Expr value,
+            Span span) {
+  const bool to_array = root_of(target).op == Op::element, parallel = !context.nests.empty();
+  if (parallel && !to_array)
+    throw Mistake("scalar-in-parallel", written,
+                  "{} is one value, but this statement runs for each element",
+                  quote(context, written))
+        .help("to gather elements into one value, use a reduction: `total = sum[Grid](a)`");
+  const Update update{operation, fmt::format("a value for {}", quote(context, written)), span};
+  if (parallel)
+    return store_to(context, context.nests.back(), std::move(target), std::move(value), update);
+  if (!to_array) {
+    value = new_value(context, target, std::move(value), update);
+    return emit(context, tree::Assign{std::move(target), std::move(value)}, span);
+  }
+  Nest once;
+  close_nest(context, once, Region::whole(range(integer(0), integer(1))), span);
+  store_to(context, once, std::move(target), std::move(value), update);
+}
 
 void require_writable(const Context& context, ArrayId array, Span span) {
   const auto access = context.arrays[array].access;

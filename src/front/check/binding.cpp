@@ -8,6 +8,7 @@
 #include "front/check/facts.h"
 #include "front/check/generics.h"
 #include "front/check/implicit_index.h"
+#include "front/check/inout.h"
 #include "front/check/names.h"
 #include "front/check/regions.h"
 #include "front/check/types.h"
@@ -23,9 +24,10 @@ bool is_passed_at_run_time(const Expr& value) { return value.type.kind != Type::
 
 Entity bind_value(Context& context, const syntax::Parameter& parameter,
                   std::optional<Whole> argument, std::int64_t trial) {
-  if (parameter.inout)
-    throw Mistake("bad-signature", parameter.name.span, "only a distributed array can be `inout`")
-        .help("return the new value instead");
+  if (parameter.inout && (parameter.default_value || parameter.type.kind == Kind::region ||
+                          parameter.type.kind == Kind::function || parameter.type.name == "string"))
+    throw Mistake("bad-signature", parameter.name.span,
+                  "only a value or an array, without a default, can be `inout`");
   if (!argument && parameter.default_value)
     argument =
         Whole{check_entity(context, *parameter.default_value), {}, parameter.default_value->span};
@@ -33,6 +35,7 @@ Entity bind_value(Context& context, const syntax::Parameter& parameter,
     return as_region(context, std::move(argument->entity), argument->span);
   if (parameter.type.kind == Kind::function) return std::move(argument->entity);
   const Type type = check_type(context, parameter.type);
+  if (parameter.inout && argument) require_changeable(context, parameter, type, *argument);
   if (!argument && type.is_integer()) return convert(context, integer(trial), type);
   if (!argument)
     return type.kind == Type::Kind::string
@@ -98,7 +101,7 @@ void copy_if_also_changed(Context& context, const Signature& signature, Binding&
                           Span use) {
   std::set<ArrayId> changed;
   for (std::size_t i = 0; i < binding.arguments.size(); ++i)
-    if (signature.parameters[i]->inout)
+    if (signature.parameters[i]->inout && !is_inout_value(*signature.parameters[i]))
       changed.insert(std::get<ArrayView>(binding.arguments[i]).id);
   for (std::size_t i = 0; i < binding.arguments.size(); ++i) {
     ArrayView* view = std::get_if<ArrayView>(&binding.arguments[i]);

@@ -5,10 +5,13 @@
 #include "front/check/builtins.h"
 #include "front/check/conversions.h"
 #include "front/check/expressions.h"
+#include "front/check/externs.h"
 #include "front/check/facts.h"
 #include "front/check/formulas.h"
 #include "front/check/functions.h"
+#include "front/check/inout.h"
 #include "front/check/names.h"
+#include "front/check/per_element.h"
 #include "front/check/reduction_uses.h"
 #include "front/check/regions.h"
 #include "front/check/types.h"
@@ -50,32 +53,6 @@ Expr construct(Context& context, RecordName record, const Syntax& call) {
   return make(Op::make_tuple, type, std::move(fields));
 }
 
-std::uint32_t extern_id(Context& context, FunctionName function) {
-  const syntax::Function& written = *function.syntax;
-  auto& externs = context.program.externs;
-  const std::size_t id =
-      std::ranges::find(externs, written.name.span, &tree::Extern::span) - externs.begin();
-  if (id < externs.size()) return id;
-  auto refuse = [](Span span) {
-    throw Mistake("bad-signature", span,
-                  "an `extern fn` takes and returns only `bool`, `i32`, `int`, `f32` and `f64`")
-        .help("it must have a result, and cannot be generic");
-  };
-  auto c_type = [&](const syntax::TypeExpr& written_type) {
-    Temporarily names(context.names, {function.module});
-    const Type type = written_type.kind == Kind::name ? check_type(context, written_type) : Type{};
-    if (!is_scalar(type) || type.is_complex()) refuse(written_type.span);
-    return type;
-  };
-  if (!written.result || !written.generics.empty()) refuse(written.name.span);
-  tree::Extern declared{
-      written.library->text, written.name.text, {}, c_type(*written.result), written.name.span};
-  for (const syntax::Parameter& parameter : written.parameters)
-    declared.parameters.push_back(c_type(parameter.type));
-  externs.push_back(std::move(declared));
-  return id;
-}
-
 /// If the signature names the result's region, the caller can know which region that is.
 ArrayId receive_result(Context& context, FunctionName function, const Binding& binding,
                        const Result& result, Span span) {
@@ -93,28 +70,31 @@ ArrayId receive_result(Context& context, FunctionName function, const Binding& b
                           result.border);
 }
 
-std::optional<Entity> emit_call(Context& context, FunctionName function, const Binding& binding,
-                                const Instance& instance, Span span) {
-  tree::Call call{tree::FunctionId(instance.id), values_of(binding)};
-  for (const Expr& value : call.values)
-    if (find_free_index(context, value))
-      throw Mistake("call-per-element", value.span, "`{}` cannot be called for each element",
-                    function.syntax->name.text)
-          .label("this differs from element to element")
-          .note("it uses distributed arrays, prints, or changes something outside itself")
-          .help("to read arrays for each element, its body must be only `let`s and a `return`");
+std::vector<ArrayId> arrays_of(const Binding& binding) {
+  std::vector<ArrayId> arrays;
   for (const Entity& argument : binding.arguments) {
-    if (const ArrayView* view = std::get_if<ArrayView>(&argument)) call.arrays.push_back(view->id);
+    if (const ArrayView* view = std::get_if<ArrayView>(&argument)) arrays.push_back(view->id);
     if (const Region* region = std::get_if<Region>(&argument))
-      for (const Region::Mask& mask : region->masks) call.arrays.push_back(mask.array);
+      for (const Region::Mask& mask : region->masks) arrays.push_back(mask.array);
   }
-  const Result result = instance.result.value_or(Result{});
-  if (result.rank > 0) call.result_array = receive_result(context, function, binding, result, span);
-  if (result.rank == 0 && result.type)
-    call.result = new_variable(context, {"", span}, *result.type, Origin::constant);
+  return arrays;
+}
+
+/// What a call gives: `value` has any `inout` values before the function's own result.
+struct Outcome {
+  std::optional<Expr> value;
+  std::optional<ArrayId> array;
+};
+
+Outcome emit_call(Context& context, FunctionName function, const Binding& binding,
+                  const Instance& instance, const std::optional<Type>& type, Span span) {
+  tree::Call call{tree::FunctionId(instance.id), values_of(binding), arrays_of(binding)};
+  if (instance.result && instance.result->rank > 0)
+    call.result_array = receive_result(context, function, binding, *instance.result, span);
+  if (type) call.result = new_variable(context, {"", span}, *type, Origin::constant);
   emit(context, call, span);
-  if (call.result_array) return ArrayView{*call.result_array};
-  return call.result ? std::optional(read_variable(context, *call.result)) : std::nullopt;
+  return {type ? std::optional(read_variable(context, *call.result)) : std::nullopt,
+          call.result_array};
 }
 
 bool returns_value(const syntax::Block& block) {
@@ -131,35 +111,66 @@ bool returns_value(const syntax::Block& block) {
   });
 }
 
-std::optional<Entity> call_function(Context& context, FunctionName function, const Syntax& call) {
+bool differs_by_element(const Context& context, const Binding& binding) {
+  return std::ranges::any_of(values_of(binding),
+                             [&](const Expr& value) { return find_free_index(context, value); });
+}
+
+Outcome call_declared(Context& context, FunctionName function, const Binding& binding,
+                      const std::vector<Expr>& inouts, Span span) {
   const syntax::Function& written = *function.syntax;
-  const std::optional<std::uint32_t> foreign =
-      written.library ? std::optional(extern_id(context, function)) : std::nullopt;
-  const Binding binding = bind_arguments(
-      context, signature_of(function),
-      check_arguments(context, written.name, written.parameters, arguments_of(call), call.span),
-      call.span);
-  if (foreign)
-    return make(Op::extern_call, context.program.externs[*foreign].result, values_of(binding),
-                *foreign);
-  const Instance& instance = instantiate(context, function, binding, call.span);
-  if (!instance.finished && (!written.result || written.result->kind == Kind::region) &&
+  const Instance* instance = &instantiate(context, function, binding, span);
+  if (!instance->finished && (!written.result || written.result->kind == Kind::region) &&
       returns_value(written.body))
-    throw Mistake("recursion-needs-type", call.span,
+    throw Mistake("recursion-needs-type", span,
                   "`{}` calls itself, so the type of its result must be written", written.name.text)
         .see(written.name.span, "declared here")
         .help("add `-> type` after its parameters");
-  std::vector<Expr> values = values_of(binding);
-  if (context.program.functions[tree::FunctionId(instance.id)].pure)
-    return make(Op::call, *instance.result->type, std::move(values), instance.id);
-  const bool per_element = std::ranges::any_of(
-      values, [&](const Expr& value) { return find_free_index(context, value); });
-  if (per_element && instance.finished)
-    if (auto formula = write_out(context, written, binding, *instance.result)) return formula;
-  return emit_call(context, function, binding, instance, call.span);
+  require_one_name(context, tree::FunctionId(instance->id), inouts);
+  const auto type = outcome_type(inouts, instance->result.value_or(Result{}));
+  if (!context.program.functions[tree::FunctionId(instance->id)].pure) {
+    const bool varies = differs_by_element(context, binding);
+    if (!varies && !context.routine.per_element)
+      return emit_call(context, function, binding, *instance, type, span);
+    if (varies && instance->finished && inouts.empty())
+      if (auto formula = write_out(context, written, binding, *instance->result)) return {formula};
+    instance = &instantiate(context, function, binding, span, Called::per_element);
+  }
+  if (!type) throw Mistake();  // It is unfinished, and will be refused for calling itself.
+  return {call_pure(context, tree::FunctionId(instance->id), *type, values_of(binding),
+                    arrays_of(binding), span)};
 }
 
-std::optional<Entity> call_anything(Context& context, const Syntax& call) {
+/// Where a call stands. Only as a statement can it change values that differ by element.
+enum class Stands { in_expression, alone };
+
+std::optional<Entity> call_function(Context& context, FunctionName function, const Syntax& call,
+                                    Stands stands) {
+  const syntax::Function& written = *function.syntax;
+  Binding binding = bind_arguments(
+      context, signature_of(function),
+      check_arguments(context, written.name, written.parameters, arguments_of(call), call.span),
+      call.span);
+  std::optional<Temporarily<std::deque<Nest>>> outside_nests;
+  if (std::ranges::any_of(written.parameters, is_inout_value) && stands == Stands::in_expression) {
+    if (differs_by_element(context, binding))
+      throw Mistake("bad-inout", call.span,
+                    "for each element, a call that changes values must be a statement of its own")
+          .help("have it give its result through another `inout` value");
+    outside_nests.emplace(context.nests, std::deque<Nest>());
+  }
+  const std::vector<Expr> inouts = inout_targets(context, written, binding);
+  Outcome outcome = written.library ? Outcome{call_extern(context, written, binding, call.span)}
+                                    : call_declared(context, function, binding, inouts, call.span);
+  if (!inouts.empty()) {
+    const bool has_result = outcome.value->type != outcome_type(inouts, {});
+    outcome.value = assign_inouts(context, inouts, *outcome.value, has_result, call.span);
+  }
+  if (outcome.array) return ArrayView{*outcome.array};
+  return outcome.value;
+}
+
+std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands stands) {
   const auto depth = deeper(context, call.span, kLevelsPerCall);
   if (is_reduction_use(context, call)) return check_fold(context, call);
   const Syntax& callee = call.operands[0];
@@ -171,7 +182,7 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call) {
                   : "a product needs `*`");
   const Entity named = look_up(context, name_of(callee), Wanted::callable).entity;
   if (const auto* function = std::get_if<FunctionName>(&named))
-    return call_function(context, *function, call);
+    return call_function(context, *function, call, stands);
   if (const auto* record = std::get_if<RecordName>(&named))
     return construct(context, *record, call);
   if (const auto* type = std::get_if<Type>(&named)) return convert_explicitly(context, *type, call);
@@ -186,7 +197,7 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call) {
 }  // namespace
 
 Entity check_call(Context& context, const Syntax& call) {
-  std::optional<Entity> result = call_anything(context, call);
+  std::optional<Entity> result = call_anything(context, call, Stands::in_expression);
   if (!result)
     throw Mistake("no-result", call.span, "{} gives no result",
                   quote(context, call.operands[0].span))
@@ -198,9 +209,13 @@ Entity check_call(Context& context, const Syntax& call) {
 }
 
 void check_call_statement(Context& context, const Syntax& call) {
+  if (changes_values(context, call)) {
+    call_anything(context, call, Stands::alone);
+    return;
+  }
   Temporarily nests(context.nests, {});
   const std::size_t before = context.out->size();
-  call_anything(context, call);
+  call_anything(context, call, Stands::alone);
   if (context.out->size() == before ||
       !std::holds_alternative<tree::Call>(context.out->back().node))
     throw Mistake("unused-value", call.span, "this value is computed and never used")
@@ -212,15 +227,15 @@ void check_unused(Context& context, FunctionName function) {
   auto is_open = [](const syntax::Parameter& parameter) {
     return parameter.type.kind == Kind::function || parameter.type.kind == Kind::region;
   };
-  if (written.library) extern_id(context, function);
-  if (written.library || !written.generics.empty() ||
-      std::ranges::any_of(written.parameters, is_open))
-    return;
+  if (written.library) require_c_signature(written);
+  if (!written.generics.empty() || std::ranges::any_of(written.parameters, is_open)) return;
   const Span span = written.name.span;
-  instantiate(context, function,
-              bind_arguments(context, signature_of(function), Arguments(written.parameters.size()),
-                             span, kTrialInteger),
-              span);
+  const Binding binding = bind_arguments(context, signature_of(function),
+                                         Arguments(written.parameters.size()), span, kTrialInteger);
+  if (written.library)
+    call_extern(context, written, binding, span);
+  else
+    instantiate(context, function, binding, span);
 }
 
 }  // namespace tessel::check

@@ -104,6 +104,15 @@ struct Result {
   Storage storage = Storage::automatic;
 };
 
+/// A loop that is being checked.
+struct LoopFacts {
+  std::size_t nests = 0;  // How many there are around it.
+  int masks = 0;          // As in Routine.
+  bool diverges = false;  // It has turned out that indices may make different numbers of trips.
+  /// Once it is checked as such a loop: the elements that `break` and `continue` make false.
+  std::optional<Expr> in_loop, in_trip;
+};
+
 /// The body that is being checked: the main program's, a function's or a reduction step's.
 struct Routine {
   std::string name;              // Empty for the main program.
@@ -111,8 +120,9 @@ struct Routine {
   std::optional<Region> result_region;
   ArrayId first_array;  // Earlier arrays are not its own.
   bool is_step = false;
-  int loops = 0;
-  bool under_mask = false;  // Inside an `if` that differs from element to element.
+  bool per_element = false;   // It runs for each element, and reads arrays as tables.
+  int masks = 0;              // How many `if`s and loops around differ from element to element.
+  LoopFacts* loop = nullptr;  // The innermost.
 };
 
 struct Names {
@@ -168,6 +178,10 @@ void emit(Context& context, Node node, Span span) {
   context.out->push_back({std::move(node), span});
 }
 
+inline void append(Context& context, tree::Block block) {
+  for (tree::Stmt& statement : block) context.out->push_back(std::move(statement));
+}
+
 /// The statements that `check` emits.
 template <class Check>
 tree::Block collect(Context& context, Check check) {
@@ -180,6 +194,17 @@ tree::Block collect(Context& context, Check check) {
 /// Records a mistake found while checking `statement`. One in the library is laid at the user's
 /// call.
 void report(Context& context, Mistake mistake, Span statement);
+
+/// Runs `check`, and if it finds a mistake reports that and goes on, so that a body is still
+/// checked.
+template <class Check>
+void attempt(Context& context, Span span, Check check) {
+  try {
+    check();
+  } catch (Mistake& mistake) {
+    report(context, std::move(mistake), span);
+  }
+}
 
 /// Whether checking should stop, because of too many mistakes or too much work.
 bool is_exhausted(const Context& context);

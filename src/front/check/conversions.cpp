@@ -5,6 +5,7 @@
 #include "base/kernel/scalar.h"
 #include "base/types/values.h"
 #include "front/check/facts.h"
+#include "front/check/per_element.h"
 #include "front/check/types.h"
 
 namespace tessel::check {
@@ -248,9 +249,9 @@ Expr share(Context& context, std::vector<Expr> operands,
     function.result = result.type;
     emit(context, tree::Return{std::move(result)}, function.span);
   });
-  Expr call = with_span(make(Op::call, function.result, std::move(arguments)), function.span);
-  call.id = context.program.functions.add(std::move(function)).value;
-  return call;
+  add_tables(function);
+  const tree::FunctionId id = context.program.functions.add(function);
+  return call_pure(context, id, function.result, std::move(arguments), {}, function.span);
 }
 
 Expr map_parts(Context& context, std::vector<Expr> operands, const PartOperation& operation) {

@@ -23,6 +23,7 @@ std::string effect_of(const Context& context, const tree::Stmt& statement, Varia
                            context.program.functions[call.function].name);
       },
       [](const tree::Loop& loop) { return Text(loop.iterate ? "counts iterations" : ""); },
+      [](const tree::Parallel&) { return Text("stores to a distributed array"); },
       [](const tree::Print&) { return Text("prints"); },
       [](const tree::Return& result) { return Text(result.array ? "returns an array" : ""); },
       []<class Node>(const Node&) {
@@ -109,14 +110,16 @@ void check_call(const Context& context, const tree::Call& call, const Footprint&
 }  // namespace
 
 std::optional<Effect> find_effect(const Context& context, const tree::Block& block,
-                                  VariableId first_own) {
+                                  VariableId first_own, bool per_element) {
   std::optional<Effect> first;
-
+  auto is_refused = [&](const Expr& expr) {
+    return per_element ? expr.op == Op::reduce : is_distributed(expr);
+  };
   for_each_statement(block, [&](const tree::Stmt& statement) {
     if (std::string doing = effect_of(context, statement, first_own); !first && !doing.empty())
       first = {statement.span, std::move(doing)};
     for_each_expression(statement, [&](const Expr& expr) {
-      if (const Expr* found = first ? nullptr : find_expr(expr, is_distributed))
+      if (const Expr* found = first ? nullptr : find_expr(expr, is_refused))
         first = {found->op == Op::region_of ? statement.span : found->span,
                  found->op == Op::reduce ? "reduces over a region" : "uses a distributed array"};
     });

@@ -11,9 +11,10 @@ struct Effect {
 };
 
 /// The first thing that keeps `block` from running once for each element.
-/// It may assign to variables from `first_own` on.
+/// It may assign to variables from `first_own` on, and read arrays if it is the body of a routine
+/// that runs `per_element`.
 std::optional<Effect> find_effect(const Context& context, const tree::Block& block,
-                                  VariableId first_own);
+                                  VariableId first_own, bool per_element = false);
 
 inline bool is_distributed(const Expr& expr) {
   return expr.op == Op::element || expr.op == Op::reduce || expr.op == Op::region_of;

@@ -16,6 +16,7 @@
 #include "front/check/operators.h"
 #include "front/check/reduction_uses.h"
 #include "front/check/regions.h"
+#include "front/check/slices.h"
 #include "front/check/types.h"
 
 namespace tessel::check {
@@ -94,18 +95,38 @@ Expr check_field(Context& context, const Syntax& written) {
       .help(suggest(written.text, names, listing));
 }
 
-Expr subscript_value(Context& context, Expr value, const Syntax& subscript) {
+Expr subscript_value(Context& context, Expr value, Expr subscript) {
   if (value.type.kind == Type::Kind::small)
-    return subscript_small(context, std::move(value), check_integer(context, subscript));
+    return subscript_small(context, std::move(value), std::move(subscript));
   if (value.type.kind != Type::Kind::tuple)
     throw Mistake("subscript-count", subscript.span, "{} takes no subscript",
                   a_value_of(value.type));
-  const auto field = integer_literal(check_integer(context, subscript));
+  const auto field = integer_literal(subscript);
   if (!field || std::uint64_t(*field) >= value.type.fields.size())
     throw Mistake("unknown-field", subscript.span,
                   "a tuple's subscript must be a number from 0 to {}", value.type.fields.size() - 1)
         .help("to choose while the program runs, use a small array: `[a, b, c]`");
   return field_of(std::move(value), *field);
+}
+
+/// An int or a range for each dimension. A tuple or a region stands for several.
+std::vector<Expr> check_subscripts(Context& context, const Syntax& bracket) {
+  std::vector<Expr> subscripts;
+  for (const Syntax& item : bracket.operands) {
+    Entity entity = check_entity(context, item);
+    if (const Region* region = std::get_if<Region>(&entity)) {
+      for (int d = 0; d < region->rank(); ++d)
+        subscripts.push_back(axis(box_of(*region, item.span), d));
+      continue;
+    }
+    Expr value = value_of(context, std::move(entity), item.span);
+    if (value.type == Type::boolean())
+      throw Mistake("type-mismatch", item.span, "a subscript must be an `int`, not a mask")
+          .help("a mask goes in brackets before the statement: `[Grid where a < 0] a = 0`");
+    for (Expr& subscript : to_integers(context, std::move(value), "a subscript"))
+      subscripts.push_back(std::move(subscript));
+  }
+  return subscripts;
 }
 
 Expr check_subscript(Context& context, const Syntax& written) {
@@ -116,21 +137,16 @@ Expr check_subscript(Context& context, const Syntax& written) {
         .help("as in `sum[Grid](x)`");
   if (bracket.kind == Kind::fill)
     throw Mistake("subscript-count", bracket.span, "subscripts are separated by commas");
-  if (const ArrayView* array = std::get_if<ArrayView>(&base)) {
-    std::vector<Expr> subscripts;
-    for (const Syntax& item : bracket.operands) {
-      Expr value = check_value(context, item);
-      if (value.type == Type::boolean())
-        throw Mistake("type-mismatch", item.span, "a subscript must be an `int`, not a mask")
-            .help("a mask goes in brackets before the statement: `[Grid where a < 0] a = 0`");
-      for (Expr& subscript : to_integers(context, std::move(value), "a subscript"))
-        subscripts.push_back(std::move(subscript));
-    }
-    return subscript_array(context, *array, std::move(subscripts), written);
-  }
-  Expr value = value_of(context, std::move(base), written.operands[0].span);
-  for (const Syntax& item : bracket.operands)
-    value = subscript_value(context, std::move(value), item);
+  const ArrayView* array = std::get_if<ArrayView>(&base);
+  if (!array) base = value_of(context, std::move(base), written.operands[0].span);
+  std::vector<Expr> subscripts = check_subscripts(context, bracket);
+  if (array) require_subscript_count(context, *array, subscripts.size(), written);
+  if (std::ranges::any_of(subscripts, [](const Expr& one) { return !one.type.is_integer(); }))
+    return slice_of(context, base, std::move(subscripts), written.span);
+  if (array) return read_view(context, *array, std::move(subscripts), written.span);
+  Expr value = std::get<Expr>(std::move(base));
+  for (Expr& subscript : subscripts)
+    value = subscript_value(context, std::move(value), std::move(subscript));
   return value;
 }
 

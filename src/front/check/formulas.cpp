@@ -39,10 +39,8 @@ void name_parts(Context& context, const Syntax& pattern, Expr value) {
     name_parts(context, pattern.operands[i], std::move(fields[i]));
 }
 
-}  // namespace
-
-std::optional<Expr> write_out(Context& context, const syntax::Function& function,
-                              const Binding& binding, const Result& result) {
+std::optional<Expr> substitute(Context& context, const syntax::Function& function,
+                               const Binding& binding, const Result& result) {
   if (!result.type || result.rank > 0 || result.type->kind == Type::Kind::region ||
       function.body.empty())
     return std::nullopt;
@@ -65,6 +63,19 @@ std::optional<Expr> write_out(Context& context, const syntax::Function& function
     name_parts(context, let.pattern, std::move(value));
   }
   return fixed(coerce(context, check_value(context, *last->value), *result.type, "the result"));
+}
+
+}  // namespace
+
+std::optional<Expr> write_out(Context& context, const syntax::Function& function,
+                              const Binding& binding, const Result& result) {
+  try {
+    return substitute(context, function, binding, result);
+  } catch (const Mistake& mistake) {
+    // A reduction whose region depends on an argument can still be a loop for each element.
+    if (mistake.diagnostic.code == "region-uses-index") return std::nullopt;
+    throw;
+  }
 }
 
 }  // namespace tessel::check

@@ -8,7 +8,9 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/implicit_index.h"
+#include "front/check/inout.h"
 #include "front/check/names.h"
+#include "front/check/per_element.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
 #include "front/check/types.h"
@@ -29,9 +31,8 @@ ArrayId receive_array(Context& context, tree::Function& function, const syntax::
 }
 
 Expr receive_value(Context& context, tree::Function& function, const syntax::Name& name,
-                   const Expr& argument) {
-  function.parameters.push_back(
-      new_variable(context, name, argument.type, Origin::argument, &argument));
+                   const Expr& argument, Origin origin = Origin::argument) {
+  function.parameters.push_back(new_variable(context, name, argument.type, origin, &argument));
   return read_variable(context, function.parameters.back());
 }
 
@@ -61,7 +62,8 @@ Entity receive(Context& context, tree::Function& function, const syntax::Paramet
   }
   const Expr* value = std::get_if<Expr>(&argument);
   return value && value->type.kind != Type::Kind::string
-             ? receive_value(context, function, parameter.name, *value)
+             ? receive_value(context, function, parameter.name, *value,
+                             parameter.inout ? Origin::variable : Origin::argument)
              : argument;
 }
 
@@ -111,13 +113,33 @@ void declare_result(Context& context, const syntax::TypeExpr& type) {
   context.routine.result = std::move(result);
 }
 
+/// Makes the function a pure one that reads its arrays as tables, or says why it cannot be.
+void make_per_element(const Context& context, tree::Function& function, VariableId first_own,
+                      bool gives_value, bool recurses) {
+  std::optional<Effect> effect = find_effect(context, function.body, first_own, true);
+  if (!effect && (recurses || !gives_value))
+    effect = {function.span, recurses ? "reads arrays and calls itself" : "gives no value"};
+  if (effect)
+    throw Mistake("call-per-element", context.uses.back().span,
+                  "`{}` cannot be called for each element", function.name)
+        .label("its arguments differ from element to element")
+        .see(effect->span, "it " + effect->doing)
+        .help(
+            "such a function may loop and read arrays, and reduce over indices that it names; "
+            "do anything else before the statement");
+  function.pure = true;
+  function.tables = std::exchange(function.array_parameters, {});
+  add_tables(function);
+}
+
 void check_instance(Context& context, FunctionName function, const Binding& binding,
-                    Instance& instance, bool may_be_pure) {
+                    Instance& instance, bool may_be_pure, Called called) {
   const syntax::Function& written = *function.syntax;
   const tree::FunctionId id(instance.id);
   const VariableId first_own(context.variables.size());
   Temporarily names(context.names, {function.module});
-  Temporarily routine(context.routine, {written.name.text});
+  Temporarily routine(context.routine,
+                      {.name = written.name.text, .per_element = called == Called::per_element});
   Temporarily nests(context.nests, {});
   Temporarily sizes(context.sizes_may_be_unknown, false);
   tree::Function checked{written.name.text, written.name.span};
@@ -125,20 +147,31 @@ void check_instance(Context& context, FunctionName function, const Binding& bind
     declare_parameters(context, checked, written, binding);
     if (written.result) declare_result(context, *written.result);
   });
+  std::vector<Expr> inouts;
+  for (const syntax::Parameter& parameter : written.parameters)
+    if (is_inout_value(parameter))
+      inouts.push_back(std::get<Expr>(context.names.scopes.back().at(parameter.name.text).entity));
   auto gives_value = [&] {
-    return instance.result && instance.result->type && instance.result->rank == 0;
+    const Result result = instance.result.value_or(Result{});
+    return result.rank == 0 && (result.type || !inouts.empty());
   };
   instance.parameters = checked.parameters;
   instance.result = context.routine.result;
   checked.pure = may_be_pure && checked.array_parameters.empty() && gives_value();
   context.program.functions[id] = checked;  // For recursive calls.
 
+  const std::size_t failures = context.failures;
   for (tree::Stmt& statement : check_body(context, written.body, written.name.span))
     checked.body.push_back(std::move(statement));
   instance.result = context.routine.result;
+  return_inouts(checked, inouts);
+  checked.result = outcome_type(inouts, *instance.result).value_or(Type{});
   checked.pure = may_be_pure && checked.array_parameters.empty() && gives_value() &&
                  !find_effect(context, checked.body, first_own);
-  if (gives_value()) checked.result = *instance.result->type;
+  if (called == Called::per_element) {
+    if (context.failures != failures) throw Mistake();
+    make_per_element(context, checked, first_own, gives_value(), instance.called_recursively);
+  }
   substitute_pinned(context, checked.body, checked.parameters);
   context.program.functions[id] = std::move(checked);
 }
@@ -185,8 +218,8 @@ void return_value(Context& context, Entity entity, Span span) {
 }  // namespace
 
 const Instance& instantiate(Context& context, FunctionName function, const Binding& binding,
-                            Span use) {
-  const InstanceKey key{function.syntax, binding.key};
+                            Span use, Called called) {
+  const InstanceKey key{function.syntax, binding.key + (called == Called::once ? "" : "each")};
   if (Instance* known = find_instance(context, context.functions, key, values_of(binding))) {
     known->called_recursively |= !known->finished;
     for (VariableId parameter : known->parameters)
@@ -200,7 +233,7 @@ const Instance& instantiate(Context& context, FunctionName function, const Bindi
   Instance& instance =
       context.functions.emplace(key, Instance{context.program.functions.add({}).value})->second;
   try {
-    check_instance(context, function, binding, instance, may_be_pure);
+    check_instance(context, function, binding, instance, may_be_pure, called);
   } catch (Mistake& mistake) {
     report(context, std::move(mistake), use);
     before.roll_back(context);
@@ -208,7 +241,7 @@ const Instance& instantiate(Context& context, FunctionName function, const Bindi
   }
   instance.finished = true;
   const tree::Function& checked = context.program.functions[tree::FunctionId(instance.id)];
-  const bool gives_value = instance.result->type && instance.result->rank == 0;
+  const bool gives_value = checked.result != Type{} && instance.result->rank == 0;
   if (!may_be_pure || !instance.called_recursively || checked.pure || !gives_value ||
       !checked.array_parameters.empty())
     return instance;

@@ -5,9 +5,12 @@
 
 namespace tessel::check {
 
+/// A function that reads arrays is called `once` with all processes taking part, or `per_element`.
+enum class Called { once, per_element };
+
 /// The instance for these arguments. It is unfinished if the call is recursive.
 const Instance& instantiate(Context& context, FunctionName function, const Binding& binding,
-                            Span use);
+                            Span use, Called called = Called::once);
 
 void check_return(Context& context, const syntax::Return& statement, Span span);
 

@@ -143,6 +143,12 @@ void deduce_generics(Context& context, const Signature& signature, const Argumen
       deduction.from_type(type.parts[0], {Op::variable, element_type(context, argument)}, true);
       deduction.from_region(i, *type.extent, *region, argument.span);
     } else if (const Expr* value = std::get_if<Expr>(&argument.entity)) {
+      if (type.kind == Kind::small && value->type.kind != Type::Kind::small)
+        throw Mistake("type-mismatch", argument.span, "`{}` needs a small array",
+                      signature.name.text)
+            .label(value->op == Op::element ? "this is a distributed array"
+                                            : "this is " + a_value_of(value->type))
+            .help("a short part of a distributed array is one, as in `a[i, 0..16]`");
       deduction.from_type(type, *value, false);
     }
   }

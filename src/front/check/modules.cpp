@@ -18,7 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 /// Visible everywhere without an import.
-constexpr std::string_view kPreludes[] = {"reductions", "math", "quantiles", "nan"};
+constexpr std::string_view kPreludes[] = {"reductions", "math", "quantiles", "nan", "sorting"};
 
 SourceFile library_source(const syntax::Name& name) {
   std::vector<std::string> names;

@@ -91,8 +91,6 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Wa
   if (name == "arange" || name == "linspace" || name == "meshgrid")
     return "declare an array, and compute it from its index: `[i in 0..n] x = i * step`";
   if (name == "transpose") return kHowToTranspose;
-  if (name == "sort" || name == "argsort")
-    return "the library does not sort; `median`, `quantile` and `top_k` tell about ranks";
   if (name.ends_with("fft"))
     return "the library has no FFT; a few frequencies are sums, as in `sum[t in Times](x[t] * "
            "exp(-1i * omega * t))`";

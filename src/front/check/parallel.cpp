@@ -32,14 +32,10 @@ bool may_change(const Context& context, const Expr& mask, const tree::Block& blo
   return changes;
 }
 
-void append(Context& context, tree::Block block) {
-  for (tree::Stmt& statement : block) context.out->push_back(std::move(statement));
-}
-
 void check_under(Context& context, const Expr& condition, const syntax::Block& block) {
   Nest& nest = context.nests.back();
   Temporarily mask(nest.mask, nest.mask);
-  Temporarily under_mask(context.routine.under_mask, true);
+  Temporarily masks(context.routine.masks, context.routine.masks + 1);
   spend(context, node_count(condition), condition.span);
   add_mask(nest, condition);
   append(context, check_block(context, block));

@@ -61,9 +61,11 @@ class Steps {
   void receive(const Binding& binding) {
     for (std::size_t i = 0; i < binding.arguments.size(); ++i) {
       const bool is_input = i >= written_.parameters.size();
-      const syntax::Name& name =
-          (is_input ? written_.inputs[i - written_.parameters.size()] : written_.parameters[i])
-              .name;
+      const syntax::Parameter& parameter =
+          is_input ? written_.inputs[i - written_.parameters.size()] : written_.parameters[i];
+      const syntax::Name& name = parameter.name;
+      if (parameter.inout)
+        throw Mistake("bad-signature", name.span, "a reduction changes only its state");
       const Expr* value = std::get_if<Expr>(&binding.arguments[i]);
       if (!value && !is_input &&
           written_.parameters[i].type.kind == syntax::TypeExpr::Kind::function) {

@@ -5,6 +5,7 @@
 #include "front/check/effects.h"
 #include "front/check/facts.h"
 #include "front/check/nests.h"
+#include "front/check/per_element.h"
 #include "front/check/reductions.h"
 #include "front/tree/walk.h"
 
@@ -41,28 +42,6 @@ void continue_instead_of_return(tree::Block& block) {
   }
 }
 
-/// Moves expressions into a function: each variable that they read becomes a parameter.
-struct Closure {
-  Expr adopt(Expr expr) {
-    if (expr.op == Op::variable) {
-      const auto [entry, is_new] = renamed.try_emplace(VariableId(expr.id));
-      if (is_new) {
-        entry->second = parameters.emplace_back(
-            new_variable(context, {"", expr.span}, expr.type, Origin::argument));
-        arguments.push_back(expr);
-      }
-      expr.id = entry->second.value;
-    }
-    for (Expr& operand : expr.operands) operand = adopt(std::move(operand));
-    return expr;
-  }
-
-  Context& context;
-  std::map<VariableId, VariableId> renamed;
-  std::vector<VariableId> parameters;
-  std::vector<Expr> arguments;
-};
-
 void append(tree::Block& block, tree::Block more) {
   std::ranges::move(more, std::back_inserter(block));
 }
@@ -70,6 +49,7 @@ void append(tree::Block& block, tree::Block more) {
 }  // namespace
 
 bool is_serial(const Context& context, const Nest& nest, const Binding& binding) {
+  if (context.routine.per_element && nest.names_indices) return true;
   if (context.routine.name.empty() || !(context.routine.is_step || has_few_indices(context, nest)))
     return false;
   std::vector<Expr> all = values_of(binding);
@@ -92,10 +72,7 @@ std::optional<Expr> fold_serially(Context& context, ReductionName reduction, con
 
   tree::Block trip;
   auto value = values.begin();
-  for (VariableId parameter : steps.parameters) {
-    closure.parameters.push_back(parameter);
-    closure.arguments.push_back(*value++);
-  }
+  for (VariableId parameter : steps.parameters) closure.pass(parameter, *value++);
   for (VariableId input : steps.inputs)
     trip.push_back({tree::Declare{input, closure.adopt(*value++)}, span});
   append(trip, std::move(steps.accumulate));
@@ -109,9 +86,7 @@ std::optional<Expr> fold_serially(Context& context, ReductionName reduction, con
   tree::Block body = {{tree::Declare{steps.state}, span}};
   for (tree::Block* part : {&steps.identity, &trip, &steps.finalize})
     append(body, std::move(*part));
-  const tree::FunctionId id = context.program.functions.add(
-      {steps.name, steps.span, true, closure.parameters, {}, steps.result, std::move(body)});
-  return with_span(make(Op::call, steps.result, std::move(closure.arguments), id.value), span);
+  return closure.call(steps.name, steps.result, std::move(body), span);
 }
 
 }  // namespace tessel::check

@@ -8,27 +8,12 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/functions.h"
+#include "front/check/inout.h"
 #include "front/check/names.h"
 #include "front/check/reduction_uses.h"
-#include "front/check/regions.h"
 
 namespace tessel::check {
 namespace {
-
-Expr check_condition(Context& context, const Syntax& written) {
-  return coerce(context, check_value(context, written), Type::boolean(), "a condition");
-}
-
-/// Runs `check`, and if it finds a mistake reports that and goes on, so that a body is still
-/// checked.
-template <class Check>
-void attempt(Context& context, Span span, Check check) {
-  try {
-    check();
-  } catch (Mistake& mistake) {
-    report(context, std::move(mistake), span);
-  }
-}
 
 void check_if(Context& context, const syntax::If& branch, Span span) {
   Expr condition = boolean(true);
@@ -40,49 +25,6 @@ void check_if(Context& context, const syntax::If& branch, Span span) {
        tree::If{std::move(condition), check_block(context, branch.then),
                 check_block(context, branch.otherwise)},
        span);
-}
-
-tree::Loop::Counter check_counter(Context& context, const syntax::Loop::Counter& written) {
-  const Span span = written.range.span;
-  Expr range = box_of(check_region(context, written.range), span);
-  if (rank_of(range) != 1)
-    throw Mistake("rank-mismatch", span, "a loop runs over one dimension, but this has {}",
-                  rank_of(range))
-        .help(
-            "to work on every index at once, put the region before a statement: `[c in Grid] ...`");
-  require_uniform(context, with_span(range, span), "a loop's range");
-  const VariableId counter =
-      new_variable(context, written.name, Type::integer(), Origin::counter, &range);
-  declare(context, written.name, read_variable(context, counter));
-  return {counter, std::move(range), written.reverse};
-}
-
-void check_loop(Context& context, const syntax::Loop& written, Span span) {
-  Pushed scope(context.names.scopes);
-  tree::Loop loop{.iterate = written.iterate};
-  if (written.counter) {
-    attempt(context, span, [&] { loop.counter = check_counter(context, *written.counter); });
-    scope->try_emplace(written.counter->name.text);
-  }
-  if (written.condition &&
-      !(written.condition->kind == Syntax::Kind::boolean && written.condition->integer)) {
-    loop.prelude = collect(context, [&] {
-      attempt(context, span, [&] {
-        loop.condition = check_condition(context, *written.condition);
-        require_uniform(context, *loop.condition, "a loop's condition");
-      });
-    });
-  }
-  Temporarily loops(context.routine.loops, context.routine.loops + 1);
-  loop.body = check_block(context, written.body);
-  emit(context, std::move(loop), span);
-}
-
-template <class Jump>
-void check_jump(Context& context, Span span) {
-  if (context.routine.loops == 0)
-    throw Mistake("misplaced", span, "{} is outside any loop", quote(context, span));
-  emit(context, Jump{}, span);
 }
 
 void check_print(Context& context, const syntax::Print& print, Span span) {
@@ -119,11 +61,15 @@ void check_assert(Context& context, const syntax::Assert& assertion, Span span) 
   const bool always =
       written.kind == Syntax::Kind::boolean && !written.integer && context.nests.empty();
   if (!always) return emit(context, tree::If{std::move(failed), std::move(failure)}, span);
-  for (tree::Stmt& statement : failure) context.out->push_back(std::move(statement));
+  append(context, std::move(failure));
 }
 
-bool can_differ_by_element(const syntax::Stmt& statement) {
-  return std::holds_alternative<syntax::Declare>(statement.node) ||
+bool can_differ_by_element(const Context& context, const syntax::Stmt& statement) {
+  if (const auto* evaluate = std::get_if<syntax::Evaluate>(&statement.node))
+    return changes_values(context, evaluate->call);
+  return std::holds_alternative<syntax::Break>(statement.node) ||
+         std::holds_alternative<syntax::Continue>(statement.node) ||
+         std::holds_alternative<syntax::Declare>(statement.node) ||
          std::holds_alternative<syntax::Assign>(statement.node) ||
          std::holds_alternative<syntax::If>(statement.node) ||
          std::holds_alternative<syntax::Loop>(statement.node) ||
@@ -133,9 +79,9 @@ bool can_differ_by_element(const syntax::Stmt& statement) {
 void dispatch(Context& context, const syntax::Stmt& statement) {
   const Span span = statement.span;
   const auto depth = deeper(context, span);
-  if (context.routine.under_mask && !can_differ_by_element(statement))
+  if (context.routine.masks > 0 && !can_differ_by_element(context, statement))
     throw Mistake("not-uniform", span, "this cannot happen for some elements and not for others")
-        .note("it is inside an `if` whose condition differs from element to element")
+        .note("it is inside an `if` or a loop that differs from element to element")
         .help("put work that branches for each element in a `fn` of scalars");
   match(
       statement.node, [&](const syntax::Declare& node) { check_declare(context, node, span); },
@@ -144,8 +90,8 @@ void dispatch(Context& context, const syntax::Stmt& statement) {
       [&](const syntax::Prefixed& node) { check_prefixed(context, node); },
       [&](const syntax::If& node) { check_if(context, node, span); },
       [&](const syntax::Loop& node) { check_loop(context, node, span); },
-      [&](const syntax::Break&) { check_jump<tree::Break>(context, span); },
-      [&](const syntax::Continue&) { check_jump<tree::Continue>(context, span); },
+      [&](const syntax::Break&) { check_jump(context, Jump::out_of_loop, span); },
+      [&](const syntax::Continue&) { check_jump(context, Jump::to_next_trip, span); },
       [&](const syntax::Return& node) { check_return(context, node, span); },
       [&](const syntax::Print& node) { check_print(context, node, span); },
       [&](const syntax::Assert& node) { check_assert(context, node, span); },
@@ -168,6 +114,10 @@ void dispatch(Context& context, const syntax::Stmt& statement) {
 }
 
 }  // namespace
+
+Expr check_condition(Context& context, const Syntax& written) {
+  return coerce(context, check_value(context, written), Type::boolean(), "a condition");
+}
 
 void check_statement(Context& context, const syntax::Stmt& statement) {
   if (is_exhausted(context)) {

@@ -12,6 +12,8 @@ void check_statement(Context& context, const syntax::Stmt& statement);
 /// Its names have a scope of their own.
 tree::Block check_block(Context& context, const syntax::Block& block);
 
+Expr check_condition(Context& context, const Syntax& written);
+
 inline bool at_top_level(const Context& context) { return context.names.scopes.empty(); }
 
 // declarations.cpp
@@ -23,11 +25,19 @@ std::vector<Expr> take_apart(Context& context, const Syntax& pattern, Expr value
 
 // assignments.cpp
 void check_assign(Context& context, const syntax::Assign& assign, Span span);
+/// `target` has been checked, and was `written` there. `operation` is as in syntax::Assign.
+void assign(Context& context, Span written, Expr target, const std::string& operation, Expr value,
+            Span span);
 void require_writable(const Context& context, ArrayId array, Span span);
 
 // parallel.cpp
 void check_prefixed(Context& context, const syntax::Prefixed& prefixed);
 void check_masked_if(Context& context, const syntax::If& branch, Expr condition);
+
+// loops.cpp
+void check_loop(Context& context, const syntax::Loop& loop, Span span);
+enum class Jump { out_of_loop, to_next_trip };
+void check_jump(Context& context, Jump jump, Span span);
 
 // files.cpp
 void check_input(Context& context, const syntax::Declare& input, Span span);

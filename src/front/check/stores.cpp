@@ -56,14 +56,6 @@ bool separates(const Context& context, const Expr& subscript, VariableId index) 
   return false;
 }
 
-bool may_collide(const Context& context, const Nest& nest, const Expr& element) {
-  return !std::ranges::all_of(nest.indices, [&](VariableId index) {
-    return std::ranges::any_of(element.operands, [&](const Expr& subscript) {
-      return separates(context, subscript, index);
-    });
-  });
-}
-
 /// `h[key] += v` is `h += sum[... per key](v)`, so that colliding updates all count.
 void scatter(Context& context, const Nest& nest, Expr target, Expr value, const Update& update) {
   const auto& [operation, what, span] = update;
@@ -167,6 +159,14 @@ void store_by_component(Context& context, const Nest& nest, const Expr& target, 
 }
 
 }  // namespace
+
+bool may_collide(const Context& context, const Nest& nest, const Expr& element) {
+  return !std::ranges::all_of(nest.indices, [&](VariableId index) {
+    return std::ranges::any_of(element.operands, [&](const Expr& subscript) {
+      return separates(context, subscript, index);
+    });
+  });
+}
 
 Expr new_value(Context& context, const Expr& target, Expr value, const Update& update) {
   const Span source = value.span;

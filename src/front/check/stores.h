@@ -11,6 +11,9 @@ struct Update {
   Span span;
 };
 
+/// Whether two indices of `nest` might name the same element.
+bool may_collide(const Context& context, const Nest& nest, const Expr& element);
+
 /// What `target` holds after it is updated with `value`.
 Expr new_value(Context& context, const Expr& target, Expr value, const Update& update);
 

@@ -166,13 +166,20 @@ Bytes Interpreter::element(const Expr& expr) {
 }
 
 Bytes Interpreter::call(const Expr& expr) {
-  std::vector<Bytes> arguments = evaluate_all(expr.operands);
+  std::vector<Bytes> arguments;
+  std::vector<std::shared_ptr<Array>> tables;
+  for (const Expr& operand : expr.operands) {
+    if (is_table(operand)) tables.push_back(array(tree::ArrayId(operand.id)));
+    arguments.push_back(is_table(operand) ? to_bytes(tables.back()->elements.data())
+                                          : evaluate(operand));
+  }
   if (expr.op == Op::extern_call)
-    return call_extern(program_.externs[expr.id], externs_[expr.id], arguments);
+    return call_extern(program_.externs[expr.id], externs_[expr.id], arguments, expr.type);
   const tree::Function& function = program_.functions[tree::FunctionId(expr.id)];
   const Activation activation(*this, expr.span);
-  for (std::size_t i = 0; i < arguments.size(); ++i)
+  for (std::size_t i = 0; i < function.parameters.size(); ++i)
     declare(function.parameters[i], std::move(arguments[i]));
+  for (std::size_t i = 0; i < tables.size(); ++i) frame().arrays[function.tables[i]] = tables[i];
   execute(function.body);
   frame().result.resize(size_of(expr.type));  // One that gives nothing need not return.
   return std::move(frame().result);

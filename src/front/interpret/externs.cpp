@@ -4,6 +4,8 @@
 #include <ffi.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/errors.h"
 
 namespace tessel::interpret {
@@ -21,12 +23,8 @@ ffi_type* describe(const Type& type) {
       return &ffi_type_float;
     case Type::Kind::f64:
       return &ffi_type_double;
-    case Type::Kind::c64:
-      return &ffi_type_complex_float;
-    case Type::Kind::c128:
-      return &ffi_type_complex_double;
     default:
-      TESSEL_UNREACHABLE("an extern function takes and gives only scalars");
+      TESSEL_UNREACHABLE("only a bool or a real number is passed by value");
   }
 }
 
@@ -46,21 +44,35 @@ ExternAddress find_extern(const Sources& sources, const tree::Extern& function) 
        .help = "give the library's full path, and declare a C++ function `extern \"C\"`"}));
 }
 
-Bytes call_extern(const tree::Extern& function, ExternAddress address, std::span<Bytes> arguments) {
+Bytes call_extern(const tree::Extern& function, ExternAddress address, std::span<Bytes> arguments,
+                  const Type& outcome) {
   std::vector<ffi_type*> types;
-  std::vector<void*> values;
-  for (const Type& type : function.parameters) types.push_back(describe(type));
-  for (Bytes& argument : arguments) values.push_back(argument.data());
+  std::vector<void*> pointers(arguments.size()), values;
+  for (std::size_t i = 0; i < arguments.size(); ++i) {
+    const tree::Extern::Parameter& parameter = function.parameters[i];
+    pointers[i] = arguments[i].data();
+    types.push_back(parameter.is_pointer() ? &ffi_type_pointer : describe(parameter.type));
+    const bool is_as_passed = !parameter.is_pointer() || parameter.type.kind == Type::Kind::table;
+    values.push_back(is_as_passed ? pointers[i] : &pointers[i]);
+  }
   ffi_cif call;
   const ffi_status status =
-      ffi_prep_cif(&call, FFI_DEFAULT_ABI, types.size(), describe(function.result), types.data());
+      ffi_prep_cif(&call, FFI_DEFAULT_ABI, types.size(),
+                   function.result ? describe(*function.result) : &ffi_type_void, types.data());
   TESSEL_CHECK(status == FFI_OK, "libffi refused a signature");
-
-  // libffi widens a narrow result to a whole register.
-  Bytes result(std::max(size_of(function.result), sizeof(ffi_arg)));
+  Bytes result(sizeof(ffi_arg));  // libffi widens a narrow result to a whole register.
   ffi_call(&call, address, result.data(), values.data());
-  result.resize(size_of(function.result));
-  return result;
+
+  std::vector<Bytes> parts;
+  for (std::size_t i = 0; i < arguments.size(); ++i)
+    if (function.parameters[i].inout) parts.push_back(arguments[i]);
+  if (function.result)
+    parts.emplace_back(result.begin(), result.begin() + size_of(*function.result));
+  if (parts.size() == 1) return parts[0];
+  Bytes all(size_of(outcome));
+  for (std::size_t i = 0; i < parts.size(); ++i)
+    std::ranges::copy(parts[i], all.begin() + offset_of(outcome, i));
+  return all;
 }
 
 }  // namespace tessel::interpret

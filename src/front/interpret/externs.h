@@ -12,6 +12,8 @@ using ExternAddress = void (*)();
 /// Loads the function's library for good. Throws a UserError if it or the function is missing.
 ExternAddress find_extern(const Sources& sources, const tree::Extern& function);
 
-Bytes call_extern(const tree::Extern& function, ExternAddress address, std::span<Bytes> arguments);
+/// The argument for a table is the address of its elements.
+Bytes call_extern(const tree::Extern& function, ExternAddress address, std::span<Bytes> arguments,
+                  const Type& outcome);
 
 }  // namespace tessel::interpret

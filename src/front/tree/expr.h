@@ -42,7 +42,7 @@ enum class Op {
 
   convert,      // One scalar operand, converted to `type` by kernel::convert.
   builtin,      // The function `name` of kernel/builtins.h, which never fails.
-  call,         // The pure function `id`.
+  call,         // The pure function `id`: a value for each parameter, and then its tables.
   extern_call,  // The program's extern function `id`.
 
   // Checks. Each gives its first operand, or fails with the message `name`.
@@ -78,6 +78,12 @@ struct Expr {
   Bytes value;
   std::vector<Reduce> reduce;  // One for Op::reduce, else none.
 };
+
+/// An Op::element of a table's type is not one element. It hands all of its array to the call that
+/// it is an operand of, and its subscripts mean nothing until it is lowered.
+inline bool is_table(const Expr& expr) {
+  return expr.op == Op::element && expr.type.kind == Type::Kind::table;
+}
 
 /// The indices at which something runs. They are visited in row-major order.
 struct Domain {

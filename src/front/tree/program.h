@@ -160,7 +160,7 @@ struct Stmt {
 struct Function {
   std::string name;
   Span span;
-  /// A pure function may run for each element. It touches no distributed array, assigns only its
+  /// A pure function may run for each element. It reads no array but its `tables`, assigns only its
   /// own variables, and has only Declare, Assign, If, Loop, Break, Continue, Return and Fail.
   bool pure = false;
   std::vector<VariableId> parameters;
@@ -174,6 +174,9 @@ struct Function {
     std::size_t same_region_as;  // The first of them with this one's region.
   };
   std::vector<Known> known;
+
+  /// The arrays that a pure function names. Each call binds them all, and then it does not recurse.
+  std::vector<ArrayId> tables;
 };
 
 /// One instance of a reduction. Its steps are like the bodies of pure functions.
@@ -196,10 +199,20 @@ struct Reduction {
   std::optional<Run> accumulate_run;
 };
 
+/// A C function. It gets a bool or a real number by value, and a pointer to anything else: to a
+/// table's elements in row-major order without gaps, or to a copy of an `inout` value. A call gives
+/// the `inout` values and then the result, as a tuple unless there is only one.
 struct Extern {
+  struct Parameter {
+    Type type;
+    bool inout = false;
+
+    bool is_pointer() const { return inout || !type.fields.empty() || type.is_complex(); }
+    bool operator==(const Parameter&) const = default;
+  };
   std::string library, symbol;
-  std::vector<Type> parameters;
-  Type result;
+  std::vector<Parameter> parameters;
+  std::optional<Type> result;  // A scalar.
   Span span;
 };
 

@@ -1,0 +1,234 @@
+#include "compiler/lower/tables.h"
+
+#include <algorithm>
+
+#include "compiler/ir/affine.h"
+#include "compiler/ir/effects.h"
+
+namespace tessel::lower {
+namespace {
+
+/// A bit for each of `count` things that `is_wanted`.
+Expr bits(int count, const std::function<bool(int)>& is_wanted) {
+  std::int64_t all = 0;
+  for (int i = 0; i < count; ++i) all |= std::int64_t(is_wanted(i)) << i;
+  return integer(all);
+}
+
+/// Copies a function, and those that it calls, to read the tables of one call in one sweep. Every
+/// copy takes all of those tables after its own parameters.
+class CallOfTables {
+ public:
+  CallOfTables(Builder& builder, const Space& space) : builder_(builder), space_(space) {}
+
+  Expr lower(Expr call) {
+    Scope sweep;
+    bind(call, sweep);
+    for (tree::FunctionId id : copies_) {
+      tree::Function& function = builder_.program.source.functions[id];
+      for (const auto& table : tables_) function.parameters.push_back(table.parameter);
+      for_each_statement(function.body, [&](tree::Stmt& stmt) {
+        for_each_expression(stmt, [&](Expr& expr) { pass_tables_on(expr); });
+      });
+    }
+    for (const auto& table : tables_) call.operands.push_back(table.operand);
+    for (Expr& operand : call.operands)
+      if (is_table(operand)) normalise_subscripts(builder_, operand, {space_});
+    return call;
+  }
+
+ private:
+  /// What the names in one copy of a function stand for. The sweep itself has an empty scope.
+  struct Scope {
+    std::map<std::uint32_t, ArrayId> arrays;
+    std::map<VariableId, std::optional<Expr>>
+        locals;  // With their values, if the sweep knows them.
+    bool is_function = false;
+
+    ArrayId array(const Expr& expr) const {
+      return is_function ? arrays.at(expr.id) : array_of(expr);
+    }
+  };
+  struct Passed {
+    Expr operand;
+    VariableId parameter;
+  };
+
+  /// The value in terms of the sweep's indices and the frame, if it is that simple.
+  std::optional<Expr> known(Expr expr, const Scope& scope) const {
+    constexpr std::size_t kMostNodes = 64;
+    bool is_known = true;
+    rewrite(expr, [&](Expr& part) {
+      const auto local = scope.locals.find(VariableId(part.id));
+      if (part.op == Op::variable && local != scope.locals.end()) {
+        is_known &= local->second.has_value();
+        if (local->second) part = *local->second;
+      }
+      if (part.op == Op::field && part.operands[0].op == Op::make_tuple)
+        part = Expr(part.operands[0].operands[part.id]);
+      is_known &= part.op != Op::element && part.op != Op::call && part.op != Op::extern_call &&
+                  part.type.kind != Type::Kind::table;
+    });
+    return is_known && node_count(expr) <= kMostNodes ? std::optional(expr) : std::nullopt;
+  }
+
+  Expr view_of(Expr operand, const Scope& scope) {
+    if (!scope.is_function) return operand;
+    auto table =
+        std::ranges::find_if(tables_, [&](const Passed& t) { return same(t.operand, operand); });
+    if (table == tables_.end())
+      table = tables_.insert(table, {operand, builder_.new_local("table", operand.type)});
+    return builder_.read(table->parameter);
+  }
+
+  Expr packed(ArrayId array, Span span) {
+    const int rank = builder_.program.arrays[array].region.rank();
+    Expr operand =
+        Table(builder_, array, std::vector<std::optional<Expr>>(rank), space_).operand(builder_);
+    operand.name = std::string(rank, kPacked);
+    operand.span = span;
+    return operand;
+  }
+
+  void bind(Expr& call, const Scope& caller) {
+    if (call.op == Op::extern_call) {
+      for (Expr& operand : call.operands)
+        if (is_table(operand)) operand = view_of(packed(caller.array(operand), call.span), caller);
+      return;
+    }
+    tree::Function function = builder_.program.source.functions[tree::FunctionId(call.id)];
+    const std::size_t values = function.parameters.size();
+    Scope scope{.is_function = true};
+    for (std::size_t i = 0; i < values; ++i)
+      scope.locals[function.parameters[i]] = known(call.operands[i], caller);
+    for (std::size_t i = 0; i < function.tables.size(); ++i)
+      scope.arrays[function.tables[i].value] = caller.array(call.operands[values + i]);
+    function.tables.clear();
+    lower(function.body, scope);
+    call.operands.resize(values);
+    call.id = builder_.program.source.functions.add(std::move(function)).value;
+    copies_.emplace(call.id);
+  }
+
+  void lower(tree::Block& body, Scope& scope) {
+    std::set<VariableId> assigned;
+    for_each_statement(body, [&](const tree::Stmt& stmt) {
+      if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
+        assigned.insert(root_of(assign->target));
+      if (const auto* loop = std::get_if<tree::Loop>(&stmt.node); loop && loop->counter)
+        assigned.insert(loop->counter->variable);
+    });
+    for (VariableId variable : assigned) scope.locals[variable].reset();
+    for_each_statement(body, [&](tree::Stmt& stmt) {
+      for_each_expression(
+          stmt, [&](Expr& expr) { rewrite(expr, [&](Expr& part) { lower(part, scope); }); });
+      const auto* declare = std::get_if<tree::Declare>(&stmt.node);
+      if (declare && !assigned.contains(declare->variable))
+        scope.locals[declare->variable] =
+            declare->value ? known(*declare->value, scope) : std::nullopt;
+    });
+  }
+
+  void lower(Expr& part, const Scope& scope) {
+    if (part.op == Op::region_of) {
+      part = builder_.read(builder_.program.arrays[scope.array(part)].region.variable);
+    } else if (part.op == Op::element && !is_table(part)) {
+      std::vector<std::optional<Expr>> subscripts;
+      for (const Expr& subscript : part.operands) subscripts.push_back(known(subscript, scope));
+      part.id = scope.array(part).value;
+      const Table table(builder_, array_of(part), subscripts, space_);
+      part = table.read(builder_, view_of(table.operand(builder_), scope), part);
+    } else if (std::ranges::any_of(part.operands, tree::is_table)) {
+      bind(part, scope);
+    }
+  }
+
+  void pass_tables_on(Expr& expr) {
+    rewrite(expr, [&](Expr& part) {
+      if (part.op != Op::call || !copies_.contains(tree::FunctionId(part.id))) return;
+      for (const auto& table : tables_) part.operands.push_back(builder_.read(table.parameter));
+    });
+  }
+
+  Builder& builder_;
+  const Space& space_;
+  std::vector<Passed> tables_;
+  std::set<tree::FunctionId> copies_;
+};
+
+}  // namespace
+
+Table::Table(const Builder& builder, ArrayId array,
+             const std::vector<std::optional<Expr>>& subscripts, const Space& space)
+    : array_(array), space_(space), followed_(subscripts.size()) {
+  const Axes& axes = builder.program.arrays[array].region.axes;
+  std::set<int> taken;
+  for (std::size_t a = 0; a < subscripts.size(); ++a) {
+    const auto affine = subscripts[a] ? affine_in(*subscripts[a], space.indices) : std::nullopt;
+    // An offset is evaluated before the sweep, where no guard could keep it from failing.
+    if (!affine || affine->dimensions().size() > 1 ||
+        EffectAnalysis(builder.program).of(*subscripts[a]).can_fail)
+      continue;
+    const int d = affine->dimensions().empty() ? -1 : affine->dimensions()[0];
+    if (d >= 0 && (!affine->factors[d].is(1) || taken.contains(d))) continue;
+    const bool is_inside = d >= 0 && affine->offset.is(0) && space.region.axes[d] == axes[a];
+    if (!is_inside && !axes[a].unit_stride) continue;
+    followed_[a] = {*subscripts[a], d, is_inside};
+    taken.insert(d);
+  }
+}
+
+Expr Table::operand(const Builder& builder) const {
+  const Array& source = builder.program.arrays[array_];
+  Expr table = element(builder.program, array_, {}, builder.span);
+  table.type = Type::table(source.info.element);
+  for (int a = 0; const auto& followed : followed_) {
+    const Expr range = axis(builder.program, source.region, a++);
+    table.name += followed ? kFollowed : kAnywhere;
+    table.operands.push_back(followed ? followed->subscript
+                                      : builtin("range_first", Type::integer(), {range}));
+  }
+  return table;
+}
+
+Expr Table::read(const Builder& builder, Expr view, const Expr& element) const {
+  const Array& source = builder.program.arrays[array_];
+  const std::vector<Expr> folded = fold_into(builder, source, element.operands);
+  std::vector<Expr> operands = {std::move(view)};
+  for (int a = 0; const auto& followed : followed_) {
+    const Expr position =
+        checked_position(builder, source.region, a, folded[a], quoted(source.info), element.span);
+    operands.push_back(!followed             ? position
+                       : followed->is_inside ? integer(0)
+                                             : after(position, integer(0)));
+    ++a;
+  }
+  const Expr inside = builtin("look_up", element.type, operands);
+  if (constant_of(has_border(source, Border::constant)) == 0) return inside;
+  return unless_on_border(builder, element, inside, builder.read(source.border_value));
+}
+
+Expr Table::fits(const Builder& builder) const {
+  const Region& region = builder.program.arrays[array_].region;
+  auto is_followed = [&](int d) {
+    return std::ranges::any_of(followed_,
+                               [&](const auto& one) { return one && one->dimension == d; });
+  };
+  return builtin("can_look_up", Type::boolean(),
+                 {builtin("tile_count", Type::integer(), {}), builder.read(space_.region.variable),
+                  bits(space_.region.rank(), is_followed), builder.read(region.variable),
+                  bits(region.rank(), [&](int a) { return !followed_[a]; })});
+}
+
+Expr lower_tables(Builder& builder, Expr call, const Site& site) {
+  if (!site.is_scalar()) return CallOfTables(builder, site.space).lower(std::move(call));
+  // Only a tile can hold a table, so one tile makes the call and tells the others.
+  const Space once{{builder.new_local("", Type::integer())},
+                   builder.region(apply(Op::range, Type::region(1), {integer(0), integer(1)}))};
+  call = CallOfTables(builder, once).lower(std::move(call));
+  const ArrayId result = builder.materialise("the result of a call", once, std::move(call));
+  return lower_single_element(builder,
+                              element(builder.program, result, {integer(0)}, builder.span));
+}
+
+}  // namespace tessel::lower

@@ -1,0 +1,35 @@
+// A table is the part of an array that a tile might read, held whole so that a kernel can index it
+// at will. Along a dimension that it follows, that is only what lies at the tile's own indices.
+#pragma once
+
+#include "compiler/lower/values.h"
+
+namespace tessel::lower {
+
+class Table {
+ public:
+  /// `subscripts` are those of a read, as far as they are known in terms of the space's indices.
+  Table(const Builder& builder, ArrayId array, const std::vector<std::optional<Expr>>& subscripts,
+        const Space& space);
+
+  /// The table at an index of the space. Its subscripts are not yet in normal form.
+  Expr operand(const Builder& builder) const;
+  /// Reads `element` from `view`, which is that operand or has its value, and checks its
+  /// subscripts.
+  Expr read(const Builder& builder, Expr view, const Expr& element) const;
+  /// Whether each tile can afford it, as the sizes turn out.
+  Expr fits(const Builder& builder) const;
+
+ private:
+  struct Followed {
+    Expr subscript;
+    int dimension = -1;      // Of the space; none if it is the same at every index.
+    bool is_inside = false;  // Evidently.
+  };
+
+  ArrayId array_;
+  const Space& space_;
+  std::vector<std::optional<Followed>> followed_;
+};
+
+}  // namespace tessel::lower

@@ -1,0 +1,164 @@
+#include "front/check/independent_loops.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "front/check/arrays.h"
+#include "front/check/facts.h"
+#include "front/check/nests.h"
+#include "front/check/per_element.h"
+#include "front/check/statements.h"
+
+namespace tessel::check {
+namespace {
+
+/// Rewrites parallel statements as what one index does, with a variable for each of its elements.
+class OneIndex {
+ public:
+  OneIndex(Context& context, const Nest& nest) : context_(context), nest_(nest) {}
+
+  /// Returns false if some index could see what another does.
+  bool rewrite(tree::Block& code) {
+    for_each_statement(code, [&](const tree::Stmt& statement) { note(statement); });
+    if (!is_independent_) return false;
+    for_each_statement(code, [&](tree::Stmt& statement) {
+      for_each_expression(statement, [&](Expr& expr) { rewrite(expr); });
+      if (const auto* declare = std::get_if<tree::DeclareArray>(&statement.node))
+        statement.node = tree::Declare{VariableId(variable_for(declare->array).id)};
+    });
+    replace_stores(code);
+    return is_independent_;
+  }
+
+  Expr variable_for(ArrayId array) {
+    const tree::Array& declared = context_.program.arrays[array];
+    if (!variables.contains(array))
+      variables[array] = new_variable(context_, {declared.name, declared.span}, declared.element,
+                                      Origin::variable);
+    return read_variable(context_, variables[array]);
+  }
+
+  std::map<ArrayId, VariableId> variables;
+  std::set<ArrayId> declared, stored;
+
+ private:
+  bool is_own_index(const std::vector<Expr>& subscripts) const {
+    return std::ranges::equal(subscripts, nest_.indices, [](const Expr& one, VariableId index) {
+      return one.op == Op::variable && one.id == index.value;
+    });
+  }
+
+  void note(const tree::Stmt& statement) {
+    is_independent_ &= match(
+        statement.node,
+        [&](const tree::Parallel& store) {
+          stored.insert(store.array);
+          return store.domain.indices == nest_.indices && is_own_index(store.subscripts);
+        },
+        [&](const tree::DeclareArray& declare) {
+          declared.insert(declare.array);
+          return declare.border == Border::none;
+        },
+        [](const tree::Loop& loop) { return !loop.iterate; },
+        [](const tree::Declare&) { return true; }, [](const tree::If&) { return true; },
+        [](const tree::Break&) { return true; }, [](const tree::Continue&) { return true; },
+        [](const tree::Fail&) { return true; }, [](const auto&) { return false; });
+  }
+
+  void rewrite(Expr& expr) {
+    if (expr.op == Op::reduce) return rewrite_reduction(expr);
+    const ArrayId array(expr.id);
+    if (expr.op == Op::region_of) is_independent_ &= !declared.contains(array);
+    if (expr.op == Op::element) {
+      const bool is_own = is_own_index(expr.operands);
+      const bool changes = stored.contains(array) || declared.contains(array);
+      is_independent_ &= is_own || !changes;
+      if (is_own && (changes || covers_evidently(array)))
+        expr = with_span(variable_for(array), expr.span);
+    }
+    for (Expr& operand : expr.operands) rewrite(operand);
+  }
+
+  /// Only the checker folds over the nest's very indices: `any`, for a loop or an `assert`.
+  void rewrite_reduction(Expr& expr) {
+    tree::Reduce use = expr.reduce[0];
+    is_independent_ &= use.domain.indices == nest_.indices && use.form == tree::Reduce::Form::fold;
+    if (!is_independent_) return;
+    expr = both(use.domain.mask.at(0), use.inputs[0]);
+    rewrite(expr);
+  }
+
+  bool covers_evidently(ArrayId array) {
+    return context_.arrays[array].numbers == numbers_of(context_, nest_.region->box);
+  }
+
+  void replace_stores(tree::Block& code) {
+    for_each_statement(code, [&](tree::Stmt& statement) {
+      auto* store = std::get_if<tree::Parallel>(&statement.node);
+      if (!store) return;
+      tree::Stmt assignment{tree::Assign{variable_for(store->array), std::move(store->value)},
+                            statement.span};
+      Expr mask = store->domain.mask.empty() ? boolean(true) : std::move(store->domain.mask[0]);
+      statement.node = tree::If{std::move(mask), {std::move(assignment)}};
+    });
+  }
+
+  Context& context_;
+  const Nest& nest_;
+  bool is_independent_ = true;
+};
+
+/// Whether every index of the nest is one of the array's.
+Expr covers(Context& context, ArrayId array, const Nest& nest) {
+  const Expr& box = nest.region->box;
+  const Numbers wanted = numbers_of(context, box);
+  Expr all = boolean(true);
+  for (int d = 0; d < rank_of(box); ++d) {
+    if (context.arrays[array].numbers[d] == wanted[d]) continue;
+    const Expr shared = builtin("range_meet", Type::region(1),
+                                {axis(box, d), axis(context.arrays[array].region.box, d)});
+    all = both(std::move(all), compare(Op::equal, volume(shared), volume(axis(box, d))));
+  }
+  return all;
+}
+
+}  // namespace
+
+void emit_independently_if_possible(Context& context, const Nest& nest, const Expr& in_loop,
+                                    tree::Block code, Span span) {
+  tree::Block body = code;
+  std::get<tree::Parallel>(body.at(1).node).domain.mask.clear();  // The call has that mask.
+  OneIndex one(context, nest);
+  if (!one.rewrite(body)) return append(context, std::move(code));
+
+  Closure closure{context};
+  std::vector<Expr> targets, results;
+  Expr is_inside = boolean(true);
+  for (const auto& [array, variable] : one.variables) {
+    if (one.declared.contains(array)) continue;
+    const Expr element = element_at(context, array, in_loop.operands, span);
+    closure.pass(variable, element);
+    if (!one.stored.contains(array)) continue;
+    targets.push_back(element);
+    results.push_back(read_variable(context, variable));
+    if (Expr inside = covers(context, array, nest); inside.op != Op::literal)
+      is_inside = both(std::move(is_inside), std::move(inside));
+  }
+  if (targets.empty()) return append(context, std::move(code));
+  const Expr result = one_or_tuple(std::move(results));
+  body.push_back({tree::Return{result}, span});
+  closure.adopt(body);
+  const Expr call = closure.call("a loop", result.type, std::move(body), span);
+
+  tree::Block at_once = collect(context, [&] {
+    if (targets.size() == 1) return store(context, nest, targets[0], call, span);
+    const Expr all = store_hidden(context, nest, {"", span}, call);
+    for (std::size_t i = 0; i < targets.size(); ++i)
+      store(context, nest, targets[i], field_of(all, i), span);
+  });
+  // The call reads and stores every index's elements, even those that the loop would leave alone.
+  if (is_inside.op == Op::literal) return append(context, std::move(at_once));
+  emit(context, tree::If{std::move(is_inside), std::move(at_once), std::move(code)}, span);
+}
+
+}  // namespace tessel::check

@@ -1,0 +1,144 @@
+#include "front/check/inout.h"
+
+#include <algorithm>
+
+#include "front/check/effects.h"
+#include "front/check/facts.h"
+#include "front/check/names.h"
+#include "front/check/statements.h"
+#include "front/check/stores.h"
+
+namespace tessel::check {
+namespace {
+
+void hold_subscripts(Context& context, Expr& target) {
+  const bool is_part = target.op == Op::field || target.op == Op::small_element;
+  if (is_part) hold_subscripts(context, target.operands[0]);
+  for (Expr& subscript : std::span(target.operands).subspan(is_part))
+    subscript = hold(context, std::move(subscript));
+}
+
+std::vector<const Expr*> path_to(const Expr& target) {
+  if (&root_of(target) == &target) return {&target};
+  std::vector<const Expr*> path = path_to(target.operands[0]);
+  path.push_back(&target);
+  return path;
+}
+
+/// Whether one is evidently the other, or a part of it. `swap(v[i], v[j])` is left to the user.
+bool overlap(const Expr& one, const Expr& other) {
+  const auto first = path_to(one), second = path_to(other);
+  for (std::size_t i = 0; i < std::min(first.size(), second.size()); ++i)
+    if (first[i]->op != second[i]->op || first[i]->id != second[i]->id ||
+        first[i]->op == Op::small_element || first[i]->op == Op::element)
+      return false;
+  return true;
+}
+
+bool names(const Context& context, tree::FunctionId function, const Expr& root,
+           std::set<tree::FunctionId>& seen) {
+  if (!seen.insert(function).second) return false;
+  auto is_use = [&](const Expr& expr) {
+    return (expr.op == root.op && expr.id == root.id) ||
+           (expr.op == Op::call && names(context, tree::FunctionId(expr.id), root, seen));
+  };
+  bool found = false;
+  for_each_statement(context.program.functions[function].body, [&](const tree::Stmt& statement) {
+    for_each_expression(statement, [&](const Expr& expr) { found |= !!find_expr(expr, is_use); });
+    if (const auto* call = std::get_if<tree::Call>(&statement.node))
+      found |= names(context, call->function, root, seen);
+  });
+  return found;
+}
+
+}  // namespace
+
+bool changes_values(const Context& context, const Syntax& call) {
+  const Symbol* symbol =
+      call.kind == Syntax::Kind::call && call.operands[0].kind == Syntax::Kind::name
+          ? find_symbol(context, call.operands[0].text, Wanted::callable)
+          : nullptr;
+  const auto* function = symbol ? std::get_if<FunctionName>(&symbol->entity) : nullptr;
+  return function && std::ranges::any_of(function->syntax->parameters, is_inout_value);
+}
+
+void require_changeable(const Context& context, const syntax::Parameter& parameter,
+                        const Type& type, const Whole& argument) {
+  const Expr& value = std::get<Expr>(argument.entity);
+  const Expr& root = root_of(value);
+  const bool is_variable =
+      root.op == Op::variable && context.variables[VariableId(root.id)].origin == Origin::variable;
+  const bool is_element = root.op == Op::element &&
+                          context.arrays[ArrayId(root.id)].access == ArrayFacts::Access::writable;
+  if ((is_variable || is_element) && value.type == type) return;
+  throw Mistake("bad-inout", argument.span,
+                "`{}` is `inout`, so it needs a `var` of exactly its type, or a part of one",
+                parameter.name.text)
+      .see(parameter.type.span, "its type")
+      .help("copy this into such a variable first");
+}
+
+std::optional<Type> outcome_type(const std::vector<Expr>& inouts, const Result& result) {
+  std::vector<Type> types;
+  for (const Expr& value : inouts) types.push_back(value.type);
+  if (result.type && result.rank == 0) types.push_back(*result.type);
+  if (types.empty()) return std::nullopt;
+  return types.size() == 1 ? types[0] : Type::tuple(std::move(types));
+}
+
+void return_inouts(tree::Function& function, const std::vector<Expr>& inouts) {
+  if (inouts.empty()) return;
+  if (!always_returns(function.body)) function.body.push_back({tree::Return{}, function.span});
+  for_each_statement(function.body, [&](tree::Stmt& statement) {
+    auto* exit = std::get_if<tree::Return>(&statement.node);
+    if (!exit) return;
+    std::vector<Expr> all = inouts;
+    if (exit->value) all.push_back(std::move(*exit->value));
+    exit->value = one_or_tuple(std::move(all));
+  });
+}
+
+std::vector<Expr> inout_targets(Context& context, const syntax::Function& function,
+                                Binding& binding) {
+  std::vector<Expr> targets;
+  for (std::size_t i = 0; i < function.parameters.size(); ++i) {
+    if (!is_inout_value(function.parameters[i])) continue;
+    Expr& target = std::get<Expr>(binding.arguments[i]);
+    if (std::ranges::any_of(targets, [&](const Expr& earlier) { return overlap(earlier, target); }))
+      throw Mistake("bad-inout", target.span, "`{}` would change {} twice", function.name.text,
+                    quote(context, target.span));
+    if (root_of(target).op == Op::element && !context.nests.empty() &&
+        may_collide(context, context.nests.back(), root_of(target)))
+      throw Mistake("colliding-update", target.span, "several indices may change this element")
+          .help("use `+=`, or a reduction with `per`");
+    hold_subscripts(context, target);
+    targets.push_back(target);
+  }
+  return targets;
+}
+
+void require_one_name(const Context& context, tree::FunctionId function,
+                      const std::vector<Expr>& targets) {
+  for (const Expr& target : targets) {
+    std::set<tree::FunctionId> seen;
+    const auto& own = context.program.functions[function].parameters;
+    const Expr& root = root_of(target);
+    if (root.op == Op::variable && !std::ranges::count(own, VariableId(root.id)) &&
+        names(context, function, root, seen))
+      throw Mistake("bad-inout", target.span, "`{}` changes {}, and also uses it by its own name",
+                    context.program.functions[function].name, quote(context, target.span))
+          .help("pass a copy");
+  }
+}
+
+std::optional<Expr> assign_inouts(Context& context, const std::vector<Expr>& targets, Expr outcome,
+                                  bool has_result, Span span) {
+  const bool is_tuple = targets.size() + has_result > 1;
+  if (is_tuple) outcome = hold(context, std::move(outcome));
+  for (std::size_t i = 0; i < targets.size(); ++i)
+    assign(context, targets[i].span, targets[i], "", is_tuple ? field_of(outcome, i) : outcome,
+           span);
+  return has_result ? std::optional(field_of(outcome, targets.size())) : std::nullopt;
+}
+
+}  // namespace tessel::check

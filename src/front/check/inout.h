@@ -1,0 +1,37 @@
+// Values that are `inout`. The function gets copies, and gives them back before its own result;
+// the caller then assigns them. So `step(s, x)` is checked as `s = step(s, x)`, and stays pure.
+#pragma once
+
+#include "front/check/binding.h"
+
+namespace tessel::check {
+
+inline bool is_inout_value(const syntax::Parameter& parameter) {
+  return parameter.inout && parameter.type.kind != syntax::TypeExpr::Kind::array;
+}
+
+/// Whether `call` is of a function that has such a parameter.
+bool changes_values(const Context& context, const Syntax& call);
+
+void require_changeable(const Context& context, const syntax::Parameter& parameter,
+                        const Type& type, const Whole& argument);
+
+/// Of what a call gives: those values and any result but an array, as a tuple if there are several.
+std::optional<Type> outcome_type(const std::vector<Expr>& inouts, const Result& result);
+
+/// Makes every way out of the function give that.
+void return_inouts(tree::Function& function, const std::vector<Expr>& inouts);
+
+/// The arguments for those parameters, with their subscripts evaluated now.
+std::vector<Expr> inout_targets(Context& context, const syntax::Function& function,
+                                Binding& binding);
+
+/// Throws if the function would also know a target by its own name, and so miss its changes.
+void require_one_name(const Context& context, tree::FunctionId function,
+                      const std::vector<Expr>& targets);
+
+/// Assigns the targets from what a call gave, and returns the function's own result if it has one.
+std::optional<Expr> assign_inouts(Context& context, const std::vector<Expr>& targets, Expr outcome,
+                                  bool has_result, Span span);
+
+}  // namespace tessel::check

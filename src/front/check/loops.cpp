@@ -1,0 +1,167 @@
+// Loops. Under a prefix, indices may make different numbers of trips: then the loop goes on while
+// any index is in it, and the others are masked.
+#include <algorithm>
+
+#include "front/check/expressions.h"
+#include "front/check/facts.h"
+#include "front/check/independent_loops.h"
+#include "front/check/names.h"
+#include "front/check/nests.h"
+#include "front/check/reduction_uses.h"
+#include "front/check/regions.h"
+#include "front/check/statements.h"
+
+namespace tessel::check {
+namespace {
+
+Expr check_range(Context& context, const syntax::Loop::Counter& written) {
+  const Span span = written.range.span;
+  Expr range = box_of(check_region(context, written.range), span);
+  if (rank_of(range) != 1)
+    throw Mistake("rank-mismatch", span, "a loop runs over one dimension, but this has {}",
+                  rank_of(range))
+        .help(
+            "to work on every index at once, put the region before a statement: `[c in Grid] ...`");
+  return with_span(std::move(range), span);
+}
+
+tree::Loop::Counter declare_counter(Context& context, const syntax::Loop::Counter& written,
+                                    Expr range) {
+  const VariableId counter =
+      new_variable(context, written.name, Type::integer(), Origin::counter, &range);
+  declare(context, written.name, read_variable(context, counter));
+  return {counter, std::move(range), written.reverse};
+}
+
+bool has_condition(const syntax::Loop& written) {
+  return written.condition &&
+         !(written.condition->kind == Syntax::Kind::boolean && written.condition->integer);
+}
+
+bool continues(const syntax::Block& block) {
+  return std::ranges::any_of(block, [](const syntax::Stmt& statement) {
+    const auto* branch = std::get_if<syntax::If>(&statement.node);
+    return std::holds_alternative<syntax::Continue>(statement.node) ||
+           (branch && (continues(branch->then) || continues(branch->otherwise)));
+  });
+}
+
+/// Checks the loop as if all indices made the same trips, and says whether they do.
+bool check_uniform_loop(Context& context, const syntax::Loop& written, Span span) {
+  Pushed scope(context.names.scopes);
+  LoopFacts facts{context.nests.size(), context.routine.masks};
+  auto note = [&](const Expr& value, std::string_view what) {
+    if (context.nests.empty()) require_uniform(context, value, what);
+    facts.diverges |= find_free_index(context, value) != nullptr;
+    return value;
+  };
+  tree::Loop loop{.iterate = written.iterate};
+  if (const auto& counter = written.counter) {
+    attempt(context, span, [&] {
+      Expr range = note(check_range(context, *counter), "a loop's range");
+      loop.counter = declare_counter(context, *counter, std::move(range));
+    });
+    scope->try_emplace(counter->name.text);
+  }
+  if (has_condition(written))
+    loop.prelude = collect(context, [&] {
+      attempt(context, span, [&] {
+        loop.condition = note(check_condition(context, *written.condition), "a loop's condition");
+      });
+    });
+  if (facts.diverges) return false;
+  Temporarily innermost(context.routine.loop, &facts);
+  loop.body = check_block(context, written.body);
+  emit(context, std::move(loop), span);
+  return !facts.diverges;
+}
+
+/// Counts trips for all indices together, and names each index's own counter. Gives the condition
+/// on which an index has a trip left.
+Expr count_trips(Context& context, const syntax::Loop::Counter& written, const Expr& own_range,
+                 tree::Loop& loop) {
+  auto measure = [&](const char* name) {
+    return hold(context, builtin(name, Type::integer(), {own_range}));
+  };
+  const bool is_plain = own_range.op == Op::range;
+  const Expr first = measure("range_first"), count = measure("range_count"),
+             stride = is_plain ? integer(1) : measure("range_stride");
+  const VariableId trips =
+      new_variable(context, {"", written.name.span}, Type::integer(), Origin::counter);
+  loop.counter = {trips, range(integer(0), integer(INT64_MAX))};
+  const Expr trip = read_variable(context, trips);
+  const Expr position =
+      written.reverse ? on_integers(Op::subtract, count, on_integers(Op::add, trip, integer(1)))
+                      : trip;
+  declare(context, written.name,
+          make(Op::add, Type::integer(), {first, on_integers(Op::multiply, position, stride)}));
+  return compare(Op::less, trip, count);
+}
+
+void check_divergent_loop(Context& context, const syntax::Loop& written, Span span) {
+  Pushed scope(context.names.scopes);
+  Nest& nest = context.nests.back();
+  tree::Loop loop{.iterate = written.iterate};
+  std::optional<Expr> has_trips;
+  if (const auto& counter = written.counter) {
+    Expr range = check_range(context, *counter);
+    if (find_free_index(context, range))
+      has_trips = count_trips(context, *counter, range, loop);
+    else
+      loop.counter = declare_counter(context, *counter, std::move(range));
+  }
+
+  LoopFacts facts{context.nests.size(), context.routine.masks};
+  tree::Block code = collect(context, [&] {
+    const Expr in_loop = store_hidden(context, nest, {"", span}, boolean(true));
+    facts.in_loop = facts.in_trip = in_loop;
+    Temporarily mask(nest.mask, {in_loop});
+    Temporarily masks(context.routine.masks, context.routine.masks + 1);
+    loop.prelude = collect(context, [&] {
+      if (has_trips) store(context, nest, in_loop, *has_trips, span);
+      if (has_condition(written))
+        store(context, nest, in_loop, check_condition(context, *written.condition), span);
+    });
+    loop.condition = fold_with_library(context, "any", nest, {boolean(true)}, span);
+    Temporarily innermost(context.routine.loop, &facts);
+    loop.body = collect(context, [&] {
+      if (continues(written.body))
+        facts.in_trip = nest.mask[0] = store_hidden(context, nest, {"", span}, boolean(true));
+      append(context, check_block(context, written.body));
+    });
+    emit(context, std::move(loop), span);
+  });
+  emit_independently_if_possible(context, nest, *facts.in_loop, std::move(code), span);
+}
+
+}  // namespace
+
+void check_loop(Context& context, const syntax::Loop& written, Span span) {
+  const Mark before(context);
+  const std::size_t failures = context.failures, emitted = context.out->size();
+  if (check_uniform_loop(context, written, span) || context.failures != failures) return;
+  context.out->resize(emitted);
+  before.roll_back(context);
+  check_divergent_loop(context, written, span);
+}
+
+void check_jump(Context& context, Jump jump, Span span) {
+  LoopFacts* loop = context.routine.loop;
+  if (!loop) throw Mistake("misplaced", span, "{} is outside any loop", quote(context, span));
+  const bool is_masked = context.routine.masks > loop->masks;
+  if (!is_masked)
+    return jump == Jump::out_of_loop ? emit(context, tree::Break{}, span)
+                                     : emit(context, tree::Continue{}, span);
+  if (loop->nests != context.nests.size())
+    throw Mistake("not-uniform", span, "some elements cannot leave a loop that all of them share")
+        .help("put the loop inside the prefix, or test `any[Grid](...)` outside it");
+  loop->diverges = true;
+  if (!loop->in_loop) return;
+  // The mask reads `in_trip`, so that is changed last.
+  const Nest& nest = context.nests.back();
+  if (jump == Jump::out_of_loop && loop->in_loop->id != loop->in_trip->id)
+    store(context, nest, *loop->in_loop, boolean(false), span);
+  store(context, nest, *loop->in_trip, boolean(false), span);
+}
+
+}  // namespace tessel::check
