@@ -31,7 +31,10 @@ std::vector<const Block*> distinct_blocks(const Statement& statement) {
 /// Of a trip on which no conditional statement runs. Inner loops count once.
 void add_cost(const Block& block, TripCost& cost) {
   for (const Statement& statement : block) {
-    cost.rounds += statement.as<Round>() || statement.as<Deliver>() || statement.as<Scan>();
+    cost.rounds += statement.as<Round>() || statement.as<Deliver>();
+    if (const auto* sweep = statement.as<Sweep>())
+      if (const auto* lines = std::get_if<Lines>(&sweep->tasks[0].work))
+        cost.rounds += lines->is_scan;
     const auto* traversal = statement.as<Traversal>();
     cost.rounds += traversal && traversal->reduction;
     cost.passes += statement.as<Sweep>() || traversal;
@@ -172,7 +175,12 @@ class Explainer {
         [&](const Group& s) {
           if (!program_.reductions[s.reduction].strands.empty())
             return names({s.reduction}) + ", whose result stays spread over the tiles";
-          return names({s.reduction}) + (s.key.index() == 0 ? " by key" : " along dimensions");
+          return names({s.reduction}) + " by key";
+        },
+        [&](const Lines& s) {
+          return s.is_scan ? "a scan of " + names({s.reduction}) +
+                                 ", with a ROUND and a pass more if tiles cut its lines"
+                           : names({s.reduction}) + " along dimensions";
         },
         [&](const KeepNonzeros& s) {
           return "keep only the nonzeros of " + name(s.array) +
@@ -282,7 +290,6 @@ class Explainer {
         [&](const Deliver& s) {
           tell("ROUND that takes " + names(s.reductions) + " to the keys' owners");
         },
-        [&](const Scan& s) { tell("ROUND and two passes for a scan of " + names({s.reduction})); },
         [&](const StartHalo& s) { tell("start the halo exchange of " + name(s.array)); },
         [&](const Multiply& s) {
           tell("start the exchange for the product with " + name(s.product));

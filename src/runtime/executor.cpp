@@ -6,7 +6,6 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
-#include "data/reductions/scan.h"
 #include "runtime/file_steps.h"
 #include "runtime/snapshot.h"
 #include "runtime/survey.h"
@@ -160,6 +159,11 @@ void Executor::execute(const plan::Prepare& prepare) {
 }
 
 void Executor::execute(const plan::Sweep& sweep) {
+  if (const auto* lines = std::get_if<plan::Lines>(&sweep.stages[0].actions[0])) {
+    std::unique_ptr<LineSweeper>& kept = kept_[current_].line_sweeper;
+    if (!kept) kept = std::make_unique<LineSweeper>(worker_, sweep, *lines);
+    return kept->run();
+  }
   std::unique_ptr<Sweeper>& sweeper = kept_[current_].sweeper;
   if (!sweeper) sweeper = std::make_unique<Sweeper>(worker_, sweep);
   sweeper->run();
@@ -208,28 +212,20 @@ void Executor::execute(const plan::Round& round) {
 }
 
 void Executor::execute(const plan::Deliver& deliver) {
+  std::vector<plan::ReductionId> ids = deliver.reductions;
+  // A sweep along lines may have run where its results lie.
+  std::erase_if(ids, [&](plan::ReductionId id) { return !worker_.groupings[id].target; });
   std::vector<reductions::Keyed::Delivery> deliveries;
-  for (plan::ReductionId id : deliver.reductions)
+  for (plan::ReductionId id : ids)
     deliveries.push_back(
         {&worker_.keyed(id), &instances_.for_writing(*worker_.groupings[id].target)});
   reductions::Keyed::deliver(worker_.team, deliveries);
   for (std::size_t i = 0; i < deliveries.size(); ++i) {
     deliveries[i].target->mark_written();
-    if (!std::exchange(worker_.groupings[deliver.reductions[i]], {}).replicated)
+    if (!std::exchange(worker_.groupings[ids[i]], {}).replicated)
       dense::replicate(worker_.team, *deliveries[i].target);
   }
   after_combining(deliver.reductions);
-}
-
-void Executor::execute(const plan::Scan& scan) {
-  reductions::Scan request{.operation = worker_.operation(scan.reduction),
-                           .mask = scan.mask ? &instances_.for_reading(*scan.mask) : nullptr,
-                           .dimensions = scan.dimensions,
-                           .target = &instances_.for_writing(scan.target)};
-  for (plan::ArrayId id : scan.inputs) request.inputs.push_back(&instances_.for_reading(id));
-  reductions::scan(worker_.team, request);
-  request.target->mark_written();
-  after_combining({&scan.reduction, 1});
 }
 
 void Executor::execute(const plan::Fourier& transform) {

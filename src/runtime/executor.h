@@ -5,6 +5,7 @@
 
 #include "data/dense/indirect.h"
 #include "runtime/fourier_step.h"
+#include "runtime/line_sweeper.h"
 #include "runtime/meter.h"
 #include "runtime/query_steps.h"
 #include "runtime/sweeper.h"
@@ -25,6 +26,7 @@ class Executor {
   struct Kept {
     kernel::ScalarKernel scalars = nullptr;
     std::unique_ptr<Sweeper> sweeper;
+    std::unique_ptr<LineSweeper> line_sweeper;
     std::unique_ptr<Traverser> traverser;
     KeptList list;
     FourierStep fourier;
@@ -49,7 +51,6 @@ class Executor {
   void execute(const plan::StartHalo& start);
   void execute(const plan::Round& round);
   void execute(const plan::Deliver& deliver);
-  void execute(const plan::Scan& scan);
   void execute(const plan::Fourier& transform);
   void execute(const plan::Gather& gather);
   void execute(const plan::Scatter& scatter);

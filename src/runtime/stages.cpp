@@ -24,13 +24,11 @@ Box box_of(const kernel::Block& block, int rank) {
   return box;
 }
 
-reductions::Elements elements_of(const plan::Elements& elements, Workspace& workspace,
+reductions::Elements elements_of(const std::vector<plan::ColumnId>& inputs, Workspace& workspace,
                                  const Box& box) {
   workspace.inputs.clear();
-  for (plan::ColumnId column : elements.inputs)
-    workspace.inputs.push_back(workspace.columns[column.value]);
-  const char* const mask = elements.mask ? workspace.columns[elements.mask->value] : nullptr;
-  return {workspace.inputs.data(), reinterpret_cast<const bool*>(mask), box.size()};
+  for (plan::ColumnId column : inputs) workspace.inputs.push_back(workspace.columns[column.value]);
+  return {workspace.inputs.data(), box.size()};
 }
 
 /// Moves a block of `tile` ahead, within `box`. Those at the tile's edges stretch to the box's, so
@@ -114,11 +112,9 @@ void Stages::begin(const Binding& binding) {
     if (action.whole) action.whole->begin(replicated);
     if (const auto* group = std::get_if<plan::Group>(action.planned)) {
       const SharedInstance& target = worker_.instances.name(group->target);
-      const auto* dimensions = std::get_if<std::vector<int>>(&group->key);
       worker_.groupings[group->reduction] = {target, replicated};
-      action.keyed->begin(
-          worker_.instances.dense(*target).shared_layout(),
-          {binding.boxes(), replicated, dimensions ? *dimensions : std::vector<int>{}});
+      action.keyed->begin(worker_.instances.dense(*target).shared_layout(),
+                          {binding.boxes(), replicated});
     }
   }
   if (nonzeros_) nonzeros_->begin(binding);
@@ -283,19 +279,18 @@ void Stages::run_action(Workspace& workspace, const Action& action, int tile, st
                         const kernel::Block& block) const {
   const int own_tile = tile - worker_.team.own_tiles().begin;
   match(
-      *action.planned, [](const plan::Compute&) {},
+      *action.planned, [](const plan::Compute&) {}, [](const plan::Lines&) {},
       [&](const plan::Accumulate& accumulate) {
         action.whole->add(workspace.context, tile,
-                          elements_of(accumulate.elements, workspace, box_of(block, sweep_.rank)));
+                          elements_of(accumulate.inputs, workspace, box_of(block, sweep_.rank)));
       },
       [&](const plan::Group& group) {
         // With no key to fall back on, the kernel has recorded a trap for any element there is.
         if (worker_.instances.name(group.target)->region.box().empty()) return;
-        const Box box = box_of(block, sweep_.rank);
-        const auto* keys = std::get_if<plan::ColumnId>(&group.key);
-        action.keyed->add(
-            workspace.context, tile, box, elements_of(group.elements, workspace, box),
-            keys ? reinterpret_cast<const std::int64_t*>(workspace.columns[keys->value]) : nullptr);
+        const char* const keys = group.key ? workspace.columns[group.key->value] : nullptr;
+        action.keyed->add(workspace.context, tile,
+                          elements_of(group.inputs, workspace, box_of(block, sweep_.rank)),
+                          reinterpret_cast<const std::int64_t*>(keys));
       },
       [&](const plan::KeepNonzeros& keep) {
         nonzeros_->add(own_tile, box_of(block, sweep_.rank), workspace.columns[keep.column.value]);

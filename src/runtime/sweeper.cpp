@@ -29,6 +29,10 @@ Sweeper::Sweeper(Worker& worker, const plan::Sweep& sweep)
 }
 
 void Sweeper::run() {
+  run([this](const Binding& binding) { stages_.run(binding); });
+}
+
+void Sweeper::run(const std::function<void(const Binding&)>& work) {
   find_arrays();
   for (std::size_t i = 0; i < slots_.size(); ++i)
     values_[i] = worker_.frame.get<std::int64_t>(slots_[i]);
@@ -36,7 +40,7 @@ void Sweeper::run() {
   Binding& binding = current_binding();
   binding.update(arrays_, values_);
   binding.open(arrays_);
-  stages_.run(binding);
+  work(binding);
   for (std::uint32_t stage = 0; stage < sweep_.stages.size(); ++stage) {
     binding.await_halos(stage, arrays_);
     stages_.finish_seams(binding, stage);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -15,6 +16,8 @@ class Sweeper {
   Sweeper(Worker& worker, const plan::Sweep& sweep);
 
   void run();
+  /// Runs `work` in place of the stages.
+  void run(const std::function<void(const Binding&)>& work);
 
  private:
   void find_arrays();

@@ -31,6 +31,9 @@ struct Trap {
   int64_t position[kMaxRank];  // In the sweep's region, if the kernel is part of one.
 };
 
+/// In place of a check's number, from a kernel that does not stop to find which.
+constexpr int64_t kSomeInputFailed = -1;
+
 struct Context {
   char* frame;
   Trap* trap;
@@ -53,6 +56,7 @@ struct Block {
   char* const* columns;  // The sweep's columns: a value for each position of the block, in
                          // row-major order without gaps, aligned to 64 bytes.
   char* const* lanes;    // For each of the sweep's `in_lanes` reductions, aligned to 64 bytes.
+  const View* states;    // Of plan::Lines: the state of the line that each position is in.
 };
 
 /// One tile's share of a traversal (plan/traversal.h).
@@ -85,9 +89,7 @@ struct Reducer {
   void (*open_lanes)(const Context*, char* lanes);
   void (*close_lanes)(const Context*, const char* lanes, char* state);  // Overwrites `state`.
 
-  // Only for keyed reductions and scans.
-  /// Element i goes into states[i].
-  void (*accumulate_each)(const Context*, char* states, Inputs inputs, int64_t count);
+  // Only for keyed reductions, and the last also along dimensions.
   /// Element i goes into states[slots[i]].
   void (*accumulate_at)(const Context*, char* states, const int64_t* slots, Inputs inputs,
                         int64_t count);
@@ -98,13 +100,6 @@ struct Reducer {
   /// left[slots[i]] = left[slots[i]] followed by right[i].
   void (*combine_at)(const Context*, char* left, const uint16_t* slots, const char* right,
                      int64_t count);
-
-  // Only for scans: accumulates one by one, and finalizes after each element (or before it, if the
-  // scan is exclusive).
-  void (*scan)(const Context*, char* state, Inputs inputs, char* results, int64_t count);
-
-  // Only if declared: takes `length` equal elements at once. `inputs` holds the first of them.
-  void (*accumulate_run)(const Context*, char* state, Inputs inputs, int64_t length);
 };
 
 // A program's shared object exports these, numbered as in its plan:

@@ -70,6 +70,10 @@ class Speller {
     const std::string state = fmt::format("lanes{}", accumulate.lanes);
     std::vector<std::string> inputs;
     for (const Expr& input : accumulate.inputs) inputs.push_back(value(input));
+    if (use.form != Reduction::Form::whole) {
+      text_.inputs = std::move(inputs);
+      return "";
+    }
     if (!runs_in_lanes(writer_.program, accumulate.reduction)) {
       const Sifter& sifter =
           text_.sifters.emplace_back(writer_, accumulate.reduction, state, inputs);

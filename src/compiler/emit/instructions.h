@@ -14,6 +14,7 @@ struct NestText {
   std::set<std::uint32_t> columns;      // The row starts at cN.
   std::map<std::uint32_t, Type> lanes;  // Named lanesN.
   std::vector<Sifter> sifters;          // Their states are among the lanes.
+  std::vector<std::string> inputs;      // Of an ir::Lines, whose loops take them into a state.
 };
 
 NestText spell(Writer& writer, const Operands& operands, const loops::Pipeline& pipeline,

@@ -81,17 +81,7 @@ class NestWriter {
   }
 
   std::string set_up() const {
-    std::string code;
-    for (int d = 0; d <= last_; ++d)
-      code +=
-          fmt::format("const int64_t low{0} = block->low[{0}], high{0} = block->high[{0}];\n", d);
-    code += fmt::format("const int64_t length = high{0} - low{0};\n", last_);
-    for (std::uint32_t i : nest_.operands) {
-      code += fmt::format("const tk::View view{0} = block->operands[{0}];\n", i);
-      const auto step = operands_.known_step(i);
-      code += fmt::format("const int64_t step{} = {};\n", i,
-                          step ? std::to_string(*step) : fmt::format("view{}.step[{}]", i, last_));
-    }
+    std::string code = bounds_and_views(operands_, region_, nest_.operands);
     for (const auto& [follower, leader] : leaders_)
       code += fmt::format("const int64_t apart{0} = tk::bytes_apart<{1}, {2}>(*block, {0}, {3});\n",
                           follower, element_type(follower), region_.rank(), leader);
@@ -105,10 +95,7 @@ class NestWriter {
   }
 
   std::string index(int d, const std::string& position) const {
-    const std::string range = fmt::format("tk::axis({}, {})", Writer::name(region_.variable), d);
-    return fmt::format("const int64_t {} = {}.first + ({}) * {};\nk.move_to({}, {});\n",
-                       Writer::name(writer_.program.indices[d]), range, position,
-                       region_.axes[d].unit_stride ? "1" : range + ".stride", d, position);
+    return index_at(writer_, region_, d, position);
   }
 
   std::string start_row() const {
@@ -119,10 +106,7 @@ class NestWriter {
                             element_type(i), leaders_.at(i));
         continue;
       }
-      std::string offset = fmt::format("low{1} * view{0}.step[{1}]", i, last_);
-      for (int d = 0; d < last_; ++d) offset += fmt::format(" + p{1} * view{0}.step[{1}]", i, d);
-      code += fmt::format("auto* const a{0} = ({1}*)view{0}.origin + ({2});\n", i, element_type(i),
-                          offset);
+      code += row_of(writer_, operands_, region_, i);
     }
     return code;
   }
@@ -224,6 +208,40 @@ bool is_repeatable(const loops::Nest& nest) {
 }
 
 }  // namespace
+
+std::string bounds_and_views(const Operands& operands, const Region& region,
+                             const std::set<std::uint32_t>& used) {
+  const int last = region.rank() - 1;
+  std::string code;
+  for (int d = 0; d <= last; ++d)
+    code += fmt::format("const int64_t low{0} = block->low[{0}], high{0} = block->high[{0}];\n", d);
+  code += fmt::format("const int64_t length = high{0} - low{0};\n", last);
+  for (std::uint32_t i : used) {
+    code += fmt::format("const tk::View view{0} = block->operands[{0}];\n", i);
+    const auto step = operands.known_step(i);
+    code += fmt::format("const int64_t step{} = {};\n", i,
+                        step ? std::to_string(*step) : fmt::format("view{}.step[{}]", i, last));
+  }
+  return code;
+}
+
+std::string index_at(const Writer& writer, const Region& region, int d,
+                     const std::string& position) {
+  const std::string range = fmt::format("tk::axis({}, {})", Writer::name(region.variable), d);
+  return fmt::format("const int64_t {} = {}.first + ({}) * {};\nk.move_to({}, {});\n",
+                     Writer::name(writer.program.indices[d]), range, position,
+                     region.axes[d].unit_stride ? "1" : range + ".stride", d, position);
+}
+
+std::string row_of(Writer& writer, const Operands& operands, const Region& region,
+                   std::uint32_t operand) {
+  const int last = region.rank() - 1;
+  std::string offset = fmt::format("low{1} * view{0}.step[{1}]", operand, last);
+  for (int d = 0; d < last; ++d) offset += fmt::format(" + p{1} * view{0}.step[{1}]", operand, d);
+  const Type& element = writer.program.arrays[operands.list()[operand].access.array].info.element;
+  return fmt::format("auto* const a{0} = ({1}*)view{0}.origin + ({2});\n", operand,
+                     writer.type(element), offset);
+}
 
 bool can_fail(Writer& writer, const loops::Nest& nest) {
   bool found = false;

@@ -5,6 +5,16 @@
 
 namespace tessel::emit {
 
+/// Declares `lowD`, `highD` and `length` for the block, and `viewN` and `stepN` for these operands.
+std::string bounds_and_views(const Operands& operands, const Region& region,
+                             const std::set<std::uint32_t>& used);
+/// Declares the sweep's index in dimension `d`.
+std::string index_at(const Writer& writer, const Region& region, int d,
+                     const std::string& position);
+/// Declares `aN`, the start of the operand's row at the positions `pD`.
+std::string row_of(Writer& writer, const Operands& operands, const Region& region,
+                   std::uint32_t operand);
+
 /// Whether running the nest can record a trap.
 bool can_fail(Writer& writer, const loops::Nest& nest);
 

@@ -56,9 +56,6 @@ void write_steps(Writer& writer, tree::ReductionId id) {
          fmt::format(changes_state ? fmt::runtime("{} {}") : fmt::runtime("const {}& {}"), state,
                      Writer::name(reduction.state)),
          writer.block(reduction.finalize, "{}") + "return {};\n");
-  if (const auto& run = reduction.accumulate_run)
-    define("void", "accumulate_run", self + inputs + writer.parameters({run->length}),
-           writer.block(run->body, ""));
   if (const tree::If* test = sifting_test(reduction))
     define("bool", "wanted", "const " + self + inputs,
            writer.block({reduction.accumulate.begin(), reduction.accumulate.end() - 1}, "true") +
@@ -84,15 +81,14 @@ class ReducerWriter {
         each(step("combine", "((State*)left)[i], ((const State*)right)[i]")));
     add("finalize", "const char* states, char* results, int64_t count",
         each(finalize("((const State*)states)[i]")));
-    add("accumulate", "char* states, Inputs inputs, int64_t count", columns() + accumulate());
+    if (needs_columns())
+      add("accumulate", "char* states, Inputs inputs, int64_t count", columns() + accumulate());
     if (runs_in_lanes(writer_.program, id_)) add_lanes(info);
     if (is_sifted(writer_.program, id_)) add_single_lane(info);
-    if (use_.form != Reduction::Form::whole) add_grouped();
-    if (use_.form == Reduction::Form::scan || use_.form == Reduction::Form::exclusive_scan)
-      add_scan();
-    if (reduction_.accumulate_run)
-      add("accumulate_run", "char* states, Inputs inputs, int64_t length",
-          columns() + step("accumulate_run", "*(State*)states" + inputs("0") + ", length"));
+    if (use_.form == Reduction::Form::keyed) add_keyed();
+    if (use_.form != Reduction::Form::whole)
+      add("combine_at", "char* left, const uint16_t* slots, const char* right, int64_t count",
+          each(step("combine", "((State*)left)[slots[i]], ((const State*)right)[i]")));
 
     writer_.add_piece(fmt::format(
         "// {0}\nnamespace reducer{1} {{\nusing Inputs = tk::Reducer::Inputs;\nusing State = {2};\n"
@@ -103,14 +99,18 @@ class ReducerWriter {
   }
 
  private:
+  /// Whether some loop leaves it elements to take into one state.
+  bool needs_columns() const {
+    if (use_.form == Reduction::Form::keyed) return !use_.strands.empty();
+    return use_.form != Reduction::Form::part && !is_sifted(writer_.program, id_) &&
+           !(flat_ && reduction_.commutative);
+  }
+
   plan::Reduction describe() const {
     plan::Reduction info{.name = reduction_.name,
                          .commutative = reduction_.commutative,
-                         .sees_index = reduction_.sees_index,
                          .state_bytes = size_of(writer_.type_of(reduction_.state)),
                          .result_bytes = size_of(reduction_.result)};
-    for (VariableId input : reduction_.inputs)
-      info.input_bytes.push_back(size_of(column_type(writer_.type_of(input))));
     if (use_.form == Reduction::Form::whole) info.result = writer_.slot(use_.result);
     info.exact = is_exact(writer_.program.source, reduction_);
     info.result_is_state = gives_its_state(writer_.program.source, reduction_);
@@ -154,36 +154,21 @@ class ReducerWriter {
     return code;
   }
 
-  std::string open(const Lanes& lanes) const {
-    return fmt::format("State state;\n{}for (int l = 0; l < tk::kLanes; ++l) {{\n{}}}\n",
-                       step("identity", "state"), lanes.put("lanes"));
-  }
-  std::string close(const Lanes& lanes, int first_lane) const {
-    return fmt::format("#pragma GCC unroll 1\nfor (int l = {}; l < tk::kLanes; ++l) {{\n{}{}}}\n",
-                       first_lane, lanes.get("lanes"), step("combine", "total, state"));
-  }
-
   std::string accumulate() const {
     const std::string rest = "for (; i < count; ++i) " + step("accumulate", "total" + inputs("i"));
-    if (!flat_ || (!reduction_.commutative && sifting_test(reduction_)))
+    if (!flat_ || sifting_test(reduction_))
       return "State& total = *(State*)states;\nint64_t i = 0;\n" + sift() + rest;
     const Lanes lanes(writer_, id_);
     return fmt::format(
         "State total = *(State*)states;\nint64_t i = 0;\n"
         "if (count >= 8 * tk::kLanes) {{\n{type} lanes;\n{{\n{open}}}\n{fill}{close}}}\n"
         "{rest}*(State*)states = total;\n",
-        "type"_a = writer_.type(lanes.type()), "open"_a = open(lanes), "close"_a = close(lanes, 0),
-        "fill"_a = reduction_.commutative ? interleave(lanes) : deal_shares(lanes),
-        "rest"_a = rest);
+        "type"_a = writer_.type(lanes.type()), "open"_a = lanes.open(), "close"_a = lanes.close(0),
+        "fill"_a = deal_shares(lanes), "rest"_a = rest);
   }
 
   static std::string each_lane(const std::string& body) {
     return "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int l = 0; l < tk::kLanes; ++l) " + body;
-  }
-
-  std::string interleave(const Lanes& lanes) const {
-    return "for (; i + tk::kLanes <= count; i += tk::kLanes)\n" +
-           each_lane(lanes.accumulate("lanes", inputs("i + l")));
   }
 
   /// Elements come to the lanes in square tiles, since a transpose is far cheaper than gathers.
@@ -222,11 +207,11 @@ class ReducerWriter {
     info.lanes_bytes = size_of(lanes.type());
     const std::string named =
         fmt::format("auto& lanes = tk::at<{}>(memory);\n", writer_.type(lanes.type()));
-    add("open_lanes", "char* memory", named + open(lanes));
+    add("open_lanes", "char* memory", named + lanes.open());
     add("close_lanes", "const char* memory, char* states",
         fmt::format("{}State total;\n{{\nconst int l = 0;\n{}total = state;\n}}\n{}"
                     "*(State*)states = total;\n",
-                    named, lanes.get("lanes"), close(lanes, 1)));
+                    named, lanes.get("lanes"), lanes.close(1)));
   }
 
   /// The runtime keeps a sifted state as it would keep lanes.
@@ -237,9 +222,7 @@ class ReducerWriter {
         "*(State*)states = *(const State*)memory;\n");
   }
 
-  void add_grouped() {
-    add("accumulate_each", "char* states, Inputs inputs, int64_t count",
-        columns() + each(step("accumulate", "((State*)states)[i]" + inputs("i"))));
+  void add_keyed() {
     add("accumulate_at", "char* states, const int64_t* slots, Inputs inputs, int64_t count",
         columns() + each(step("accumulate", "((State*)states)[slots[i]]" + inputs("i"))));
     add("accumulate_while_ready",
@@ -252,16 +235,6 @@ class ReducerWriter {
                     columns(), flat_ ? 4 : 1,
                     step("accumulate", "((State*)states)[slot]" + inputs("i"))),
         "int64_t");
-    add("combine_at", "char* left, const uint16_t* slots, const char* right, int64_t count",
-        each(step("combine", "((State*)left)[slots[i]], ((const State*)right)[i]")));
-  }
-
-  void add_scan() {
-    const std::string take = step("accumulate", "total" + inputs("i")), give = finalize("total");
-    add("scan", "char* states, Inputs inputs, char* results, int64_t count",
-        fmt::format("{}State{} total = *(State*)states;\n{}{}", columns(), flat_ ? "" : "&",
-                    each(use_.form == Reduction::Form::scan ? take + give : give + take),
-                    flat_ ? "*(State*)states = total;\n" : ""));
   }
 
   Writer& writer_;
@@ -290,15 +263,23 @@ void write_reducers(Writer& writer) {
   }
 }
 
-Lanes::Lanes(Writer& writer, ReductionId id) : writer_(writer), id_(id) {
+Lanes::Lanes(Writer& writer, ReductionId id, int width) : writer_(writer), id_(id), width_(width) {
   flatten(writer.type_of(declaration_of(writer.program, id).state), "state");
 }
 
 void Lanes::flatten(const Type& type, const std::string& path) {
+  if (type.kind == Type::Kind::small) {
+    for (std::int64_t i = 0; i < type.length; ++i)
+      flatten(type.fields[0], fmt::format("{}.at[{}]", path, i));
+    return;
+  }
   for (std::size_t i = 0; i < type.fields.size(); ++i)
     flatten(type.fields[i], fmt::format("{}.f{}", path, i));
-  if (type.kind == Type::Kind::tuple) return;
-  type_.fields.push_back(Type::small(column_type(type), kernel::kLanes));
+  if (type.is_complex())
+    for (const char* part : {".re", ".im"})
+      flatten({type.kind == Type::Kind::c64 ? Type::Kind::f32 : Type::Kind::f64}, path + part);
+  if (type.kind == Type::Kind::tuple || type.is_complex()) return;
+  type_.fields.push_back(Type::small(column_type(type), width_));
   paths_.push_back(path);
 }
 
@@ -320,6 +301,17 @@ std::string Lanes::put(const std::string& lanes) const {
 std::string Lanes::accumulate(const std::string& lanes, const std::string& inputs) const {
   return fmt::format("{{\n{}{};\n{}}}\n", get(lanes),
                      call_step(writer_, id_, "accumulate", "state" + inputs), put(lanes));
+}
+
+std::string Lanes::open() const {
+  return fmt::format("State state;\n{};\nfor (int l = 0; l < {}; ++l) {{\n{}}}\n",
+                     call_step(writer_, id_, "identity", "state"), width_, put("lanes"));
+}
+
+std::string Lanes::close(int first_lane) const {
+  return fmt::format("#pragma GCC unroll 1\nfor (int l = {}; l < {}; ++l) {{\n{}{};\n}}\n",
+                     first_lane, width_, get("lanes"),
+                     call_step(writer_, id_, "combine", "total, state"));
 }
 
 Sifter::Sifter(Writer& writer, ReductionId id, const std::string& state,

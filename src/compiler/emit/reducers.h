@@ -13,11 +13,11 @@ void write_reducers(Writer& writer);
 std::string call_step(Writer& writer, ReductionId id, const char* step,
                       const std::string& arguments);
 
-/// A use of a reduction whose state is kept as kernel::kLanes copies, field by field, so that a
+/// A use of a reduction whose state is kept as several copies, field by field, so that a
 /// loop over the lanes vectorises whatever the reduction's steps are.
 class Lanes {
  public:
-  Lanes(Writer& writer, ReductionId id);
+  Lanes(Writer& writer, ReductionId id, int width = kernel::kLanes);
 
   const Type& type() const { return type_; }
 
@@ -26,12 +26,17 @@ class Lanes {
   std::string put(const std::string& lanes) const;
   /// Accumulates into lane `l`. The reduction's parameters must have been loaded.
   std::string accumulate(const std::string& lanes, const std::string& inputs) const;
+  /// Sets all of `lanes` to the identity.
+  std::string open() const;
+  /// Combines `lanes`, from one of them on, into `total`.
+  std::string close(int first_lane) const;
 
  private:
   void flatten(const Type& type, const std::string& path);
 
   Writer& writer_;
   ReductionId id_;
+  int width_;
   Type type_;
   std::vector<std::string> paths_;  // From the state to each of its scalars.
 };

@@ -2,18 +2,17 @@
 
 #include <algorithm>
 
+#include "compiler/emit/line_loops.h"
 #include "compiler/emit/loop_nest.h"
 #include "compiler/ir/walk.h"
 #include "compiler/loops/loops.h"
 
 namespace tessel::emit {
+namespace {
 
-plan::Sweep write_sweep(Writer& writer, const Sweep& sweep) {
+void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
   const loops::Pipeline pipeline =
       loops::pipeline_for(writer.program, sweep, std::bind_front(&Writer::slot, &writer));
-  plan::Sweep out{.region = writer.slot(sweep.region.variable),
-                  .rank = sweep.region.rank(),
-                  .ordered = sweep.ordered && sweep.region.rank() > 1};
   for (const Type& column : pipeline.columns) out.columns.add(size_of(column));
 
   auto stage = pipeline.stages.begin();
@@ -28,6 +27,18 @@ plan::Sweep write_sweep(Writer& writer, const Sweep& sweep) {
     std::ranges::copy(stage++->after, std::back_inserter(written.actions));
     out.stages.push_back(std::move(written));
   }
+}
+
+}  // namespace
+
+plan::Sweep write_sweep(Writer& writer, const Sweep& sweep) {
+  plan::Sweep out{.region = writer.slot(sweep.region.variable),
+                  .rank = sweep.region.rank(),
+                  .ordered = sweep.ordered && sweep.region.rank() > 1};
+  if (std::holds_alternative<Lines>(sweep.tasks[0].work))
+    write_lines(writer, sweep, out);
+  else
+    write_stages(writer, sweep, out);
 
   const auto written = std::ranges::find(out.operands, true, &plan::Operand::writes);
   if (written != out.operands.end())

@@ -261,6 +261,10 @@ Effects EffectAnalysis::of(const Task& task, const Region& region) {
         add_use(effects, group.reduction);
         effects.arrays.written.insert(program_.reductions[group.reduction].target);
       },
+      [&](const Lines& lines) {
+        add_use(effects, lines.reduction);
+        effects.arrays.written.insert(program_.reductions[lines.reduction].target);
+      },
       [&](const KeepNonzeros& keep) {
         effects.arrays.written.insert(keep.array);
         if (keep.if_few) effects.variables.written.insert(*keep.if_few);
@@ -339,14 +343,9 @@ Effects EffectAnalysis::of(const Statement& statement) {
       [&](const Deliver& s) {
         for (ReductionId id : s.reductions) {
           add_use(effects, id);
+          reads(program_.reductions[id].target);  // The sweep may have filled it already.
           writes(program_.reductions[id].target);
         }
-      },
-      [&](const Scan& s) {
-        add_use(effects, s.reduction);
-        writes(s.target);
-        for (ArrayId input : s.inputs) reads(input);
-        if (s.mask) reads(*s.mask);
       },
       [&](const Fourier& s) {
         reads(s.source);

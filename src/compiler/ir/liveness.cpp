@@ -60,6 +60,10 @@ ArraySet Liveness::before(const Statement& statement, ArraySet live) {
   if (const auto* sweep = statement.as<Sweep>()) {
     for (const Task& task : sweep->tasks | std::views::reverse) {
       if (const auto array = overwritten_by(program_, task, sweep->region)) live.erase(*array);
+      if (const auto* group = std::get_if<Group>(&task.work))
+        live.erase(program_.reductions[group->reduction].target);
+      if (const auto* lines = std::get_if<Lines>(&task.work))
+        live.erase(program_.reductions[lines->reduction].target);
       live.merge(effects_.of(task, sweep->region).arrays.read);
     }
     return live;

@@ -81,12 +81,12 @@ class Printer {
         [&](const Store& s) { return show(s.target) + (s.kept ? " = " : " := ") + show(s.value); },
         [&](const Fold& s) { return show(s.reduction) + " takes " + show(s.inputs); },
         [&](const Group& s) {
-          return show(s.reduction) + " takes " + show(s.inputs) + " per " +
-                 match(
-                     s.key, [&](const Expr& key) { return show(key); },
-                     [](const std::vector<int>& kept) {
-                       return fmt::format("dimensions ({})", fmt::join(kept, ", "));
-                     });
+          return show(s.reduction) + " takes " + show(s.inputs) +
+                 (s.key ? " per " + show(*s.key) : " in parts");
+        },
+        [&](const Lines& s) {
+          return fmt::format("{} takes {} along ({})", show(s.reduction), show(s.inputs),
+                             fmt::join(s.reduced, ", "));
         },
         [&](const Feed& s) {
           return fmt::format("product {} takes {}", s.product.value, show(s.value));

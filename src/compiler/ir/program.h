@@ -63,14 +63,16 @@ struct Array {
 
 /// One use of a declared reduction.
 struct Reduction {
-  enum class Form { whole, grouped, scan, exclusive_scan, part };
+  enum class Form { whole, keyed, along, scan, exclusive_scan, part };
   Form form = Form::whole;
   tree::ReductionId declaration;
   std::vector<VariableId> parameters;
   VariableId result;  // If whole.
-  ArrayId target;     // If grouped.
+  ArrayId target;     // Otherwise.
   std::vector<plan::Strand> strands;
   Span span;
+
+  bool is_scan() const { return form == Form::scan || form == Form::exclusive_scan; }
 };
 
 struct Product {
@@ -89,7 +91,15 @@ struct Fold {
 struct Group {
   ReductionId reduction;
   std::vector<Expr> inputs;
-  std::variant<Expr, std::vector<int>> key;  // As in plan::Group.
+  std::optional<Expr> key;  // As in plan::Group.
+};
+/// As plan::Lines. It is its sweep's only task, and takes no product.
+struct Lines {
+  ReductionId reduction;
+  std::vector<Expr> inputs;
+  std::vector<int> kept, reduced;
+  std::uint64_t element_bytes = 0;
+  bool is_scan = false;
 };
 struct Feed {
   ProductId product;
@@ -104,8 +114,8 @@ struct KeepNonzeros {
 
 /// One thing that a sweep does at each of its indices.
 struct Task {
-  std::variant<Store, Fold, Group, Feed, KeepNonzeros> work;
-  std::optional<Expr> mask;
+  std::variant<Store, Fold, Group, Lines, Feed, KeepNonzeros> work;
+  std::optional<Expr> mask;  // Only of a store, or of a fold that runs in lanes.
   Span span;
   std::uint32_t stage = 0;
   std::vector<Span> absorbed;  // Of the statements whose values it computes where it needs them.
@@ -232,16 +242,15 @@ using plan::Prepare;
 using plan::Release;
 using plan::Return;
 using plan::Round;
-using plan::Scan;
 using plan::Scatter;
 using plan::StartHalo;
 using plan::Swap;
 
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
-               Swap, Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Fourier, Gather,
-               Scatter, Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern,
-               Clear, Traversal, MultiplyMatrices>
+               Swap, Settle, Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Gather, Scatter,
+               Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear,
+               Traversal, MultiplyMatrices>
       node;
   Span span;
   std::string remark;  // Why a pass left it so, for `tessel explain`.

@@ -49,13 +49,48 @@ bool ignores_order(const Expr& on_integers) {
          (on_integers.op == Op::builtin && builtins.contains(on_integers.name));
 }
 
+/// A longer small array fills a vector by itself.
 int count_scalars(const Type& type) {
-  constexpr int kTooMany = 1000;
+  constexpr int kTooMany = 1000, kLongestSmall = 7;
   if (type.is_number() || type.kind == Type::Kind::boolean) return 1;
+  if (type.kind == Type::Kind::small && type.length <= kLongestSmall)
+    return std::min<int>(kTooMany, type.length * count_scalars(type.fields[0]));
   if (type.kind != Type::Kind::tuple) return kTooMany;
   int count = 0;
   for (const Type& field : type.fields) count = std::min(kTooMany, count + count_scalars(field));
   return count;
+}
+
+bool has_small_array(const Type& type) {
+  return type.kind == Type::Kind::small || std::ranges::any_of(type.fields, has_small_array);
+}
+
+/// Whether unrolling the block's loops, and those of what it calls, makes every subscript a number.
+bool has_fixed_subscripts(const tree::Program& source, const tree::Block& block, int depth = 0) {
+  constexpr int kDeepest = 8;
+  std::set<VariableId> counters;
+  const auto varies = [&](const Expr& expr) {
+    return contains(expr, [&](const Expr& part) {
+      return part.op == Op::variable && !counters.contains(VariableId(part.id));
+    });
+  };
+  const auto spoils = [&](const Expr& part) {
+    if (part.op == Op::small_element) return varies(part.operands[1]);
+    return part.op == Op::call &&
+           (depth == kDeepest ||
+            !has_fixed_subscripts(source, source.functions[tree::FunctionId(part.id)].body,
+                                  depth + 1));
+  };
+  bool is_fixed = true;
+  for_each_statement(block, [&](const tree::Stmt& stmt) {
+    const auto* loop = std::get_if<tree::Loop>(&stmt.node);
+    if (loop && loop->counter && !varies(loop->counter->range))
+      counters.insert(loop->counter->variable);
+    is_fixed &= !std::holds_alternative<tree::Break>(stmt.node);
+    for_each_expression(stmt,
+                        [&](const Expr& expr) { is_fixed = is_fixed && !contains(expr, spoils); });
+  });
+  return is_fixed;
 }
 
 }  // namespace
@@ -107,8 +142,10 @@ bool gives_its_state(const tree::Program& source, const tree::Reduction& reducti
 }
 
 bool has_flat_state(const tree::Program& source, const tree::Reduction& reduction) {
-  constexpr int kMostScalars = 12;
-  return count_scalars(source.variables[reduction.state].type) <= kMostScalars;
+  constexpr int kMostScalars = 16;
+  const Type& state = source.variables[reduction.state].type;
+  return count_scalars(state) <= kMostScalars &&
+         (!has_small_array(state) || has_fixed_subscripts(source, reduction.accumulate));
 }
 
 const tree::If* sifting_test(const tree::Reduction& reduction) {

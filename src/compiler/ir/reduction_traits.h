@@ -17,6 +17,7 @@ bool is_exact(const tree::Program& source, const tree::Reduction& reduction);
 bool gives_its_state(const tree::Program& source, const tree::Reduction& reduction);
 
 /// Whether the state is a few scalars, so that several copies of it fit in vector registers.
+/// Those of a short small array count, if `accumulate` does not choose among them as it runs.
 bool has_flat_state(const tree::Program& source, const tree::Reduction& reduction);
 
 /// If `accumulate` does nothing unless one test passes, that If. It may follow constants.

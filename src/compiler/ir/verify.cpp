@@ -32,7 +32,8 @@ class Verifier {
         require(std::ranges::includes(in_frame_, variables), "a variable is not in the frame");
       if (const auto* sweep = statement.as<Sweep>()) check(*sweep);
       for (ReductionId id : effects.states.written) {
-        if (statement.as<Sweep>()) require(under_way.insert(id).second, "a reduction begins twice");
+        if (statement.as<Sweep>() && !program_.reductions[id].is_scan())
+          require(under_way.insert(id).second, "a reduction begins twice");
         if (statement.as<Round>() || statement.as<Deliver>())
           require(under_way.erase(id), "a reduction ends before it begins");
       }

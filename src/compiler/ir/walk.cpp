@@ -56,8 +56,9 @@ std::vector<Expr*> values_of(Task& task) {
       [&](Feed& feed) { values.push_back(&feed.value); }, [&](Fold& fold) { add_all(fold.inputs); },
       [&](Group& group) {
         add_all(group.inputs);
-        if (Expr* key = std::get_if<Expr>(&group.key)) values.push_back(key);
-      });
+        if (group.key) values.push_back(&*group.key);
+      },
+      [&](Lines& lines) { add_all(lines.inputs); });
   return values;
 }
 
@@ -105,6 +106,11 @@ std::vector<std::span<const Task>> stages_of(const Sweep& sweep) {
 const Expr* target_of(const Task& task) {
   const auto* store = std::get_if<Store>(&task.work);
   return store ? &store->target : nullptr;
+}
+
+bool runs_alone(const Task& task) {
+  return std::holds_alternative<Lines>(task.work) ||
+         std::holds_alternative<KeepNonzeros>(task.work);
 }
 
 bool same_placement(const Program& program, const Sweep& left, const Sweep& right) {

@@ -45,4 +45,7 @@ const Expr* target_of(const Task& task);
 /// Whether every tile runs the same indices in both sweeps, in the same blocks.
 bool same_placement(const Program& program, const Sweep& left, const Sweep& right);
 
+/// Whether the task must be its sweep's only one.
+bool runs_alone(const Task& task);
+
 }  // namespace tessel::ir

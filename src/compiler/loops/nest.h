@@ -40,7 +40,8 @@ struct WriteColumn {
   ColumnId column;
   Expr value;
 };
-/// Takes one element into the `lanes`-th of the states that the sweep keeps in lanes.
+/// Takes one element into the `lanes`-th of the states that the sweep keeps in lanes; or, in
+/// an ir::Lines, into its line's state.
 struct Accumulate {
   ir::ReductionId reduction;
   std::uint32_t lanes = 0;

@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "base/overloaded.h"
 #include "compiler/ir/columns.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
@@ -18,10 +17,8 @@ class StageTranslator {
     // Loads outside branches vectorise best.
     for (const Expr* read : elements_read(task)) load(*read);
     if (task.mask) mask_ = let(*task.mask);
-    mask_column_.reset();
     std::visit([this](const auto& work) { add(work); }, task.work);
-    const std::optional<Expr> mask = std::exchange(mask_, std::nullopt);
-    if (mask_column_) append(WriteColumn{*mask_column_, *mask});
+    mask_.reset();
   }
 
   Stage finish() && {
@@ -71,15 +68,14 @@ class StageTranslator {
     if (const auto known = find(columns_, value); known != columns_.end()) return known->second;
     const ColumnId id = pipeline_.columns.add(value.type);
     append(WriteColumn{id, let(value)});
-    if (!mask_) columns_.emplace_back(value, id);
+    columns_.emplace_back(value, id);
     return id;
   }
 
-  plan::Elements columns(const std::vector<Expr>& inputs) {
-    plan::Elements elements;
-    for (const Expr& input : inputs) elements.inputs.push_back(column(ir::as_column(input)));
-    if (mask_) elements.mask = mask_column_ = pipeline_.columns.add(Type::boolean());
-    return elements;
+  std::vector<ColumnId> columns(const std::vector<Expr>& inputs) {
+    std::vector<ColumnId> ids;
+    for (const Expr& input : inputs) ids.push_back(column(ir::as_column(input)));
+    return ids;
   }
 
   void add(const ir::Store& store) {
@@ -94,7 +90,7 @@ class StageTranslator {
   }
 
   void add(const ir::Fold& fold) {
-    if (!runs_in_lanes(program_, fold.reduction) && (mask_ || !is_sifted(program_, fold.reduction)))
+    if (!runs_in_lanes(program_, fold.reduction) && !is_sifted(program_, fold.reduction))
       return stage_.after.push_back(plan::Accumulate{fold.reduction, columns(fold.inputs)});
     Accumulate accumulate{fold.reduction, std::uint32_t(stage_.in_lanes.size())};
     for (const Stage& earlier : pipeline_.stages) accumulate.lanes += earlier.in_lanes.size();
@@ -106,10 +102,14 @@ class StageTranslator {
   void add(const ir::Group& group) {
     plan::Group action{group.reduction, columns(group.inputs),
                        program_.reductions[group.reduction].target};
-    match(
-        group.key, [&](const Expr& key) { action.key = column(key); },
-        [&](const std::vector<int>& dimensions) { action.key = dimensions; });
+    if (group.key) action.key = column(*group.key);
     stage_.after.push_back(std::move(action));
+  }
+
+  void add(const ir::Lines& lines) {
+    Accumulate accumulate{lines.reduction};
+    for (const Expr& input : lines.inputs) accumulate.inputs.push_back(let(input));
+    append(std::move(accumulate));
   }
 
   void add(const ir::KeepNonzeros& keep) {
@@ -129,8 +129,7 @@ class StageTranslator {
   Code code_;
   ByExpr<Expr> elements_;  // The local that holds each one now.
   ByExpr<ColumnId> columns_;
-  std::optional<Expr> mask_;             // Of the task in hand,
-  std::optional<ColumnId> mask_column_;  // and the column that it must be written to.
+  std::optional<Expr> mask_;  // Of the task in hand.
 };
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "compiler/lower/derived_reductions.h"
 
+#include <algorithm>
+
 #include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
 
@@ -76,7 +78,113 @@ std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr) {
   return {std::move(expr), std::move(call)};
 }
 
+/// Replaces parts of `accumulate` by new inputs.
+class InputFinder {
+ public:
+  InputFinder(Builder& builder, const Reduction& use, const std::vector<Expr>& inputs)
+      : builder_(builder),
+        steps(builder.program.source.reductions[use.declaration]),
+        values(inputs) {
+    for (std::size_t i = 0; i < inputs.size(); ++i) known_[steps.inputs[i]] = inputs[i];
+    for (std::size_t i = 0; i < use.parameters.size(); ++i)
+      known_[steps.parameters[i]] = builder.read(use.parameters[i]);
+    EffectAnalysis effects(builder.program);
+    for (VariableId global : effects.of(use.declaration).variables.read)
+      known_[global] = builder.read(global);
+  }
+
+  /// Looks only at what is evaluated for every element.
+  void search(Expr& expr) {
+    if (is_worth_moving(expr)) return move(expr);
+    for (std::size_t i = 0; i < (is_lazy(expr) ? 1 : expr.operands.size()); ++i)
+      search(expr.operands[i]);
+  }
+
+ private:
+  bool is_worth_moving(const Expr& expr) const {
+    constexpr std::size_t kLeastNodes = 4;
+    if (!expr.type.is_number() || !uses(expr, steps.inputs) ||
+        (expr.op != Op::call && node_count(expr) < kLeastNodes))
+      return false;
+    const Effects effects = EffectAnalysis(builder_.program).of(expr);
+    return !effects.can_fail && std::ranges::all_of(effects.variables.read, [&](VariableId id) {
+      return known_.contains(id);
+    });
+  }
+
+  void move(Expr& expr) {
+    const VariableId input = steps.inputs.emplace_back(builder_.new_local("", expr.type));
+    rewrite(values.emplace_back(std::exchange(expr, builder_.read(input))), [&](Expr& part) {
+      if (part.op == Op::variable) part = known_.at(VariableId(part.id));
+    });
+  }
+
+  Builder& builder_;
+  std::map<VariableId, Expr> known_;  // What each variable is, outside the step.
+
+ public:
+  tree::Reduction steps;
+  std::vector<Expr> values;  // Of its inputs.
+};
+
+bool mentions(const tree::Block& block, VariableId variable) {
+  bool found = false;
+  for_each_statement(block, [&](const tree::Stmt& stmt) {
+    for_each_expression(stmt, [&](const Expr& expr) { found |= uses(expr, {&variable, 1}); });
+  });
+  return found;
+}
+
+/// Runs of equal elements come only from gaps in sparse arrays, which are dealt with by now.
+void redeclare(Builder& builder, Reduction& use, tree::Reduction steps) {
+  steps.accumulate_run.reset();
+  steps.sees_index = false;
+  use.declaration = builder.program.source.reductions.add(std::move(steps));
+}
+
 }  // namespace
+
+void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& inputs) {
+  InputFinder finder(builder, use, inputs);
+  tree::Reduction& steps = finder.steps;
+  for (tree::Stmt& stmt : steps.accumulate) {
+    if (!std::holds_alternative<tree::Declare>(stmt.node) &&
+        !std::holds_alternative<tree::Assign>(stmt.node))
+      break;
+    for_each_expression(stmt, [&](Expr& expr) { finder.search(expr); });
+  }
+  if (finder.values.size() == inputs.size()) return;
+  // An input that is now unused is part of a new one, unless it was never used.
+  const tree::Block& before = builder.program.source.reductions[use.declaration].accumulate;
+  for (std::size_t i = inputs.size(); i-- > 0;) {
+    if (mentions(steps.accumulate, steps.inputs[i]) || !mentions(before, steps.inputs[i]) ||
+        EffectAnalysis(builder.program).of(inputs[i]).can_fail)
+      continue;
+    steps.inputs.erase(steps.inputs.begin() + i);
+    finder.values.erase(finder.values.begin() + i);
+  }
+  inputs = std::move(finder.values);
+  redeclare(builder, use, std::move(steps));
+}
+
+void make_mask_an_input(Builder& builder, Reduction& use, std::vector<Expr>& inputs,
+                        const Expr& mask) {
+  if (constant_of(mask) == 1) return;
+  tree::Reduction steps = builder.program.source.reductions[use.declaration];
+  for (Expr& input : inputs)
+    if (!input.operands.empty()) input = select(mask, input, zero(input.type));
+  inputs.push_back(mask);
+  const Expr is_kept =
+      builder.read(steps.inputs.emplace_back(builder.new_local("", Type::boolean())));
+  if (sifting_test(steps) && steps.accumulate.size() == 1) {
+    Expr& test = std::get<tree::If>(steps.accumulate[0].node).condition;
+    test = both(is_kept, test);
+  } else {
+    steps.accumulate.insert(steps.accumulate.begin(),
+                            {tree::If{negation(is_kept), {{tree::Return{}}}}, steps.span});
+  }
+  redeclare(builder, use, std::move(steps));
+}
 
 void unify_integer_sums(tree::Program& program) {
   unify_in(program, program.main);

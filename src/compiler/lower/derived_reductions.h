@@ -13,6 +13,15 @@ namespace tessel::lower {
 /// and a table of counts is half the size.
 void unify_integer_sums(tree::Program& program);
 
+/// Where `accumulate` must take its elements one by one, moves what it computes from an element
+/// alone, such as a histogram's bin, into further inputs. The loop that computes those runs in
+/// vectors.
+void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& inputs);
+
+/// Makes the mask one more input, so that nothing after lowering need know of it.
+void make_mask_an_input(Builder& builder, Reduction& use, std::vector<Expr>& inputs,
+                        const Expr& mask);
+
 /// A `finalize` that can fail must not run where the site's guard leaves its result unwanted. If
 /// that is a danger, reduces only as far as the states, and finalizes them under the guard.
 std::optional<Expr> lower_with_guarded_finalize(Builder& builder, const Expr& expr,

@@ -3,9 +3,10 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "compiler/ir/affine.h"
-#include "compiler/ir/columns.h"
+#include "compiler/ir/reduction_traits.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/strands.h"
 #include "compiler/lower/values.h"
@@ -16,7 +17,7 @@ namespace {
 using Form = tree::Reduce::Form;
 
 /// The dimension of the space that each of the element's subscripts follows, or -1 for a constant
-/// one; nothing unless all of the space's are followed. Such an element can anchor the sweep.
+/// one; nothing if two follow the same. Such an element can anchor the sweep.
 std::optional<std::vector<int>> dimensions_followed(const Expr& element,
                                                     const std::vector<VariableId>& indices) {
   std::vector<int> followed;
@@ -29,17 +30,42 @@ std::optional<std::vector<int>> dimensions_followed(const Expr& element,
     followed.push_back(d);
   }
   for (std::size_t d = 0; d < indices.size(); ++d)
-    if (std::ranges::count(followed, d) != 1) return std::nullopt;
+    if (std::ranges::count(followed, d) > 1) return std::nullopt;
   return followed;
 }
 
-const Expr* find_anchor(const std::vector<Expr>& values, const std::vector<VariableId>& indices) {
+/// The first of the elements that follow the most dimensions, if that is at least `fewest`.
+const Expr* find_anchor(const std::vector<Expr>& values, const std::vector<VariableId>& indices,
+                        std::size_t fewest) {
   const Expr* found = nullptr;
   for (const Expr& value : values)
     walk(value, [&](const Expr& part) {
-      if (!found && part.op == Op::element && dimensions_followed(part, indices)) found = &part;
+      const auto followed =
+          part.op == Op::element ? dimensions_followed(part, indices) : std::nullopt;
+      const std::size_t count = followed ? followed->size() - std::ranges::count(*followed, -1) : 0;
+      if (count < fewest) return;
+      found = &part;
+      fewest = count + 1;
     });
   return found;
+}
+
+/// How many of the elements jump through memory from one value of the index to the next.
+int count_strided(const std::vector<Expr>& values, VariableId index) {
+  int count = 0;
+  for (const Expr& value : values)
+    walk(value, [&](const Expr& part) {
+      count += part.op == Op::element && std::any_of(part.operands.begin(), part.operands.end() - 1,
+                                                     [&](const Expr& subscript) {
+                                                       return uses(subscript, {&index, 1});
+                                                     });
+    });
+  return count;
+}
+
+std::vector<int> in_loop_order(std::vector<int> dimensions) {
+  std::ranges::sort(dimensions);
+  return dimensions;
 }
 
 class ReduceLowering {
@@ -58,12 +84,13 @@ class ReduceLowering {
   ArrayId spread(const Strand& strand) {
     begin();
     add(strand);
-    use().form = Reduction::Form::grouped;
+    use().form = Reduction::Form::keyed;
     const ArrayId target =
         builder_.temporary(result_name(), builder_.program.source.reductions[strand.part].result,
                            builder_.region(region_from(strand.shape)));
     use().target = target;
-    emit_sweep({Group{id_, inputs_, std::vector<int>()}, site_.guard}, inputs_);
+    prepare_inputs();
+    emit_sweep({Group{id_, inputs_}}, inputs_);
     builder_.emit(Deliver{{id_}});
     return target;
   }
@@ -80,6 +107,14 @@ class ReduceLowering {
         reduce_.form == Form::fold && !kept_.empty() ? outer_.guard : uniform_guard(outer_);
     site_ = masked(builder_, site_, reduce_.domain);
     for (const Expr& input : reduce_.inputs) inputs_.push_back(lower_value(builder_, input, site_));
+  }
+
+  /// For all but a whole reduction in lanes, whose loop applies the mask itself.
+  void prepare_inputs() {
+    const bool is_flat = has_flat_state(builder_.program.source, declaration());
+    if ((!is_flat && !sifting_test(declaration())) || reduce_.form == Form::keyed)
+      move_work_into_inputs(builder_, use(), inputs_);
+    make_mask_an_input(builder_, use(), inputs_, site_.guard);
   }
 
   void add(const Strand& strand) {
@@ -130,16 +165,7 @@ class ReduceLowering {
       dimensions.emplace_back(own.region, d++);
     }
 
-    std::vector<int> order(indices.size());
-    std::iota(order.begin(), order.end(), 0);
-    if (const Expr* anchor = outer_count > 0 ? find_anchor(all, indices) : nullptr) {
-      auto followed = *dimensions_followed(*anchor, indices);
-      std::erase(followed, -1);
-      auto reduced = followed;
-      std::erase_if(reduced, [&](int d) { return d < outer_count; });
-      if (declaration().commutative || std::ranges::is_sorted(reduced)) order = followed;
-    }
-
+    const std::vector<int> order = loop_order(indices, outer_count);
     std::vector<std::pair<Region, int>> ordered;
     for (int d : order) {
       site_.space.indices.push_back(indices[d]);
@@ -150,35 +176,63 @@ class ReduceLowering {
       (d < outer_count ? kept_ : reduced_).push_back(std::ranges::find(order, d) - order.begin());
   }
 
+  /// That of an element that has all the dimensions. Failing one, the innermost is that along which
+  /// fewest elements are strided; an outer index if possible, so that lanes are separate results.
+  std::vector<int> loop_order(const std::vector<VariableId>& indices, int outer_count) const {
+    std::vector<int> order(indices.size());
+    std::iota(order.begin(), order.end(), 0);
+    const auto all = values();
+    if (outer_count == 0 || std::ranges::none_of(all, names_array)) return order;
+    std::vector<int> wanted = order;
+    if (const Expr* anchor = find_anchor(all, indices, indices.size())) {
+      wanted = *dimensions_followed(*anchor, indices);
+      std::erase(wanted, -1);
+    } else {
+      const int innermost = std::ranges::min(order, {}, [&](int d) {
+        return std::tuple(count_strided(all, indices[d]), d >= outer_count, -d);
+      });
+      std::rotate(wanted.begin() + innermost, wanted.begin() + innermost + 1, wanted.end());
+    }
+    auto reduced = wanted;
+    std::erase_if(reduced, [&](int d) { return d < outer_count; });
+    const bool takes_any_order = declaration().commutative && reduce_.form == Form::fold;
+    return takes_any_order || std::ranges::is_sorted(reduced) ? wanted : order;
+  }
+
   /// Runs where the data is, unless tiles would then meet the elements out of order.
-  void emit_sweep(Task task, std::vector<Expr> values, std::optional<Expr> fallback = {}) {
+  void emit_sweep(Task task, std::vector<Expr> values) {
     if (!declaration().commutative && reduced_.size() > 1)
       return builder_.emit_sweep(site_.space, std::move(task), std::nullopt, true);
     values.push_back(site_.guard);
-    const Expr* anchor = find_anchor(values, site_.space.indices);
-    if (anchor && is_shift_within_region(*anchor)) {
-      anchor = nullptr;
-      fallback.reset();
-    }
-    builder_.emit_sweep(site_.space, std::move(task), anchor ? *anchor : fallback);
+    const std::vector<VariableId>& indices = site_.space.indices;
+    auto* lines = std::get_if<Lines>(&task.work);
+    const Expr* anchor = find_anchor(values, indices, lines ? 1 : indices.size());
+    if (anchor && lines) lines->element_bytes = size_of(anchor->type);
+    builder_.emit_sweep(
+        site_.space, std::move(task),
+        anchor && !is_shift_within_region(*anchor) ? std::optional(*anchor) : std::nullopt);
   }
 
   /// Ghosts serve such an element, so the region's own layout does.
   bool is_shift_within_region(const Expr& element) const {
     return builder_.program.arrays[array_of(element)].region.axes == site_.space.region.axes &&
-           std::ranges::is_sorted(*dimensions_followed(element, site_.space.indices));
+           std::ranges::equal(*dimensions_followed(element, site_.space.indices),
+                              std::views::iota(0, site_.space.region.rank()));
   }
 
   Expr whole() {
     for (const Strand& strand : strands_of(builder_.program.source, reduce_.reduction)) add(strand);
     const VariableId result = use().result = builder_.new_variable(declaration().name, expr_.type);
-    emit_sweep({Fold{id_, inputs_}, site_.guard}, inputs_);
+    const bool is_in_lanes = runs_in_lanes(builder_.program, id_);
+    if (!is_in_lanes) prepare_inputs();
+    emit_sweep({Fold{id_, inputs_}, is_in_lanes ? site_.guard : boolean(true)}, inputs_);
     builder_.emit(Round{{id_}});
     return builder_.read(result);
   }
 
-  ArrayId declare_target(const Region& region) {
-    use().form = Reduction::Form::grouped;
+  ArrayId declare_target(Reduction::Form form, const Region& region) {
+    use().form = form;
+    prepare_inputs();
     return use().target = builder_.temporary(result_name(), expr_.type, region);
   }
 
@@ -190,8 +244,9 @@ class ReduceLowering {
       kept.indices.push_back(site_.space.indices[d]);
     }
     kept.region = builder_.product(dimensions);
-    const Expr result = builder_.at_index(declare_target(kept.region), kept);
-    emit_sweep({Group{id_, inputs_, kept_}, site_.guard}, inputs_, result);
+    const Expr result =
+        builder_.at_index(declare_target(Reduction::Form::along, kept.region), kept);
+    emit_sweep({Lines{id_, inputs_, kept_, in_loop_order(reduced_)}}, inputs_);
     builder_.emit(Deliver{{id_}});
     return result;
   }
@@ -200,29 +255,23 @@ class ReduceLowering {
     std::vector<Expr> keys;
     for (const Expr& key : reduce_.keys) keys.push_back(lower_value(builder_, key, site_));
     const Region region = builder_.region(lower_value(builder_, reduce_.key_region[0]));
-    const ArrayId target = declare_target(region);
+    const ArrayId target = declare_target(Reduction::Form::keyed, region);
     const Expr position =
         checked_position(builder_, region, keys, "the region of keys", reduce_.keys[0].span);
     keys.insert(keys.begin(), inputs_.begin(), inputs_.end());
-    emit_sweep({Group{id_, inputs_, position}, site_.guard}, keys);
+    emit_sweep({Group{id_, inputs_, select(site_.guard, position, integer(0))}}, keys);
     builder_.emit(Deliver{{id_}});
     return lower_element(builder_, element(builder_.program, target, reduce_.at, expr_.span),
                          outer_);
   }
 
   Expr scan() {
-    use().form =
+    const auto form =
         reduce_.form == Form::scan ? Reduction::Form::scan : Reduction::Form::exclusive_scan;
-    const Space& space = site_.space;
-    Scan scan{.reduction = id_, .dimensions = reduced_};
-    for (const Expr& input : inputs_)
-      scan.inputs.push_back(
-          builder_.materialise("the input of a scan", space, as_column(input), site_.guard));
-    if (site_.is_guarded()) scan.mask = builder_.materialise("a mask", space, site_.guard);
-    scan.target = builder_.temporary(result_name(), expr_.type, space.region);
-    Expr result = builder_.at_index(scan.target, space);
+    Expr result = builder_.at_index(declare_target(form, site_.space.region), site_.space);
+    builder_.emit_sweep(site_.space,
+                        {Lines{id_, inputs_, in_loop_order(kept_), reduced_, 0, true}});
     for (std::size_t k = 0; k < reduced_.size(); ++k) result.operands[reduced_[k]] = reduce_.at[k];
-    builder_.emit(std::move(scan));
     return lower_element(builder_, std::move(result), outer_);
   }
 

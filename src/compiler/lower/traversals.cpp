@@ -146,7 +146,7 @@ Space TraversalLowering::space_of(const std::vector<VariableId>& indices) {
 
 ReductionId TraversalLowering::use(tree::ReductionId reduction,
                                    const std::vector<Expr>& parameters) {
-  Reduction use{.form = Reduction::Form::grouped, .declaration = reduction, .span = builder_.span};
+  Reduction use{.form = Reduction::Form::along, .declaration = reduction, .span = builder_.span};
   for (const Expr& parameter : parameters)
     use.parameters.push_back(builder_.hold(lower_value(builder_, parameter)));
   return builder_.program.reductions.add(std::move(use));

@@ -59,8 +59,7 @@ std::set<Axes> regions_of_keys(const Program& program) {
   std::set<Axes> keyed;
   for_each_sweep(program, [&](const Sweep& sweep) {
     for (const Task& task : sweep.tasks)
-      if (const auto* group = std::get_if<Group>(&task.work);
-          group && std::holds_alternative<Expr>(group->key))
+      if (const auto* group = std::get_if<Group>(&task.work); group && group->key)
         keyed.insert(program.arrays[program.reductions[group->reduction].target].region.axes);
   });
   return keyed;

@@ -98,9 +98,7 @@ bool may_store_outside(const Program& program, const Task& task, const Region& r
 bool join(const Program& program, EffectAnalysis& effects, Sweep& sweep, const Sweep& next) {
   const Task& task = next.tasks[0];
   if (!same_placement(program, sweep, next) || sweep.tasks.size() >= kMostTasks) return false;
-  if (std::holds_alternative<KeepNonzeros>(task.work) ||
-      std::holds_alternative<KeepNonzeros>(sweep.tasks[0].work))
-    return false;
+  if (runs_alone(task) || runs_alone(sweep.tasks[0])) return false;
   std::vector<bool> must_lead;
   for (const Task& earlier : sweep.tasks) {
     if (!clashes(task, earlier).empty()) return false;

@@ -111,6 +111,7 @@ class Substitution {
       if (effects.arrays.read.contains(array)) {
         auto* user = statement.as<Sweep>();
         if (!user || !can_take(*user, store)) break;
+        if (takes_product && std::holds_alternative<Lines>(user->tasks[0].work)) break;
         const bool needed_later = liveness_.after(statement).contains(array) &&
                                   overwritten_by(program_, user->tasks[0], user->region) != array;
         const bool clash = clashes(*user, store.value);

@@ -36,9 +36,9 @@ TESSEL_MEMBERS(Access, array, subscripts)
 TESSEL_MEMBERS(Operand, access, reads, writes, before, after, guarded, span, anywhere, stage,
                packed)
 TESSEL_MEMBERS(Compute, kernel)
-TESSEL_MEMBERS(Elements, inputs, mask)
-TESSEL_MEMBERS(Accumulate, reduction, elements)
-TESSEL_MEMBERS(Group, reduction, elements, target, key)
+TESSEL_MEMBERS(Accumulate, reduction, inputs)
+TESSEL_MEMBERS(Group, reduction, inputs, target, key)
+TESSEL_MEMBERS(Lines, reduction, target, kept, reduced, element_bytes, fold, scan, check)
 TESSEL_MEMBERS(Feed, product, column)
 TESSEL_MEMBERS(KeepNonzeros, array, column, if_few)
 TESSEL_MEMBERS(Emit, product, column)
@@ -49,8 +49,8 @@ TESSEL_MEMBERS(Sweep, region, rank, anchor, ordered, operands, columns, stages, 
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
                span, is_queried, size_origins, keeps_zero_signs)
 TESSEL_MEMBERS(Strand, offset, parts, part)
-TESSEL_MEMBERS(Reduction, name, commutative, sees_index, input_bytes, state_bytes, result_bytes,
-               lanes_bytes, strands, exact, result_is_state, can_fail, result, span)
+TESSEL_MEMBERS(Reduction, name, commutative, state_bytes, result_bytes, lanes_bytes, strands, exact,
+               result_is_state, can_fail, result, span)
 TESSEL_MEMBERS(Product::RoundTrip, back, weights)
 TESSEL_MEMBERS(Product, matrix, transposed, round_trip, span, repeats, is_regrouped, meets_zeros,
                leaves_range)
@@ -73,7 +73,6 @@ TESSEL_MEMBERS(Prepare, matrix)
 TESSEL_MEMBERS(StartHalo, array, before_round)
 TESSEL_MEMBERS(Round, reductions)
 TESSEL_MEMBERS(Deliver, reductions)
-TESSEL_MEMBERS(Scan, reduction, inputs, mask, dimensions, target)
 TESSEL_MEMBERS(Fourier, kind, dimension, source, target)
 TESSEL_MEMBERS(Gather, source, positions, target)
 TESSEL_MEMBERS(Scatter, values, positions, target, adds)

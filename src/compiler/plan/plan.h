@@ -53,8 +53,6 @@ struct Strand {
 struct Reduction {
   std::string name;
   bool commutative = false;
-  bool sees_index = false;  // Its last input is the element's index.
-  std::vector<std::uint32_t> input_bytes;
   std::uint64_t state_bytes = 0, result_bytes = 0;
   /// If not 0, it accumulates in lanes inside a Compute stage. Lanes are opened and closed for each
   /// slab of blocks, and the slabs' states combine in order, so slabs may be visited in any order.
@@ -205,19 +203,10 @@ struct Round {
   std::vector<ReductionId> reductions;
 };
 
-/// Takes the states that Group stages made to their owners, and finalizes them into the targets.
+/// Takes the states that Group and Lines actions made to their owners, and finalizes them into the
+/// targets.
 struct Deliver {
   std::vector<ReductionId> reductions;
-};
-
-/// Scans along `dimensions`, in row-major order of those as listed, separately for each index of
-/// the others. All the arrays are over one region.
-struct Scan {
-  ReductionId reduction;
-  std::vector<ArrayId> inputs;
-  std::optional<ArrayId> mask;
-  std::vector<int> dimensions;
-  ArrayId target;
 };
 
 /// target[i] = source at the row-major position positions[i], or anything if that is negative.
@@ -269,7 +258,7 @@ struct Write {
 
 struct Step {
   std::variant<Scalars, Jump, JumpUnless, Call, Return, Iteration, Declare, Release, Alias, Swap,
-               Settle, Prepare, Sweep, StartHalo, Round, Deliver, Scan, Fourier, Gather, Scatter,
+               Settle, Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Gather, Scatter,
                Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear,
                Traversal, MultiplyMatrices>
       action;

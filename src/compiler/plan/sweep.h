@@ -80,28 +80,37 @@ struct Compute {
   KernelId kernel;
 };
 
-/// Columns of a reduction's inputs. Elements whose `mask` (a bool) is false are left out.
-struct Elements {
-  std::vector<ColumnId> inputs;
-  std::optional<ColumnId> mask;
-};
-
 /// Adds the block to this tile's state of a whole reduction.
 struct Accumulate {
   ReductionId reduction;
-  Elements elements;
+  std::vector<ColumnId> inputs;
 };
 
-/// Adds the block to this tile's states of a keyed reduction or a reduction along dimensions.
-/// `target`, which is declared already, receives the results at the next Deliver.
+/// Adds the block to this tile's states of a keyed reduction. `target`, which is declared already,
+/// receives the results at the next Deliver.
 struct Group {
   ReductionId reduction;
-  Elements elements;
+  std::vector<ColumnId> inputs;
   ArrayId target;
-  /// Either a column of ints, each a row-major position in the target (valid wherever the mask is
-  /// true), or the sweep's dimensions whose indices subscript the target, in the target's order.
-  /// With no dimensions, the target holds the parts of the reduction's one strand.
-  std::variant<ColumnId, std::vector<int>> key;
+  /// Ints, each a row-major position in the target. Without keys, the target holds the parts of the
+  /// reduction's one strand.
+  std::optional<ColumnId> key;
+};
+
+/// Reduces or scans each line: the positions that agree in the `kept` dimensions, taken in
+/// row-major order of the `reduced` ones. It is its sweep's only action, and chooses its own
+/// blocks.
+///
+/// A reduction's target is over the kept dimensions, as listed, and is complete after the next
+/// Deliver. A scan's is over the sweep's region, and is an operand.
+struct Lines {
+  ReductionId reduction;
+  ArrayId target;
+  std::vector<int> kept, reduced;
+  std::uint64_t element_bytes = 0;  // Of the array that the sweep lies with, if there is one.
+  KernelId fold;                    // Takes a block into its states.
+  std::optional<KernelId> scan;     // The same, storing each result.
+  std::optional<KernelId> check;    // Finds the trap, after kernel::kSomeInputFailed.
 };
 
 /// Hands the block of a product's vector to the operator. The sweep covers that side's region.
@@ -126,7 +135,7 @@ struct KeepNonzeros {
   std::optional<Slot> if_few;
 };
 
-using Action = std::variant<Compute, Accumulate, Group, Feed, Emit, KeepNonzeros>;
+using Action = std::variant<Compute, Accumulate, Group, Lines, Feed, Emit, KeepNonzeros>;
 
 using Offsets = std::array<std::int64_t, kernel::kMaxRank>;
 

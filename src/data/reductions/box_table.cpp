@@ -27,46 +27,17 @@ class BoxTable : public Table {
     bins_ = shape.bins;
     keys_ = {.rank = static_cast<int>(shape.dimensions->size())};
     if (shape.elements.empty()) return;
-    steps_ = {};
-    std::int64_t step = 1;
-    for (int k = keys_.rank - 1; k >= 0; --k) {
-      const int d = (*shape.dimensions)[k];
-      keys_.low[k] = shape.elements.low[d];
-      keys_.high[k] = shape.elements.high[d];
-      steps_[d] += std::exchange(step, step * keys_.extent(k));
+    for (int k = 0; k < keys_.rank; ++k) {
+      keys_.low[k] = shape.elements.low[(*shape.dimensions)[k]];
+      keys_.high[k] = shape.elements.high[(*shape.dimensions)[k]];
     }
     TESSEL_CHECK(bins_->layout().region().box().contains(keys_),
                  "a sweep's keys are outside its target");
-    origin_ = shape.elements.low;
     states_.reserve(keys_.size() * operation.state_bytes());
     operation.identity(states_.data(), keys_.size());
   }
 
-  void add(const Operation& operation, const Box& block, const Elements& elements,
-           const std::int64_t*) override {
-    // A run is the trailing dimensions along which the key stays the same, or else a row.
-    Box starts = block;
-    std::int64_t run = 1;
-    const std::int64_t step = steps_[block.rank - 1];
-    for (int d = block.rank - 1; d >= 0 && (d == block.rank - 1 || (step == 0 && steps_[d] == 0));
-         --d) {
-      run *= block.extent(d);
-      starts.high[d] = starts.low[d] + 1;
-    }
-    if (elements.mask || step > 1 || run < kShortRun)
-      return add_one_by_one(operation, block, elements);
-
-    thread_local std::vector<const char*> inputs;
-    const std::vector<std::uint32_t>& input_bytes = operation.plan->input_bytes;
-    inputs.assign(elements.inputs, elements.inputs + input_bytes.size());
-    const auto accumulate =
-        step == 0 ? operation.reducer->accumulate : operation.reducer->accumulate_each;
-    dense::for_each_row(starts, [&](const Point& start) {
-      accumulate(operation.context, states_.data() + slot_of(start) * operation.state_bytes(),
-                 inputs.data(), run);
-      for (std::size_t i = 0; i < inputs.size(); ++i) inputs[i] += run * input_bytes[i];
-    });
-  }
+  char* states() override { return states_.data(); }
 
   void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
     if (keys_.empty()) return;
@@ -81,30 +52,6 @@ class BoxTable : public Table {
   }
 
  private:
-  static constexpr std::int64_t kShortRun = 8;
-
-  std::int64_t slot_of(const Point& position) const {
-    std::int64_t slot = 0;
-    for (int d = 0; d < dense::kMaxRank; ++d) slot += (position[d] - origin_[d]) * steps_[d];
-    return slot;
-  }
-
-  void add_one_by_one(const Operation& operation, const Box& block, const Elements& elements) {
-    thread_local KeyedSieve sieve;
-    thread_local std::vector<std::int64_t> all_slots;
-    all_slots.resize(elements.count);
-    const std::int64_t length = block.extent(block.rank - 1), step = steps_[block.rank - 1];
-    std::int64_t* next = all_slots.data();
-    dense::for_each_row(block, [&](const Point& start) {
-      for (std::int64_t i = 0, slot = slot_of(start); i < length; ++i) *next++ = slot + i * step;
-    });
-    const std::int64_t* slots = all_slots.data();
-    const Elements kept = sieve.keep(*operation.plan, elements, slots);
-    if (kept.count > 0)
-      operation.reducer->accumulate_at(operation.context, states_.data(), slots, kept.inputs,
-                                       kept.count);
-  }
-
   /// `states` are those of `shared`, packed.
   void cut_for_tile(int tile, const Box& shared, const char* states, std::size_t bytes,
                     Arena& arena, std::vector<Piece>& pieces) const {
@@ -134,7 +81,6 @@ class BoxTable : public Table {
 
   const Bins* bins_ = nullptr;
   Box keys_;
-  Point origin_{}, steps_{};  // From a position of the sweep to its state.
   dense::Buffer states_;
 };
 

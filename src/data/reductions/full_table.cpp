@@ -114,14 +114,12 @@ class DirectTable : public FullTable {
     use(operation, *shape.bins, memory_.data(), false);
   }
 
-  void add(const Operation& operation, const dense::Box&, const Elements& elements,
+  void add(const Operation& operation, const Elements& elements,
            const std::int64_t* keys) override {
-    thread_local KeyedSieve sieve;
-    const Elements kept = sieve.keep(*operation.plan, elements, keys);
     for (std::int64_t done = 0;; make_ready(operation, keys[done] / kGroup)) {
-      done = operation.reducer->accumulate_while_ready(operation.context, memory_.data(), keys,
-                                                       ready(), kept.inputs, done, kept.count);
-      if (done == kept.count) return;
+      done = operation.reducer->accumulate_while_ready(
+          operation.context, memory_.data(), keys, ready(), elements.inputs, done, elements.count);
+      if (done == elements.count) return;
     }
   }
 
@@ -140,12 +138,8 @@ class StrandTable : public FullTable {
     use(part, *shape.bins, state_.data() + whole_.plan->strands[0].offset, true);
   }
 
-  void add(const Operation& part, const dense::Box&, const Elements& elements,
-           const std::int64_t*) override {
-    thread_local Sieve sieve;
-    const Elements kept = sieve.keep(*whole_.plan, elements);
-    if (kept.count > 0)
-      whole_.reducer->accumulate(part.context, state_.data(), kept.inputs, kept.count);
+  void add(const Operation& part, const Elements& elements, const std::int64_t*) override {
+    whole_.reducer->accumulate(part.context, state_.data(), elements.inputs, elements.count);
   }
 
  private:

@@ -53,20 +53,17 @@ class HashedTable : public Table {
     count_ = 0;
   }
 
-  void add(const Operation& operation, const dense::Box&, const Elements& elements,
+  void add(const Operation& operation, const Elements& elements,
            const std::int64_t* keys) override {
-    thread_local KeyedSieve sieve;
     thread_local std::vector<std::int64_t> slots;
-    const Elements kept = sieve.keep(*operation.plan, elements, keys);
-    if (kept.count == 0) return;
-    if (std::ssize(slots) < kept.count) slots.resize(kept.count);
-    make_room(kept.count);
+    if (std::ssize(slots) < elements.count) slots.resize(elements.count);
+    make_room(elements.count);
     const std::size_t known = count_, bytes = operation.state_bytes();
-    find_slots(keys, kept.count, slots.data());
+    find_slots(keys, elements.count, slots.data());
     if (states_.size() < count_ * bytes) states_.resize(count_ * bytes);
     if (count_ > known) operation.identity(states_.data() + known * bytes, count_ - known);
-    operation.reducer->accumulate_at(operation.context, states_.data(), slots.data(), kept.inputs,
-                                     kept.count);
+    operation.reducer->accumulate_at(operation.context, states_.data(), slots.data(),
+                                     elements.inputs, elements.count);
   }
 
   void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {

@@ -70,11 +70,13 @@ void Keyed::begin(dense::SharedLayout target, const Source& source) {
   }
 }
 
-void Keyed::add(const kernel::Context& context, int tile, const dense::Box& block,
-                const Elements& elements, const std::int64_t* keys) {
+void Keyed::add(const kernel::Context& context, int tile, const Elements& elements,
+                const std::int64_t* keys) {
   tables_[tile - team_->own_tiles().begin]->add({operation_.plan, operation_.reducer, &context},
-                                                block, elements, keys);
+                                                elements, keys);
 }
+
+char* Keyed::states(int tile) { return tables_[tile - team_->own_tiles().begin]->states(); }
 
 void Keyed::deliver(collectives::Team& team, std::span<const Delivery> deliveries) {
   if (deliveries.empty()) return;

@@ -39,10 +39,11 @@ class Keyed {
   };
   void begin(dense::SharedLayout target, const Source& source);
 
-  /// The Group stage. `keys` are row-major positions in the target, or null if there is no such
-  /// column.
-  void add(const kernel::Context& context, int tile, const dense::Box& block,
-           const Elements& elements, const std::int64_t* keys);
+  /// The Group action. `keys` are row-major positions in the target, or null for a strand.
+  void add(const kernel::Context& context, int tile, const Elements& elements,
+           const std::int64_t* keys);
+  /// Along dimensions: a state for each key in the tile's box, in the target's row-major order.
+  char* states(int tile);
 
   struct Delivery {
     Keyed* reduction;

@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <vector>
 
 #include "base/kernel/abi.h"
 #include "comm/scatter/moves.h"
@@ -36,22 +35,7 @@ struct Operation {
 /// Consecutive elements of a reduction's inputs: a column for each input.
 struct Elements {
   kernel::Reducer::Inputs inputs = nullptr;
-  const bool* mask = nullptr;  // If there is one, elements where it is false are left out.
   std::int64_t count = 0;
-};
-
-/// Copies the elements that a mask keeps, so that kernels need know nothing of masks.
-class Sieve {
- public:
-  /// The result has no mask, and is valid until the next call.
-  Elements keep(const plan::Reduction& reduction, const Elements& elements);
-  /// Where each element that the last call kept was, if that call had a mask.
-  const std::int32_t* origins() const { return origins_.data(); }
-
- private:
-  std::vector<std::int32_t> origins_;
-  std::vector<std::vector<char>> columns_;
-  std::vector<const char*> inputs_;
 };
 
 }  // namespace tessel::reductions

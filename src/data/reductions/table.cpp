@@ -12,14 +12,4 @@ Table::Kind Table::kind_for(const Operation& operation, const Shape& shape) {
                                                                         : Kind::hashed;
 }
 
-Elements KeyedSieve::keep(const plan::Reduction& reduction, const Elements& elements,
-                          const std::int64_t*& keys) {
-  const Elements kept = sieve_.keep(reduction, elements);
-  if (kept.count == elements.count) return kept;
-  keys_.resize(elements.count);
-  for (std::int64_t i = 0; i < kept.count; ++i) keys_[i] = keys[sieve_.origins()[i]];
-  keys = keys_.data();
-  return kept;
-}
-
 }  // namespace tessel::reductions

@@ -33,8 +33,9 @@ class Table {
 
   virtual Kind kind() const = 0;
   virtual void begin(const Operation& operation, const Shape& shape) = 0;
-  virtual void add(const Operation& operation, const dense::Box& block, const Elements& elements,
-                   const std::int64_t* keys) = 0;
+  /// Not for a box, whose `states` a kernel updates in place.
+  virtual void add(const Operation&, const Elements&, const std::int64_t* /*keys*/) {}
+  virtual char* states() { return nullptr; }
   /// Appends its states as pieces with no source or reduction yet, at most one for each bin. They
   /// point into the table or the arena.
   virtual void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) = 0;
@@ -44,16 +45,5 @@ std::unique_ptr<Table> make_box_table();
 std::unique_ptr<Table> make_direct_table();
 std::unique_ptr<Table> make_hashed_table();
 std::unique_ptr<Table> make_strand_table();
-
-/// Leaves out what the mask does, of both the elements and their keys.
-class KeyedSieve {
- public:
-  Elements keep(const plan::Reduction& reduction, const Elements& elements,
-                const std::int64_t*& keys);
-
- private:
-  Sieve sieve_;
-  std::vector<std::int64_t> keys_;
-};
 
 }  // namespace tessel::reductions

@@ -40,10 +40,7 @@ void Whole::begin(bool replicated) {
 }
 
 void Whole::add(const kernel::Context& context, int tile, const Elements& elements) {
-  thread_local Sieve sieve;
-  const Elements kept = sieve.keep(*operation_.plan, elements);
-  if (kept.count > 0)
-    operation_.reducer->accumulate(&context, state(tile), kept.inputs, kept.count);
+  operation_.reducer->accumulate(&context, state(tile), elements.inputs, elements.count);
 }
 
 void Whole::append(const kernel::Context& context, int tile, const char* next) {

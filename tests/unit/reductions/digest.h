@@ -49,10 +49,6 @@ inline reductions::Operation digest_operation() {
           [](const Context*, char* state, Inputs inputs, int64_t count) {
             for (int64_t i = 0; i < count; ++i) at(state, 0).add(value(inputs, i));
           },
-      .accumulate_each =
-          [](const Context*, char* states, Inputs inputs, int64_t count) {
-            for (int64_t i = 0; i < count; ++i) at(states, i).add(value(inputs, i));
-          },
       .accumulate_at =
           [](const Context*, char* states, const int64_t* slots, Inputs inputs, int64_t count) {
             for (int64_t i = 0; i < count; ++i) at(states, slots[i]).add(value(inputs, i));
@@ -68,16 +64,9 @@ inline reductions::Operation digest_operation() {
           [](const Context*, char* left, const std::uint16_t* slots, const char* right,
              int64_t count) {
             for (int64_t i = 0; i < count; ++i) at(left, slots[i]).append(at(right, i));
-          },
-      .scan =
-          [](const Context*, char* state, Inputs inputs, char* results, int64_t count) {
-            for (int64_t i = 0; i < count; ++i)
-              at(state, 0).add(value(inputs, i)), at(results, i) = at(state, 0);
           }};
-  static const plan::Reduction plan{.name = "digest",
-                                    .input_bytes = {8},
-                                    .state_bytes = sizeof(Digest),
-                                    .result_bytes = sizeof(Digest)};
+  static const plan::Reduction plan{
+      .name = "digest", .state_bytes = sizeof(Digest), .result_bytes = sizeof(Digest)};
   static Digest frame;
   static const Context context{reinterpret_cast<char*>(&frame)};
   return {&plan, &reducer, &context};

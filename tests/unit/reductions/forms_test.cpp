@@ -1,14 +1,13 @@
 // Each form of reduction against a plain loop, and against itself under other placements.
 #include <gtest/gtest.h>
 
-#include <map>
 #include <memory>
 
 #include "comm/collectives/setup.h"
 #include "data/dense/blocks.h"
 #include "data/dense/transfer.h"
+#include "data/reductions/carries.h"
 #include "data/reductions/keyed.h"
-#include "data/reductions/scan.h"
 #include "data/reductions/whole.h"
 #include "digest.h"
 #include "support/workers.h"
@@ -78,25 +77,22 @@ std::uint64_t check(const Array& target, const std::function<Digest(std::int64_t
   return hash;
 }
 
-/// Stands in for the executor: calls `visit(tile, block, elements, offsets in the region)`.
+/// Stands in for the executor: calls `visit(tile, elements, offsets in the region)`.
 void sweep(Team& team, const Layout& layout, const std::vector<Box>& boxes, bool masked,
            auto visit) {
   for (std::size_t i = 0; i < boxes.size(); ++i) {
     const dense::Blocks blocks(boxes[i], /*ordered=*/true);
     for (std::int64_t b = 0; b < blocks.count(); ++b) {
       std::vector<std::uint64_t> values;
-      std::vector<char> mask;
       std::vector<std::int64_t> offsets;
       for_each_position(blocks[b], [&](const Point& position) {
-        offsets.push_back(layout.region().box().offset_of(position));
+        const std::int64_t offset = layout.region().box().offset_of(position);
+        if (!is_kept(offset, masked)) return;
+        offsets.push_back(offset);
         values.push_back(value_at(offsets.back()));
-        mask.push_back(is_kept(offsets.back(), masked));
       });
       const char* input = reinterpret_cast<const char*>(values.data());
-      visit(team.own_tiles().begin + int(i), blocks[b],
-            Elements{&input, masked ? reinterpret_cast<bool*>(mask.data()) : nullptr,
-                     std::ssize(values)},
-            offsets);
+      visit(team.own_tiles().begin + int(i), Elements{&input, std::ssize(values)}, offsets);
     }
   }
 }
@@ -120,7 +116,7 @@ TEST(Whole, TakesEachElementOnceAndInOrder) {
         const bool masked = rows > 1;
         whole.begin(layout.is_replicated());
         sweep(team, layout, own_boxes(team, layout), masked,
-              [&](int tile, auto, const Elements& elements, auto) {
+              [&](int tile, const Elements& elements, auto) {
                 whole.add(*operation.context, tile, elements);
               });
         whole.end();
@@ -146,6 +142,18 @@ struct Grouping {
   bool masked = false, ghosts = false;
 };
 
+/// Stands in for a kernel that updates a tile's states in place.
+void add_along(char* states, const Grouping& grouping, const Box& tile,
+               const std::vector<std::int64_t>& offsets) {
+  for (const std::int64_t offset : offsets) {
+    const Point position = grouping.source.box().position_at(offset);
+    std::int64_t slot = 0;
+    for (const int d : grouping.dimensions)
+      slot = slot * tile.extent(d) + position[d] - tile.low[d];
+    reinterpret_cast<Digest*>(states)[slot].add(value_at(offset));
+  }
+}
+
 /// Delivers all the groupings together, twice.
 std::uint64_t group(Team& team, const std::vector<Grouping>& groupings) {
   const Operation operation = digest_operation();
@@ -165,10 +173,11 @@ std::uint64_t group(Team& team, const std::vector<Grouping>& groupings) {
       reductions[i].begin(targets[i].shared_layout(),
                           {boxes, layout.is_replicated(), grouping.dimensions});
       sweep(team, layout, boxes, grouping.masked,
-            [&](int tile, const Box& block, const Elements& elements, auto keys) {
+            [&](int tile, const Elements& elements, auto keys) {
+              if (!grouping.dimensions.empty())
+                return add_along(reductions[i].states(tile), grouping, layout.box(tile), keys);
               for (std::int64_t& key : keys) key = grouping.key_of(key);
-              reductions[i].add(*operation.context, tile, block, elements,
-                                grouping.dimensions.empty() ? keys.data() : nullptr);
+              reductions[i].add(*operation.context, tile, elements, keys.data());
             });
       deliveries.push_back({&reductions[i], &targets[i]});
     }
@@ -246,50 +255,43 @@ TEST(Keyed, ReducesAlongDimensionsInOrder) {
   });
 }
 
-std::uint64_t scan_grid(Team& team, const Region& region, MakeLayout make,
-                        std::vector<int> dimensions, bool masked) {
-  const dense::SharedLayout layout = lay_out(team, make, region);
-  const dense::TileRun owned = dense::own_tiles(team);
+/// The lines are the region's last `line_rank` dimensions, and each piece of a row is a run.
+std::uint64_t carry(Team& team, const Region& region, MakeLayout make, int line_rank) {
+  const Layout layout = make(region, team.tiles());
   const Box all = region.box();
-  Array values(layout, {8, {1}}, owned), mask(layout, {1}, owned),
-      target(layout, {sizeof(Digest)}, owned);
-  for (const dense::Tile& tile : values.tiles()) {
-    for_each_position(tile.box, [&](const Point& position) {
-      *reinterpret_cast<std::uint64_t*>(tile.patch.at(position)) =
-          value_at(all.offset_of(position));
-      *mask.tile(tile.number).patch.at(position) = is_kept(all.offset_of(position), masked);
+  const Lines lines{all.size(), region.factor(region.rank - line_rank, line_rank).size()};
+  std::vector<Runs> runs;
+  for (const Box& box : own_boxes(team, layout)) {
+    auto& [starts, states] = runs.emplace_back();
+    dense::for_each_row(box, [&](const Point& start) {
+      starts.push_back(all.offset_of(start));
+      Digest run;
+      for (int i = 0; i < box.extent(box.rank - 1); ++i) run.add(value_at(starts.back() + i));
+      states.insert(states.end(), reinterpret_cast<char*>(&run), reinterpret_cast<char*>(&run + 1));
     });
   }
-  scan(team, {digest_operation(), {&values}, masked ? &mask : nullptr, dimensions, &target});
+  find_carries(team, digest_operation(), lines, layout.is_ordered(), runs);
 
-  std::map<Point, std::map<Point, std::int64_t>> lines;
-  for_each_position(all, [&](const Point& position) {
-    Point line = position, place{};
-    for (std::size_t k = 0; k < dimensions.size(); ++k)
-      place[k] = std::exchange(line[dimensions[k]], 0);
-    lines[line][place] = all.offset_of(position);
-  });
-  std::vector<Digest> expected(all.size());
-  for (const auto& [line, offsets] : lines) {
-    Digest running;
-    for (const auto& [place, offset] : offsets) {
-      if (is_kept(offset, masked)) running.add(value_at(offset));
-      expected[offset] = running;
+  std::uint64_t hash = 0;
+  for (const auto& [starts, states] : runs)
+    for (std::size_t i = 0; i < starts.size(); ++i) {
+      Digest expected;
+      for (auto j = starts[i] - starts[i] % lines.length; j < starts[i]; ++j)
+        expected.add(value_at(j));
+      const Digest& carried = reinterpret_cast<const Digest*>(states.data())[i];
+      EXPECT_TRUE(carried.has_elements_of(expected));
+      hash += graft(starts[i], carried.shape);
     }
-  }
-  return check(target, [&](std::int64_t offset) { return expected[offset]; });
+  return hash;
 }
 
-TEST(Scan, FollowsItsDimensionsUnderAnyLayout) {
+TEST(Carries, HoldAllEarlierElementsOfTheLineUnderAnyLayout) {
   expect_same_bits_everywhere([](Team& team) {
     std::uint64_t hash = 0;
-    bool masked = false;
-    for (const MakeLayout make : {Layout::balanced, Layout::replicated, ragged}) {
-      hash += scan_grid(team, Region::of({5003}), make, {0}, masked = !masked);
-      hash += scan_grid(team, Region::of({0, 3}), make, {1}, false);
-      for (const std::vector<int>& dimensions :
-           {std::vector{0, 1, 2}, {2}, {0}, {2, 0}, {1, 0, 2}, {1, 2}})
-        hash += scan_grid(team, Region::of({7, 11, 13}), make, dimensions, masked = !masked);
+    for (const MakeLayout make : {Layout::balanced, Layout::in_order, ragged}) {
+      hash += carry(team, Region::of({5003}), make, 1);
+      for (const int line_rank : {1, 2, 3})
+        hash += carry(team, Region::of({7, 11, 13}), make, line_rank);
     }
     return hash;
   });

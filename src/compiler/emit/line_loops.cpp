@@ -1,0 +1,236 @@
+// The kernels of a reduction or scan along dimensions. The states are an operand, updated in place,
+// and the loops are ordered so that a state stays in registers for as long as possible:
+//
+//   lines across rows (column sums, filters, A B)      lines along rows (row sums, A x)
+//   for the other kept dimensions                      for the kept dimensions
+//     for each strip of the last dimension               for the other reduced dimensions
+//       for the reduced dimensions                         for the last dimension
+//         for each lane of the strip                         state += element
+//           state[lane] += element
+
+#include "compiler/emit/line_loops.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "compiler/emit/instructions.h"
+#include "compiler/emit/loop_nest.h"
+#include "compiler/ir/columns.h"
+#include "compiler/ir/expressions.h"
+#include "compiler/ir/reduction_traits.h"
+#include "compiler/loops/loops.h"
+
+namespace tessel::emit {
+namespace {
+
+using namespace fmt::literals;
+
+constexpr const char* kVectorLoop = "#pragma GCC ivdep\n#pragma GCC unroll 1\n";
+
+class LineWriter {
+ public:
+  /// `target` is the operand that a scan stores to.
+  LineWriter(Writer& writer, const Region& region, const Operands& operands, const Lines& lines,
+             NestText inputs, std::optional<std::uint32_t> target)
+      : writer_(writer),
+        region_(region),
+        operands_(operands),
+        lines_(lines),
+        use_(writer.program.reductions[lines.reduction]),
+        steps_(writer.program.source.reductions[use_.declaration]),
+        text_(std::move(inputs)),
+        target_(target),
+        last_(region.rank() - 1),
+        is_flat_(has_flat_state(writer.program.source, steps_)) {
+    text_.variables.insert(region.variable);
+    if (target) text_.operands.insert(*target);
+  }
+
+  plan::KernelId write() {
+    const bool is_across = std::ranges::count(lines_.kept, last_);
+    const std::string body = fmt::format(
+        "using State = {};\nconst tk::View states = *block->states;\nint64_t failures = 0;\n"
+        "tk::Hopeful k{{context}};\n{}{}{}"
+        "if (failures | k.failures) context->trap->check = tk::kSomeInputFailed;\n",
+        writer_.type(writer_.type_of(steps_.state)),
+        writer_.load(text_.variables) + bounds_and_views(operands_, region_, text_.operands),
+        text_.per_call, loops(lines_.kept, find_states() + (is_across ? across() : along())));
+    return writer_.add_kernel(
+        "const tk::Context* context, const tk::Block* block", body,
+        fmt::format("extern \"C\" const tk::Reducer tessel_reducer_{};\n", lines_.reduction.value));
+  }
+
+ private:
+  /// Over those of the dimensions that are not the last.
+  std::string loops(const std::vector<int>& dimensions, std::string body) const {
+    for (auto d = dimensions.rbegin(); d != dimensions.rend(); ++d)
+      if (*d != last_)
+        body = fmt::format("for (int64_t p{0} = low{0}; p{0} < high{0}; ++p{0}) {{\n{1}{2}}}\n", *d,
+                           index_at(writer_, region_, *d, fmt::format("p{}", *d)), body);
+    return body;
+  }
+  std::string each_row(const std::string& body) const {
+    std::string pointers;
+    for (std::uint32_t i : text_.operands) pointers += row_of(writer_, operands_, region_, i);
+    return loops(lines_.reduced, "{\n" + pointers + text_.per_row + body + "}\n");
+  }
+  /// Computes the inputs at `x`, and then does `rest`.
+  std::string at(const std::string& x, const std::string& rest) const {
+    return fmt::format(
+        "{{\nconst int64_t x = {};\ntk::Hopeful k{{context}};\n{}{}failures |= k.failures;\n{}}}\n",
+        x, index_at(writer_, region_, last_, fmt::format("low{} + x", last_)), text_.per_index,
+        rest);
+  }
+
+  /// A scan's outer reduced dimensions may tell states apart too, one position in each call.
+  std::string find_states() const {
+    std::string offset = "0";
+    for (int d = 0; d <= last_; ++d)
+      offset += fmt::format(" + {1}{0} * states.step[{0}]", d,
+                            d != last_ && std::ranges::count(lines_.kept, d) ? "p" : "low");
+    return fmt::format("State* const first = (State*)states.origin + ({});\n", offset);
+  }
+
+  /// Takes the inputs into `state`. A scan also stores its result.
+  std::string take(const std::string& state) const {
+    std::string arguments = state;
+    for (const std::string& input : text_.inputs) arguments += ", " + input;
+    const std::string accumulate =
+        call_step(writer_, lines_.reduction, "accumulate", arguments) + ";\n";
+    const std::string give =
+        !target_ ? ""
+                 : fmt::format("a{0}[x * step{0}] = {1};\n", *target_,
+                               call_step(writer_, lines_.reduction, "finalize", state));
+    return fmt::format(
+        "{{\n{}{}}}\n",
+        writer_.plan.reductions[lines_.reduction].can_fail ? "tk::Careful k{context};\n" : "",
+        use_.form == Reduction::Form::exclusive_scan ? give + accumulate : accumulate + give);
+  }
+  std::string take_in_lane(const Lanes& lanes) const {
+    return lanes.get("lanes") + take("state") + lanes.put("lanes");
+  }
+
+  std::string across() const {
+    const bool are_adjacent =
+        lines_.kept.back() == last_ && (!use_.is_scan() || lines_.reduced.size() == 1);
+    const std::string step = are_adjacent ? "1" : fmt::format("states.step[{}]", last_);
+    if (!is_flat_)
+      return each_row("#pragma GCC ivdep\nfor (int64_t l = 0; l < length; ++l)\n" +
+                      at("l", take(fmt::format("first[l * {}]", step))));
+    const int width = Lanes(writer_, lines_.reduction).type().fields.size() <= 2 ? 32 : 16;
+    const Lanes lanes(writer_, lines_.reduction, width);
+    const auto strip = [&](const std::string& count) {
+      return fmt::format(
+          "{{\n{type} lanes;\n{each}{{\nconst State& state = {stored};\n{put}}}\n{rows}"
+          "{each}{{\n{get}{stored} = state;\n}}\n}}\n",
+          "type"_a = writer_.type(lanes.type()), "put"_a = lanes.put("lanes"),
+          "get"_a = lanes.get("lanes"), "stored"_a = fmt::format("first[(start + l) * {}]", step),
+          "each"_a = each_lane(count),
+          "rows"_a = each_row(each_lane(count) + at("start + l", take_in_lane(lanes))));
+    };
+    return fmt::format(
+        "int64_t start = 0;\nfor (; start + {0} <= length; start += {0})\n{1}"
+        "if (start < length)\n{2}",
+        width, strip(std::to_string(width)), strip(fmt::format("length % {}", width)));
+  }
+
+  static std::string each_lane(const std::string& count) {
+    return fmt::format("{}for (int64_t l = 0; l < {}; ++l)\n", kVectorLoop, count);
+  }
+
+  /// Short lines do not repay setting up lanes.
+  std::string along() const {
+    const std::string one_by_one =
+        fmt::format("{{\nState{} total = *first;\n{}{}}}\n", is_flat_ ? "" : "&",
+                    each_row("for (int64_t l = 0; l < length; ++l)\n" + at("l", take("total"))),
+                    is_flat_ ? "*first = total;\n" : "");
+    if (target_) return one_by_one;
+    return fmt::format("if (length < 4 * tk::kLanes)\n{}else {{\n{}}}\n", one_by_one,
+                       is_flat_ && steps_.commutative ? along_in_lanes() : along_in_columns());
+  }
+
+  std::string along_in_lanes() const {
+    const Lanes lanes(writer_, lines_.reduction);
+    std::string prefetches;
+    for (std::uint32_t i : text_.operands)
+      if (operands_.known_step(i) == 1)
+        prefetches += fmt::format("tk::prefetch_ahead<tk::kLanes>(a{} + start);\n", i);
+    const std::string row = fmt::format(
+        "int64_t start = 0;\nfor (; start + tk::kLanes <= length; start += tk::kLanes) "
+        "{{\n{}{}{}}}\n"
+        "for (; start < length; ++start)\n{}",
+        prefetches, each_lane("tk::kLanes"), at("start + l", take_in_lane(lanes)),
+        at("start", take("total")));
+    return fmt::format(
+        "State total = *first;\n{} lanes;\n{{\ntk::Careful k{{context}};\n{}}}\n{}"
+        "{{\ntk::Careful k{{context}};\n{}}}\n*first = total;\n",
+        writer_.type(lanes.type()), lanes.open(), each_row(row), lanes.close(0));
+  }
+
+  /// The reducer knows how best to take a column of elements in order.
+  std::string along_in_columns() const {
+    constexpr std::size_t kColumnBytes = 16 << 10;
+    std::size_t bytes = 1;
+    for (VariableId input : steps_.inputs) bytes += size_of(column_type(writer_.type_of(input)));
+    const std::size_t most = std::clamp<std::size_t>(kColumnBytes / bytes / 64 * 64, 1, 2048);
+    std::string columns, addresses, stores;
+    for (std::size_t i = 0; i < steps_.inputs.size(); ++i) {
+      columns += fmt::format("alignas(64) {} in{}[{}];\n",
+                             writer_.type(column_type(writer_.type_of(steps_.inputs[i]))), i, most);
+      addresses += fmt::format("(const char*)in{}, ", i);
+      stores += fmt::format("in{}[l] = {};\n", i, text_.inputs[i]);
+    }
+    return fmt::format("{}const char* const inputs[] = {{{}nullptr}};\n", columns, addresses) +
+           each_row(fmt::format(
+               "for (int64_t start = 0; start < length; start += {0}) {{\n"
+               "const int64_t count = tk::min<int64_t>({0}, length - start);\n{1}{2}"
+               "tessel_reducer_{3}.accumulate(context, (char*)first, inputs, count);\n}}\n",
+               most, each_lane("count"), at("start + l", stores), lines_.reduction.value));
+  }
+
+  Writer& writer_;
+  const Region& region_;
+  const Operands& operands_;
+  const Lines& lines_;
+  const Reduction& use_;
+  const tree::Reduction& steps_;
+  NestText text_;
+  std::optional<std::uint32_t> target_;
+  int last_;
+  bool is_flat_;
+};
+
+}  // namespace
+
+void write_lines(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
+  const Program& program = writer.program;
+  const Lines& lines = std::get<Lines>(sweep.tasks[0].work);
+  const Reduction& use = program.reductions[lines.reduction];
+  std::vector<Task> tasks = sweep.tasks;
+  std::vector<Expr> indices;
+  for (int d = 0; d < sweep.region.rank(); ++d)
+    indices.push_back(variable(program, program.indices[d]));
+  const Expr stored = use.is_scan() ? element(program, use.target, indices, use.span) : Expr();
+  if (use.is_scan()) tasks.push_back({Store{stored, zero(stored.type)}});
+  const Operands operands(writer, sweep.region, tasks, out);
+
+  const loops::Pipeline pipeline =
+      loops::pipeline_for(program, sweep, std::bind_front(&Writer::slot, &writer));
+  const loops::Nest& nest = pipeline.stages[0].nests[0];
+  const auto kernel = [&](std::optional<std::uint32_t> target) {
+    return LineWriter(writer, sweep.region, operands, lines,
+                      spell(writer, operands, pipeline, nest), target)
+        .write();
+  };
+  plan::Lines action{lines.reduction, use.target,          lines.kept,
+                     lines.reduced,   lines.element_bytes, kernel(std::nullopt)};
+  if (use.is_scan()) action.scan = kernel(operands.find(stored).operand);
+  if (std::ranges::any_of(lines.inputs,
+                          [&](const Expr& e) { return writer.effects.of(e).can_fail; }))
+    action.check = write_loop_nest(writer, sweep.region, operands, pipeline, nest);
+  out.can_fail = action.check.has_value();
+  out.stages.push_back({.actions = {std::move(action)}});
+}
+
+}  // namespace tessel::emit

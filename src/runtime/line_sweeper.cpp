@@ -1,0 +1,327 @@
+#include "runtime/line_sweeper.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "data/reductions/carries.h"
+
+namespace tessel::runtime {
+namespace {
+
+using dense::Box;
+using dense::Point;
+
+bool has(const std::vector<int>& dimensions, int d) {
+  return std::ranges::count(dimensions, d) > 0;
+}
+
+Point extents_of(const Box& box) {
+  Point extents{};
+  for (int d = 0; d < box.rank; ++d) extents[d] = box.extent(d);
+  return extents;
+}
+
+/// The box's extents in these dimensions, in their order.
+Box projection(const Box& box, const std::vector<int>& dimensions) {
+  Box part{std::max<int>(1, dimensions.size()), {}, {1}};
+  for (std::size_t k = 0; k < dimensions.size(); ++k) {
+    part.low[k] = box.low[dimensions[k]];
+    part.high[k] = box.high[dimensions[k]];
+  }
+  return part;
+}
+
+/// Shrinks `shape` in these dimensions, the first of them most, to at most `room` positions.
+void fit(Point& shape, const std::vector<int>& dimensions, std::int64_t room) {
+  for (auto d = dimensions.rbegin(); d != dimensions.rend(); ++d) {
+    const bool is_whole = shape[*d] <= room;
+    shape[*d] = std::min(shape[*d], room);
+    room = is_whole ? room / shape[*d] : 1;
+  }
+}
+
+/// A box cut into boxes of one shape, but for those at its far edges.
+class Cutting {
+ public:
+  Cutting(const Box& box, const Point& shape) : box_(box), shape_(shape), grid_{box.rank} {
+    for (int d = 0; d < box.rank; ++d) grid_.high[d] = dense::divide_up(box.extent(d), shape[d]);
+  }
+
+  std::int64_t count() const { return grid_.size(); }
+  /// In row-major order.
+  Box operator[](std::int64_t number) const {
+    const Point cell = grid_.position_at(number);
+    Box part{box_.rank};
+    for (int d = 0; d < box_.rank; ++d) {
+      part.low[d] = box_.low[d] + cell[d] * shape_[d];
+      part.high[d] = std::min(box_.high[d], part.low[d] + shape_[d]);
+    }
+    return part;
+  }
+
+ private:
+  Box box_;
+  Point shape_;
+  Box grid_;
+};
+
+plan::Sweep anchored_on_target(plan::Sweep sweep, const plan::Lines& lines) {
+  sweep.ordered = false;
+  sweep.anchor = plan::Access{lines.target};
+  for (const int d : lines.kept) {
+    plan::Subscript& subscript = sweep.anchor->subscripts.emplace_back();
+    subscript.factors.resize(sweep.rank);
+    subscript.factors[d].constant = 1;
+  }
+  return sweep;
+}
+
+/// The greatest cost of any tile's share.
+double slowest(const dense::Partition& partition,
+               const std::function<double(int, const Box&)>& cost) {
+  double greatest = 0;
+  partition.search(
+      [](const Box&) { return true; },
+      [&](int tile, const Box& share) { greatest = std::max(greatest, cost(tile, share)); });
+  return greatest;
+}
+
+bool cuts_any(const dense::Layout& layout, const std::vector<int>& dimensions) {
+  return !layout.is_replicated() && !layout.region().box().empty() &&
+         std::ranges::any_of(layout.cuts(), [&](const dense::Layout::Cut& cut) {
+           return has(dimensions, cut.dimension);
+         });
+}
+
+/// A run is a part of a line that is all in one tile. These dimensions tell a tile's runs apart.
+std::vector<int> dimensions_of_runs(const plan::Lines& lines, const Box& share, const Box& all) {
+  auto spanned = lines.reduced.end() - 1;
+  while (spanned != lines.reduced.begin() && share.extent(*spanned) == all.extent(*spanned))
+    --spanned;
+  std::vector<int> keys = lines.kept;
+  keys.insert(keys.end(), lines.reduced.begin(), spanned);
+  return keys;
+}
+
+}  // namespace
+
+LineSweeper::LineSweeper(Worker& worker, const plan::Sweep& sweep, const plan::Lines& lines)
+    : worker_(worker),
+      sweep_(sweep),
+      lines_(lines),
+      operation_(worker.operation(lines.reduction)),
+      at_results_(anchored_on_target(sweep, lines)),
+      with_elements_(worker, sweep),
+      with_results_(worker, at_results_),
+      fold_(worker.kernels.block_kernel(lines.fold)) {
+  if (lines.scan) scan_ = worker.kernels.block_kernel(*lines.scan);
+  if (lines.check) check_ = worker.kernels.block_kernel(*lines.check);
+}
+
+void LineSweeper::run() {
+  if (scan_)
+    with_elements_.run([this](const Binding& binding) { scan(binding); });
+  else if (prefers_results())
+    with_results_.run([this](const Binding& binding) { reduce_with_results(binding); });
+  else
+    with_elements_.run([this](const Binding& binding) { reduce_with_elements(binding); });
+  worker_.note_trap();
+}
+
+bool LineSweeper::prefers_results() {
+  constexpr std::size_t kMostChoices = 32;
+  const dense::Region region = worker_.frame.region(sweep_.region, sweep_.rank);
+  // An empty sweep still has results, which Deliver fills.
+  if (dense::checked_size(region).value_or(0) == 0) return false;
+  dense::Registry& registry = worker_.instances.registry();
+  const Situation situation{
+      region,
+      registry.layout_of(sweep_.anchor ? worker_.instances[sweep_.anchor->array].region : region),
+      registry.layout_of(worker_.instances[lines_.target].region),
+      sweep_.anchor ? indices_of(*sweep_.anchor, region, worker_.frame)
+                    : dense::Affine::indices_of(region)};
+  const auto known = std::ranges::find(choices_, situation, &std::pair<Situation, bool>::first);
+  if (known != choices_.end()) return known->second;
+  if (choices_.size() == kMostChoices) choices_.erase(choices_.begin());
+  return choices_.emplace_back(situation, is_cheaper_with_results(situation)).second;
+}
+
+bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
+  constexpr double kMoved = 0.5;  // The cost of moving a byte, where taking an element costs 1.
+  const dense::Layout& layout = *situation.elements;
+  const Box all = situation.region.box();
+  const double with_elements = slowest({all, layout, situation.anchor}, [&](int, const Box& share) {
+    return share.size() + kMoved * projection(share, lines_.kept).size() * operation_.state_bytes();
+  });
+
+  const auto positions = to_positions(situation.anchor, layout.region());
+  const auto foreign_elements = [&](int tile, const Box& share) {
+    if (!positions) return share.size();
+    const Box needed = intersection(positions->image(share), layout.region().box());
+    return needed.size() -
+           intersection(needed, layout.box(layout.is_replicated() ? 0 : tile)).size();
+  };
+  const dense::Affine result = indices_of(*at_results_.anchor, situation.region, worker_.frame);
+  return slowest({all, *situation.results, result}, [&](int tile, const Box& share) {
+           return share.size() + kMoved * foreign_elements(tile, share) * lines_.element_bytes;
+         }) <= with_elements;
+}
+
+void LineSweeper::reduce_with_results(const Binding& binding) {
+  dense::Array& target = worker_.instances.for_writing(lines_.target);
+  run_pass(binding, [&](const auto&) { return Pass{fold_, lines_.kept, nullptr, &target}; });
+  target.mark_written();
+}
+
+void LineSweeper::reduce_with_elements(const Binding& binding) {
+  const bool replicated = binding.layout().is_replicated();
+  const SharedInstance& target = worker_.instances.name(lines_.target);
+  worker_.groupings[lines_.reduction] = {target, replicated};
+  reductions::Keyed& keyed = worker_.keyed(lines_.reduction);
+  keyed.begin(worker_.instances.dense(*target).shared_layout(),
+              {binding.boxes(), replicated, lines_.kept});
+  run_pass(binding, [&](const Binding::Share& share) {
+    return Pass{fold_, lines_.kept, keyed.states(share.tile)};
+  });
+}
+
+/// If tiles cut the lines, a first pass finds the state of each run. Only those states travel.
+void LineSweeper::scan(const Binding& binding) {
+  if (!cuts_any(binding.layout(), lines_.reduced))
+    return run_pass(binding, [&](const auto&) { return Pass{scan_, lines_.kept}; });
+
+  const Box all = binding.region().box();
+  std::vector<int> order = lines_.kept;
+  order.insert(order.end(), lines_.reduced.begin(), lines_.reduced.end());
+  const Box in_order = projection(all, order);
+  const reductions::Lines lines{all.size(), projection(all, lines_.reduced).size()};
+  std::vector<reductions::Runs> runs(binding.boxes().size());
+  const auto runs_of = [&](const Binding::Share& share) -> reductions::Runs& {
+    return runs[share.tile - worker_.team.own_tiles().begin];
+  };
+  run_pass(binding, [&](const Binding::Share& share) -> std::optional<Pass> {
+    const Box& box = share.blocks.box();
+    const std::vector<int> keys = dimensions_of_runs(lines_, box, all);
+    Box starts = projection(box, order);
+    for (int k = keys.size(); k < starts.rank; ++k) starts.high[k] = starts.low[k] + 1;
+    auto& [offsets, states] = runs_of(share);
+    dense::for_each_row(starts,
+                        [&](const Point& at) { offsets.push_back(in_order.offset_of(at)); });
+    states.resize(offsets.size() * operation_.state_bytes());
+    operation_.identity(states.data(), offsets.size());
+    const bool ends_its_lines =
+        keys == lines_.kept && (offsets[0] + box.size() / std::ssize(offsets)) % lines.length == 0;
+    return ends_its_lines ? std::nullopt : std::optional(Pass{fold_, keys, states.data()});
+  });
+  worker_.team.count_round();
+  find_carries(worker_.team, operation_, lines,
+               binding.layout().is_ordered() && std::ranges::is_sorted(order), runs);
+  run_pass(binding, [&](const Binding::Share& share) {
+    return Pass{scan_, dimensions_of_runs(lines_, share.blocks.box(), all),
+                runs_of(share).states.data()};
+  });
+}
+
+/// Threads share out batches of whole lines, so they change no bit.
+void LineSweeper::run_pass(const Binding& binding, const PassFor& pass_for) {
+  constexpr std::int64_t kLeastForThreads = 8192;
+  struct Work {
+    std::int64_t first;
+    const Binding::Share* share;
+    Pass pass;
+    Cutting batches;
+  };
+  std::vector<Work> works;
+  std::int64_t count = 0;
+  for (const Binding::Share& share : binding.shares()) {
+    std::optional<Pass> pass = pass_for(share);
+    if (!pass) continue;
+    const Cutting batches(share.blocks.box(), shape_of_batch(share.blocks.box(), *pass));
+    works.push_back({std::exchange(count, count + batches.count()), &share, *pass, batches});
+  }
+  const auto run_batch = [&](int thread, std::int64_t number) {
+    const Work& work = std::ranges::upper_bound(works, number, {}, &Work::first)[-1];
+    run_lines(worker_.workspaces[thread], binding, *work.share, work.pass,
+              work.batches[number - work.first]);
+  };
+  worker_.note_trap();
+  if (count > 1 && worker_.threads.count() > 1 && binding.elements() >= kLeastForThreads)
+    worker_.threads.run(count, run_batch);
+  else
+    for (std::int64_t number = 0; number < count; ++number) run_batch(0, number);
+  for (Workspace& workspace : worker_.workspaces) {
+    if (workspace.first_trap) worker_.traps.note(std::exchange(workspace.first_trap, {}));
+    worker_.note_trap(workspace);
+  }
+}
+
+/// A batch's states fit the L1 cache if one call finishes them, and otherwise the L2 cache.
+Point LineSweeper::shape_of_batch(const Box& share, const Pass& pass) const {
+  constexpr std::int64_t kNear = 16 << 10, kFar = 256 << 10, kMost = 8 << 20, kCacheLine = 8;
+  const std::int64_t bytes = std::max<std::int64_t>(1, operation_.state_bytes());
+  Point shape = extents_of(share);
+  const bool is_one_call = shape_of_call(share, {.keys = lines_.kept}) == shape;
+  std::int64_t room = (is_one_call ? kNear : kFar) / bytes;
+  if (has(lines_.kept, share.rank - 1)) room = std::max(room, std::min(kCacheLine, kMost / bytes));
+  fit(shape, pass.keys, std::max<std::int64_t>(1, room));
+  return shape;
+}
+
+/// Where lines run across rows, the kernel goes down them a few at a time. So that memory is still
+/// read nearly in order, a call has only so many rows.
+Point LineSweeper::shape_of_call(const Box& lines, const Pass& pass) const {
+  constexpr std::int64_t kRowsOfScan = 4, kRows = 16, kShortLine = 128, kLeastElements = 2048;
+  Point shape = extents_of(lines);
+  for (const int d : lines_.reduced)
+    if (has(pass.keys, d)) shape[d] = 1;
+  if (!has(lines_.kept, lines.rank - 1)) return shape;
+  if (!scan_ && projection(lines, lines_.reduced).size() <= kShortLine) return shape;
+  fit(shape, lines_.reduced,
+      std::max(scan_ && pass.kernel == scan_ ? kRowsOfScan : kRows,
+               kLeastElements / projection(lines, lines_.kept).size()));
+  return shape;
+}
+
+void LineSweeper::run_lines(Workspace& workspace, const Binding& binding,
+                            const Binding::Share& share, const Pass& pass, const Box& lines) const {
+  const reductions::Operation operation{operation_.plan, operation_.reducer, &workspace.context};
+  const Box keys = projection(pass.states ? share.blocks.box() : lines, pass.keys);
+  if (!pass.states) {
+    workspace.memory.reserve(keys.size() * operation.state_bytes());
+    operation.identity(workspace.memory.data(), keys.size());
+  }
+  const dense::Patch states = dense::Patch::packed(
+      pass.states ? pass.states : workspace.memory.data(), keys, operation.state_bytes());
+  kernel::View view{reinterpret_cast<char*>(states.origin)};
+  for (std::size_t k = 0; k < pass.keys.size(); ++k) view.step[pass.keys[k]] = states.step[k];
+
+  kernel::Block block{.operands = share.views, .states = &view};
+  const Cutting calls(lines, shape_of_call(lines, pass));
+  for (std::int64_t number = 0; number < calls.count(); ++number) {
+    const Box box = calls[number];
+    std::ranges::copy(box.low, block.low);
+    std::ranges::copy(box.high, block.high);
+    pass.kernel(&workspace.context, &block);
+    if (workspace.trap.check != 0) catch_trap(workspace, binding, block);
+  }
+  if (!pass.results) return;
+  const dense::Patch& results = pass.results->tile(share.tile).patch;
+  dense::for_each_row(keys, [&](const Point& start) {
+    operation.finalize(states.at(start), results.at(start), keys.extent(keys.rank - 1));
+  });
+  if (workspace.trap.check != 0) catch_trap(workspace, binding, block);
+}
+
+/// An input's failure has an index, and comes before any step's.
+void LineSweeper::catch_trap(Workspace& workspace, const Binding& binding,
+                             const kernel::Block& block) const {
+  Trap trap{worker_.progress.moment, 1, std::exchange(workspace.trap, {})};
+  std::ranges::copy(block.low, trap.details.position);
+  if (trap.details.check == kernel::kSomeInputFailed) {
+    check_(&workspace.context, &block);
+    trap = {worker_.progress.moment, 0, std::exchange(workspace.trap, {}), binding.region()};
+  }
+  workspace.first_trap.keep_first(trap);
+}
+
+}  // namespace tessel::runtime

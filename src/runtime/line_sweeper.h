@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "runtime/sweeper.h"
+
+namespace tessel::runtime {
+
+/// Runs a sweep that reduces or scans along dimensions (plan::Lines). It provides the memory for
+/// the lines' states, which the kernel updates in place.
+///
+/// A reduction runs in whichever of two places is estimated to move fewer bytes:
+///
+///   with the elements   Each tile has a state for every line that it meets, and the next Deliver
+///                       takes those to their owners. For long lines with small states.
+///   with the results    Each tile fetches the elements of its own results. It needs states for
+///   only
+///                       a few lines at a time, and finalizes them while they are in cache.
+///
+/// The choice changes the grouping, so it rests on regions, layouts and types alone.
+class LineSweeper {
+ public:
+  LineSweeper(Worker& worker, const plan::Sweep& sweep, const plan::Lines& lines);
+
+  void run();
+
+ private:
+  /// One pass over the tiles' shares.
+  struct Pass {
+    kernel::BlockKernel kernel = nullptr;
+    /// The dimensions along which the state changes, in the order in which the states lie.
+    std::vector<int> keys;
+    /// The states of a tile's share. If this is null, each line starts from the identity.
+    char* states = nullptr;
+    dense::Array* results = nullptr;  // Where to finalize the lines, if anywhere.
+  };
+  using PassFor = std::function<std::optional<Pass>(const Binding::Share&)>;
+
+  /// What the choice of place rests on.
+  struct Situation {
+    dense::Region region;
+    dense::SharedLayout elements, results;
+    dense::Affine anchor;
+    bool operator==(const Situation&) const = default;
+  };
+
+  bool prefers_results();
+  bool is_cheaper_with_results(const Situation& situation) const;
+  void reduce_with_results(const Binding& binding);
+  void reduce_with_elements(const Binding& binding);
+  void scan(const Binding& binding);
+  void run_pass(const Binding& binding, const PassFor& pass_for);
+  void run_lines(Workspace& workspace, const Binding& binding, const Binding::Share& share,
+                 const Pass& pass, const dense::Box& lines) const;
+  void catch_trap(Workspace& workspace, const Binding& binding, const kernel::Block& block) const;
+  dense::Point shape_of_batch(const dense::Box& share, const Pass& pass) const;
+  dense::Point shape_of_call(const dense::Box& lines, const Pass& pass) const;
+
+  Worker& worker_;
+  const plan::Sweep& sweep_;
+  const plan::Lines& lines_;
+  const reductions::Operation operation_;
+  const plan::Sweep at_results_;  // The same sweep, anchored on the target.
+  Sweeper with_elements_, with_results_;
+  kernel::BlockKernel fold_, scan_ = nullptr, check_ = nullptr;
+  std::vector<std::pair<Situation, bool>> choices_;  // The latest few.
+};
+
+}  // namespace tessel::runtime

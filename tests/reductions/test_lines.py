@@ -1,0 +1,85 @@
+"""Reductions and scans along dimensions, at sizes that fill strips, lanes and batches, against NumPy."""
+
+import numpy as np
+import pytest
+
+# `flat` and `bulky` hash their elements in order, so one that is lost, doubled or moved shows.
+PROGRAM = """
+region I = [0..?]
+region J = [0..?]
+region K = [0..?]
+input x: [I, J, K] int
+reduction flat(v: int) noncommutative {
+  state { hash, power: int }
+  identity { power = 1 }
+  accumulate { hash = 31 * hash + v; power *= 31 }
+  combine(right) { hash = hash * right.power + right.hash; power *= right.power }
+  finalize { return hash }
+}
+reduction bulky(v: int) noncommutative {
+  state { hash, power: int; seen: int[200] }
+  identity { power = 1 }
+  accumulate { seen[clamp(v * v % 200, 0, 199)] += 1; hash = 31 * hash + v; power *= 31 }
+  combine(right) { hash = hash * right.power + right.hash; power *= right.power; seen += right.seen }
+  finalize { return hash + seen[1] }
+}
+var by_i: [I] int
+var by_k: [K] int
+var by_ij: [I, J] int
+var by_kj: [K, J] int
+var by_ik: [I, K] int
+var gram: [K, K] int
+var along_i, along_k, along_ij, along_jk, along_ki: [I, J, K] int
+[i in I] by_i = STEP[j in J, k in K MASK](x[i, j, k])
+[k in K] by_k = STEP[i in I, j in J MASK](x[i, j, k])
+[i in I, j in J] by_ij = STEP[k in K MASK](x[i, j, k])
+[k in K, j in J] by_kj = STEP[i in I MASK](x[i, j, k])
+[i in I, k in K] by_ik = STEP[j in J MASK](x[i, j, k])
+let j = 1
+[a in K, k in K] gram = STEP[i in I MASK](x[i, j, a] * x[i, j, k])
+[i in I, j in J, k in K] {
+  along_i = scan STEP[i in I MASK](x[i, j, k])
+  along_k = exclusive scan STEP[k in K MASK](x[i, j, k])
+  along_ij = scan STEP[i in I, j in J MASK](x[i, j, k])
+  along_jk = scan STEP[j in J, k in K MASK](x[i, j, k])
+  along_ki = scan STEP[k in K, i in I MASK](x[i, j, k])
+}
+output by_i, by_k, by_ij, by_kj, by_ik, gram, along_i, along_k, along_ij, along_jk, along_ki
+output whole = STEP[i in I, j in J, k in K MASK](x[i, j, k])
+"""
+
+
+def scanned(step, values, keep, axes):
+    """The running results over `axes`, taken in that order."""
+    ends = list(range(-len(axes), 0))
+    moved, kept = (np.moveaxis(a, axes, ends) for a in (values, np.broadcast_to(keep, values.shape)))
+    lines, kept = (a.reshape(*moved.shape[: -len(axes)], -1) for a in (moved, kept))
+    results, state = np.empty_like(lines), np.zeros((*lines.shape[:-1], 1), int)
+    for n in range(lines.shape[-1]):
+        state = np.where(kept[..., n : n + 1], state * (1 if step == "sum" else 31) + lines[..., n : n + 1], state)
+        results[..., n : n + 1] = state
+    if step == "bulky":
+        results += np.cumsum(kept & (lines * lines % 200 == 1), axis=-1)
+    return np.moveaxis(results.reshape(moved.shape), ends, axes)
+
+
+@pytest.mark.parametrize("masked", [False, True], ids=["all", "masked"])
+@pytest.mark.parametrize("step", ["sum", "flat", "bulky"])
+def test_agree_with_numpy_in_order(tessel, step, masked):
+    program = tessel.write(PROGRAM.replace("STEP", step).replace("MASK", "where x[i, j, k] % 3 != 0" if masked else ""))
+    for shape in [(150, 5, 77), (3, 4, 600), (40, 45, 3)]:
+        x = np.random.default_rng(1).integers(-99, 99, shape)
+        np.save(tessel.directory / "x.npy", x)
+        keep = (x % 3 != 0) | (not masked)
+        along = lambda *axes: scanned(step, x, keep, axes)
+        pairs = x[:, 1, :, None] * x[:, 1, None, :]
+        expected = dict(
+            by_i=along(1, 2)[:, -1, -1], by_k=along(0, 1)[-1, -1], by_ij=along(2)[..., -1], by_kj=along(0)[-1].T,
+            by_ik=along(1)[:, -1], gram=scanned(step, pairs, keep[:, 1, None, :], [0])[-1], along_i=along(0),
+            along_k=np.pad(along(2), [(0, 0), (0, 0), (1, 0)])[..., :-1], along_ij=along(0, 1), along_jk=along(1, 2),
+            along_ki=along(2, 0), whole=along(0, 1, 2)[-1, -1, -1:],
+        )  # fmt: skip
+        for how in [["-n", 1, "--tiles", 1, "--threads", 2], ["-n", 2], ["-n", 2, "--tiles", 24]]:
+            tessel("run", program, *how)
+            for name, values in expected.items():
+                np.testing.assert_array_equal(np.load(tessel.directory / f"{name}.npy"), values, f"{name} {shape} {how}")
