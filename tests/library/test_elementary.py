@@ -23,6 +23,11 @@ PAIRS = {
 }
 COMPLEX = {name: getattr(np, name) for name in "sqrt exp log sin cos abs".split()} | {"arg": np.angle}
 NAMES = {"f4": "f32", "f8": "f64", "c8": "c64", "c16": "c128"}
+UNVECTORISED = """fn unvectorised<T>(x: T) -> T {
+  var n = int(x) % 9 + 1
+  while n > 1 { n = if n % 2 == 0 then n div 2 else 3 * n + 1 }
+  return x * n
+}"""
 HOWS = pytest.mark.parametrize("how", [["--interpret"], ["-n", 1]], ids=["interpreted", "compiled"])
 KINDS = pytest.mark.parametrize("kind", ["f4", "f8"])
 
@@ -40,7 +45,7 @@ def numbers(kind, count):
 
 
 def evaluate(tessel, how, expressions, **inputs):
-    lines = ["region Line = [0..?]"]
+    lines = ["region Line = [0..?]", UNVECTORISED]
     for name, values in inputs.items():
         np.save(tessel.directory / f"{name}.npy", values)
         lines.append(f"input {name}: [Line] {NAMES[values.dtype.str[1:]]}")
@@ -113,3 +118,23 @@ def test_of_a_finite_complex_number(tessel, how, kind):
         exact = function(z.astype(np.clongdouble))
         report(failures, name, misses(got, exact, 6), got, exact, z)
     assert not failures, "\n".join(failures)
+
+
+@KINDS
+def test_sines_near_multiples_of_a_quarter_turn(tessel, kind):
+    quarters = np.concatenate([np.arange(1, 3000), np.random.default_rng(1).integers(1, 12_000_000, 20_000)])
+    x, failures = (quarters * np.arccos(np.longdouble(0))).astype(kind), []
+    for name, got in zip(["sin", "cos"], evaluate(tessel, ["-n", 1], ["sin(x)", "cos(x)"], x=x)):
+        exact = REAL[name](x.astype(np.longdouble))
+        report(failures, name, misses(got, exact, 1), got, exact, x)
+    assert not failures, "\n".join(failures)
+
+
+@KINDS
+def test_vector_loops_scalar_loops_and_the_interpreter_give_the_same_bits(tessel, kind):
+    x = np.random.default_rng(1).permutation(numbers(kind, 300))
+    calls = [f"{name}(x)" for name in REAL | SPECIAL] + ["x^(x / 3)", "atan2(x, 1 - x)", "random_normal(1, int(x))"]
+    in_scalar_loops = [call.replace("x)", "unvectorised(x))") for call in calls]
+    wanted = evaluate(tessel, ["--interpret"], calls, x=x)
+    found = evaluate(tessel, ["-n", 1], calls + in_scalar_loops, x=x)
+    assert [call for call, a, b in zip(calls * 2, found, wanted * 2) if a.tobytes() != b.tobytes()] == []

@@ -16,7 +16,10 @@ inline uint64_t scramble(uint64_t x) {
   return x ^ (x >> 31);
 }
 
-inline double unit_interval(uint64_t bits) { return double(int64_t(bits >> 11)) * 0x1p-53; }
+/// The top 53 bits, as a fraction. Before AVX-512, vectors convert only 32-bit integers.
+inline double unit_interval(uint64_t bits) {
+  return multiply(double(int32_t(bits >> 33)), 0x1p-31) + multiply(double(int32_t(bits >> 11) & 0x3fffff), 0x1p-53);
+}
 
 }  // namespace detail
 
@@ -37,7 +40,7 @@ inline double random_normal(int64_t seed, int64_t index) {
   const uint64_t bits = uint64_t(random_bits(seed, index));
   const double radius = 1 - detail::unit_interval(detail::scramble(bits + detail::kGoldenRatio));
   const double turn = detail::unit_interval(detail::scramble(bits - detail::kGoldenRatio));
-  return multiply(sqrt(-2 * log(radius)), cos(6.283185307179586 * turn));
+  return multiply(sqrt(-2 * log(radius)), detail::sine<double>(6.283185307179586 * turn, 1));
 }
 
 }  // namespace tessel::kernel
