@@ -305,7 +305,7 @@ class Statements:
         value = self.apply("+", self.number(array.type, inner, 1), cast(plain(k), array.type), array.type)
         components = [plain(self.pick(k, k, f"{n - 1} - {k}")) for _ in array.components]
         target = f"{array.name}[{', '.join(s.tessel for s in where)}][{', '.join(c.tessel for c in components)}]"
-        tessel = f"[{region.tessel}, {k} in 0..{n}{f' where {mask.tessel}' if mask else ''}] {target} = {value.tessel}"
+        tessel = f"[{region.tessel}, {k} in 0..{n}{f' where {mask.tessel}' if mask and mask.tessel else ''}] {target} = {value.tessel}"
         opening = (
             f"with each(*{region.ranges}, range({n})) as ({region.names}{k}), only({mask.numpy if mask else True}):"
         )

@@ -18,7 +18,8 @@ inline uint64_t scramble(uint64_t x) {
 
 /// The top 53 bits, as a fraction. Before AVX-512, vectors convert only 32-bit integers.
 inline double unit_interval(uint64_t bits) {
-  return multiply(double(int32_t(bits >> 33)), 0x1p-31) + multiply(double(int32_t(bits >> 11) & 0x3fffff), 0x1p-53);
+  return multiply(double(int32_t(bits >> 33)), 0x1p-31) +
+         multiply(double(int32_t(bits >> 11) & 0x3fffff), 0x1p-53);
 }
 
 }  // namespace detail

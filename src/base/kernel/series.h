@@ -90,11 +90,13 @@ inline double sine(double x, uint64_t quarters) {
                         ((second - r) - multiply(n, kQuarter[2])) - multiply(n, kQuarter[3]);
     const double near_one = 1 - half;
     sin_r = r + (multiply(r * z, series<8, sin_term>(z)) + multiply(lost, near_one));
-    cos_r = near_one + ((1 - near_one - half - multiply(lost, r)) + multiply(z * z, series<7, cos_term>(z)));
+    cos_r = near_one +
+            ((1 - near_one - half - multiply(lost, r)) + multiply(z * z, series<7, cos_term>(z)));
   }
   quarters += bits_of(rounded);
   const uint64_t is_odd = 0 - (quarters & 1);
-  return from_bits<double>(((bits_of(cos_r) & is_odd) | (bits_of(sin_r) & ~is_odd)) ^ (quarters >> 1 << 63));
+  return from_bits<double>(((bits_of(cos_r) & is_odd) | (bits_of(sin_r) & ~is_odd)) ^
+                           (quarters >> 1 << 63));
 }
 
 /// It chooses by bits, since the C++ compiler would move the call into a branch.
@@ -103,7 +105,8 @@ inline T any_sine(double x, uint64_t quarters) {
   const uint64_t is_large = 0 - ((bits_of(kModerateAngle) - bits_of(abs(x))) >> 63);
   const double if_large = from_bits<double>(bits_of(x) & is_large);
   const double rare = quarters == 0 ? sin_of_large(if_large) : cos_of_large(if_large);
-  return T(from_bits<double>((bits_of(rare) & is_large) | (bits_of(sine<T>(x, quarters)) & ~is_large)));
+  return T(
+      from_bits<double>((bits_of(rare) & is_large) | (bits_of(sine<T>(x, quarters)) & ~is_large)));
 }
 
 }  // namespace detail
@@ -126,11 +129,12 @@ inline T exp(T x) {
   x = x > kLimit ? kLimit : x;
   x = x < -kLimit ? -kLimit : x;
   const T k = multiply(x, T(1.4426950408889634)) + kRounder<T> - kRounder<T>;
-  const T high = x - multiply(k, Format<T>::kLogOfTwo[0]), low = multiply(k, Format<T>::kLogOfTwo[1]);
+  const T high = x - multiply(k, Format<T>::kLogOfTwo[0]),
+          low = multiply(k, Format<T>::kLogOfTwo[1]);
   const T r = high - low;
-  const T rest = multiply(r * r, series<sizeof(T) == 4 ? 6 : 12, exp_term>(r));
+  const T rest = multiply(r * r, series < sizeof(T) == 4 ? 6 : 12, exp_term > (r));
   // 2^k is applied in two halves, since it may not be a normal number itself.
-  const T half = multiply(k, T(0.5)) + kRounder<T>, other = k - (half - kRounder<T>) + kRounder<T>;
+  const T half = multiply(k, T(0.5)) + kRounder<T>, other = k - (half - kRounder<T>)+kRounder<T>;
   return multiply((1 + (high + (rest - low))) * power_of_two(half), power_of_two(other));
 }
 
@@ -141,13 +145,17 @@ inline T log(T x) {
   using F = Format<T>;
   const bool tiny = x < (sizeof(T) == 4 ? T(0x1p-126) : T(0x1p-1022));
   constexpr T kRootOfHalf = T(0.7071067811865476);
-  const auto shifted = bits_of(x * (tiny ? T(0x1p60) : T(1))) + (bits_of(T(1)) - bits_of(kRootOfHalf));
+  const auto shifted =
+      bits_of(x * (tiny ? T(0x1p60) : T(1))) + (bits_of(T(1)) - bits_of(kRootOfHalf));
   const auto exponent = shifted >> F::kFraction;
-  const T k = from_bits<T>(bits_of(kRounder<T>) + exponent) - (kRounder<T> + F::kBias) - (tiny ? T(60) : T(0));
+  const T k = from_bits<T>(bits_of(kRounder<T>) + exponent) - (kRounder<T> + F::kBias) -
+              (tiny ? T(60) : T(0));
   const T f = from_bits<T>(shifted - (exponent << F::kFraction) + bits_of(kRootOfHalf)) - 1;
   const T s = f / (2 + f), z = s * s, half_square = multiply(f * f, T(0.5));
-  const T rest = multiply(s, half_square + multiply(z, series<sizeof(T) == 4 ? 4 : 10, log_term>(z)));
-  const T y = multiply(k, F::kLogOfTwo[0]) + (f - (half_square - (rest + multiply(k, F::kLogOfTwo[1]))));
+  const T rest =
+      multiply(s, half_square + multiply(z, series < sizeof(T) == 4 ? 4 : 10, log_term > (z)));
+  const T y =
+      multiply(k, F::kLogOfTwo[0]) + (f - (half_square - (rest + multiply(k, F::kLogOfTwo[1]))));
   constexpr T kInfinity = __builtin_inff();
   const T unusual = x == 0 ? -kInfinity : x < 0 ? T(__builtin_nanf("")) : x;
   return (x > 0) & (x < kInfinity) ? y : unusual;

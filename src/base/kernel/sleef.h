@@ -1,6 +1,6 @@
 // The functions that come from SLEEF, whose "cinz" forms give the same bits at every vector width.
-// They are declared by hand because sleef.h is slow to compile, and so that a machine needs only the
-// library.
+// They are declared by hand because sleef.h is slow to compile, and so that a machine needs only
+// the library.
 #pragma once
 
 namespace tessel::kernel {
