@@ -35,13 +35,13 @@ def explained(tessel, text):
     return tessel("explain", tessel.write(text)).stdout
 
 
-def test_the_main_job_takes_two_rounds_and_two_passes_over_the_grid(tessel):
+def test_the_main_job_takes_one_round_and_one_pass_over_the_grid_or_else_two_and_one_reading(tessel):
     program = ROOT / "examples/tomography.tsl"
-    assert trip(tessel, program)[0] == 2
-    assert trip(tessel, program, "--no-fusion")[0] == 9
-    iteration = tessel("explain", program).stdout.split("iterate:")[1].split(" if\n")[0]
-    assert iteration.count("one pass over Grid") == 2
-    assert "in one reading" in iteration
+    loops = json.loads(tessel("explain", program, "--json").stdout)["loops"]
+    assert [loop["rounds"] for loop in loops] == [1, 2]
+    one, two = (text.split(" if\n")[0] for text in tessel("explain", program).stdout.split("iterate:")[1:])
+    assert one.count("one pass over Grid") == 1 and two.count("one pass over Grid") == 2
+    assert "in one reading" in two
 
 
 def test_the_textbook_form_never_stores_q(tessel):
@@ -57,7 +57,8 @@ def test_the_textbook_form_never_stores_q(tessel):
         ("let s = sum(a); total += sum(a - s)", 2, 2),
         ("let s = sum(a); let t = sum[i in 0..n](i); total += s + t", 1, 2),
         ("a = a + b; c = a@(1, 0) + a@(-1, 0)", 0, 1),
-        ("c = a@(1, 0) + c; a = c + b", 0, 2),
+        ("c = a@(1, 0) + c; a = c + b", 0, 1),
+        ("a += b@(1, 0) - b; b += a - a@(-1, 0); c += b@(0, 2); total += sum(c * c@(1, 1))", 1, 1),
         ("a = a@(1, 0) + a@(-1, 0)", 0, 1),
         ("a = a@(1, 0) + a@(-1, 0); total += sum(a * a)", 1, 1),
         ("c = a@(1, 0) - b; b = a; a = c; c = 0", 0, 2),
@@ -70,7 +71,8 @@ def test_the_textbook_form_never_stores_q(tessel):
         "a dependent reduction",
         "two regions",
         "through a stencil",
-        "not over a stencil's input",
+        "over a stencil's input",
+        "a chain of stencils",
         "a stencil in place",
         "a stencil in place and its reduction",
         "time levels",

@@ -18,6 +18,18 @@ def test_all_iterations_pass_the_checker(tessel, tiny, tmp_path, processes):
     assert (finished["sent_bytes"] > 0) == (processes > 1)
 
 
+@pytest.fixture(params=["tiny", "latency"])
+def inputs(request, yardstick_input):
+    """The program sweeps the grid twice an iteration on the first, and once on the second."""
+    return yardstick_input(request.param)
+
+
+def test_the_form_with_one_sweep_passes_the_checker(tessel, yardstick_input, tmp_path):
+    inputs = yardstick_input("latency")
+    tessel(*yardstick.command(inputs, "out", outer=2, inner=60), "-n", 3)
+    yardstick.check(inputs, tmp_path / "out", outer=2, inner=60)
+
+
 def short_run(tessel, inputs, name, *options):
     tessel(*yardstick.command(inputs, name, outer=2, inner=60), *options)
     return files_in(tessel.directory / name)
@@ -31,16 +43,16 @@ def test_a_rerun_gives_the_same_bytes(tessel, tiny):
     "options",
     ["-n 5", "-n 32", "-n 1 --threads 4", "-n 3 --threads 3", "-n 4 --no-fusion", "-n 5 --simulate-machines 2"],
 )
-def test_only_the_tiles_decide_the_bytes(tessel, tiny, options):
-    alone = short_run(tessel, tiny, "alone", "--tiles", 64, "-n", 1)
-    assert short_run(tessel, tiny, "other", "--tiles", 64, *options.split()) == alone
+def test_only_the_tiles_decide_the_bytes(tessel, inputs, options):
+    alone = short_run(tessel, inputs, "alone", "--tiles", 64, "-n", 1)
+    assert short_run(tessel, inputs, "other", "--tiles", 64, *options.split()) == alone
 
 
-def test_an_iteration_takes_the_two_rounds_that_explain_reports(tessel, tiny, tmp_path):
-    (loop,) = json.loads(tessel("explain", yardstick.PROGRAM, "--json").stdout)["loops"]
-    assert loop["rounds"] == 2
+def test_an_iteration_takes_the_rounds_that_explain_reports(tessel, tiny, inputs, tmp_path):
+    one_sweep, two_sweeps = json.loads(tessel("explain", yardstick.PROGRAM, "--json").stdout)["loops"]
+    assert (one_sweep["rounds"], two_sweeps["rounds"]) == (1, 2)
 
     for inner in 10, 40:  # No histogram is due before iteration 50.
-        tessel(*yardstick.command(tiny, "out", outer=1, inner=inner), "-n", 3, "--events", "events")
+        tessel(*yardstick.command(inputs, "out", outer=1, inner=inner), "-n", 3, "--events", "events")
     few, many = events_in(tmp_path / "events", "finished")
-    assert many["rounds"] - few["rounds"] == 30 * loop["rounds"]
+    assert many["rounds"] - few["rounds"] == 30 * (2 if inputs == tiny else 1)

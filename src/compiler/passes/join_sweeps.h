@@ -7,10 +7,13 @@ namespace tessel::passes {
 /// A shift beyond this is fetched like any other box, not kept as ghosts.
 constexpr std::int64_t kWidestGhost = 16;
 
-/// Adds the one task of `next` to `sweep`, if doing them index by index gives what doing them one
-/// after the other does. If the task reads at a shift what the sweep stores, those stores may
-/// become the sweep's lead. Returns false, having changed nothing, if they cannot be joined.
+/// Adds the one task of `next` to `sweep`, if some pipeline of them gives what doing them one after
+/// the other does. Returns false, having changed nothing, if none does.
 bool join(const ir::Program& program, ir::EffectAnalysis& effects, ir::Sweep& sweep,
           const ir::Sweep& next);
+
+/// A stage's skew and seams decide how its reductions group their elements. This gives those of an
+/// unfused program the grouping that they have in its `fused` self, and so the same bits.
+void group_as_in(const ir::Program& fused, ir::Program& program);
 
 }  // namespace tessel::passes

@@ -1,6 +1,7 @@
 #include "compiler/passes/passes.h"
 
 #include "compiler/ir/verify.h"
+#include "compiler/passes/join_sweeps.h"
 
 namespace tessel::passes {
 
@@ -11,6 +12,11 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
     ir::verify(program, name);
   };
   run([](ir::Program&) {}, "lowering");
+  if (!fuse) {
+    ir::Program fused = program;
+    optimise(fused, true);
+    group_as_in(fused, program);
+  }
   run(choose_layouts, "choose_layouts");
   if (fuse) {
     // Temporaries go first, or the scheduler would compute them early and have to store them.

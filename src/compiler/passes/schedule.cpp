@@ -87,14 +87,40 @@ class Scheduler {
     auto lateness = [&](std::size_t i) {
       const Statement& statement = nodes_[i].statement;
       if (statement.as<Multiply>()) return 0;  // Its messages travel while the rest runs.
-      if (statement.as<Deliver>()) return 2;
-      if (statement.as<Round>()) return 3;
+      if (statement.as<Deliver>()) return 3;
+      if (statement.as<Round>()) return 4;
+      if (!statement.as<Sweep>()) return 1;
       // No round waits for this sweep yet, so it may still join a later one.
-      return statement.as<Sweep>() && nodes_[i].rounds_left < longest ? 4 : 1;
+      if (nodes_[i].rounds_left < longest) return 5;
+      return gains_by_waiting(i) ? 2 : 1;
     };
     const auto candidates = ready();
     if (candidates.empty()) return std::nullopt;
     return std::ranges::min(candidates, {}, lateness);
+  }
+
+  /// Whether a sweep that follows this one and could join it is held back only by other work.
+  bool gains_by_waiting(std::size_t first) const {
+    enum class Tie { none, joins, blocked };
+    std::vector<Tie> ties(nodes_.size());
+    ties[first] = Tie::joins;
+    for (std::size_t i = first + 1; i < nodes_.size(); ++i) {
+      if (nodes_[i].state != State::waiting) continue;
+      bool held_back = false;
+      for (std::size_t j : nodes_[i].needs) {
+        ties[i] = std::max(ties[i], ties[j]);
+        held_back |= ties[j] == Tie::none && nodes_[j].state == State::waiting &&
+                     !is_light(nodes_[j]) && !lie_together(first, j);
+      }
+      if (ties[i] != Tie::none && !lie_together(first, i)) ties[i] = Tie::blocked;
+      if (ties[i] == Tie::joins && held_back) return true;
+    }
+    return false;
+  }
+
+  bool lie_together(std::size_t i, std::size_t j) const {
+    const auto *one = nodes_[i].statement.as<Sweep>(), *other = nodes_[j].statement.as<Sweep>();
+    return one && other && same_placement(program_, *one, *other);
   }
 
   void emit_needs(std::size_t i) {
