@@ -28,7 +28,7 @@ tessel_components(
   comm/transport comm/collectives comm/scatter
   data/dense data/reductions data/sparse
   runtime
-  cluster/net cluster/etcd cluster/checkpoint cluster/protocol cluster/simulator cluster/node
+  cluster/net cluster/checkpoint cluster/protocol cluster/simulator cluster/node
   cluster/launch
   tools/report tools/cli)
 

@@ -45,7 +45,6 @@ def time_recovery(args, fault):
         command = yardstick.command(args.input.resolve(), "out", outer=400)
         run = tessel.start(*command, *layout, "--job", "job", "--events", events)
         wait_until(lambda: len(events_in(events, "saved")) >= 2, "two saves")
-        wait_until(lambda: sum(bool(one["etcd"]) for one in tessel.status("job")["machines"]) >= 3, "etcd")
         machines = tessel.status("job")["machines"]
         assert not events_in(events, "failed"), "a false alarm"
         struck = time.time()

@@ -1,9 +1,5 @@
 # Run at install time by install.cmake: copies in all that Tessel needs but the C library.
 set(libraries ${CMAKE_INSTALL_PREFIX}/lib/tessel)
-if(NOT etcd)
-  message(FATAL_ERROR "etcd is not installed, so it cannot be bundled")
-endif()
-file(INSTALL ${etcd} DESTINATION ${CMAKE_INSTALL_PREFIX}/libexec/tessel USE_SOURCE_PERMISSIONS)
 
 file(GET_RUNTIME_DEPENDENCIES RESOLVED_DEPENDENCIES_VAR needed
   EXECUTABLES ${program} LIBRARIES ${loaded_later}
@@ -15,7 +11,7 @@ file(GLOB transports ${ucx_directory}/ucx/*.so*)
 file(INSTALL ${transports} DESTINATION ${libraries}/ucx)
 
 # The licences of what was copied.
-foreach(path IN LISTS etcd needed loaded_later)
+foreach(path IN LISTS needed loaded_later)
   file(REAL_PATH ${path} path)
   get_filename_component(name ${path} NAME)
   execute_process(COMMAND dpkg-query --search "*/${name}" OUTPUT_VARIABLE owner ERROR_QUIET)

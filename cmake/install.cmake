@@ -1,5 +1,5 @@
 # `cmake --install build --prefix DIR` installs Tessel for use with this system's libraries.
-# The component `bundle` adds those libraries and etcd; scripts/package makes a tarball of both.
+# The component `bundle` adds those libraries; scripts/package makes a tarball of both.
 # Nothing refers to the prefix, so the installed tree can be moved.
 
 # An RPATH, unlike a RUNPATH, also holds for the libraries' own dependencies.
@@ -11,14 +11,11 @@ install(DIRECTORY docs editors examples python stdlib DESTINATION share/tessel O
 install(FILES README.md DESTINATION share/tessel OPTIONAL)
 
 find_library(HDF5_RUNTIME ${HDF5_SONAME})
-find_library(CURL_LIBRARY libcurl.so.4)
 find_library(SLEEF_LIBRARY sleef)
-find_program(ETCD_PROGRAM etcd)
 pkg_get_variable(UCX_DIRECTORY ucx libdir)
 install(CODE "
   set(program \"$<TARGET_FILE:tessel>\")
-  set(etcd \"${ETCD_PROGRAM}\")
-  set(loaded_later \"${HDF5_RUNTIME};${CURL_LIBRARY};${SLEEF_LIBRARY}\")
+  set(loaded_later \"${HDF5_RUNTIME};${SLEEF_LIBRARY}\")
   set(ucx_directory \"${UCX_DIRECTORY}\")
   set(CMAKE_OBJDUMP \"${CMAKE_OBJDUMP}\")
   include(\"${CMAKE_CURRENT_LIST_DIR}/bundle.cmake\")"

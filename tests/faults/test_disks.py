@@ -11,7 +11,7 @@ from support import wait_until
 def back_up(job, *names):
     with job.standing_still():
         for name in names:
-            shutil.copytree(job.scratch(name), job.directory / "old" / name, ignore=shutil.ignore_patterns("etcd"))
+            shutil.copytree(job.scratch(name), job.directory / "old" / name)
 
 
 def roll_back(job, name):

@@ -38,7 +38,6 @@ def test_a_killed_machine_whose_disk_is_erased(job):
 
 def test_a_killed_coordinator(job):
     job.start()
-    wait_until(lambda: all(machine["etcd"] for machine in job.machines()), "etcd to have three members")
     old = job.coordinator()
     job.kill(old, erase=True)
     job.wait_for_recovery()

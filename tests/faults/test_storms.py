@@ -13,8 +13,8 @@ SEEDS = range(int(os.environ.get("TESSEL_STORMS", 3)))
 
 
 def kill_some_process(job, chance):
-    """A worker, an etcd member or a zygote."""
-    pids = sorted(pid for pid, name in job.tessel.processes().items() if name in ("tessel-worker", "tessel-zygote", "etcd"))
+    """A worker or a zygote."""
+    pids = sorted(pid for pid, name in job.tessel.processes().items() if name in ("tessel-worker", "tessel-zygote"))
     with suppress(ProcessLookupError, IndexError):
         os.kill(chance.choice(pids), signal.SIGKILL)
 

@@ -28,7 +28,7 @@ def home():
         yield Path(directory)
 
 
-def test_it_runs_from_a_home_directory_with_its_own_libraries_and_etcd(home):
+def test_it_runs_from_a_home_directory_with_its_own_libraries(home):
     tarball = subprocess.check_output([ROOT / "scripts/package", "--no-build", home], text=True).strip()
     with Tessel(home) as shell:
         shell.environment = {"HOME": str(home), "PATH": "/usr/bin:/bin", "TESSEL_PIN": "0",
@@ -41,7 +41,7 @@ def test_it_runs_from_a_home_directory_with_its_own_libraries_and_etcd(home):
             output x
             iterate while sum(x) > 0 { x += 1 }""")
         job = shell.start_other(*tessel, "run", program, "-n", 6, "--simulate-machines", 3, "--job", "job", "--bind", "x=x.h5")
-        wait_until(lambda: (home / "x.h5").exists() and "etcd" in shell.processes().values(), "the output, and etcd", 120)
+        wait_until(lambda: (home / "x.h5").exists() and "tessel-worker" in shell.processes().values(), "the output", 120)
         loaded = mapped_code(shell.processes())
         shell.start_other(*tessel, "stop", "job").wait()
         job.wait(status=75)
@@ -49,7 +49,7 @@ def test_it_runs_from_a_home_directory_with_its_own_libraries_and_etcd(home):
         with h5py.File(home / "x.h5") as file:
             np.testing.assert_allclose(file["x"][:], 0.5671432904097838)
         own = " ".join(path for path in loaded if path.startswith(str(prefix)))
-        assert all(name in own for name in ["libhdf5", "libucp", "libsleef", "libexec/tessel/etcd"])
+        assert all(name in own for name in ["libhdf5", "libucp", "libsleef"])
         assert not [path for path in loaded if path not in own and not re.search(FROM_THE_SYSTEM, path)]
 
         script = "import tessel; print(tessel.run('var x: [0..3] int = 7; output x', interpret=True)['x'])"

@@ -67,14 +67,15 @@ def test_simulated_machines_listen_only_on_loopback_and_in_the_port_range(tessel
 def test_only_the_user_can_read_the_keys(tessel, persistent, tmp_path):
     tessel(*persistent.command(*THREE, pause=0))
     keys = [tmp_path / "job" / "keys", *tmp_path.rglob("*.key")]
-    assert len(keys) >= 3 and all(stat.S_IMODE(path.stat().st_mode) & 0o077 == 0 for path in keys)
+    assert [path.name for path in keys] == ["keys", "job.key"]  # Nobody keeps the authority's.
+    assert all(stat.S_IMODE(path.stat().st_mode) & 0o077 == 0 for path in keys)
 
 
 @pytest.mark.parametrize("seed", [1, 2])
 def test_garbage_and_wrong_keys_at_every_port_change_nothing(tessel, persistent, tmp_path, seed):
     tessel("run", "persistent.tsl", "--set", "steps=1", "--simulate-machines", 2, "--job", "other", "--output", "other")
     strangers = [trusting_anyone(), trusting_anyone(tmp_path / "other" / "keys")]
-    request = b"GET /version HTTP/1.1\r\nHost: etcd\r\n\r\n"
+    request = b"GET /version HTTP/1.1\r\nHost: tessel\r\n\r\n"
     noise = random.Random(seed)
 
     run = persistent.start(*THREE)

@@ -63,9 +63,8 @@ class Disk:
             self._begin_history()
 
     def _files(self):
-        """Those of Tessel itself. The probe cannot see into etcd."""
         names = (path.relative_to(self.scratch) for path in self.scratch.rglob("*") if path.is_file())
-        return sorted(str(name) for name in names if not any("etcd" in part for part in name.parts))
+        return sorted(str(name) for name in names)
 
     def _begin_history(self):
         self.histories.append(History(self.directory / f"history-{len(self.histories)}"))

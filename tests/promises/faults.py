@@ -62,22 +62,8 @@ class Faults:
             return lambda: [signal_process(pid, signal.SIGCONT) for machine in self.world.machines
                             if pid in machine.tessel.processes()]
 
-    def harm_etcd(self):
-        number, chance = self.random.choice([signal.SIGKILL, signal.SIGSTOP]), self.random.choice([0.4, 1])
-        victims = [machine for machine in self.world.machines if self.random.random() < chance]
-
-        def send(number):
-            members = [pid for one in victims for pid, name in one.tessel.processes().items() if name == "etcd"]
-            for pid in members:
-                signal_process(pid, number)
-            return members
-
-        if members := send(number):
-            self._strike(f"harm_etcd {number.name} {members}")
-            return lambda: send(signal.SIGCONT)
-
     def kill_node_only(self):
-        """Its workers and etcd are left to notice."""
+        """Its workers are left to notice."""
         victim = self._victim()
         if victim.node and victim.node.process.poll() is None:
             self._strike(f"kill_node_only {victim.name}")

@@ -20,7 +20,7 @@ from promises.faults import Faults
 from promises.programs import LATER_PROGRAMS, PROGRAMS
 
 # The job must get past each of these while it lasts.
-SURVIVABLE = ["kill_worker", "freeze_worker", "harm_etcd", "kill_node_only", "kill_machine", "freeze_machine",
+SURVIVABLE = ["kill_worker", "freeze_worker", "kill_machine", "kill_node_only", "kill_machine", "freeze_machine",
               "stutter", "ambush", "ambush", "power_cut", "spoil_disk", "spoil_disk", "failing_disk", "slow_disk",
               "cut_machine", "cut_pair", "kill_command"]
 OF_THE_SUBMITTER = ["kill_submitter", "freeze_submitter", "cut_submitter", "partition", "blackout",

@@ -34,8 +34,7 @@ node::Submission submission_of(const Request& request, const job::Submitter& sub
           .archive = request.archive,
           .archive_period = request.archive_period,
           .save_period = request.save_period,
-          .consent = request.consent,
-          .etcd_urls = request.etcd_urls};
+          .consent = request.consent};
 }
 
 class Keeper {

@@ -4,7 +4,7 @@
 
 namespace tessel::launch {
 
-/// Runs a job on this machine, with no node, no etcd and no open port. The workers die with this
+/// Runs a job on this machine, with no node and no open port. The workers die with this
 /// process, and all are gone when it returns.
 Ending run_locally(const Request& request);
 

@@ -48,7 +48,6 @@ struct Request {
   protocol::Consent consent;
   std::string archive;
   std::chrono::seconds archive_period{600}, save_period{60};
-  std::vector<std::string> etcd_urls;
 
   bool quiet = false;
   std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();

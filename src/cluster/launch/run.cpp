@@ -51,14 +51,6 @@ void make_keys(const Request& request) {
   const fs::path keys = request.job_directory / "keys";
   net::make_keys(keys);
   write_file_atomically(keys / "version", version(), Durability::cached);
-  const auto named_by = [](const char* variable) {
-    const char* path = std::getenv(variable);
-    return path ? path : "";
-  };
-  const net::Credentials site{named_by("ETCDCTL_CACERT"), named_by("ETCDCTL_CERT"),
-                              named_by("ETCDCTL_KEY")};
-  node::JobDirectory(request.job_directory)
-      .set_site_credentials(request.etcd_urls.empty() ? std::nullopt : std::optional(site));
 }
 
 /// Whether a finished job has left no checkpoint to repeat its end from. The default scratch is

@@ -42,8 +42,7 @@ Json machine_json(const protocol::Status::Machine& machine) {
   for (const auto& [rank, pid] : machine.workers) workers.push_back({{"rank", rank}, {"pid", pid}});
   return {{"name", machine.name},       {"pid", machine.pid},
           {"scratch", machine.scratch}, {"coordinator", machine.coordinator},
-          {"workers", workers},         {"address", machine.address},
-          {"etcd", machine.etcd}};
+          {"workers", workers},         {"address", machine.address}};
 }
 
 }  // namespace

@@ -9,7 +9,7 @@
 
 namespace tessel::net {
 
-/// A thread for work that blocks, such as a disk's or etcd's, so that a loop never does.
+/// A thread for work that blocks, such as a disk's, so that a loop never does.
 class Background {
  public:
   explicit Background(Loop& loop);

@@ -5,6 +5,8 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <string>
+#include <vector>
 
 #include "base/file.h"
 #include "cluster/net/openssl.h"
@@ -18,7 +20,7 @@ using Certificate = Owned<X509, X509_free>;
 using Bio = Owned<BIO, BIO_free>;
 using Extensions = std::vector<std::pair<int, std::string>>;
 
-constexpr const char* kKeyFiles[] = {"authority.pem", "authority.key", "job.pem", "job.key"};
+constexpr const char* kKeyFiles[] = {"authority.pem", "job.pem", "job.key"};
 
 struct Identity {
   Key key;
@@ -57,15 +59,13 @@ Identity make_identity(const std::string& name, const Extensions& extensions,
   return made;
 }
 
-// etcd's gateway calls its own server, so every certificate serves both ends.
-Identity make_member(const Identity& authority, const std::vector<std::string>& hosts) {
-  Extensions extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
-                           {NID_key_usage, "critical,digitalSignature"},
-                           {NID_ext_key_usage, "serverAuth,clientAuth"}};
-  if (!hosts.empty()) {
-    extensions.emplace_back(NID_subject_alt_name, fmt::format("IP:{}", fmt::join(hosts, ",IP:")));
-  }
-  return make_identity("Tessel member", extensions, &authority);
+/// Every node both calls and answers, so the certificate serves both ends.
+Identity make_member(const Identity& authority) {
+  return make_identity("Tessel member",
+                       {{NID_basic_constraints, "critical,CA:FALSE"},
+                        {NID_key_usage, "critical,digitalSignature"},
+                        {NID_ext_key_usage, "serverAuth,clientAuth"}},
+                       &authority);
 }
 
 void write_pem(const fs::path& path, auto write) {
@@ -76,22 +76,14 @@ void write_pem(const fs::path& path, auto write) {
   write_file_atomically(path, std::string_view(text, size), Durability::cached, 0600);
 }
 
-void save(const Identity& identity, const fs::path& certificate, const fs::path& key) {
-  write_pem(key, [&](BIO* out) {
+void save_key(const Identity& identity, const fs::path& path) {
+  write_pem(path, [&](BIO* out) {
     return PEM_write_bio_PrivateKey(out, identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
-  write_pem(certificate,
-            [&](BIO* out) { return PEM_write_bio_X509(out, identity.certificate.get()); });
 }
 
-Identity load_authority(const fs::path& keys) {
-  const Bio key(BIO_new_file((keys / "authority.key").c_str(), "r"));
-  const Bio certificate(BIO_new_file((keys / "authority.pem").c_str(), "r"));
-  require(key && certificate, "open the job's keys in " + keys.string());
-  Identity authority{Key(PEM_read_bio_PrivateKey(key.get(), nullptr, nullptr, nullptr)),
-                     Certificate(PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr))};
-  require(authority.key && authority.certificate, "read the job's keys in " + keys.string());
-  return authority;
+void save_certificate(const Identity& identity, const fs::path& path) {
+  write_pem(path, [&](BIO* out) { return PEM_write_bio_X509(out, identity.certificate.get()); });
 }
 
 void make_private_directory(const fs::path& directory) {
@@ -113,8 +105,10 @@ void make_keys(const fs::path& directory) {
       "Tessel job " + unique_suffix(),
       {{NID_basic_constraints, "critical,CA:TRUE"}, {NID_key_usage, "critical,keyCertSign"}},
       nullptr);
-  save(authority, directory / "authority.pem", directory / "authority.key");
-  save(make_member(authority, {}), directory / "job.pem", directory / "job.key");
+  const Identity member = make_member(authority);
+  save_certificate(authority, directory / "authority.pem");
+  save_key(member, directory / "job.key");
+  save_certificate(member, directory / "job.pem");
 }
 
 Credentials credentials_in(const fs::path& directory) {
@@ -135,14 +129,6 @@ Credentials credentials_in(const fs::path& directory) {
     }
   }
   return {directory / "authority.pem", directory / "job.pem", directory / "job.key"};
-}
-
-Credentials issue_credentials(const fs::path& keys, const std::vector<std::string>& hosts,
-                              const fs::path& directory) {
-  make_private_directory(directory);
-  Credentials issued{keys / "authority.pem", directory / "member.pem", directory / "member.key"};
-  save(make_member(load_authority(keys), hosts), issued.certificate, issued.key);
-  return issued;
 }
 
 }  // namespace tessel::net

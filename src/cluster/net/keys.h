@@ -2,8 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <string>
-#include <vector>
 
 namespace tessel::net {
 
@@ -13,17 +11,12 @@ struct Credentials {
 };
 
 /// Makes a new certificate authority and a certificate signed by it, in a directory that only this
-/// user can read. Keys that are already there are kept. They are not yet synced.
+/// user can read. The authority's own key is thrown away, so nothing else can ever be signed.
+/// Keys that are already there are kept. They are not yet synced.
 void make_keys(const std::filesystem::path& directory);
 
 /// The credentials that `make_keys` left. Throws a UserError if they are missing or others can
 /// read them.
 Credentials credentials_in(const std::filesystem::path& directory);
-
-/// Signs a new certificate that names these IP addresses, as etcd demands of its members, with the
-/// authority in `keys`. The files go in `directory`.
-Credentials issue_credentials(const std::filesystem::path& keys,
-                              const std::vector<std::string>& hosts,
-                              const std::filesystem::path& directory);
 
 }  // namespace tessel::net

@@ -28,7 +28,6 @@ struct Submission {
   /// A save is made so long after the last, however few iterations there have been.
   std::chrono::seconds save_period{60};
   protocol::Consent consent;
-  std::vector<std::string> etcd_urls;  // A site's own etcd. By default the nodes run one.
 };
 
 struct ClientOptions {

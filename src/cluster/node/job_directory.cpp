@@ -45,30 +45,7 @@ net::Security security_of(const std::filesystem::path& keys, const std::string& 
 
 JobDirectory::JobDirectory(std::filesystem::path path)
     : path_(std::filesystem::absolute(path)),
-      credentials_(net::credentials_in(keys())),
-      job_name_(name_of(credentials_)) {}
-
-net::Credentials JobDirectory::etcd_credentials() const {
-  if (!std::filesystem::exists(keys() / "site.key")) return credentials_;
-  const auto unless_empty = [&](const char* name) {
-    return read_or_nothing(keys() / name).empty() ? std::filesystem::path() : keys() / name;
-  };
-  return {unless_empty("site-authority.pem"), unless_empty("site.pem"), unless_empty("site.key")};
-}
-
-void JobDirectory::set_site_credentials(const std::optional<net::Credentials>& site) const {
-  const net::Credentials from = site.value_or(net::Credentials{});
-  for (const auto& [name, source] : {std::pair("site-authority.pem", from.authority),
-                                     {"site.pem", from.certificate},
-                                     {"site.key", from.key}}) {
-    if (!site) {
-      ::unlink((keys() / name).c_str());
-      continue;
-    }
-    write_file_atomically(keys() / name, source.empty() ? "" : read_file(source),
-                          Durability::cached, 0600);
-  }
-}
+      job_name_(name_of(net::credentials_in(keys()))) {}
 
 void JobDirectory::publish(const std::string& name, const std::string& address) const {
   std::error_code ignored;

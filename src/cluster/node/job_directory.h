@@ -39,12 +39,7 @@ class JobDirectory {
   explicit JobDirectory(std::filesystem::path path);
 
   std::filesystem::path keys() const { return path_ / "keys"; }
-  const net::Credentials& credentials() const { return credentials_; }
   net::Security security() const { return security_of(keys(), job_name_); }
-  /// Those for a site's own etcd, if the job uses one, and otherwise the job's.
-  net::Credentials etcd_credentials() const;
-  /// Copies a site's credentials in among the keys, where nodes find them. Any path may be empty.
-  void set_site_credentials(const std::optional<net::Credentials>& site) const;
   /// Differs from job to job, because their keys do.
   const std::string& job_name() const { return job_name_; }
 
@@ -63,7 +58,6 @@ class JobDirectory {
 
  private:
   std::filesystem::path path_;
-  net::Credentials credentials_;
   std::string job_name_;
   FileDescriptor witness_;
 };

@@ -12,7 +12,6 @@
 #include "cluster/node/crew.h"
 #include "cluster/node/disk.h"
 #include "cluster/node/dock.h"
-#include "cluster/node/etcd_host.h"
 #include "cluster/node/mesh.h"
 #include "cluster/node/workers/worker.h"
 #include "cluster/protocol/machine.h"
@@ -58,8 +57,7 @@ class Node {
               {options, directory_.job_name(), options.name, host_, store_.directory(), activity_}),
         dock_(loop_, host_, options.ports, store_.directory(),
               [this](auto& copy, auto socket) { crew_.take_delivery(copy, std::move(socket)); }),
-        etcd_(loop_, directory_, store_.directory() / "etcd", host_, options.ports),
-        machine_({mesh_, disk_, crew_, etcd_}, profile(), store_.pledge(), std::random_device()(),
+        machine_({mesh_, disk_, crew_}, profile(), store_.pledge(), std::random_device()(),
                  options.patience.count()),
         mark_reader_(loop_) {
     crew_.report_to(machine_.member());
@@ -171,7 +169,6 @@ class Node {
   Disk disk_;
   Crew crew_;
   Dock dock_;
-  EtcdHost etcd_;
   protocol::Machine machine_;
 
   net::Background mark_reader_;

@@ -18,7 +18,6 @@ Coordinator::Coordinator(Post& post, Mandate mandate)
       has_record_(mandate.pledge.record && mandate.pledge.record->settled),
       contacts_(std::move(mandate.contacts)),
       audience_(post),
-      etcd_(post, self_, std::move(mandate.etcd)),
       expected_(mandate.expected),
       appointed_(mandate.succession.empty()),
       iteration_(mandate.iteration),
@@ -165,7 +164,6 @@ void Coordinator::tick() {
   if (ending_) {
     if (++lingered_ >= (audience_.expects_one() ? ticks::long_linger : ticks::linger)) dismiss();
   } else if (conductor_) {
-    tend_etcd();
     conductor_->tick();
     if (conductor_->stopped()) {
       stop();
@@ -183,8 +181,7 @@ Beat Coordinator::make_beat() const {
           .saved = audience_.saved(),
           .logged_lines = audience_.logged_lines(),
           .probe = stalled_for_ >= ticks::before_probes,
-          .computing = conductor_ && conductor_->computing(),
-          .etcd = etcd_.cluster()};
+          .computing = conductor_ && conductor_->computing()};
 }
 
 void Coordinator::beat() {
@@ -202,17 +199,6 @@ void Coordinator::call_contacts() {
   }
 }
 
-void Coordinator::tend_etcd() {
-  // etcd is needed only after a failure, so it does not compete with workers that are starting.
-  if (!job_.saves || !job_.etcd_urls.empty()) return;
-  if (!conductor_->computing() || now_ - epoch_since_ < ticks::beat * 2) return;
-  std::map<Peer, EtcdSeat> seats;
-  for (const auto& [peer, follower] : followers_) {
-    if (follower.unfit.empty()) seats[peer] = follower.pulse.etcd;
-  }
-  etcd_.tick(seats, epoch_);
-}
-
 Status Coordinator::status() const {
   Status status{.reason = pause_reason_,
                 .iteration = std::max(iteration_, audience_.saved()),
@@ -225,15 +211,13 @@ Status Coordinator::status() const {
                                                          : "recovering";
   for (const auto& [peer, follower] : followers_) {
     const Profile& profile = follower.profile;
-    const EtcdSeat& seat = follower.pulse.etcd;
     status.machines.push_back(
         {.name = profile.name,
          .scratch = profile.scratch,
          .address = peer,
          .pid = profile.pid,
          .coordinator = peer == self_,
-         .workers = conductor_ ? conductor_->workers_of(peer) : std::vector<Status::Worker>(),
-         .etcd = seat.state == EtcdSeat::State::voting ? seat.url : ""});
+         .workers = conductor_ ? conductor_->workers_of(peer) : std::vector<Status::Worker>()});
   }
   std::ranges::sort(status.machines, natural_less, &Status::Machine::name);
   return status;

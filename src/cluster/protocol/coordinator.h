@@ -6,7 +6,6 @@
 
 #include "cluster/protocol/audience.h"
 #include "cluster/protocol/conductor.h"
-#include "cluster/protocol/etcd_tender.h"
 #include "cluster/protocol/setbacks.h"
 #include "cluster/protocol/suspects.h"
 
@@ -18,7 +17,6 @@ struct Mandate {
   Peer self;
   std::uint32_t tag = 0, term = 0;
   checkpoint::Pledge pledge;
-  EtcdCluster etcd;
   std::set<Peer> contacts;
   int expected = 0;  // How many nodes should soon follow it, itself included.
   /// If it succeeds another: what became of that one, and how far the job had come.
@@ -66,7 +64,6 @@ class Coordinator {
   void beat();
   Beat make_beat() const;
   void call_contacts();
-  void tend_etcd();
   Status status() const;
   void stop();
   void finish(Outcome outcome);
@@ -102,7 +99,6 @@ class Coordinator {
   std::map<Peer, Follower> followers_;
   std::set<Peer> contacts_, stoppers_;
   Audience audience_;
-  EtcdTender etcd_;
   std::optional<Conductor> conductor_;
   std::int64_t now_ = 0;
 
@@ -110,7 +106,7 @@ class Coordinator {
   bool appointed_, has_worked_ = false, warned_ = false;
   Consent consent_;
   std::int64_t consent_since_ = 0, first_wave_ = 0;
-  std::int64_t last_arrival_ = 0, gathering_since_ = 0, epoch_since_ = 0;
+  std::int64_t last_arrival_ = 0, gathering_since_ = 0;
   std::set<CheckpointId> damaged_;
   Shortage shortage_;
   std::string hold_;  // While `hold_` has a reason, no epoch begins.

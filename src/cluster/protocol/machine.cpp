@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "base/overloaded.h"
 #include "cluster/protocol/timing.h"
@@ -47,7 +46,7 @@ void Machine::receive(const Peer& from, Message message) {
     coordinate(std::move(appoint->job), 0);
     return world_.post.send(from, Call{followed_});
   }
-  if (is<Beat, Invite, HostEtcd, Halt, End>(message)) {
+  if (is<Beat, Invite, Halt, End>(message)) {
     if (from == followed_.coordinator) return obey(std::move(message));
     if (is<Beat>(message)) point_elsewhere(from);
     return;
@@ -99,7 +98,6 @@ void Machine::follow(const Claim& claim) {
   followed_ = claim;
   silence_ = 0;
   alone_for_ = 0;
-  ++vacancy_;
   seekers_.clear();
   joining_ = true;
   profile_.store = member_.pledge().store;
@@ -111,7 +109,6 @@ void Machine::obey(Message message) {
   match(
       message, [&](const Beat& beat) { hear(beat); },
       [&](const Invite& invite) { member_.invited(followed_.coordinator, invite); },
-      [&](const HostEtcd& order) { world_.etcd.host(order.cluster); },
       [&](const Halt&) { member_.leave(); },
       [&](const End& end) {
         member_.leave();
@@ -124,21 +121,14 @@ void Machine::hear(const Beat& beat) {
   followed_ = beat.claim;
   joining_ = false;
   if (beat.claim.working) last_beat_ = beat;
-  Pulse pulse = member_.answer(beat);
-  pulse.etcd = world_.etcd.seat();
-  if (beat.claim.working && pulse.etcd.state != EtcdSeat::State::none &&
-      pulse.etcd.generation != beat.etcd.generation) {
-    world_.etcd.drop();
-    pulse.etcd = {};
-  }
-  world_.post.send(followed_.coordinator, std::move(pulse));
+  world_.post.send(followed_.coordinator, member_.answer(beat));
   if (stopping_) world_.post.send(followed_.coordinator, Stop{});
 }
 
 void Machine::hint(const Peer& from, const Elsewhere& elsewhere) {
   if (from == followed_.coordinator) {
     lose_coordinator("gave way");
-    stand_in_ += ticks::ballot;
+    stand_in_ += ticks::turn;
   }
   const Peer& other = elsewhere.coordinator;
   if (!followed_.coordinator.empty() || other.empty() || other == profile_.peer) return;
@@ -160,10 +150,8 @@ void Machine::lose_coordinator(const std::string& why) {
   succession_ = fmt::format("the coordinator{} {}", name, why);
   followed_ = {};
   member_.leave();
-  ballots_ = 0;
-  voting_ = false;
-  // Three stand at once, and after that twice as many in each turn.
-  stand_in_ = 1 + std::bit_width(unsigned(member_.seat()) / 3) * 2 * ticks::ballot;
+  turn_ = member_.roster().turn_of(member_.seat(), old);
+  stand_in_ = 1 + turn_ * ticks::turn;
   if (job() && !job()->saves && member_.has_begun()) {
     ended_ = Outcome{ExitStatus::try_later, false, succession_};
   }
@@ -182,10 +170,11 @@ void Machine::tick() {
                      fmt::format("nothing was heard of the job for {} s", patience_s_)};
   } else {
     hinted_.clear();
-    // After a loss, whoever is elected will call.
+    // After a loss, the successor will call.
     bool awaits_call = !succession_.empty() && alone_for_ < ticks::latecomers;
     if (alone_for_++ % ticks::call == 0 && !awaits_call) seek();
-    if (job() && --stand_in_ <= 0) stand();
+    // The first in line outranks any others who stand.
+    if (job() && --stand_in_ <= 0) coordinate(*job(), member_.roster().epoch.number + (turn_ == 0));
   }
 }
 
@@ -195,32 +184,11 @@ void Machine::seek() {
   }
 }
 
-void Machine::stand() {
-  constexpr int kMostBallots = 2;
-  const Epoch& last = member_.roster().epoch;
-  const auto& urls = job()->etcd_urls.empty() ? last_beat_.etcd.urls : job()->etcd_urls;
-  // Not if etcd is silent, nor if those who win never call: they may be out of this node's reach.
-  if (urls.empty() || voting_ || ballots_ == kMostBallots) return coordinate(*job(), last.number);
-
-  voting_ = true;
-  stand_in_ = ticks::ballot;
-  std::string key = fmt::format("ballot/{}.{}/{}", last.number, last.tag, ballots_++);
-  world_.etcd.vote(urls, key, profile_.peer, [this, vacancy = vacancy_](Peer winner) {
-    if (vacancy != vacancy_ || ended_) return;
-    if (winner == profile_.peer) return coordinate(*job(), member_.roster().epoch.number + 1);
-    if (winner.empty()) return;
-    voting_ = false;
-    stand_in_ = ticks::ballot;
-    world_.post.send(winner, Seek{});
-  });
-}
-
 void Machine::coordinate(JobTerms job, std::uint32_t term) {
   Mandate mandate{.self = profile_.peer,
                   .tag = tag_,
                   .term = term,
                   .pledge = member_.pledge(),
-                  .etcd = last_beat_.etcd,
                   .expected = job.machines + job.spares,
                   .succession = succession_,
                   .iteration = last_beat_.iteration,

@@ -11,9 +11,9 @@ namespace tessel::protocol {
 /// The whole protocol of one node. It finds a coordinator to follow or becomes one, and hands each
 /// message to its `Member` or its `Coordinator`. It does no I/O, so the simulator drives it too.
 ///
-/// When a coordinator is lost, the first machines of its epoch stand in a ballot in etcd. If etcd
-/// has no quorum they take over unelected, one after another. Then two may coordinate for a while,
-/// which is safe, because only promises from a majority let an epoch begin.
+/// When a coordinator is lost, the machines of its epoch take over unelected, one after another,
+/// until one calls the rest. So two may coordinate for a while, which is safe, because only
+/// promises from a majority let an epoch begin.
 class Machine {
  public:
   /// `tag` is drawn at random. It gives up after `patience_s` without a coordinator.
@@ -41,7 +41,6 @@ class Machine {
   void point_elsewhere(const Peer& asker);
   void lose_coordinator(const std::string& why);
   void seek();
-  void stand();
   void coordinate(JobTerms job, std::uint32_t term);
   const JobTerms* job() const;
 
@@ -64,9 +63,8 @@ class Machine {
   std::optional<JobTerms> handed_job_;  // From a client.
 
   std::string succession_;
-  int stand_in_ = 0, ballots_ = 0;
-  std::uint64_t vacancy_ = 0;  // Counts lost coordinators, to tell stale answers from etcd.
-  bool voting_ = false, stopping_ = false;
+  int turn_ = 0, stand_in_ = 0;  // Its place in the line of succession, and the ticks to wait.
+  bool stopping_ = false;
 };
 
 }  // namespace tessel::protocol

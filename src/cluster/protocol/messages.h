@@ -55,27 +55,12 @@ struct Join {
 
 // Heartbeats.
 
-/// The job's own etcd. Each one that is founded has a new generation.
-struct EtcdCluster {
-  Epoch generation;
-  std::vector<std::string> urls;
-  TESSEL_FIELDS(generation, urls)
-};
-struct EtcdSeat {
-  enum class State : std::uint8_t { none, joining, voting };
-  State state = State::none;
-  Epoch generation;
-  std::string url;
-  TESSEL_FIELDS(state, generation, url)
-};
-
 struct Beat {
   Claim claim;
   std::int64_t iteration = 0, saved = 0, logged_lines = 0;
   bool probe = false;  // All workers are waiting, so test the links between machines.
   bool computing = false;
-  EtcdCluster etcd;
-  TESSEL_FIELDS(claim, iteration, saved, logged_lines, probe, computing, etcd)
+  TESSEL_FIELDS(claim, iteration, saved, logged_lines, probe, computing)
 };
 /// A node's answer to a beat.
 struct Pulse {
@@ -83,17 +68,11 @@ struct Pulse {
   std::int64_t iteration = 0;  // That all its workers have completed.
   bool idle = false;           // They have done nothing but wait since the last pulse.
   std::vector<int> awaited;    // Some of the ranks that they wait for.
-  EtcdSeat etcd;
-  TESSEL_FIELDS(epoch, iteration, idle, awaited, etcd)
+  TESSEL_FIELDS(epoch, iteration, idle, awaited)
 };
 struct Ping {
   bool answer = false;
   TESSEL_FIELDS(answer)
-};
-/// Run a member of this cluster, or found it if it has no members.
-struct HostEtcd {
-  EtcdCluster cluster;
-  TESSEL_FIELDS(cluster)
 };
 
 // Gathering for an epoch.
@@ -276,7 +255,7 @@ struct Ask {
   TESSEL_NO_FIELDS
 };
 
-using Message = std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, HostEtcd,
+using Message = std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping,
                              Invite, Promise, Order, Locate, Report, Fault, Lines, Finished, Halt,
                              End, Attach, Attached, Logged, Event, Farewell, Stop, Ask, Status>;
 

@@ -67,7 +67,6 @@ void Coordinator::try_to_begin() {
   has_record_ = true;
   shortage_ = {};
   expected_ = 0;
-  epoch_since_ = now_;
   term_ = epoch_.number + 2;  // Above any that a node of this epoch can be elected with.
   conductor_.emplace(post_, audience_, job_, std::move(choice));
   beat();

@@ -71,8 +71,7 @@ struct Status {
     int pid = 0;
     bool coordinator = false;
     std::vector<Worker> workers;  // None on a spare.
-    std::string etcd;             // The client URL of its etcd member, if it runs one.
-    TESSEL_FIELDS(name, scratch, address, pid, coordinator, workers, etcd)
+    TESSEL_FIELDS(name, scratch, address, pid, coordinator, workers)
   };
   std::string state;   // "starting", "running", "recovering", "paused" or "ending".
   std::string reason;  // Why it is paused.

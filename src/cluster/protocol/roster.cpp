@@ -1,14 +1,19 @@
 #include "cluster/protocol/roster.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace tessel::protocol {
 namespace {
 
 using collectives::Run;
 
-/// The first seats are the first to stand when the coordinator is lost, so all know them.
-constexpr int kSeatsKnownToAll = 3;
+bool needs_whole_roster(const Roster& roster, int seat) {
+  for (int above = roster.heirs().back(); above != kRootSeat; above = roster.parent_of(above)) {
+    if (above == seat) return true;
+  }
+  return roster.parent_of(seat) == kRootSeat;
+}
 
 /// Whom a seat must know: those that it exchanges orders or tiles with, and the next two, so that
 /// the survivors of a loss can still find one another.
@@ -22,8 +27,7 @@ std::vector<int> acquaintances(const Roster& roster, int seat) {
 /// The seats of an excerpt for `top`, some of them more than once.
 std::vector<int> seats_needed(const Roster& roster, int top) {
   std::vector<int> seats;
-  for (int seat = 0; seat < std::min(kSeatsKnownToAll, roster.size()); ++seat)
-    seats.push_back(seat);
+  std::ranges::copy(roster.heirs(), std::back_inserter(seats));
   for (Run level : roster.subtree_of(top)) {
     for (int seat = level.begin; seat < level.end; ++seat)
       std::ranges::copy(acquaintances(roster, seat), std::back_inserter(seats));
@@ -40,7 +44,7 @@ void Roster::add(const Profile& machine, int workers) {
 }
 
 Roster Roster::excerpt_for(int seat) const {
-  if (parent_of(seat) == kRootSeat) return *this;
+  if (needs_whole_roster(*this, seat)) return *this;
   Roster excerpt{epoch, rows, {}, holders, processes, tiles, fan_out};
   for (int needed : seats_needed(*this, seat)) excerpt.seats.emplace(needed, seats.at(needed));
   return excerpt;
@@ -64,11 +68,11 @@ bool Roster::serves(int seat) const {
     if (row.workers > 0 && all_seats > holders) return false;
   }
   if (all_workers != processes || holders > all_seats || !has(seat)) return false;
-  if (seats.empty() || !has(seats.begin()->first) || !has(seats.rbegin()->first)) return false;
+  if (!seats.contains(0) || !has(seats.begin()->first) || !has(seats.rbegin()->first)) return false;
   for (const auto& [number, known] : seats) {
     if (!has(known.partner) || !has(known.ward)) return false;
   }
-  if (parent_of(seat) == kRootSeat) return std::ssize(seats) == size();
+  if (needs_whole_roster(*this, seat)) return std::ssize(seats) == size();
   return std::ranges::all_of(seats_needed(*this, seat),
                              [this](int needed) { return seats.contains(needed); });
 }
@@ -108,6 +112,13 @@ TileRun Roster::tiles_of(Run run) const {
 
 TileRun Roster::guarded_by(int seat) const {
   return seat < holders ? tiles_of(seats.at(seat).ward) : TileRun{};
+}
+
+int Roster::turn_of(int seat, std::optional<int> lost) const {
+  if (seats.empty() || seat == 0) return 0;
+  if (seat == heirs().back()) return lost == 0 ? 0 : 1;
+  // Twice as many stand in each turn, so that few do if few are needed and none waits long.
+  return 1 + std::bit_width(unsigned(seat));
 }
 
 Run Roster::children_of(Run run) const {

@@ -1,6 +1,7 @@
 // Who takes part in an epoch, and in which role.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -31,11 +32,10 @@ struct JobTerms {
   std::string archive;  // A shared directory, or empty.
   std::int64_t save_period_s = 60, archive_period_s = 600;
   CheckpointId archived;               // The latest that was there when the job was submitted.
-  std::vector<std::string> etcd_urls;  // A site's own etcd.
   int fan_out = 32;                    // Of the tree that carries an epoch's orders and reports.
   std::string payload;
   TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive,
-                save_period_s, archive_period_s, archived, etcd_urls, fan_out, payload)
+                save_period_s, archive_period_s, archived, fan_out, payload)
 };
 
 /// How a node introduces itself.
@@ -66,8 +66,8 @@ inline constexpr int kRootSeat = -1;
 /// Each of the first `holders` seats keeps its own workers' tiles and those of one other, its ward.
 /// The other seats are spares, which keep only the record.
 ///
-/// Orders go down a tree of the seats. The root's children have the whole roster; every other seat
-/// has an excerpt, which names only its own subtree and a few more.
+/// Orders go down a tree of the seats. The root's children and the heirs have the whole roster; every
+/// other seat has an excerpt, which names only its own subtree and a few more.
 struct Roster {
   /// Consecutive seats with as many workers each. Ranks follow the order of the seats.
   struct Row {
@@ -98,6 +98,12 @@ struct Roster {
   TileRun tiles_of(collectives::Run run) const;
   TileRun tiles_of(int seat) const { return tiles_of({seat, seat + 1}); }
   TileRun guarded_by(int seat) const;
+
+  /// The first to succeed a lost coordinator. They hold the same tiles, so one of them survives
+  /// whatever the job can survive.
+  std::array<int, 2> heirs() const { return {0, partner_of(0)}; }
+  /// How many turns a seat leaves to others when the coordinator, which had the seat `lost`, goes.
+  int turn_of(int seat, std::optional<int> lost) const;
 
   int parent_of(int seat) const { return seat / fan_out - 1; }
   collectives::Run children_of(collectives::Run run) const;

@@ -17,7 +17,7 @@ inline constexpr int beat = 3;         // Between heartbeats.
 inline constexpr int recent = 15;      // A peer heard within this is taken to be alive.
 inline constexpr int silence = 50;     // A peer not heard for this long is given up.
 inline constexpr int call = 5;         // Between attempts to find other nodes.
-inline constexpr int ballot = 15;      // For etcd to answer, and for the winner to call.
+inline constexpr int turn = 10;        // For a successor to call, before the next in line stands.
 inline constexpr int latecomers = 10;  // For machines that would be welcome but are not needed.
 inline constexpr int returns = 30;     // The same, when all the machines have just been restarted.
 inline constexpr int before_pause = 20;  // A shortage that lasts this long is called a pause.
@@ -33,7 +33,6 @@ inline constexpr int last_save = 50;       // For one more save before stopping.
 inline constexpr int linger = 100;         // For a client to come and hear how the job ended.
 inline constexpr int long_linger =
     1200;  // The same, if one went silent and may be frozen or cut off.
-inline constexpr int etcd_change = 150;  // For a new etcd member to work.
 
 /// For a new job's spares, which vote only if they come, and for the holders of a checkpoint that
 /// is about to be given up. If the others took long, so may they.

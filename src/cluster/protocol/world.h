@@ -67,27 +67,10 @@ class Crew {
   virtual std::vector<int> awaited_ranks() = 0;
 };
 
-class Etcd {
- public:
-  virtual ~Etcd() = default;
-
-  /// Writes `candidate` under `key` unless something is there, and calls back with what is there
-  /// then, or with nobody if etcd does not answer.
-  virtual void vote(const std::vector<std::string>& urls, const std::string& key,
-                    const Peer& candidate, std::function<void(Peer)> then) = 0;
-  /// Starts a member here with an empty disk, in place of any that ran before. It takes the place
-  /// of all members but `cluster.urls`, or founds the cluster if there are none.
-  virtual void host(const EtcdCluster& cluster) = 0;
-  virtual void drop() = 0;
-  /// Falls back to `none` if the member fails to join, dies, or loses its quorum.
-  virtual EtcdSeat seat() = 0;
-};
-
 struct World {
   Post& post;
   Disk& disk;
   Crew& crew;
-  Etcd& etcd;
 };
 
 }  // namespace tessel::protocol

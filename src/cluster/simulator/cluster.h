@@ -7,7 +7,6 @@
 #include "cluster/protocol/machine.h"
 #include "cluster/protocol/watcher.h"
 #include "cluster/simulator/fake_crew.h"
-#include "cluster/simulator/fake_etcd.h"
 
 namespace tessel::simulator {
 
@@ -22,7 +21,6 @@ class Node final : public Process {
 
   FakeDisk disk;
   FakeCrew crew;
-  FakeEtcd etcd;
   protocol::Machine machine;
 
  private:
@@ -85,7 +83,6 @@ class Cluster {
   Network network;
   Referee referee;
   Workshop workshop;
-  FakeClusters etcd_clusters;
   std::deque<Host> hosts;
   Client* client = nullptr;
 

@@ -36,8 +36,7 @@ void Mischief::any_fault(bool reckless) {
         spoil_disk(host);
       return;
     case 10:
-      say("kills etcd", host);
-      return node.etcd.drop();
+      return kill_neighbours(host);
     case 11:
       return kill_everything();
     case 12:
@@ -85,6 +84,14 @@ void Mischief::kill_node(int host) {
   bool power_cut = clock_.one_in(3);
   say(power_cut ? "cuts the power" : "kills the node", host);
   cluster_.hosts[host].node->kill(power_cut);
+}
+
+void Mischief::kill_neighbours(int first) {
+  const int count = std::ssize(cluster_.hosts);
+  for (int host = first; host < std::min(count, first + (count + 2) / 3); ++host) {
+    kill_node(host);
+    later([=, this] { cluster_.start_node(host); });
+  }
 }
 
 void Mischief::freeze_node(int host) {

@@ -28,6 +28,7 @@ class Mischief {
   int pick_host();
   void later(Action undo);
   void kill_node(int host);
+  void kill_neighbours(int first);
   void freeze_node(int host);
   void cut(const std::vector<int>& side, const std::vector<int>& other_side, bool lasting);
   void partition();

@@ -108,7 +108,8 @@ void Referee::called_saved(const CheckpointId& checkpoint) {
   saving_epoch_ = std::max(saving_epoch_, checkpoint.epoch);
 }
 
-void Referee::workers_started(Epoch epoch, const CheckpointId& from) const {
+void Referee::workers_started(Epoch epoch, const CheckpointId& from) {
+  begun_epoch_ = std::max(begun_epoch_, epoch);
   require(forgetful_ || latest_saved_.epoch >= epoch || from.iteration >= latest_saved_.iteration,
           "epoch {} resumed from iteration {} although {} was saved", epoch.number, from.iteration,
           latest_saved_.iteration);

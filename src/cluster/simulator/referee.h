@@ -43,7 +43,7 @@ class Referee {
   void record_begun(const CheckpointId& checkpoint) const;
   void record_synced(int host, const CheckpointId& checkpoint);
   void called_saved(const CheckpointId& checkpoint);
-  void workers_started(Epoch epoch, const CheckpointId& from) const;
+  void workers_started(Epoch epoch, const CheckpointId& from);
   void computed(Epoch epoch, std::int64_t iteration) const;
 
   // What the user sees.
@@ -56,6 +56,8 @@ class Referee {
   void excuse_going_back() { forgetful_ = may_go_back_ = true; }
   /// The latest epoch that has saved something.
   Epoch saving_epoch() const { return saving_epoch_; }
+  /// The latest that has started workers.
+  Epoch begun_epoch() const { return begun_epoch_; }
   Epoch latest_epoch() const { return epochs_.empty() ? Epoch{} : epochs_.rbegin()->first; }
 
  private:
@@ -77,7 +79,7 @@ class Referee {
   std::vector<checkpoint::StoreId> first_council_;
   std::set<checkpoint::StoreId> saw_a_save_;
   CheckpointId latest_saved_;
-  Epoch saving_epoch_;
+  Epoch saving_epoch_, begun_epoch_;
   std::int64_t told_saved_ = 0;
   bool forgetful_ = false, may_go_back_ = false;
 };

@@ -1,4 +1,4 @@
-// A seeded simulation of one job on the real protocol, with a fake network, disks, workers, etcd
+// A seeded simulation of one job on the real protocol, with a fake network, disks, workers
 // and clock. A seed picks the job's shape and one of three kinds of schedule:
 //
 //   lasting    one fault that is never undone; the job has a spare and must finish without a pause

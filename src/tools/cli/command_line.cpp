@@ -84,10 +84,6 @@ void add_machines(CLI::App& command, RunOptions& run) {
   option(command, "--scratch", "DIR", machines.scratch, "A local disk on each machine");
   option(command, "--interface", "NAME|SUBNET", machines.interface, "The network to use");
   option(command, "--ports", "FIRST-LAST", machines.ports, "Listen only on these ports");
-  command.add_option("--etcd", run.request.etcd_urls, "Use your site's etcd")
-      ->option_text("URL,...")
-      ->delimiter(',')
-      ->allow_extra_args(false);
   command.add_flag("--simulated", machines.simulated, "Count nodes on one host as machines");
 }
 

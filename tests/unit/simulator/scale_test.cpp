@@ -1,12 +1,9 @@
-#include <gtest/gtest.h>
+#include <fmt/format.h>
 
-#include "cluster/simulator/cluster.h"
+#include "rehearsal.h"
 
 namespace tessel::simulator {
 namespace {
-
-using namespace std::chrono_literals;
-using Kind = protocol::Event::Kind;
 
 TEST(Scale, NoMachineOfHundredsSendsMoreThanItsShareOfASaveOrTalksToAll) {
   constexpr int machines = 500;
@@ -47,6 +44,23 @@ TEST(Scale, NoMachineOfHundredsSendsMoreThanItsShareOfASaveOrTalksToAll) {
   }
   run_until(Kind::resumed, 1);
   EXPECT_LT(links.size(), 30 * machines);
+}
+
+TEST(Scale, ALostCoordinatorOfTwoThousandIsReplacedWithinTwoSeconds) {
+  Rehearsal job(2000, 4);
+  for (int loss = 0; loss < 3; ++loss) {  // The first is any machine, and the others are heirs.
+    ASSERT_TRUE(job.await(Kind::saved));
+    const Time lost = job.clock.now();
+    job.kill(job.coordinator());
+    // Until every survivor has promised, and has recorded the successor's epoch.
+    const Epoch before = job.cluster.referee.latest_epoch();
+    while (job.cluster.referee.begun_epoch() <= before && job.clock.now() < lost + 60s) job.clock.step();
+    EXPECT_LT(job.clock.now() - lost, 2s);
+    const Time replaced = job.clock.now() - lost;
+    ASSERT_TRUE(job.await(Kind::resumed));
+    RecordProperty("microseconds" + std::to_string(loss),
+                   fmt::format("{} to replace, {} to resume", replaced.count(), (job.clock.now() - lost).count()));
+  }
 }
 
 /// The bytes of all messages, from a start through the loss of the coordinator.
