@@ -47,7 +47,17 @@ def test_a_killed_coordinator(job):
 
 def test_a_killed_spare(integer_job):
     job = integer_job.start()
-    job.kill(*set(job.nodes) - set(job.working()))
+    (spare,) = set(job.nodes) - set(job.working())
+    workers = [job.worker(rank) for rank in range(4)]
+    job.kill(spare, erase=True)
+    wait_until(lambda: all(job.verify(name)["records"][0]["voters"] == 2 for name in job.living()), "it to be voted out")
+    job.seen = len(job.events())
+    job.wait_for("saved")
+    job.assert_two_copies()
+    assert [job.worker(rank) for rank in range(4)] == workers and not job.events("resumed")
+
+    job.start_node("new")  # One of two is a majority only if the spare no longer counts.
+    job.kill(job.followers()[0], erase=True)
     job.wait_for_recovery()
     job.finish()
 

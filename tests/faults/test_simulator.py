@@ -27,7 +27,7 @@ PLANTED = {
     ),
     "no epoch fence": (
         "member.cpp",
-        "if (order.epoch != pledge_.promised) return;",
+        "if (order.epoch != hard_state_.promised) return;",
         "",
         "before it was on two machines",
     ),
@@ -45,7 +45,7 @@ PLANTED = {
     ),
     "going on without a majority": (
         "choice.cpp",
-        "2 * counted + now.watched > council.size()",
+        "2 * counted + now.watched > configuration.size()",
         "counted > 0",
         "resumed from",  # Either of the two ways in which one epoch undoes another's save.
     ),

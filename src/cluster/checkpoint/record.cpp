@@ -14,7 +14,7 @@ std::optional<int> first_gap(std::vector<TileRun> runs, int tiles) {
   return covered < tiles ? std::optional(covered) : std::nullopt;
 }
 
-Council::Council(std::vector<StoreId> voters) {
+Configuration::Configuration(std::vector<StoreId> voters) {
   std::ranges::sort(voters);
   StoreId first = 0;
   for (std::size_t i = 0; i < voters.size(); ++i) {
@@ -23,20 +23,20 @@ Council::Council(std::vector<StoreId> voters) {
   }
 }
 
-bool Council::contains(StoreId store) const {
+bool Configuration::contains(StoreId store) const {
   auto after = runs_.upper_bound(store);
   if (after == runs_.begin()) return false;
   auto [first, count] = *std::prev(after);
   return store - first < count;
 }
 
-std::size_t Council::size() const {
+std::size_t Configuration::size() const {
   std::size_t size = 0;
   for (auto [first, count] : runs_) size += count;
   return size;
 }
 
-std::vector<StoreId> Council::voters() const {
+std::vector<StoreId> Configuration::voters() const {
   std::vector<StoreId> voters;
   for (auto [first, count] : runs_) {
     for (std::uint32_t i = 0; i < count; ++i) voters.push_back(first + i);
@@ -45,14 +45,14 @@ std::vector<StoreId> Council::voters() const {
 }
 
 void Record::settle() {
-  if (!councils.empty()) councils.erase(councils.begin(), councils.end() - 1);
-  settled = true;
+  if (!configurations.empty()) configurations.erase(configurations.begin(), configurations.end() - 1);
+  ++revision;
 }
 
 void Record::advance(const CheckpointId& committed) {
   if (committed.epoch != epoch) return;
   checkpoint = std::max(checkpoint, committed);
-  settle();
+  if (revision == 0) settle();  // Nothing is committed before the first revision is settled.
 }
 
 }  // namespace tessel::checkpoint

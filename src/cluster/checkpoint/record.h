@@ -6,7 +6,6 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -61,38 +60,48 @@ std::optional<int> first_gap(std::vector<TileRun> runs, int tiles);
 
 /// A set of voters, kept as runs of names. Its size follows the machines replaced, not their
 /// number.
-class Council {
+class Configuration {
  public:
-  explicit Council(std::vector<StoreId> voters = {});
+  explicit Configuration(std::vector<StoreId> voters = {});
 
   bool contains(StoreId store) const;
   std::size_t size() const;
   std::vector<StoreId> voters() const;
-  bool operator==(const Council&) const = default;
+  bool operator==(const Configuration&) const = default;
   TESSEL_FIELDS(runs_)
 
  private:
   std::map<StoreId, std::uint32_t> runs_;  // The first name of each, and how many it has.
 };
 
+/// A later version of the record supersedes an earlier one.
+struct RecordVersion {
+  Epoch epoch;
+  CheckpointId checkpoint;
+  std::uint32_t revision = 0;
+  auto operator<=>(const RecordVersion&) const = default;
+  TESSEL_FIELDS(epoch, checkpoint, revision)
+};
+
 /// Says that `checkpoint` is whole on two machines, and who may go on from it.
 struct Record {
   Epoch epoch;
-  bool settled = false;  // It is on all the epoch's machines, so one council is left.
+  std::uint32_t revision = 0;  // Counts the changes of `configurations` within the epoch.
   CheckpointId checkpoint;
-  /// Whoever follows this record needs a majority of each council. The last is the epoch's own
-  /// machines. The others are those of the record before, until this one is on all its machines.
-  std::vector<Council> councils;
+  /// Whoever follows this record needs a majority of each. As in Raft's joint consensus, the last
+  /// is the new one, and those before it are dropped once a majority of each has the record.
+  std::vector<Configuration> configurations;
 
-  /// A later record supersedes an earlier one.
-  auto order() const { return std::tuple(epoch, settled, checkpoint); }
+  RecordVersion version() const { return {epoch, checkpoint, revision}; }
+  /// Keeps only the last configuration.
   void settle();
   /// Names `committed` instead, if that is a later checkpoint of its own epoch.
   void advance(const CheckpointId& committed);
-  TESSEL_FIELDS(epoch, settled, checkpoint, councils)
+  TESSEL_FIELDS(epoch, revision, checkpoint, configurations)
 };
 
-struct Pledge {
+/// What a node must not forget when it restarts.
+struct HardState {
   Epoch promised;  // The machine takes no part in an earlier epoch.
   std::optional<Record> record;
   StoreId store = 0;  // 0 until its first promise.

@@ -27,11 +27,11 @@ void make_directory(const std::filesystem::path& directory) {
 
 Store::Store(std::filesystem::path directory)
     : directory_(std::move(directory)),
-      pledges_(directory_ / "pledge"),
+      hard_states_(directory_ / "pledge"),
       commits_(directory_ / "commit") {
-  pledge_ = encoding::decode<Pledge>(pledges_.value().value_or("")).value_or(Pledge{});
+  hard_state_ = encoding::decode<HardState>(hard_states_.value().value_or("")).value_or(HardState{});
   auto committed = encoding::decode<CheckpointId>(commits_.value().value_or(""));
-  if (committed && pledge_.record) pledge_.record->advance(*committed);
+  if (committed && hard_state_.record) hard_state_.record->advance(*committed);
 }
 
 std::filesystem::path Store::directory_of(const std::filesystem::path& scratch,
@@ -65,9 +65,9 @@ std::vector<Holding> Store::holdings() const {
   return holdings;
 }
 
-void Store::write(const Pledge& pledge) {
+void Store::write(const HardState& hard_state) {
   make_directory(directory_);  // It may have been erased under a running node.
-  pledges_.write(encoding::encode(pledge));
+  hard_states_.write(encoding::encode(hard_state));
 }
 
 void Store::commit(const CheckpointId& checkpoint) { commits_.write(encoding::encode(checkpoint)); }

@@ -16,7 +16,7 @@ namespace tessel::checkpoint {
 /// For one thread at a time. Writes are synced when they return, or throw a WorldError.
 class Store {
  public:
-  /// Reads what is there, and changes nothing. A store without an intact pledge is a new one.
+  /// Reads what is there, and changes nothing. A store without an intact hard state is a new one.
   explicit Store(std::filesystem::path directory);
 
   static std::filesystem::path directory_of(const std::filesystem::path& scratch,
@@ -27,16 +27,16 @@ class Store {
 
   const std::filesystem::path& directory() const { return directory_; }
   /// As it was found.
-  const Pledge& pledge() const { return pledge_; }
+  const HardState& hard_state() const { return hard_state_; }
   std::vector<Holding> holdings() const;
 
-  void write(const Pledge& pledge);
+  void write(const HardState& hard_state);
   void commit(const CheckpointId& checkpoint);
 
  private:
   std::filesystem::path directory_;
-  SlotPair pledges_, commits_;
-  Pledge pledge_;
+  SlotPair hard_states_, commits_;
+  HardState hard_state_;
 };
 
 /// Removes the copies of epochs before `current`, but for those of `kept`. Any thread may call it.

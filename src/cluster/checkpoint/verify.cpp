@@ -37,7 +37,7 @@ nlohmann::json describe(const std::string& job, const Record& record) {
   return {{"job", job},
           {"epoch", record.epoch.number},
           {"iteration", record.checkpoint.iteration},
-          {"voters", record.councils.empty() ? 0 : record.councils.back().size()}};
+          {"voters", record.configurations.empty() ? 0 : record.configurations.back().size()}};
 }
 
 void verify_store(const std::filesystem::path& directory, nlohmann::json& result) {
@@ -45,14 +45,14 @@ void verify_store(const std::filesystem::path& directory, nlohmann::json& result
   std::optional<Record> record;
   AllFindings found;
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
-    record = Store(directory).pledge().record;
+    record = Store(directory).hard_state().record;
     found.clear();
     for (const CopyName& name : copies_in(directory)) {
       check_copy(*read_copy(directory / name.file_name()), name, found);
     }
     // If the record has moved on, what seems damaged may just have been overwritten.
-    std::optional<Record> later = Store(directory).pledge().record;
-    if (!record || !later || later->order() == record->order()) break;
+    std::optional<Record> later = Store(directory).hard_state().record;
+    if (!record || !later || later->version() == record->version()) break;
   }
 
   std::string job = directory.filename().string().substr(std::size("job-") - 1);

@@ -11,7 +11,7 @@
 namespace tessel::node {
 
 /// Makes a machine's copies during one epoch. Its own workers' parcels go to its disk and to its
-/// partner at the same time, and the writes that come from the seat before go to its disk too.
+/// partner at the same time, and the writes that come from its ward go to its disk too.
 ///
 /// Workers move in step, so whatever interrupts one holds up all. The work is therefore cut into
 /// lanes, each with a thread that a worker wakes to send its parcel, and one that receives: all

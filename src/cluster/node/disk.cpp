@@ -17,10 +17,10 @@ void Disk::run(std::function<void(Written&)> write, OnWritten then) {
   });
 }
 
-void Disk::write_pledge(const checkpoint::Pledge& pledge, OnWritten then) {
+void Disk::write_hard_state(const checkpoint::HardState& hard_state, OnWritten then) {
   run(
-      [this, pledge](Written& written) {
-        store_.write(pledge);
+      [this, hard_state](Written& written) {
+        store_.write(hard_state);
         written.holdings = store_.holdings();
       },
       std::move(then));

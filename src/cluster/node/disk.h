@@ -14,7 +14,7 @@ class Disk final : public protocol::Disk {
   Disk(net::Loop& loop, checkpoint::Store& store, std::shared_ptr<Activity> activity)
       : store_(store), activity_(std::move(activity)), writer_(loop), sweeper_(loop) {}
 
-  void write_pledge(const checkpoint::Pledge& pledge, OnWritten then) override;
+  void write_hard_state(const checkpoint::HardState& hard_state, OnWritten then) override;
   void write_commit(const checkpoint::CheckpointId& checkpoint, OnWritten then) override;
   void archive(const protocol::JobTerms& job, const checkpoint::CheckpointId& checkpoint,
                checkpoint::TileRun tiles, OnWritten then) override;

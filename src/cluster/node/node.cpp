@@ -57,7 +57,7 @@ class Node {
               {options, directory_.job_name(), options.name, host_, store_.directory(), activity_}),
         dock_(loop_, host_, options.ports, store_.directory(),
               [this](auto& copy, auto socket) { crew_.take_delivery(copy, std::move(socket)); }),
-        machine_({mesh_, disk_, crew_}, profile(), store_.pledge(), std::random_device()(),
+        machine_({mesh_, disk_, crew_}, profile(), store_.hard_state(), std::random_device()(),
                  options.patience.count()),
         mark_reader_(loop_) {
     crew_.report_to(machine_.member());

@@ -11,12 +11,12 @@ namespace tessel::protocol {
 namespace {
 
 using Candidates = std::span<const Candidate>;
-using checkpoint::Council;
+using checkpoint::Configuration;
 
 /// The latest record, passing over those of a side that fell behind during an even split.
 std::optional<Record> latest_record(Candidates candidates, const Circumstances& now) {
   auto worth = [&](const Record& record) {
-    return std::pair(record.checkpoint.iteration >= now.witnessed.iteration, record.order());
+    return std::pair(record.checkpoint.iteration >= now.witnessed.iteration, record.version());
   };
   const Record* latest = nullptr;
   for (const Candidate& candidate : candidates) {
@@ -26,32 +26,35 @@ std::optional<Record> latest_record(Candidates candidates, const Circumstances& 
   return latest ? std::optional(*latest) : std::nullopt;
 }
 
-/// Empty if `fit` may speak for `council`, and otherwise why not.
+/// Empty if `fit` may speak for `configuration`, and otherwise why not.
 ///
 /// A node that has been restarted may have an old disk and not know it. It counts only beside a
-/// client, which knows what was announced, or when all are there and one has run throughout. An
+/// client, which knows what was announced, or when all are there and one that cannot have missed a save has run throughout. An
 /// even split is decided by the client, which follows one side at a time.
-std::string quorum_lacking(const Council& council, Candidates fit, const Circumstances& now) {
+std::string quorum_lacking(const Configuration& configuration, Candidates fit, const Circumstances& now) {
   std::size_t present = 0, current = 0;
+  bool informed = false;
   for (const auto& [profile, promise, unfit, suspicion] : fit) {
-    bool votes = council.contains(profile->store);
+    bool votes = configuration.contains(profile->store);
     present += votes;
     current += votes && promise->current;
+    informed |= votes && promise->holder;
   }
-  if (present == council.size() && (current > 0 || now.watched)) return {};
+  informed |= 2 * current >= configuration.size();
+  if (present == configuration.size() && (informed || now.watched)) return {};
   std::size_t counted = now.watched && now.all_have_arrived ? present : current;
-  if (2 * counted + now.watched > council.size()) return {};
+  if (2 * counted + now.watched > configuration.size()) return {};
   return fmt::format(
       "only {} of the {} machines that hold the job's record can vote, and a majority is needed; "
       "bring the others back{}",
-      counted, council.size(), now.watched ? "" : ", or attach with the same `tessel run`");
+      counted, configuration.size(), now.watched ? "" : ", or attach with the same `tessel run`");
 }
 
 std::string quorum_lacking(const Record& record, Candidates fit, Circumstances now) {
   // A client that has seen a later epoch save does not side with this one.
   now.watched &= record.epoch.number >= now.witnessed.epoch;
-  for (const Council& council : record.councils) {
-    if (std::string lack = quorum_lacking(council, fit, now); !lack.empty()) return lack;
+  for (const Configuration& configuration : record.configurations) {
+    if (std::string lack = quorum_lacking(configuration, fit, now); !lack.empty()) return lack;
   }
   return {};
 }
@@ -59,7 +62,7 @@ std::string quorum_lacking(const Record& record, Candidates fit, Circumstances n
 std::vector<Source> sources_of(const CheckpointId& checkpoint, Candidates candidates) {
   std::vector<Source> sources;
   std::vector<Candidate> fit_first(candidates.begin(), candidates.end());
-  std::ranges::stable_sort(fit_first, {}, [](auto& one) { return !one.unfit.empty(); });
+  std::ranges::stable_sort(fit_first, {}, [](auto& one) { return std::pair(!one.unfit.empty(), one.suspicion); });
   for (const auto& [profile, promise, unfit, suspicion] : fit_first) {
     for (const Holding& holding : promise->holdings) {
       if (holding.checkpoint != checkpoint) continue;
@@ -162,8 +165,8 @@ Fit fit_ones(const JobTerms& job, Candidates candidates, const std::optional<Rec
     return one.promise->record ? one.promise->record->epoch : Epoch{};
   });
   auto votes = [&](StoreId store) {
-    return record && std::ranges::any_of(record->councils, [&](const Council& council) {
-             return council.contains(store);
+    return record && std::ranges::any_of(record->configurations, [&](const Configuration& configuration) {
+             return configuration.contains(store);
            });
   };
   Fit fit;
@@ -198,12 +201,14 @@ std::string way_out(std::int64_t latest, const CheckpointId& best) {
       best.iteration);
 }
 
-void add_council(Record& record, Candidates seated) {
-  std::vector<StoreId> voters;
-  for (const Candidate& one : seated) voters.push_back(one.profile->store);
-  Council council(std::move(voters));
-  std::erase(record.councils, council);
-  record.councils.push_back(std::move(council));
+void add_configuration(Choice& choice, Candidates seated) {
+  std::map<Peer, StoreId> stores;
+  for (const Candidate& one : seated) stores[one.profile->peer] = one.profile->store;
+  for (const auto& [number, seat] : choice.roster.seats) choice.stores.push_back(stores[seat.peer]);
+  Record& record = choice.record;
+  Configuration configuration(choice.stores);
+  std::erase(record.configurations, configuration);
+  record.configurations.push_back(std::move(configuration));
 }
 
 }  // namespace
@@ -232,7 +237,7 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
                       .final = excuse.empty() && nobody_is_missing(job, candidates)};
     } else if (record) {
       choice.record.checkpoint = record->checkpoint;
-      choice.record.councils = record->councils;
+      choice.record.configurations = record->configurations;
     }
     choice.resumes = record || start;
     choice.sources = sources_of(choice.record.checkpoint, candidates);
@@ -251,7 +256,7 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
   choice.caveat = std::move(seating->caveat);
   for (const Candidate& voter : Candidates(fit.all).subspan(fit.holders))
     choice.roster.add(*voter.profile, 0);
-  add_council(choice.record, fit.all);
+  add_configuration(choice, fit.all);
   return choice;
 }
 

@@ -1,9 +1,9 @@
 // Whether a new epoch may begin with the machines that have promised it, and from where.
 //
-// A checkpoint is announced only once its record is on every machine of its epoch. A new epoch
-// needs promises from a majority of the machines of the latest record that they know. So no earlier
-// epoch can announce anything more, and a later one that announced anything is known to one of
-// them.
+// A checkpoint is announced only once its record is on a majority of its epoch's machines (see
+// replicator.h). A new epoch needs promises from a majority of the machines of the latest record
+// that they know. So no earlier epoch can announce anything more, and a later one that announced
+// anything is known to one of them.
 #pragma once
 
 #include <set>
@@ -39,6 +39,7 @@ struct Circumstances {
 
 struct Choice {
   Roster roster;
+  std::vector<StoreId> stores;  // By seat.
   Record record;
   std::vector<Source> sources;
   bool accept_older = false;

@@ -6,10 +6,9 @@
 namespace tessel::protocol {
 
 Conductor::Conductor(Post& post, Audience& audience, const JobTerms& job, Choice choice)
-    : post_(post), audience_(audience), job_(job), choice_(std::move(choice)) {
+    : post_(post), audience_(audience), job_(job), choice_(std::move(choice)), replicator_(post, job, choice_), proposed_(choice_.record.version()) {
   for (const auto& [number, seat] : roster().seats) seat_of_[seat.peer] = number;
   tally_ = Tally(roster().children_of(kRootSeat).size());
-  order(Adopt{roster(), choice_.record, job_});
 }
 
 void Conductor::order(decltype(Order::what) what) {
@@ -18,11 +17,17 @@ void Conductor::order(decltype(Order::what) what) {
 
 void Conductor::hear(const Peer& child, Report report) {
   if (report.epoch != roster().epoch || !has_seat(child)) return;
+  if (!is_holder(child)) {
+    replicator_.hear_spare(child, report.version);
+    return go_on_if_chosen();
+  }
   std::optional<Report> all = tally_.add(seat_of_[child], std::move(report));
   if (!all) return;
   switch (all->stage) {
-    case Stage::adopted:
-      return begin();
+    case Stage::accepted:
+      replicator_.hear_holders(all->version);
+      if (all->version.revision == 0) acceptance_ = std::move(all);
+      return go_on_if_chosen();
     case Stage::listening:
       return introduce(std::move(all->workers));
     case Stage::running:
@@ -34,13 +39,28 @@ void Conductor::hear(const Peer& child, Report report) {
       if (!last_commit_) commit(all->iteration);
       return;
     case Stage::recorded:
-      return release(*all);
+      acceptance_ = std::move(all);
+      return go_on_if_chosen();
     case Stage::held:
       return retime(*all);
   }
 }
 
+void Conductor::go_on_if_chosen() {
+  if (!acceptance_ || !replicator_.is_chosen(proposed_)) return;
+  const Report report = *std::exchange(acceptance_, std::nullopt);
+  if (report.stage == Stage::accepted) return begin();
+  release(report);
+}
+
+bool Conductor::lose(const Peer& peer) {
+  if (is_holder(peer)) return false;
+  seat_of_.erase(peer);
+  return replicator_.lose_spare(peer);
+}
+
 void Conductor::begin() {
+  replicator_.settle();
   // A resumed epoch first saves what it has loaded, which puts every tile on two machines again.
   std::int64_t from = origin().iteration;
   gate_ = {from, from > 0 ? from : kShortestInterval};
@@ -49,8 +69,8 @@ void Conductor::begin() {
 
 void Conductor::introduce(std::vector<WorkerContact> workers) {
   Introduce introduce;
-  for (const auto& [number, seat] : roster().seats) {
-    introduce.listings.push_back({number, seat});
+  for (int number = 0; number < roster().holders; ++number) {
+    introduce.listings.push_back({number, roster().seats.at(number)});
     introduce.listings.back().addresses.resize(roster().ranks_of(number).size());
   }
   pids_.resize(job_.processes);
@@ -69,10 +89,13 @@ void Conductor::commit(std::int64_t iteration) {
   if (due) since_archive_ = 0;
   committing_ = iteration;
   order(Commit{iteration, due && !job_.archive.empty()});
+  replicator_.commit(iteration);
+  proposed_ = replicator_.record().version();
 }
 
 void Conductor::release(const Report& recorded) {
   committing_.reset();
+  replicator_.note_saved();
   saved_ = recorded.iteration;
   audience_.tell_saved({*saved_, roster().epoch.number});
   if (!recorded.archive_error.empty()) {
@@ -117,6 +140,8 @@ void Conductor::stop() {
 }
 
 void Conductor::tick() {
+  replicator_.tick();
+  go_on_if_chosen();  // A smaller configuration may need fewer spares.
   ++since_archive_;
   if (++since_save_ >= job_.save_period_s * ticks::second || stopping_for_) hasten();
   if (!stopping_for_ || ++*stopping_for_ < ticks::last_save || committing_) return;

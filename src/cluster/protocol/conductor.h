@@ -5,25 +5,28 @@
 
 #include "cluster/protocol/audience.h"
 #include "cluster/protocol/choice.h"
+#include "cluster/protocol/replicator.h"
 #include "cluster/protocol/tally.h"
 #include "cluster/protocol/world.h"
 
 namespace tessel::protocol {
 
 /// Leads one epoch from the root of its tree: starts the workers, and then runs one save after
-/// another. A save is two trips through the tree, with one sync on each machine in each:
+/// another. A save is two trips through the tree, with one sync on each holder in each:
 ///
-///   stored    every machine has synced the copies that it is to hold
-///   Commit    so every machine may record the checkpoint
-///   recorded  every machine has synced that record
+///   stored    every holder has synced the copies that it is to hold
+///   Commit    so every holder may record the checkpoint
+///   recorded  every holder has synced that record; the `Replicator` sees to a majority
 ///   Release   so it is saved: clients hear of it, and the workers may go on
 ///
-/// It knows nothing of failures. Any failure ends the epoch, and the conductor with it.
+/// Any failure of a holder ends the epoch, and the conductor with it.
 class Conductor {
  public:
   Conductor(Post& post, Audience& audience, const JobTerms& job, Choice choice);
 
   void hear(const Peer& child, Report report);
+  /// False if the epoch cannot go on without that machine.
+  bool lose(const Peer& peer);
   void tick();
   /// Makes one more save if that is quick, archives the latest, and then is `stopped`.
   void stop();
@@ -33,15 +36,18 @@ class Conductor {
   const Roster& roster() const { return choice_.roster; }
   const CheckpointId& origin() const { return choice_.record.checkpoint; }
   bool has_seat(const Peer& peer) const { return seat_of_.contains(peer); }
+  bool is_holder(const Peer& peer) const { return has_seat(peer) && !roster().is_spare(seat_of(peer)); }
   int seat_of(const Peer& peer) const { return seat_of_.at(peer); }
   std::vector<Status::Worker> workers_of(const Peer& peer) const;
   bool computing() const { return computing_; }
+  bool awaits_spares() const { return acceptance_.has_value(); }
   bool stopped() const { return stopped_; }
   /// The latest iteration that this epoch has saved, if any.
   std::optional<std::int64_t> saved() const { return saved_; }
 
  private:
   void order(decltype(Order::what) what);
+  void go_on_if_chosen();
   void begin();
   void introduce(std::vector<WorkerContact> workers);
   void commit(std::int64_t iteration);
@@ -56,6 +62,9 @@ class Conductor {
   Choice choice_;
   std::map<Peer, int> seat_of_;
   Tally tally_;
+  Replicator replicator_;
+  RecordVersion proposed_;           // By the adoption, and then by the last commit.
+  std::optional<Report> acceptance_;  // The holders' answer to that, until it is chosen.
   std::vector<int> pids_;  // By rank.
   bool running_ = false, computing_ = false, stopped_ = false;
   std::optional<std::int64_t> saved_, committing_;

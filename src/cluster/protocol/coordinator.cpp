@@ -12,30 +12,44 @@ Coordinator::Coordinator(Post& post, Mandate mandate)
     : post_(post),
       job_(std::move(mandate.job)),
       self_(mandate.self),
+      phase_(Preparing{}),
       term_(mandate.term),
       epoch_{0, mandate.tag},
-      highest_promised_(std::max(mandate.pledge.promised.number, job_.archived.epoch.number)),
-      has_record_(mandate.pledge.record && mandate.pledge.record->settled),
+      highest_promised_(std::max(mandate.hard_state.promised.number, job_.archived.epoch.number)),
       contacts_(std::move(mandate.contacts)),
       audience_(post),
-      expected_(mandate.expected),
-      appointed_(mandate.succession.empty()),
+      arrivals_{mandate.expected},
       iteration_(mandate.iteration),
       furthest_saved_(mandate.saved) {
+  const std::optional<Record>& record = mandate.hard_state.record;
+  occasion_ = !mandate.succession.empty() ? Occasion::succession
+              : record && record->revision > 0 ? Occasion::restart
+                                          : Occasion::first_start;
   audience_.tell_saved({mandate.saved});
-  if (!appointed_) audience_.tell({Event::Kind::failed, iteration_, mandate.succession});
-  gather();
+  if (occasion_ == Occasion::succession)
+    audience_.tell({Event::Kind::failed, iteration_, mandate.succession});
+  prepare();
   call_contacts();
 }
 
+const Conductor* Coordinator::conductor() const {
+  const auto* phase = std::get_if<Leading>(&phase_);
+  return phase ? &phase->conductor : nullptr;
+}
+
 Claim Coordinator::claim() const {
-  bool working = conductor_ || (ending_ && has_worked_);
+  const bool working =
+      conductor() || (std::holds_alternative<Ending>(phase_) && occasion_ == Occasion::recovery);
   return working ? Claim{true, furthest_saved_, epoch_.number, self_}
                  : Claim{false, 0, term_, self_};
 }
 
+std::optional<Outcome> Coordinator::ended() const {
+  const auto* phase = std::get_if<Ending>(&phase_);
+  return phase && phase->dismissed ? std::optional(phase->outcome) : std::nullopt;
+}
+
 void Coordinator::receive(const Peer& from, Message message) {
-  if (ended_) return;
   match(
       message, [&](Seek&) { post_.send(from, Call{claim()}); },
       [&](Ask&) { post_.send(from, status()); }, [&](Join& join) { enrol(from, std::move(join)); },
@@ -48,8 +62,8 @@ void Coordinator::receive(const Peer& from, Message message) {
         }
       },
       [&](Farewell&) {
-        if (!ending_) return;
-        ending_->heard = true;
+        if (!ending()) return;
+        ending()->outcome.heard = true;
         dismiss();
       },
       [&](Stop&) {
@@ -72,17 +86,17 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   drop(peer, "lost touch with the coordinator");
   contacts_.insert(peer);
   if (!join.profile.caveat.empty()) audience_.tell({Event::Kind::notice, 0, join.profile.caveat});
-  followers_[peer] = {.profile = std::move(join.profile), .answered = true};
+  followers_[peer] = {.profile = std::move(join.profile)};
   post_.send(peer, make_beat());
-  last_arrival_ = now_;
-  if (!has_worked_ && pause_reason_.empty()) first_wave_ = now_;
+  arrivals_.last = now_;
+  if (occasion_ != Occasion::recovery && !pause_) arrivals_.last_of_first_wave = now_;
   highest_promised_ = std::max(highest_promised_, join.promised.number);
-  if (conductor_ || ending_) return;
+  if (!preparing()) return;
   damaged_.clear();
   if (join.promised < epoch_) {
-    invite(peer);
+    ask_for_promise(*preparing(), peer);
   } else {
-    gather();
+    prepare();
   }
 }
 
@@ -90,66 +104,50 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
   contacts_.insert(client);
   audience_.attach(client, attach);
   post_.send(client, make_beat());
-  if (ending_) return post_.send(client, End{*ending_});
-  if (!pause_reason_.empty()) post_.send(client, pause_event());
-  if (conductor_ && conductor_->computing()) return;
+  if (ending()) return post_.send(client, End{ending()->outcome});
+  if (pause_) post_.send(client, pause_->event);
+  if (conductor() && conductor()->computing()) return;
   if (attach.consent.named != consent_.named) consent_since_ = now_;
   consent_ = attach.consent;
-  if (conductor_) return;
+  if (occasion_ == Occasion::first_start && audience_.saved() > 0) occasion_ = Occasion::restart;
+  if (!preparing()) return;
   highest_promised_ = std::max(highest_promised_, attach.witnessed.epoch);
   if (attach.witnessed.epoch < epoch_.number) {
-    try_to_begin();
+    try_to_lead(*preparing());
   } else {
-    gather();
+    prepare();
   }
 }
 
 void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
   follower.silence = 0;
-  match(
-      message,
-      [&](Pulse& pulse) {
-        if (conductor_ && pulse.epoch == epoch_) note_iteration(pulse.iteration);
-        follower.pulse = std::move(pulse);
-      },
-      [&](Promise& promise) {
-        if (promise.epoch != epoch_ || follower.answered) return;
-        follower.profile.store = promise.store;
-        follower.promise = std::move(promise);
-        follower.answered = true;
-        if (--unanswered_ == 0) try_to_begin();
-      },
-      [&](Report& report) {
-        if (!conductor_) return;
-        conductor_->hear(peer, std::move(report));
-        note_progress();
-      },
-      [&](Lines& lines) { audience_.print(std::move(lines)); },
-      [&](Finished& finished) {
-        if (!conductor_ || finished.epoch != epoch_) return;
-        conductor_->announce_computing();
-        finish({.summary = std::move(finished.summary)});
-      },
-      [&](Fault& fault) { handle(follower, fault); }, [](auto&) {});
+  if (auto* lines = std::get_if<Lines>(&message)) return audience_.print(std::move(*lines));
+  if (auto* pulse = std::get_if<Pulse>(&message)) follower.pulse = *pulse;
+  if (auto* fault = std::get_if<Fault>(&message)) {
+    if (fault->epoch != epoch_) return;
+    if (fault->kind == Fault::Kind::disk) follower.unfit = fault->describe(follower.profile.name);
+  }
+  if (preparing()) return hear(*preparing(), peer, std::move(message));
+  if (leading()) hear(*leading(), peer, std::move(message));
 }
 
 void Coordinator::lost(const Peer& peer) {
-  if (ended_) return;
   // A client that has heard the end may exit before its farewell is out.
-  if (audience_.detach(peer) && ending_) return dismiss();
+  if (audience_.detach(peer) && ending()) return dismiss();
   drop(peer, "was lost");
 }
 
 void Coordinator::drop(const Peer& peer, const std::string& why) {
   auto gone = followers_.extract(peer);
   if (gone.empty()) return;
-  unanswered_ -= !gone.mapped().answered;
-  if (!conductor_ || !conductor_->has_seat(peer)) return;
-  end_epoch("machine " + gone.mapped().profile.name + " " + why);
+  if (preparing()) {
+    preparing()->unanswered.erase(peer);
+    preparing()->promises.erase(peer);
+  }
+  if (leading()) lose(*leading(), peer, "machine " + gone.mapped().profile.name + " " + why);
 }
 
 void Coordinator::tick() {
-  if (ended_) return;
   ++now_;
   audience_.tick();
   std::vector<Peer> silent;
@@ -159,29 +157,19 @@ void Coordinator::tick() {
   for (const Peer& peer : silent) drop(peer, "stopped answering");
   if (now_ % ticks::beat == 0) beat();
   if (now_ % ticks::call == 0) call_contacts();
-
-  if (!pause_reason_.empty()) ++paused_for_;
-  if (ending_) {
-    if (++lingered_ >= (audience_.expects_one() ? ticks::long_linger : ticks::linger)) dismiss();
-  } else if (conductor_) {
-    conductor_->tick();
-    if (conductor_->stopped()) {
-      stop();
-    } else {
-      watch_for_stall();
-    }
-  } else {
-    tick_gathering();
-  }
+  if (pause_) ++paused_for_;
+  std::visit([this](auto& phase) { tick(phase); }, phase_);
 }
 
 Beat Coordinator::make_beat() const {
+  const auto* phase = std::get_if<Leading>(&phase_);
   return {.claim = claim(),
           .iteration = iteration_,
           .saved = audience_.saved(),
           .logged_lines = audience_.logged_lines(),
-          .probe = stalled_for_ >= ticks::before_probes,
-          .computing = conductor_ && conductor_->computing()};
+          .probe = phase && phase->stalled_for >= ticks::before_probes,
+          .computing = phase && phase->conductor.computing(),
+          .followers = int(followers_.size())};
 }
 
 void Coordinator::beat() {
@@ -200,15 +188,16 @@ void Coordinator::call_contacts() {
 }
 
 Status Coordinator::status() const {
-  Status status{.reason = pause_reason_,
-                .iteration = std::max(iteration_, audience_.saved()),
-                .saved = audience_.saved()};
-  if (!pause_reason_.empty()) status.at_stake = shortage_.at_stake;
-  status.state = ending_                                 ? "ending"
-                 : !pause_reason_.empty()                ? "paused"
-                 : conductor_ && conductor_->computing() ? "running"
-                 : appointed_ && !has_worked_            ? "starting"
-                                                         : "recovering";
+  Status status{.iteration = std::max(iteration_, audience_.saved()), .saved = audience_.saved()};
+  if (pause_) {
+    status.reason = pause_->event.text;
+    status.at_stake = pause_->event.at_stake;
+  }
+  status.state = std::holds_alternative<Ending>(phase_)    ? "ending"
+                 : pause_                                  ? "paused"
+                 : conductor() && conductor()->computing() ? "running"
+                 : occasion_ <= Occasion::restart          ? "starting"
+                                                           : "recovering";
   for (const auto& [peer, follower] : followers_) {
     const Profile& profile = follower.profile;
     status.machines.push_back(
@@ -217,17 +206,19 @@ Status Coordinator::status() const {
          .address = peer,
          .pid = profile.pid,
          .coordinator = peer == self_,
-         .workers = conductor_ ? conductor_->workers_of(peer) : std::vector<Status::Worker>()});
+         .workers = conductor() ? conductor()->workers_of(peer) : std::vector<Status::Worker>()});
   }
   std::ranges::sort(status.machines, natural_less, &Status::Machine::name);
   return status;
 }
 
 void Coordinator::stop() {
-  if (ending_) return dismiss();
-  stopping_ = true;
-  if (conductor_) conductor_->stop();
-  if (conductor_ && !conductor_->stopped()) return;
+  if (ending()) return dismiss();
+  if (Leading* phase = leading()) {
+    phase->stopping = true;
+    phase->conductor.stop();
+    if (!phase->conductor.stopped()) return;
+  }
   std::string saved = std::to_string(audience_.saved());
   finish({.status = ExitStatus::try_later,
           .stopped = true,
@@ -238,16 +229,19 @@ void Coordinator::stop() {
 }
 
 void Coordinator::finish(Outcome outcome) {
-  if (ending_) return;
-  ending_ = std::move(outcome);
-  conductor_.reset();
-  audience_.broadcast(End{*ending_});
+  audience_.broadcast(End{outcome});
+  phase_ = Ending{std::move(outcome)};
   for (const auto& [peer, follower] : followers_) post_.send(peer, Halt{});
 }
 
+/// Waits for a client to come and hear how the job ended.
+void Coordinator::tick(Ending& phase) {
+  if (++phase.lingered >= (audience_.expects_one() ? ticks::long_linger : ticks::linger)) dismiss();
+}
+
 void Coordinator::dismiss() {
-  ended_ = ending_;
-  End end{*ended_, true};
+  ending()->dismissed = true;
+  End end{ending()->outcome, true};
   end.outcome.summary.clear();
   for (const auto& [peer, follower] : followers_) stoppers_.insert(peer);
   for (const Peer& peer : stoppers_) post_.send(peer, end);

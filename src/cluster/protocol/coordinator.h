@@ -1,8 +1,17 @@
+// A coordinator is in one of three phases, with a file for each of the first two:
+//
+//   Preparing --- a majority has promised, and the tiles are there ---> Leading
+//       ^  |                                                            |  |
+//       |  '-- paused too long, or stopped --> Ending <-- finished -----'  |
+//       '------------------- a holder failed or is slow -------------------'
+//
+// Starting a job is the same as recovering it. A pause is a preparation that lacks something.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <set>
+#include <variant>
 
 #include "cluster/protocol/audience.h"
 #include "cluster/protocol/conductor.h"
@@ -16,7 +25,7 @@ struct Mandate {
   JobTerms job;
   Peer self;
   std::uint32_t tag = 0, term = 0;
-  checkpoint::Pledge pledge;
+  checkpoint::HardState hard_state;
   std::set<Peer> contacts;
   int expected = 0;  // How many nodes should soon follow it, itself included.
   /// If it succeeds another: what became of that one, and how far the job had come.
@@ -24,16 +33,15 @@ struct Mandate {
   std::int64_t iteration = 0, saved = 0;
 };
 
-/// Watches the nodes that follow it, gathers them for an epoch, and does so again after each
-/// failure. Several may exist at once: at most one gets a majority, and the others pause.
+/// Watches the nodes that follow it, gathers their promises for an epoch, and does so again after
+/// each failure. Several may exist at once: at most one gets a majority, and the others pause.
 class Coordinator {
  public:
   Coordinator(Post& post, Mandate mandate);
 
   Claim claim() const;
-  const JobTerms& job() const { return job_; }
-  /// Set once its followers have been told that the job is over.
-  const std::optional<Outcome>& ended() const { return ended_; }
+  /// Nothing until its followers have been told that the job is over.
+  std::optional<Outcome> ended() const;
 
   /// Ignores messages that are not meant for a coordinator.
   void receive(const Peer& from, Message message);
@@ -43,12 +51,48 @@ class Coordinator {
   void give_way(const Peer& successor);
 
  private:
+  using Ticks = std::int64_t;
+
+  struct Preparing {
+    Ticks since = 0;  // The last `Prepare`.
+    std::set<Peer> unanswered;
+    std::map<Peer, Promise> promises;
+    Shortage shortage;
+    bool resting = false;  // After trouble that keeps recurring, no epoch begins for a while.
+  };
+  struct Leading {
+    Leading(Post& post, Audience& audience, const JobTerms& job, Choice choice)
+        : conductor(post, audience, job, std::move(choice)) {}
+    Conductor conductor;
+    Ticks stalled_for = 0;
+    bool stopping = false;
+  };
+  struct Ending {
+    Outcome outcome;
+    Ticks lingered = 0;
+    bool dismissed = false;
+  };
+
+  /// How far the job had come when the nodes began to follow this coordinator.
+  enum class Occasion {
+    first_start,
+    restart,     // A client has started the job's nodes again.
+    succession,  // Another coordinator was lost.
+    recovery,    // It has led an epoch itself.
+  };
+  struct Arrivals {
+    int expected = 0;
+    Ticks last = 0, last_of_first_wave = 0;
+  };
+  /// It lasts through attempts to go on, until the workers compute.
+  struct Pause {
+    Event event;
+    Ticks since = 0;
+  };
   struct Follower {
     Profile profile;
     int silence = 0;
     Pulse pulse;
-    std::optional<Promise> promise;  // Of `epoch_`.
-    bool answered = false;           // By a promise or by a fault.
     std::string unfit;
     bool pardonable = false;  // The job has run since it was found unfit, so try it if need be.
     int troubles = 0;         // That it has reported since the job last got further.
@@ -56,7 +100,13 @@ class Coordinator {
     int suspicion = 0;        // See `Candidate`.
   };
 
-  // coordinator.cpp: followers and clients.
+  // Each is null in the other phases.
+  Preparing* preparing() { return std::get_if<Preparing>(&phase_); }
+  Leading* leading() { return std::get_if<Leading>(&phase_); }
+  Ending* ending() { return std::get_if<Ending>(&phase_); }
+  const Conductor* conductor() const;
+
+  // coordinator.cpp: followers and clients, in any phase, and the end.
   void enrol(const Peer& peer, Join join);
   void attach(const Peer& client, const Attach& attach);
   void hear(const Peer& peer, Follower& follower, Message message);
@@ -68,59 +118,61 @@ class Coordinator {
   void stop();
   void finish(Outcome outcome);
   void dismiss();
+  void tick(Ending& phase);
 
-  // recovery.cpp: from one epoch to the next.
-  void gather();
-  void invite(const Peer& peer);
-  void try_to_begin();
-  bool is_new() const { return appointed_ && !has_record_ && audience_.saved() == 0; }
-  bool pardon();
-  std::int64_t patience_before_pause() const;
-  void tick_gathering();
-  void pause(const std::string& reason);
-  Event pause_event() const;
-  void note_iteration(std::int64_t reached);
-  void note_progress();
-  void watch_for_stall();
+  // preparing.cpp
+  void prepare();
+  void ask_for_promise(Preparing& phase, const Peer& peer);
+  void hear(Preparing& phase, const Peer& peer, Message message);
+  void tick(Preparing& phase);
+  bool has_waited_enough(const Preparing& phase) const;
+  Circumstances circumstances() const;
+  void try_to_lead(Preparing& phase);
+  bool pardon(const Preparing& phase);
+  Ticks patience_before_pause(const Preparing& phase) const;
+  void tend_pause(Preparing& phase);
+  void pause(const std::string& reason, std::optional<std::int64_t> at_stake = {});
+  void retry(Preparing& phase);
+
+  // leading.cpp
+  void lead(Choice choice);
+  void hear(Leading& phase, const Peer& peer, Message message);
+  void tick(Leading& phase);
+  void note_iteration(Leading& phase, std::int64_t reached);
+  void note_progress(Leading& phase);
+  void watch_for_stall(Leading& phase);
   void note_wait(Waits& waits, const Peer& waiter, const std::vector<int>& ranks) const;
   void suspect(const Waits& waits);
-  void handle(Follower& follower, const Fault& fault);
+  void handle(Leading& phase, Follower& follower, const Fault& fault);
   std::string cut_between(Follower& accuser, Follower& accused);
+  void lose(Leading& phase, const Peer& peer, const std::string& what);
   void fail(Fault::Kind kind, const std::string& what);
   void end_epoch(const std::string& what);
 
   Post& post_;
-  JobTerms job_;
-  Peer self_;
+  const JobTerms job_;
+  const Peer self_;
+  std::variant<Preparing, Leading, Ending> phase_;
+  Ticks now_ = 0;
+
   std::uint32_t term_;
-  Epoch epoch_;  // Being gathered for, or running.
+  Epoch epoch_;  // Being prepared, or led.
   std::uint32_t highest_promised_;
-  bool has_record_;  // It knows of an epoch that has begun.
+
   std::map<Peer, Follower> followers_;
   std::set<Peer> contacts_, stoppers_;
   Audience audience_;
-  std::optional<Conductor> conductor_;
-  std::int64_t now_ = 0;
+  Occasion occasion_;
+  Arrivals arrivals_;
 
-  int expected_, unanswered_ = 0;
-  bool appointed_, has_worked_ = false, warned_ = false;
-  Consent consent_;
-  std::int64_t consent_since_ = 0, first_wave_ = 0;
-  std::int64_t last_arrival_ = 0, gathering_since_ = 0;
-  std::set<CheckpointId> damaged_;
-  Shortage shortage_;
-  std::string hold_;  // While `hold_` has a reason, no epoch begins.
-  std::string pause_reason_;
-  std::int64_t pause_since_ = 0;
-  std::int64_t paused_for_ = 0;
-
+  // What outlasts an epoch.
   std::int64_t iteration_ = 0, furthest_saved_ = 0;
-  int stalled_for_ = 0;
   Setbacks setbacks_;
-
-  bool stopping_ = false;
-  std::optional<Outcome> ending_, ended_;
-  int lingered_ = 0;
+  std::set<CheckpointId> damaged_;
+  Consent consent_;
+  Ticks consent_since_ = 0;
+  std::optional<Pause> pause_;
+  Ticks paused_for_ = 0;  // In all, since the job last got further.
 };
 
 }  // namespace tessel::protocol

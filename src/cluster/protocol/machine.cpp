@@ -17,14 +17,14 @@ bool is(const Message& message) {
 
 }  // namespace
 
-Machine::Machine(World world, Profile profile, checkpoint::Pledge pledge, std::uint32_t tag,
+Machine::Machine(World world, Profile profile, checkpoint::HardState hard_state, std::uint32_t tag,
                  std::int64_t patience_s)
     : world_(world),
       profile_(std::move(profile)),
       tag_(tag),
       last_named_(StoreId{tag} << 32),
       patience_s_(patience_s),
-      member_(world, profile_.peer, std::move(pledge)) {}
+      member_(world, profile_.peer, std::move(hard_state)) {}
 
 const JobTerms* Machine::job() const {
   return member_.job() ? &*member_.job() : handed_job_ ? &*handed_job_ : nullptr;
@@ -46,7 +46,7 @@ void Machine::receive(const Peer& from, Message message) {
     coordinate(std::move(appoint->job), 0);
     return world_.post.send(from, Call{followed_});
   }
-  if (is<Beat, Invite, Halt, End>(message)) {
+  if (is<Beat, Prepare, Halt, End>(message)) {
     if (from == followed_.coordinator) return obey(std::move(message));
     if (is<Beat>(message)) point_elsewhere(from);
     return;
@@ -100,15 +100,15 @@ void Machine::follow(const Claim& claim) {
   alone_for_ = 0;
   seekers_.clear();
   joining_ = true;
-  profile_.store = member_.pledge().store;
-  world_.post.send(claim.coordinator, Join{profile_, member_.pledge().promised});
+  profile_.store = member_.hard_state().store;
+  world_.post.send(claim.coordinator, Join{profile_, member_.hard_state().promised});
 }
 
 void Machine::obey(Message message) {
   silence_ = 0;
   match(
       message, [&](const Beat& beat) { hear(beat); },
-      [&](const Invite& invite) { member_.invited(followed_.coordinator, invite); },
+      [&](const Prepare& request) { member_.prepare(followed_.coordinator, request); },
       [&](const Halt&) { member_.leave(); },
       [&](const End& end) {
         member_.leave();
@@ -188,7 +188,7 @@ void Machine::coordinate(JobTerms job, std::uint32_t term) {
   Mandate mandate{.self = profile_.peer,
                   .tag = tag_,
                   .term = term,
-                  .pledge = member_.pledge(),
+                  .hard_state = member_.hard_state(),
                   .expected = job.machines + job.spares,
                   .succession = succession_,
                   .iteration = last_beat_.iteration,
@@ -196,7 +196,7 @@ void Machine::coordinate(JobTerms job, std::uint32_t term) {
   mandate.iteration = std::max(mandate.iteration, mandate.saved);
   mandate.job = std::move(job);
   for (const auto& [number, seat] : member_.roster().seats) mandate.contacts.insert(seat.peer);
-  if (!mandate.contacts.empty()) mandate.expected = member_.roster().size() - 1;
+  if (!mandate.contacts.empty()) mandate.expected = last_beat_.followers - 1;
   mandate.contacts.merge(seekers_);
   coordinator_ = std::make_unique<Coordinator>(world_.post, std::move(mandate));
   follow(coordinator_->claim());

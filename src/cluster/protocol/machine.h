@@ -17,7 +17,7 @@ namespace tessel::protocol {
 class Machine {
  public:
   /// `tag` is drawn at random. It gives up after `patience_s` without a coordinator.
-  Machine(World world, Profile profile, checkpoint::Pledge pledge, std::uint32_t tag,
+  Machine(World world, Profile profile, checkpoint::HardState hard_state, std::uint32_t tag,
           std::int64_t patience_s);
 
   void receive(const Peer& from, Message message);

@@ -7,17 +7,17 @@
 
 namespace tessel::protocol {
 
-void Member::invited(const Peer& coordinator, const Invite& invite) {
-  if (invite.epoch <= pledge_.promised) return;
+void Member::prepare(const Peer& coordinator, const Prepare& request) {
+  if (request.epoch <= hard_state_.promised) return;
   leave();
   coordinator_ = coordinator;
-  pledge_.promised = invite.epoch;
-  if (pledge_.store == 0) pledge_.store = invite.store;
+  hard_state_.promised = request.epoch;
+  if (hard_state_.store == 0) hard_state_.store = request.store;
   phase_ = Phase::promised;
-  world_.disk.write_pledge(pledge_, once_written([this, invite](Disk::Written written) {
-                             world_.post.send(coordinator_, Promise{invite.epoch, pledge_.record,
+  world_.disk.write_hard_state(hard_state_, once_written([this, request](Disk::Written written) {
+                             world_.post.send(coordinator_, Promise{request.epoch, hard_state_.record,
                                                                     std::move(written.holdings),
-                                                                    current_, pledge_.store});
+                                                                    current_, holder_, hard_state_.store});
                            }));
 }
 
@@ -38,7 +38,7 @@ Pulse Member::answer(const Beat& beat) {
 }
 
 void Member::obey(const Order& order) {
-  if (order.epoch != pledge_.promised) return;  // The fence.
+  if (order.epoch != hard_state_.promised) return;  // The fence.
   const auto* adopt = std::get_if<Adopt>(&order.what);
   if (phase_ != (adopt ? Phase::promised : Phase::seated)) return;
   if (adopt) {
@@ -58,27 +58,44 @@ void Member::take(const Adopt& adopt) {
   tally_ = Tally(1 + roster_.children_of(seat_).size());
   awaited_copies_.clear();
   early_copies_.clear();
-  pruned_ = false;
+  pruned_to_.reset();
   last_probed_ = seat_;
   world_.crew.open(roster_, seat_, *job_);
-  if (!job_->saves) return report(Stage::adopted);
+  has_begun_ |= roster_.is_spare(seat_);  // It will not be told when the others do.
+  if (!job_->saves) return report(Stage::accepted);
+  write_record(adopt.record);
+}
 
-  pledge_.record = adopt.record;
-  world_.disk.write_pledge(pledge_, once_written([this](Disk::Written) {
-                             current_ = true;
-                             report(Stage::adopted);
-                           }));
+void Member::take(const Accept& accept) {
+  if (!job_->saves) return;
+  write_record(accept.record);
+  prune(accept.kept);
+}
+
+void Member::write_record(const Record& record) {
+  hard_state_.record = record;
+  holder_ = false;
+  const auto then = [this, version = record.version()](Disk::Written) {
+    current_ = true;
+    holder_ = !roster_.is_spare(seat_);
+    report(Stage::accepted, {.version = version});
+  };
+  world_.disk.write_hard_state(hard_state_, once_written(then));
+}
+
+void Member::prune(Epoch kept) {
+  if (std::exchange(pruned_to_, kept) != kept) world_.disk.prune(kept, roster_.epoch);
 }
 
 void Member::take(const Begin& begin) {
   has_begun_ = true;
   CheckpointId from;
   if (job_->saves) {
-    // The record is on every machine of the epoch, so no earlier one can be chosen again.
-    from = pledge_.record->checkpoint;
-    pledge_.record->settle();
-    world_.disk.write_pledge(pledge_, once_written([](Disk::Written) {}));
-    world_.disk.prune(from.epoch, roster_.epoch);
+    // A majority has the record, so no earlier one can be chosen again.
+    from = hard_state_.record->checkpoint;
+    hard_state_.record->settle();
+    world_.disk.write_hard_state(hard_state_, once_written([](Disk::Written) {}));
+    prune(from.epoch);
     gate_.saved = begin.gate.saved;
     expect_copies(begin.gate.next_save);
   }
@@ -118,8 +135,8 @@ void Member::introduce(const Listing& listing, int child) {
 
 void Member::take(const Commit& commit) {
   if (!job_->saves) return;
-  pledge_.record->advance({roster_.epoch, commit.iteration});
-  world_.disk.write_commit(pledge_.record->checkpoint, once_written([this, commit](Disk::Written) {
+  hard_state_.record->advance({roster_.epoch, commit.iteration});
+  world_.disk.write_commit(hard_state_.record->checkpoint, once_written([this, commit](Disk::Written) {
                              if (commit.archive && !roster_.tiles_of(seat_).empty())
                                return archive();
                              report(Stage::recorded, {.iteration = commit.iteration});
@@ -128,7 +145,7 @@ void Member::take(const Commit& commit) {
 
 /// The job waits for this, so that the copy is not overwritten meanwhile, but goes on if it fails.
 void Member::archive() {
-  const CheckpointId checkpoint = pledge_.record->checkpoint;
+  const CheckpointId checkpoint = hard_state_.record->checkpoint;
   auto then = [this, checkpoint, visit = visit_](Disk::Written written) {
     if (visit != visit_) return;
     report(Stage::recorded, {.iteration = checkpoint.iteration, .archive_error = written.error});
@@ -139,7 +156,7 @@ void Member::archive() {
 void Member::take(const Release& release) {
   gate_.saved = saved_ = release.gate.saved;
   world_.crew.release(release.gate);
-  if (!std::exchange(pruned_, true)) world_.disk.prune(roster_.epoch, roster_.epoch);
+  prune(roster_.epoch);
   expect_copies(release.gate.next_save);
 }
 
@@ -163,7 +180,7 @@ void Member::expect_copies(std::int64_t iteration) {
 
 void Member::copy_synced(TileRun tiles, std::int64_t iteration, const Pace& pace) {
   if (iteration != gate_.next_save || std::erase(awaited_copies_, tiles) == 0) {
-    // The seat before has heard an order that is still on its way here.
+    // Its ward has heard an order that is still on its way here.
     early_copies_.emplace_back(tiles, iteration);
     return;
   }
@@ -228,7 +245,7 @@ void Member::failed(Fault::Kind kind, std::string text) {
 }
 
 void Member::send_fault(Fault::Kind kind, std::string text, Peer other) {
-  Fault fault{pledge_.promised, kind, std::move(text), std::move(other)};
+  Fault fault{hard_state_.promised, kind, std::move(text), std::move(other)};
   if (phase_ == Phase::seated) {
     fault.iteration = world_.crew.iteration();
     fault.awaited = world_.crew.awaited_ranks();
@@ -264,7 +281,7 @@ void Member::tick() {
 void Member::probe() {
   constexpr int kOthers = 4;
   for (int seat : neighbours()) ping(seat);
-  if (seat_ >= roster_.holders) return;
+  if (roster_.is_spare(seat_)) return;
   for (int rank : world_.crew.awaited_ranks()) {
     if (int seat = roster_.seat_with(rank); roster_.seats.contains(seat)) ping(seat);
   }

@@ -13,10 +13,10 @@ namespace tessel::protocol {
 /// promised, passes them down the tree and reports back up.
 class Member {
  public:
-  Member(World world, Peer self, checkpoint::Pledge pledge)
-      : world_(world), self_(std::move(self)), pledge_(std::move(pledge)) {}
+  Member(World world, Peer self, checkpoint::HardState hard_state)
+      : world_(world), self_(std::move(self)), hard_state_(std::move(hard_state)) {}
 
-  const checkpoint::Pledge& pledge() const { return pledge_; }
+  const checkpoint::HardState& hard_state() const { return hard_state_; }
   /// Of the last epoch that it took part in since it started, if any.
   const std::optional<JobTerms>& job() const { return job_; }
   const Roster& roster() const { return roster_; }
@@ -26,7 +26,7 @@ class Member {
   bool has_begun() const { return has_begun_; }
 
   // From the coordinator that the node follows.
-  void invited(const Peer& coordinator, const Invite& invite);
+  void prepare(const Peer& coordinator, const Prepare& request);
   Pulse answer(const Beat& beat);
   /// Ends the epoch here. It cannot be taken up again.
   void leave();
@@ -54,6 +54,7 @@ class Member {
   enum class Phase { outside, promised, seated };
 
   void take(const Adopt& adopt);
+  void take(const Accept& accept);
   void take(const Begin& begin);
   void take(const Introduce& introduce);
   void take(const Commit& commit);
@@ -65,7 +66,9 @@ class Member {
   void look_up(int seat, int asker);
   void introduce(const Listing& listing, int child);
 
+  void write_record(const Record& record);
   void archive();
+  void prune(Epoch kept);
   void expect_copies(std::int64_t iteration);
   void report(Stage stage, Report details = {});
   void pass_up(int seat, Report report);
@@ -79,10 +82,10 @@ class Member {
 
   World world_;
   Peer self_, coordinator_;
-  checkpoint::Pledge pledge_;  // As it will be on disk once all writes are done.
+  checkpoint::HardState hard_state_;  // As it will be on disk once all writes are done.
   Phase phase_ = Phase::outside;
   std::uint64_t visit_ = 0;  // Counts departures, to tell stale callbacks.
-  bool current_ = false, has_begun_ = false;
+  bool current_ = false, holder_ = false, has_begun_ = false;
 
   std::optional<JobTerms> job_;
   Roster roster_;
@@ -94,7 +97,7 @@ class Member {
   std::vector<TileRun> awaited_copies_;  // Of `gate_.next_save`.
   std::vector<std::pair<TileRun, std::int64_t>> early_copies_;
   Pace pace_;
-  bool pruned_ = false;
+  std::optional<Epoch> pruned_to_;
 
   struct Doubt {
     std::string text;

@@ -25,24 +25,24 @@ struct Claim {
   TESSEL_FIELDS(working, saved, term, coordinator)
 };
 
-/// Who coordinates?
+/// Asks who coordinates. A coordinator answers with `Call`, and anyone else with `Elsewhere`.
 struct Seek {
   bool wants_job = false;  // The sender is a node that has not been given the job.
   TESSEL_FIELDS(wants_job)
 };
-/// Not I. Try this one, if it is not empty.
+/// The sender does not coordinate, or no longer does. It names the one that it knows of, if any.
 struct Elsewhere {
   Peer coordinator;
   bool from_client = false;
   bool has_job = true;  // The sender has been given the job.
   TESSEL_FIELDS(coordinator, from_client, has_job)
 };
-/// From a client that knows of no coordinator: you do.
+/// A client that knows of no coordinator hands the job to a node, which becomes one.
 struct Appoint {
   JobTerms job;
   TESSEL_FIELDS(job)
 };
-/// I do.
+/// A coordinator offers itself. Nodes answer with `Join`, and clients with `Attach`.
 struct Call {
   Claim claim;
   TESSEL_FIELDS(claim)
@@ -60,7 +60,8 @@ struct Beat {
   std::int64_t iteration = 0, saved = 0, logged_lines = 0;
   bool probe = false;  // All workers are waiting, so test the links between machines.
   bool computing = false;
-  TESSEL_FIELDS(claim, iteration, saved, logged_lines, probe, computing)
+  int followers = 0;  // So that a successor knows how many to wait for.
+  TESSEL_FIELDS(claim, iteration, saved, logged_lines, probe, computing, followers)
 };
 /// A node's answer to a beat.
 struct Pulse {
@@ -75,10 +76,10 @@ struct Ping {
   TESSEL_FIELDS(answer)
 };
 
-// Gathering for an epoch.
+// Preparing an epoch: the first phase of Paxos.
 
 /// End any earlier epoch for good, and say what you have.
-struct Invite {
+struct Prepare {
   Epoch epoch;
   StoreId store = 0;  // Your name, if you have none yet.
   TESSEL_FIELDS(epoch, store)
@@ -88,8 +89,9 @@ struct Promise {
   std::optional<Record> record;
   std::vector<Holding> holdings;
   bool current = false;  // The node wrote that record since it started, so its disk is not old.
+  bool holder = false;   // It is current and was a holder, so it knows of all that epoch's saves.
   StoreId store = 0;
-  TESSEL_FIELDS(epoch, record, holdings, current, store)
+  TESSEL_FIELDS(epoch, record, holdings, current, holder, store)
 };
 
 // An epoch. Orders go down its tree, and reports come up, one from each child.
@@ -106,12 +108,19 @@ struct WorkerContact {
   TESSEL_FIELDS(rank, pid, address)
 };
 
-/// Write this record, and make ready to hold copies. Answered by `Stage::adopted`.
+/// Write this record, and make ready to hold copies. Answered by `Stage::accepted`.
 struct Adopt {
   Roster roster;
   Record record;
   JobTerms job;
   TESSEL_FIELDS(roster, record, job)
+};
+/// Write this later version of the record. Answered by `Stage::accepted`. It is all that a spare
+/// hears of saves; holders get it only when the configuration changes.
+struct Accept {
+  Record record;
+  Epoch kept;  // Of the earliest copies that may still be needed.
+  TESSEL_FIELDS(record, kept)
 };
 /// Start workers from the record's checkpoint. They save it again before they compute.
 struct Begin {
@@ -138,7 +147,7 @@ struct Commit {
   bool archive = false;  // And copy it to the shared directory.
   TESSEL_FIELDS(iteration, archive)
 };
-/// Every machine has recorded it, so it is saved.
+/// Every holder has recorded it, and so has a majority, so it is saved.
 struct Release {
   Gate gate;
   TESSEL_FIELDS(gate)
@@ -156,7 +165,7 @@ struct Retime {
 };
 struct Order {
   Epoch epoch;
-  std::variant<Adopt, Begin, Introduce, Commit, Release, Hold, Retime> what;
+  std::variant<Adopt, Accept, Begin, Introduce, Commit, Release, Hold, Retime> what;
   TESSEL_FIELDS(epoch, what)
 };
 
@@ -167,19 +176,20 @@ struct Locate {
   TESSEL_FIELDS(epoch, seat)
 };
 
-enum class Stage : std::uint8_t { adopted, listening, running, stored, recorded, held };
+enum class Stage : std::uint8_t { accepted, listening, running, stored, recorded, held };
 
 /// The sender and all below it have reached `stage`.
 struct Report {
   Epoch epoch;
-  Stage stage = Stage::adopted;
+  Stage stage = Stage::accepted;
   std::int64_t iteration = 0;          // For `stored`, `recorded` and `held`.
   std::vector<WorkerContact> workers;  // For `listening`.
   Pace pace;                           // For `stored`.
   std::string archive_error;           // For `recorded`.
   std::int64_t furthest = 0;           // For `held`: no worker will end a later iteration.
+  RecordVersion version;  // For `accepted`.
   bool to_root = false;                // A coordinator's node also has a seat, with children.
-  TESSEL_FIELDS(epoch, stage, iteration, workers, pace, archive_error, furthest, to_root)
+  TESSEL_FIELDS(epoch, stage, iteration, workers, pace, archive_error, furthest, version, to_root)
 };
 
 /// Something ended the epoch on the sender's machine.
@@ -200,6 +210,8 @@ struct Fault {
   Peer other;
   std::int64_t iteration = 0;
   std::vector<int> awaited;  // Ranks that its workers were waiting for, or had lost contact with.
+
+  std::string describe(const std::string& machine) const { return "on machine " + machine + ", " + text; }
   TESSEL_FIELDS(epoch, kind, text, other, iteration, awaited)
 };
 /// Printed lines, from rank 0's machine to the coordinator and on to clients.
@@ -256,7 +268,7 @@ struct Ask {
 };
 
 using Message = std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping,
-                             Invite, Promise, Order, Locate, Report, Fault, Lines, Finished, Halt,
+                             Prepare, Promise, Order, Locate, Report, Fault, Lines, Finished, Halt,
                              End, Attach, Attached, Logged, Event, Farewell, Stop, Ask, Status>;
 
 std::string encode(const Message& message);

@@ -12,7 +12,7 @@ bool needs_whole_roster(const Roster& roster, int seat) {
   for (int above = roster.heirs().back(); above != kRootSeat; above = roster.parent_of(above)) {
     if (above == seat) return true;
   }
-  return roster.parent_of(seat) == kRootSeat;
+  return roster.parent_of(seat) == kRootSeat && !roster.is_spare(seat);
 }
 
 /// Whom a seat must know: those that it exchanges orders or tiles with, and the next two, so that
@@ -70,7 +70,7 @@ bool Roster::serves(int seat) const {
   if (all_workers != processes || holders > all_seats || !has(seat)) return false;
   if (!seats.contains(0) || !has(seats.begin()->first) || !has(seats.rbegin()->first)) return false;
   for (const auto& [number, known] : seats) {
-    if (!has(known.partner) || !has(known.ward)) return false;
+    if (!has(known.partner) || !has(known.ward) || is_spare(known.partner)) return false;
   }
   if (needs_whole_roster(*this, seat)) return std::ssize(seats) == size();
   return std::ranges::all_of(seats_needed(*this, seat),
@@ -122,7 +122,7 @@ int Roster::turn_of(int seat, std::optional<int> lost) const {
 }
 
 Run Roster::children_of(Run run) const {
-  auto bound = [&](std::int64_t row) { return int(std::min<std::int64_t>(row * fan_out, size())); };
+  auto bound = [&](std::int64_t row) { return int(std::min<std::int64_t>(row * fan_out, holders)); };
   return {bound(run.begin + 1), bound(run.end + 1)};
 }
 

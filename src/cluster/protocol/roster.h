@@ -18,6 +18,7 @@ using checkpoint::Dock;
 using checkpoint::Epoch;
 using checkpoint::Holding;
 using checkpoint::Record;
+using checkpoint::RecordVersion;
 using checkpoint::StoreId;
 using checkpoint::TileRun;
 
@@ -66,7 +67,8 @@ inline constexpr int kRootSeat = -1;
 /// Each of the first `holders` seats keeps its own workers' tiles and those of one other, its ward.
 /// The other seats are spares, which keep only the record.
 ///
-/// Orders go down a tree of the seats. The root's children and the heirs have the whole roster; every
+/// Orders go down a tree of the holders, while spares hang from the root, so that none waits for a
+/// spare. The root's children and the heirs have the whole roster; every
 /// other seat has an excerpt, which names only its own subtree and a few more.
 struct Roster {
   /// Consecutive seats with as many workers each. Ranks follow the order of the seats.
@@ -88,6 +90,7 @@ struct Roster {
 
   int size() const;
   bool has(int seat) const { return 0 <= seat && seat < size(); }
+  bool is_spare(int seat) const { return seat >= holders; }
   /// Nothing unless it is among the known seats.
   std::optional<int> seat_of(const Peer& peer) const;
   collectives::Run ranks_of(int seat) const;
@@ -105,7 +108,8 @@ struct Roster {
   /// How many turns a seat leaves to others when the coordinator, which had the seat `lost`, goes.
   int turn_of(int seat, std::optional<int> lost) const;
 
-  int parent_of(int seat) const { return seat / fan_out - 1; }
+  int parent_of(int seat) const { return is_spare(seat) ? kRootSeat : seat / fan_out - 1; }
+  /// Only holders.
   collectives::Run children_of(collectives::Run run) const;
   collectives::Run children_of(int seat) const { return children_of({seat, seat + 1}); }
   /// The seat, its children, their children and so on.

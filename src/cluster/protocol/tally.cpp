@@ -18,7 +18,7 @@ void merge(Report& into, Report from) {
 }  // namespace
 
 std::optional<Report> Tally::add(int seat, Report report) {
-  auto [place, first] = partials_.try_emplace({report.stage, report.iteration});
+  auto [place, first] = partials_.try_emplace({report.stage, report.iteration, report.version});
   Partial& partial = place->second;
   if (!partial.seats.insert(seat).second) return std::nullopt;
   if (first) {

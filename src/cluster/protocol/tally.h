@@ -22,7 +22,7 @@ class Tally {
     Report merged;
   };
   int reporters_;
-  std::map<std::pair<Stage, std::int64_t>, Partial> partials_;
+  std::map<std::tuple<Stage, std::int64_t, RecordVersion>, Partial> partials_;
 };
 
 }  // namespace tessel::protocol

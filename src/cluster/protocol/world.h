@@ -26,12 +26,12 @@ class Disk {
 
   struct Written {
     std::string error;
-    std::vector<Holding> holdings;  // After `write_pledge`.
+    std::vector<Holding> holdings;  // After `write_hard_state`.
   };
   using OnWritten = std::function<void(Written)>;
 
   /// These three call back once what they wrote is synced.
-  virtual void write_pledge(const checkpoint::Pledge& pledge, OnWritten then) = 0;
+  virtual void write_hard_state(const checkpoint::HardState& hard_state, OnWritten then) = 0;
   /// Makes the record name `checkpoint`.
   virtual void write_commit(const CheckpointId& checkpoint, OnWritten then) = 0;
   /// Copies these tiles to the job's shared directory.
@@ -47,7 +47,7 @@ class Crew {
  public:
   virtual ~Crew() = default;
 
-  /// From now on, takes copies from the seat before.
+  /// From now on, takes copies from its ward.
   virtual void open(const Roster& roster, int seat, const JobTerms& job) = 0;
   virtual void start(const CheckpointId& from, const Begin& begin) = 0;
   /// Comes at most once for each seat, asked for or not, and for a seat with workers after `start`.

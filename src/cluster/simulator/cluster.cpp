@@ -41,7 +41,7 @@ Node::Node(Cluster& cluster, int host, Drive& drive, const std::string& domain)
                .domain = domain,
                .kernel = std::to_string(host),
                .slots = clock_.one_in(6) ? cluster.shape.job.processes : 0},
-              drive.platter.read_pledge(), clock_.draw(), cluster.shape.job.pause_limit_s) {
+              drive.platter.read_hard_state(), clock_.draw(), cluster.shape.job.pause_limit_s) {
   crew.report_to(machine.member());
   after(clock_.up_to(50ms), [this] { start_ticking(); });
 }
@@ -152,11 +152,16 @@ void Cluster::observe(const Process& from, const Peer& to, const Message& messag
     referee.called_saved({order->epoch, release->gate.saved});
   } else if (const auto* adopt = std::get_if<Adopt>(&order->what)) {
     if (std::ssize(adopt->roster.seats) < adopt->roster.size()) return;  // The root sent all of it.
-    std::vector<int> seated;
-    for (const auto& [number, seat] : adopt->roster.seats)
-      seated.push_back(network.find(seat.peer)->host());
-    referee.epoch_proposed(*adopt, seated);
-    holders_.assign(seated.begin(), seated.begin() + adopt->roster.holders);
+    std::set<checkpoint::StoreId> stores;
+    holders_.clear();
+    for (int seat = 0; seat < adopt->roster.holders; ++seat) {
+      Node& holder = *static_cast<Node*>(network.find(adopt->roster.seats.at(seat).peer));
+      holders_.push_back(holder.host());
+      stores.insert(holder.machine.member().hard_state().store);
+    }
+    referee.epoch_proposed(*adopt, std::move(stores));
+  } else if (const auto* accept = std::get_if<Accept>(&order->what)) {
+    referee.reconfigured(accept->record);
   }
 }
 

@@ -4,8 +4,8 @@
 
 namespace tessel::simulator {
 
-checkpoint::Pledge Platter::read_pledge() const {
-  checkpoint::Pledge whole = pledge;
+checkpoint::HardState Platter::read_hard_state() const {
+  checkpoint::HardState whole = hard_state;
   if (whole.record) whole.record->advance(committed);
   return whole;
 }
@@ -19,7 +19,7 @@ void FakeDisk::in_order(Action write, OnWritten then) {
   Time heard = lasts + clock_.up_to(drive_.latency);
   free_at_ = clock_.now() + heard;
   // Overwriting needs no room, unless there is nothing to overwrite yet.
-  bool fails = drive_.full && (drive_.platter.pledge.store == 0 || clock_.one_in(2));
+  bool fails = drive_.full && (drive_.platter.hard_state.store == 0 || clock_.one_in(2));
   if (!fails) process_.after(lasts, std::move(write));
   ++pending_;
   process_.after(heard, [this, fails, then = std::move(then)] {
@@ -35,8 +35,17 @@ void FakeDisk::in_order(Action write, OnWritten then) {
   });
 }
 
-void FakeDisk::write_pledge(const checkpoint::Pledge& pledge, OnWritten then) {
-  in_order([this, pledge] { drive_.platter.pledge = pledge; }, std::move(then));
+void FakeDisk::write_hard_state(const checkpoint::HardState& hard_state, OnWritten then) {
+  // An epoch's first record names the checkpoint of an earlier one, which it does not vouch for.
+  const auto& record = hard_state.record;
+  const bool commits = record && record->checkpoint.epoch == record->epoch;
+  if (commits) referee_.record_begun(record->checkpoint);
+  in_order(
+      [this, hard_state, commits] {
+        drive_.platter.hard_state = hard_state;
+        if (commits) referee_.record_synced(hard_state.store, hard_state.record->checkpoint);
+      },
+      std::move(then));
 }
 
 void FakeDisk::write_commit(const CheckpointId& checkpoint, OnWritten then) {
@@ -44,7 +53,7 @@ void FakeDisk::write_commit(const CheckpointId& checkpoint, OnWritten then) {
   in_order(
       [this, checkpoint] {
         drive_.platter.committed = checkpoint;
-        referee_.record_synced(process_.host(), checkpoint);
+        referee_.record_synced(drive_.platter.hard_state.store, checkpoint);
       },
       std::move(then));
 }

@@ -19,11 +19,11 @@ struct Image {
 
 /// All that survives a node. It may be copied, to be put back later as an old disk.
 struct Platter {
-  checkpoint::Pledge pledge;
+  checkpoint::HardState hard_state;
   CheckpointId committed;
   std::map<checkpoint::CopyName, std::array<Image, 2>> copies;
 
-  checkpoint::Pledge read_pledge() const;
+  checkpoint::HardState read_hard_state() const;
 };
 
 struct Drive {
@@ -38,7 +38,7 @@ class FakeDisk final : public protocol::Disk {
  public:
   FakeDisk(Clock& clock, Process& process, Drive& drive, Referee& referee);
 
-  void write_pledge(const checkpoint::Pledge& pledge, OnWritten then) override;
+  void write_hard_state(const checkpoint::HardState& hard_state, OnWritten then) override;
   void write_commit(const CheckpointId& checkpoint, OnWritten then) override;
   void archive(const protocol::JobTerms&, const CheckpointId&, TileRun, OnWritten then) override;
   void prune(Epoch kept, Epoch current) override;

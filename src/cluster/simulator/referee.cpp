@@ -39,32 +39,38 @@ Referee::Referee(Program program, int processes) : program_(program), processes_
   answer_ = std::to_string(Program::step(values));
 }
 
-void Referee::epoch_proposed(const protocol::Adopt& adopt, const std::vector<int>& host_of_seat) {
+void Referee::epoch_proposed(const protocol::Adopt& adopt, std::set<checkpoint::StoreId> holders) {
   int workers = 0;
   for (const auto& [number, seat] : adopt.roster.seats)
     workers += adopt.roster.ranks_of(number).size();
   require(workers == processes_, "an epoch has {} of the {} processes", workers, processes_);
 
   // An even split is decided by a client, and then only what it was told must survive.
-  std::vector<std::vector<checkpoint::StoreId>> councils;
-  for (const checkpoint::Council& council : adopt.record.councils)
-    councils.push_back(council.voters());
-  for (const auto& council : councils) {
-    auto seated = [&](auto store) { return std::ranges::count(councils.back(), store) > 0; };
-    if (2 * std::ranges::count_if(council, seated) == std::ssize(council)) forgetful_ = true;
+  std::vector<std::vector<checkpoint::StoreId>> configurations;
+  for (const checkpoint::Configuration& configuration : adopt.record.configurations)
+    configurations.push_back(configuration.voters());
+  for (const auto& configuration : configurations) {
+    auto seated = [&](auto store) { return std::ranges::count(configurations.back(), store) > 0; };
+    if (2 * std::ranges::count_if(configuration, seated) == std::ssize(configuration)) forgetful_ = true;
   }
   // So it is if strangers start the job afresh, and no machine that saw a save is among them.
-  if (first_council_.empty()) first_council_ = councils.back();
-  if (councils.size() == 1 && adopt.record.checkpoint.iteration == 0) {
-    auto knows = [&](auto store) { return std::ranges::count(first_council_, store) > 0; };
+  if (first_configuration_.empty()) first_configuration_ = configurations.back();
+  if (configurations.size() == 1 && adopt.record.checkpoint.iteration == 0) {
+    auto knows = [&](auto store) { return std::ranges::count(first_configuration_, store) > 0; };
     auto saw_a_save = [&](auto store) { return saw_a_save_.contains(store); };
-    forgetful_ |= !std::ranges::all_of(councils.back(), knows) &&
-                  std::ranges::none_of(councils.back(), saw_a_save);
+    forgetful_ |= !std::ranges::all_of(configurations.back(), knows) &&
+                  std::ranges::none_of(configurations.back(), saw_a_save);
   }
   epochs_.try_emplace(adopt.roster.epoch,
-                      EpochFacts{.hosts = {host_of_seat.begin(), host_of_seat.end()},
-                                 .council = councils.back(),
+                      EpochFacts{.holders = std::move(holders),
+ .configurations = {adopt.record.configurations.back()},
                                  .origin = adopt.record.checkpoint.iteration});
+}
+
+void Referee::reconfigured(const checkpoint::Record& record) {
+  EpochFacts& epoch = epochs_.at(record.epoch);
+  if (std::exchange(epoch.revision, std::max(epoch.revision, record.revision)) < record.revision)
+    epoch.configurations = record.configurations;
 }
 
 void Referee::copy_synced(int host, const CheckpointId& checkpoint, TileRun tiles) {
@@ -84,26 +90,37 @@ void Referee::record_begun(const CheckpointId& checkpoint) const {
   require_two_copies(checkpoint, "recorded");
 }
 
-void Referee::record_synced(int host, const CheckpointId& checkpoint) {
-  recorders_[checkpoint].insert(host);
+void Referee::record_synced(checkpoint::StoreId store, const CheckpointId& checkpoint) {
+  if (checkpoint.iteration > 0) recorders_[checkpoint].insert(store);
+}
+
+bool Referee::is_recorded(const CheckpointId& checkpoint) const {
+  std::set<checkpoint::StoreId> recorders;
+  for (auto at = recorders_.lower_bound(checkpoint);
+       at != recorders_.end() && at->first.epoch == checkpoint.epoch; ++at)
+    recorders.insert(at->second.begin(), at->second.end());
+  const auto has_it = [&](checkpoint::StoreId store) { return recorders.contains(store); };
+  const EpochFacts& epoch = epochs_.at(checkpoint.epoch);
+  return std::ranges::all_of(epoch.holders, has_it) &&
+         std::ranges::all_of(epoch.configurations, [&](const checkpoint::Configuration& voters) {
+           return 2 * std::size_t(std::ranges::count_if(voters.voters(), has_it)) > voters.size();
+         });
 }
 
 void Referee::called_saved(const CheckpointId& checkpoint) {
   EpochFacts& epoch = epochs_.at(checkpoint.epoch);
   if (checkpoint.iteration == epoch.saved) return;
   require_two_copies(checkpoint, "called saved");
-  for (int host : epoch.hosts) {
-    require(recorders_[checkpoint].contains(host),
-            "iteration {} was called saved before host {} had its record", checkpoint.iteration,
-            host);
-  }
+  require(is_recorded(checkpoint),
+          "iteration {} was called saved before every holder and a majority had its record",
+          checkpoint.iteration);
   for (auto later = epochs_.upper_bound(checkpoint.epoch); later != epochs_.end(); ++later) {
     require(forgetful_ || later->second.saved < 0 || later->second.origin >= checkpoint.iteration,
             "epoch {} saved iteration {} after a later epoch had resumed from {}",
             checkpoint.epoch.number, checkpoint.iteration, later->second.origin);
   }
   epoch.saved = checkpoint.iteration;
-  saw_a_save_.insert(epoch.council.begin(), epoch.council.end());
+  saw_a_save_.insert(recorders_[checkpoint].begin(), recorders_[checkpoint].end());
   if (checkpoint.iteration > latest_saved_.iteration) latest_saved_ = checkpoint;
   saving_epoch_ = std::max(saving_epoch_, checkpoint.epoch);
 }
@@ -130,8 +147,7 @@ void Referee::told(const protocol::Event& event) {
                 std::ranges::any_of(recorders_,
                                     [&](auto& entry) {
                                       return entry.first.iteration == event.iteration &&
-                                             entry.second.size() ==
-                                                 epochs_.at(entry.first.epoch).hosts.size();
+                                             is_recorded(entry.first);
                                     }),
             "a client was told that iteration {} was saved, and it was not", event.iteration);
     told_saved_ = std::max(told_saved_, event.iteration);

@@ -38,10 +38,12 @@ class Referee {
   Referee(Program program, int processes);
 
   // What the hosts do.
-  void epoch_proposed(const protocol::Adopt& adopt, const std::vector<int>& host_of_seat);
+  /// `holders` are the stores of the machines that hold tiles.
+  void epoch_proposed(const protocol::Adopt& adopt, std::set<checkpoint::StoreId> holders);
+  void reconfigured(const checkpoint::Record& record);
   void copy_synced(int host, const CheckpointId& checkpoint, TileRun tiles);
   void record_begun(const CheckpointId& checkpoint) const;
-  void record_synced(int host, const CheckpointId& checkpoint);
+  void record_synced(checkpoint::StoreId store, const CheckpointId& checkpoint);
   void called_saved(const CheckpointId& checkpoint);
   void workers_started(Epoch epoch, const CheckpointId& from);
   void computed(Epoch epoch, std::int64_t iteration) const;
@@ -62,10 +64,13 @@ class Referee {
 
  private:
   struct EpochFacts {
-    std::set<int> hosts;
-    std::vector<checkpoint::StoreId> council;
+    std::set<checkpoint::StoreId> holders;
+    std::vector<checkpoint::Configuration> configurations;  // The last that were proposed.
     std::int64_t saved = -1, origin = 0;
+    std::uint32_t revision = 0;
   };
+  /// Whether all holders, and a majority of the voters, have its record or a later one.
+  bool is_recorded(const CheckpointId& checkpoint) const;
   void require_two_copies(const CheckpointId& checkpoint, const char* deed) const;
 
   Program program_;
@@ -75,8 +80,8 @@ class Referee {
 
   std::map<Epoch, EpochFacts> epochs_;
   std::map<CheckpointId, std::vector<std::set<int>>> holders_;  // By tile.
-  std::map<CheckpointId, std::set<int>> recorders_;
-  std::vector<checkpoint::StoreId> first_council_;
+  std::map<CheckpointId, std::set<checkpoint::StoreId>> recorders_;
+  std::vector<checkpoint::StoreId> first_configuration_;
   std::set<checkpoint::StoreId> saw_a_save_;
   CheckpointId latest_saved_;
   Epoch saving_epoch_, begun_epoch_;

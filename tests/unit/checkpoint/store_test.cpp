@@ -32,30 +32,30 @@ TEST(Store, RemembersItsPromiseAndItsLatestCommit) {
   const Epoch first{1, 7}, second{2, 9};
   store.write({first, Record{first}, 12});
   store.commit({first, 50});
-  EXPECT_EQ(Store(store.directory()).pledge().store, 12);
-  EXPECT_EQ(Store(store.directory()).pledge().record->checkpoint.iteration, 50);
+  EXPECT_EQ(Store(store.directory()).hard_state().store, 12);
+  EXPECT_EQ(Store(store.directory()).hard_state().record->checkpoint.iteration, 50);
 
   // A commit of an earlier epoch, which its successor passed over, does not come back.
-  store.write({second, Record{second, false, {first, 25}}});
-  EXPECT_EQ(Store(store.directory()).pledge().promised, second);
-  EXPECT_EQ(Store(store.directory()).pledge().record->checkpoint.iteration, 25);
+  store.write({second, Record{second, 0, {first, 25}}});
+  EXPECT_EQ(Store(store.directory()).hard_state().promised, second);
+  EXPECT_EQ(Store(store.directory()).hard_state().record->checkpoint.iteration, 25);
 }
 
-TEST(Store, OneThatHasLostItsPledgeIsAnotherMachine) {
+TEST(Store, OneThatHasLostItsHardStateIsAnotherMachine) {
   TemporaryDirectory directory;
   Store store(directory.path / "job-x");
   store.write({.promised = {1, 7}, .store = 12});
   write_file_atomically(store.directory() / "pledge.1", "garbage, and more than a header of it");
-  EXPECT_EQ(Store(store.directory()).pledge().store, 0);
+  EXPECT_EQ(Store(store.directory()).hard_state().store, 0);
 }
 
-TEST(Council, HasExactlyItsVoters) {
+TEST(Configuration, HasExactlyItsVoters) {
   const std::vector<StoreId> voters{3, 4, 5, 7, 20, 21};
-  const Council council({21, 4, 7, 3, 20, 5});
-  EXPECT_EQ(council.voters(), voters);
-  EXPECT_EQ(council.size(), voters.size());
+  const Configuration configuration({21, 4, 7, 3, 20, 5});
+  EXPECT_EQ(configuration.voters(), voters);
+  EXPECT_EQ(configuration.size(), voters.size());
   for (StoreId store = 0; store < 25; ++store)
-    EXPECT_EQ(council.contains(store), std::ranges::count(voters, store) == 1) << store;
+    EXPECT_EQ(configuration.contains(store), std::ranges::count(voters, store) == 1) << store;
 }
 
 }  // namespace

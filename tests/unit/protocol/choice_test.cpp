@@ -15,15 +15,15 @@ constexpr CheckpointId saved{old_epoch, 100};
 
 class Choosing : public testing::Test {
  protected:
-  /// A machine of the council 1 to `voters`, or a newcomer if its number is higher.
+  /// A machine of the configuration 1 to `voters`, or a newcomer if its number is higher.
   Promise& add(StoreId store, bool current = true) {
     std::string name = "m" + std::to_string(store);
     profiles_.push_back({.peer = name, .store = store, .name = name, .kernel = name});
     Promise& promise = promises_.emplace_back();
     if (store <= voters) {
-      std::vector<StoreId> council(voters);
-      std::iota(council.begin(), council.end(), 1);
-      promise = {.record = Record{old_epoch, true, saved, {checkpoint::Council(council)}},
+      std::vector<StoreId> configuration(voters);
+      std::iota(configuration.begin(), configuration.end(), 1);
+      promise = {.record = Record{old_epoch, 1, saved, {checkpoint::Configuration(configuration)}},
                  .current = current};
       if (store <= 2) promise.holdings = {{saved, {0, 2}}, {saved, {2, 4}}};
     }
@@ -52,7 +52,7 @@ TEST_F(Choosing, NewcomersDoNotVote) {
   EXPECT_THAT(shortage(), HasSubstr("only 1 of the 3"));
   add(3);
   EXPECT_EQ(choice().record.checkpoint, saved);
-  EXPECT_EQ(choice().record.councils.size(), 2);
+  EXPECT_EQ(choice().record.configurations.size(), 2);
 }
 
 TEST_F(Choosing, ARestartedNodeVotesOnlyBesideAClient) {
@@ -93,7 +93,7 @@ TEST_F(Choosing, RanksGoToTheMachinesThatHoldTheirTiles) {
 }
 
 TEST(Roster, TheTreeReachesTwoThousandMachinesInThreeSteps) {
-  Roster roster{.rows = {{2000, 1}}};
+  Roster roster{.rows = {{2000, 1}}, .holders = 2000};
   std::vector<int> depth(2000);
   for (int seat = kRootSeat; seat < roster.size(); ++seat) {
     collectives::Run children = roster.children_of(seat);
@@ -121,6 +121,7 @@ TEST(Roster, AnExcerptServesItsSeatAndYieldsThoseOfItsChildren) {
     for (int rank = ranks.begin; rank < ranks.end; ++rank) EXPECT_EQ(own.seat_with(rank), seat);
   }
   EXPECT_FALSE(excerpts[100].serves(101));
+  EXPECT_EQ(whole.parent_of(1999), kRootSeat);
 }
 
 TEST(Messages, NoPrefixOfAMessageIsOne) {

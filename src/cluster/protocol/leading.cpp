@@ -1,0 +1,191 @@
+// A coordinator during an epoch: its conductor leads the saves, and it watches for the end.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "cluster/protocol/coordinator.h"
+#include "cluster/protocol/timing.h"
+
+namespace tessel::protocol {
+
+void Coordinator::lead(Choice choice) {
+  const std::int64_t from = choice.record.checkpoint.iteration;
+  iteration_ = std::min(iteration_, from);
+  if (!choice.caveat.empty()) audience_.tell({Event::Kind::notice, 0, choice.caveat});
+  if (consent_.given) audience_.rewind(from);
+  furthest_saved_ = consent_.given ? from : std::max(furthest_saved_, from);
+  arrivals_.expected = 0;
+  term_ = epoch_.number + 2;  // Above any that a node of this epoch can stand with.
+  phase_.emplace<Leading>(post_, audience_, job_, std::move(choice));
+  beat();
+}
+
+void Coordinator::hear(Leading& phase, const Peer& peer, Message message) {
+  match(
+      message,
+      [&](Pulse& pulse) {
+        if (pulse.epoch == epoch_) note_iteration(phase, pulse.iteration);
+      },
+      [&](Report& report) {
+        phase.stalled_for = 0;
+        phase.conductor.hear(peer, std::move(report));
+        note_progress(phase);
+      },
+      [&](Finished& finished) {
+        if (finished.epoch != epoch_) return;
+        phase.conductor.announce_computing();
+        finish({.summary = std::move(finished.summary)});
+      },
+      [&](Fault& fault) { handle(phase, followers_.at(peer), fault); }, [](auto&) {});
+}
+
+void Coordinator::tick(Leading& phase) {
+  phase.conductor.tick();
+  note_progress(phase);
+  if (leading()) watch_for_stall(phase);
+}
+
+void Coordinator::note_iteration(Leading& phase, std::int64_t reached) {
+  if (reached <= std::max(iteration_, phase.conductor.origin().iteration)) return;
+  iteration_ = reached;
+  phase.stalled_for = 0;
+}
+
+void Coordinator::note_progress(Leading& phase) {
+  if (phase.conductor.computing()) {
+    occasion_ = Occasion::recovery;
+    consent_ = {};
+    pause_.reset();
+  }
+  std::int64_t saved = phase.conductor.saved().value_or(0);
+  iteration_ = std::max(iteration_, saved);
+  if (saved > furthest_saved_) {
+    furthest_saved_ = saved;
+    paused_for_ = 0;
+    if (!setbacks_.empty()) {
+      for (auto& [peer, follower] : followers_) follower.troubles = 0;
+    }
+    setbacks_.clear();
+  }
+  if (phase.conductor.stopped()) stop();
+}
+
+/// A long kernel or a slow disk keeps some machine busy. If all are idle, each is waiting for
+/// another, and some message between them is not getting through.
+void Coordinator::watch_for_stall(Leading& phase) {
+  const Roster& roster = phase.conductor.roster();
+  const bool all_idle = std::ranges::all_of(roster.seats, [&](const auto& seat) {
+    if (!phase.conductor.has_seat(seat.second.peer)) return true;
+    const Pulse& pulse = followers_.at(seat.second.peer).pulse;
+    return pulse.epoch != epoch_ || pulse.idle ||
+           (roster.is_spare(seat.first) && !phase.conductor.awaits_spares());
+  });
+  phase.stalled_for = all_idle ? phase.stalled_for + 1 : 0;
+  // The limit grows, in case the network is merely slow.
+  int limit = ticks::stall << std::min(setbacks_.count(Fault::Kind::trouble), 5);
+  if (phase.stalled_for < limit) return;
+  Waits waits;
+  for (const auto& [number, seat] : roster.seats) {
+    if (roster.ranks_of(number).size() == 0) continue;
+    waits.try_emplace(number);
+    note_wait(waits, seat.peer, followers_.at(seat.peer).pulse.awaited);
+  }
+  suspect(waits);
+  fail(Fault::Kind::trouble,
+       fmt::format("all workers waited for one another for {} s although their machines answer, so "
+                   "the network that carries their data may be down",
+                   limit / ticks::second));
+}
+
+void Coordinator::note_wait(Waits& waits, const Peer& waiter, const std::vector<int>& ranks) const {
+  const int seat = conductor()->seat_of(waiter);
+  for (int rank : ranks) {
+    if (rank < 0 || rank >= job_.processes) continue;
+    if (int owner = conductor()->roster().seat_with(rank); owner != seat) waits[seat].insert(owner);
+  }
+}
+
+/// Nodes cannot test the workers' network. But suspicion adds up, so if the wrong machine is made a
+/// spare, the right one is after the next failure.
+void Coordinator::suspect(const Waits& waits) {
+  for (auto [seat, weight] : suspects(waits)) {
+    followers_.at(conductor()->roster().seats.at(seat).peer).suspicion += weight;
+  }
+}
+
+void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault) {
+  const Conductor& conductor = phase.conductor;
+  const Peer& peer = follower.profile.peer;
+  std::string what = fault.describe(follower.profile.name);
+  if (!conductor.is_holder(peer)) return lose(phase, peer, what);
+  note_iteration(phase, fault.iteration);
+
+  if (fault.kind == Fault::Kind::mistake || fault.kind == Fault::Kind::refusal) {
+    bool mistake = fault.kind == Fault::Kind::mistake;
+    return finish({mistake ? ExitStatus::mistake : ExitStatus::try_later, false, fault.text});
+  }
+  if (fault.kind == Fault::Kind::trouble) {
+    // Perhaps it is the machine that is broken, or one that it needed, and a spare would do better.
+    constexpr int kMostTroubles = 3;
+    if (++follower.troubles == kMostTroubles) follower.unfit = what;
+    Waits waits;
+    note_wait(waits, peer, fault.awaited);
+    suspect(waits);
+  }
+  if (fault.kind == Fault::Kind::unreadable) {
+    // Whatever this epoch has saved of it again is no better.
+    damaged_.insert({conductor.origin(), CheckpointId{epoch_, conductor.origin().iteration}});
+  }
+  if (fault.kind == Fault::Kind::unreachable && conductor.is_holder(fault.other)) {
+    Follower& accused = followers_.at(fault.other);
+    if (accused.silence >= ticks::recent) return drop(fault.other, "stopped answering");
+    what = cut_between(follower, accused);
+  }
+  fail(fault.kind, what);
+}
+
+/// Leaves one of the two out of the next epoch: the one more often at the end of a broken link.
+std::string Coordinator::cut_between(Follower& accuser, Follower& accused) {
+  std::string what =
+      fmt::format("machine {} cannot reach machine {}", accuser.profile.name, accused.profile.name);
+  (++accuser.blame > ++accused.blame ? accuser : accused).unfit = what;
+  return what;
+}
+
+void Coordinator::lose(Leading& phase, const Peer& peer, const std::string& what) {
+  if (!phase.conductor.has_seat(peer)) return;
+  if (!phase.conductor.lose(peer)) return end_epoch(what);
+  audience_.tell({Event::Kind::notice, iteration_, what + "; it was a spare, so the job goes on"});
+}
+
+void Coordinator::fail(Fault::Kind kind, const std::string& what) {
+  Setbacks::Verdict verdict = setbacks_.add(kind);
+  if (verdict == Setbacks::Verdict::give_up || (!job_.saves && kind == Fault::Kind::bug)) {
+    audience_.tell({Event::Kind::failed, iteration_, what});
+    return finish(job_.saves ? setbacks_.diagnose(kind, what, audience_.saved())
+                             : Outcome{ExitStatus::bug, false, what});
+  }
+  end_epoch(what);
+  if (verdict != Setbacks::Verdict::pause || !preparing()) return;
+  preparing()->resting = true;
+  if (!pause_) pause(what);
+}
+
+void Coordinator::end_epoch(const std::string& what) {
+  for (auto& [peer, follower] : followers_) {
+    follower.pardonable =
+        !follower.unfit.empty() && conductor()->computing() && !conductor()->has_seat(peer);
+  }
+  // An attempt to leave a pause that fails is no news.
+  if (!pause_) audience_.tell({Event::Kind::failed, iteration_, what});
+  occasion_ = Occasion::recovery;
+  const bool stopping = leading()->stopping;
+  phase_ = Preparing{};
+  if (stopping) return stop();
+  if (job_.saves) return prepare();
+  finish({.status = ExitStatus::try_later,
+          .message = what + ". Checkpoints are off, so the job must be run again from the start"});
+}
+
+}  // namespace tessel::protocol

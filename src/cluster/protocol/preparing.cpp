@@ -1,0 +1,142 @@
+// A coordinator between epochs: it gathers promises, and begins the next as soon as it may.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/protocol/coordinator.h"
+#include "cluster/protocol/timing.h"
+
+namespace tessel::protocol {
+
+void Coordinator::prepare() {
+  Preparing& phase = *preparing();
+  epoch_.number = ++highest_promised_;
+  phase.since = now_;
+  phase.promises.clear();
+  for (const auto& [peer, follower] : followers_) ask_for_promise(phase, peer);
+}
+
+void Coordinator::ask_for_promise(Preparing& phase, const Peer& peer) {
+  phase.unanswered.insert(peer);
+  post_.send(peer, Prepare{epoch_, followers_.at(peer).profile.store});
+}
+
+/// A fault is an answer too: that node cannot write its promise.
+void Coordinator::hear(Preparing& phase, const Peer& peer, Message message) {
+  auto* promise = std::get_if<Promise>(&message);
+  const bool answers = promise ? promise->epoch == epoch_ : std::holds_alternative<Fault>(message);
+  if (!answers || phase.unanswered.erase(peer) == 0) return;
+  if (promise) {
+    followers_.at(peer).profile.store = promise->store;
+    phase.promises[peer] = std::move(*promise);
+  }
+  if (phase.unanswered.empty()) try_to_lead(phase);
+}
+
+void Coordinator::tick(Preparing& phase) {
+  try_to_lead(phase);
+  if (preparing()) tend_pause(phase);
+  if (preparing() && pause_ && now_ - phase.since >= ticks::retry) retry(phase);
+}
+
+/// Whoever is not in an epoch has no vote after it, so it is worth waiting a little for all.
+bool Coordinator::has_waited_enough(const Preparing& phase) const {
+  const Ticks quiet = now_ - arrivals_.last;
+  const Ticks patience = occasion_ == Occasion::first_start ? ticks::first_arrivals(arrivals_.last)
+                         : occasion_ == Occasion::restart   ? ticks::returns
+                                                            : ticks::latecomers;
+  if (std::ssize(followers_) < arrivals_.expected && quiet < patience) return false;
+  return phase.unanswered.empty() || std::min(quiet, now_ - phase.since) >= ticks::silence;
+}
+
+Circumstances Coordinator::circumstances() const {
+  const Ticks quiet = now_ - arrivals_.last;
+  return {.epoch = epoch_,
+          .coordinator = self_,
+          .watched = !audience_.empty(),
+          .witnessed = audience_.witnessed(),
+          .consent = consent_,
+          .all_have_arrived = occasion_ <= Occasion::restart || quiet >= ticks::recent,
+          .absentees_are_overdue = std::min(quiet, now_ - consent_since_) >=
+                                   ticks::first_arrivals(arrivals_.last_of_first_wave),
+          .damaged = damaged_};
+}
+
+void Coordinator::try_to_lead(Preparing& phase) {
+  if (phase.resting || !has_waited_enough(phase)) return;
+  std::vector<Candidate> candidates;
+  for (const auto& [peer, promise] : phase.promises) {
+    const Follower& follower = followers_.at(peer);
+    candidates.push_back({&follower.profile, &promise, follower.unfit, follower.suspicion});
+  }
+  auto result = choose(job_, candidates, circumstances());
+  if (auto* choice = std::get_if<Choice>(&result)) return lead(std::move(*choice));
+  if (pardon(phase)) return try_to_lead(phase);
+  phase.shortage = std::get<Shortage>(std::move(result));
+  for (const auto& [peer, follower] : followers_) {
+    if (phase.promises.contains(peer) || follower.unfit.empty()) continue;
+    phase.shortage.reason.insert(0, follower.unfit + "; ");
+  }
+}
+
+bool Coordinator::pardon(const Preparing& phase) {
+  bool any = false;
+  for (auto& [peer, follower] : followers_) {
+    if (!std::exchange(follower.pardonable, false) || !phase.promises.contains(peer)) continue;
+    follower.unfit.clear();
+    any = true;
+  }
+  return any;
+}
+
+Coordinator::Ticks Coordinator::patience_before_pause(const Preparing& phase) const {
+  if (pause_) return ticks::before_pause;  // Its reason must not go stale.
+  const bool more_may_come = std::ssize(followers_) < arrivals_.expected;
+  if (more_may_come && occasion_ == Occasion::first_start)
+    return ticks::before_first_pause(job_.pause_limit_s);
+  return more_may_come || phase.shortage.minority ? ticks::before_unsure_pause
+                                                  : ticks::before_pause;
+}
+
+void Coordinator::tend_pause(Preparing& phase) {
+  const Shortage& shortage = phase.shortage;
+  if (shortage.at_stake && consent_.named >= shortage.at_stake && !audience_.empty()) {
+    if (now_ % ticks::second != 0) return;  // A client shows each notice once.
+    const Ticks grace = ticks::first_arrivals(arrivals_.last_of_first_wave);
+    return audience_.tell(
+        {Event::Kind::notice, 0,
+         fmt::format("iteration {} will be given up, unless the missing machines come within {} s",
+                     *shortage.at_stake, grace / ticks::second)});
+  }
+  const Ticks waited = now_ - std::max(phase.since, arrivals_.last);
+  const bool expired = pause_ && paused_for_ > job_.pause_limit_s * ticks::second;
+  if (!shortage.reason.empty() && (expired || waited >= patience_before_pause(phase))) {
+    // Most pauses pass, and the user should not be tempted to throw work away in one that will.
+    const bool lasting =
+        shortage.final || expired || (pause_ && now_ - pause_->since >= ticks::before_advice);
+    pause(shortage.reason + (lasting ? shortage.way_out : ""), shortage.at_stake);
+  }
+  if (!expired) return;
+  finish({.status = ExitStatus::try_later,
+          .message = fmt::format("the job was paused for more than {} s: {}", job_.pause_limit_s,
+                                 pause_->event.text)});
+}
+
+void Coordinator::pause(const std::string& reason, std::optional<std::int64_t> at_stake) {
+  if (pause_ && pause_->event.text == reason && pause_->event.at_stake == at_stake) return;
+  pause_ = Pause{{.kind = Event::Kind::paused, .text = reason, .at_stake = at_stake},
+                 pause_ ? pause_->since : now_};
+  audience_.tell(pause_->event);
+}
+
+/// The only way to learn that a disk has room again, or that a link works, is to try.
+void Coordinator::retry(Preparing& phase) {
+  bool hopeful = std::exchange(phase.resting, false);
+  for (auto& [peer, follower] : followers_) hopeful |= !std::exchange(follower.unfit, {}).empty();
+  hopeful |= !std::exchange(damaged_, {}).empty();
+  // A new request would only set a slow disk back.
+  const bool overdue = phase.unanswered.empty() && now_ - phase.since >= 3 * ticks::retry;
+  if (hopeful || overdue) prepare();
+}
+
+}  // namespace tessel::protocol

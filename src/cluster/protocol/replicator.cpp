@@ -1,0 +1,106 @@
+#include "cluster/protocol/replicator.h"
+
+#include <algorithm>
+
+#include "cluster/protocol/orders.h"
+#include "cluster/protocol/timing.h"
+
+namespace tessel::protocol {
+
+using checkpoint::Configuration;
+
+Replicator::Replicator(Post& post, const JobTerms& job, const Choice& choice)
+    : post_(post),
+      roster_(choice.roster),
+      record_(choice.record),
+      kept_(record_.checkpoint.epoch),
+      holders_(choice.stores.begin(), choice.stores.begin() + roster_.holders) {
+  for (const Configuration& voters : record_.configurations) {
+    holders_in_.push_back(
+        std::ranges::count_if(holders_, [&](StoreId store) { return voters.contains(store); }));
+  }
+  pass_down(post_, roster_, kRootSeat, {record_.epoch, Adopt{roster_, record_, job}});
+  for (int seat = roster_.holders; seat < roster_.size(); ++seat) {
+    const Peer& peer = roster_.seats.at(seat).peer;
+    post_.send(peer, Order{record_.epoch, Adopt{roster_.excerpt_for(seat), record_, job}});
+    if (job.saves) spares_[peer] = {choice.stores[seat], record_.version()};
+  }
+}
+
+bool Replicator::has_quorum(const std::function<bool(const Spare&)>& count) const {
+  for (std::size_t i = 0; i < record_.configurations.size(); ++i) {
+    const Configuration& voters = record_.configurations[i];
+    std::size_t counted = record_.revision == 0 ? holders_in_[i] : holders_.size();
+    std::size_t seated = counted;
+    if (2 * counted > voters.size()) continue;
+    for (const auto& [peer, spare] : spares_) {
+      seated += voters.contains(spare.store);
+      counted += voters.contains(spare.store) && count(spare);
+    }
+    // Only half of an earlier epoch's voters are seated if a client broke the tie.
+    if (2 * counted <= voters.size() && counted < seated) return false;
+  }
+  return true;
+}
+
+bool Replicator::is_chosen(const RecordVersion& version) const {
+  return has_quorum([&](const Spare& spare) { return spare.accepted >= version; });
+}
+
+void Replicator::commit(std::int64_t iteration) {
+  record_.advance({record_.epoch, iteration});
+  if (!is_chosen(record_.version())) update_spares();
+}
+
+void Replicator::hear_spare(const Peer& peer, const RecordVersion& accepted) {
+  const auto spare = spares_.find(peer);
+  if (spare == spares_.end()) return;
+  spare->second.accepted = accepted;
+  if (holders_.size() <= spares_.size()) update(peer, spare->second);
+}
+
+bool Replicator::lose_spare(const Peer& peer) {
+  const auto spare = spares_.find(peer);
+  if (spare == spares_.end()) return true;
+  spare->second.lost = has_losses_ = true;
+  return has_quorum([](const Spare& one) { return !one.lost; });
+}
+
+void Replicator::tick() {
+  if (record_.revision > 0) reconfigure();
+  if (++ticks_ % ticks::beat == 0) update_spares();
+}
+
+/// Lost spares are voted out in two steps, or else they would count against every later majority.
+void Replicator::reconfigure() {
+  if (reconfiguring_) {
+    if (holders_accepted_ < *reconfiguring_ || !is_chosen(*reconfiguring_)) return;
+    reconfiguring_.reset();
+    record_.settle();
+  } else if (std::exchange(has_losses_, false)) {
+    std::vector<StoreId> voters = holders_;
+    for (const auto& [peer, spare] : spares_) {
+      if (!spare.lost) voters.push_back(spare.store);
+    }
+    record_.configurations.emplace_back(std::move(voters));
+    ++record_.revision;
+    reconfiguring_ = record_.version();
+  } else {
+    return;
+  }
+  pass_down(post_, roster_, kRootSeat, {record_.epoch, Accept{record_, kept_}});
+  update_spares();
+}
+
+void Replicator::update_spares() {
+  for (auto& [peer, spare] : spares_) update(peer, spare);
+}
+
+/// A spare is sent one version at a time, so a slow one skips some and never has a backlog.
+void Replicator::update(const Peer& peer, Spare& spare) {
+  if (spare.lost || spare.accepted != spare.sent || spare.sent == record_.version()) return;
+  spare.sent = record_.version();
+  post_.send(peer, Order{record_.epoch, Accept{record_, kept_}});
+}
+
+}  // namespace tessel::protocol
