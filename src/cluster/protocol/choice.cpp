@@ -145,7 +145,7 @@ std::optional<CheckpointId> fallback(const JobTerms& job, std::int64_t latest,
     return best_within_reach(job, candidates, now);
   const CheckpointId archived = usable_archive(job, now);
   const bool moved =
-      std::ranges::none_of(candidates, [](auto& one) { return one.promise->current; });
+      std::ranges::none_of(candidates, [](auto& one) { return one.promise->current && one.promise->record; });
   if (moved && archived.iteration > 0 && archived.iteration >= latest) return archived;
   return std::nullopt;
 }

@@ -88,7 +88,7 @@ struct Promise {
   Epoch epoch;
   std::optional<Record> record;
   std::vector<Holding> holdings;
-  bool current = false;  // The node wrote that record since it started, so its disk is not old.
+  bool current = false;  // Its disk is not old: it was empty at the start, or has had a record since.
   bool holder = false;   // It is current and was a holder, so it knows of all that epoch's saves.
   StoreId store = 0;
   TESSEL_FIELDS(epoch, record, holdings, current, holder, store)
