@@ -1,5 +1,7 @@
 # Who may resume a job, and from where
 
+Since then etcd has [gone](without-etcd.md), and spares have [left the path of a save](spares-and-saves.md). An invitation is now `Prepare`, and a council a `Configuration`.
+
 ## The problem
 The starting design put elections, epochs and records in etcd. The measurements made before it showed three things that sit badly with that:
 a member restarted from an old disk silently lost 50 acknowledged writes; three members take 0.35 to 2.4 s to start, where a whole run of the
@@ -71,6 +73,3 @@ which had lost disks faster than they were replaced, paused with a reason. The p
 Real processes found what the simulator's start-up never does: at a load of 1,100 on 32 cores nodes took over 9 s to start, and at a few hundred a spare missed the first epoch.
 So a new job now waits 15 s for its spares (up to 60 s if the other machines were slow too), and 60 s before it calls the wait a pause.
 
-Open:
-- The simulator does not model the archive or `--accept-older`; only real-process tests hold those.
-- Any failure restarts all workers, even the loss of a spare.

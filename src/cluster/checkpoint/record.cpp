@@ -45,7 +45,8 @@ std::vector<StoreId> Configuration::voters() const {
 }
 
 void Record::settle() {
-  if (!configurations.empty()) configurations.erase(configurations.begin(), configurations.end() - 1);
+  if (!configurations.empty())
+    configurations.erase(configurations.begin(), configurations.end() - 1);
   ++revision;
 }
 

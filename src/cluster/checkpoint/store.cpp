@@ -29,7 +29,8 @@ Store::Store(std::filesystem::path directory)
     : directory_(std::move(directory)),
       hard_states_(directory_ / "pledge"),
       commits_(directory_ / "commit") {
-  hard_state_ = encoding::decode<HardState>(hard_states_.value().value_or("")).value_or(HardState{});
+  hard_state_ =
+      encoding::decode<HardState>(hard_states_.value().value_or("")).value_or(HardState{});
   auto committed = encoding::decode<CheckpointId>(commits_.value().value_or(""));
   if (committed && hard_state_.record) hard_state_.record->advance(*committed);
 }

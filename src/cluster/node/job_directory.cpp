@@ -44,8 +44,7 @@ net::Security security_of(const std::filesystem::path& keys, const std::string& 
 }
 
 JobDirectory::JobDirectory(std::filesystem::path path)
-    : path_(std::filesystem::absolute(path)),
-      job_name_(name_of(net::credentials_in(keys()))) {}
+    : path_(std::filesystem::absolute(path)), job_name_(name_of(net::credentials_in(keys()))) {}
 
 void JobDirectory::publish(const std::string& name, const std::string& address) const {
   std::error_code ignored;

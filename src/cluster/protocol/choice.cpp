@@ -29,9 +29,11 @@ std::optional<Record> latest_record(Candidates candidates, const Circumstances& 
 /// Empty if `fit` may speak for `configuration`, and otherwise why not.
 ///
 /// A node that has been restarted may have an old disk and not know it. It counts only beside a
-/// client, which knows what was announced, or when all are there and one that cannot have missed a save has run throughout. An
-/// even split is decided by the client, which follows one side at a time.
-std::string quorum_lacking(const Configuration& configuration, Candidates fit, const Circumstances& now) {
+/// client, which knows what was announced, or when all are there and one that cannot have missed a
+/// save has run throughout. An even split is decided by the client, which follows one side at a
+/// time.
+std::string quorum_lacking(const Configuration& configuration, Candidates fit,
+                           const Circumstances& now) {
   std::size_t present = 0, current = 0;
   bool informed = false;
   for (const auto& [profile, promise, unfit, suspicion] : fit) {
@@ -62,7 +64,8 @@ std::string quorum_lacking(const Record& record, Candidates fit, Circumstances n
 std::vector<Source> sources_of(const CheckpointId& checkpoint, Candidates candidates) {
   std::vector<Source> sources;
   std::vector<Candidate> fit_first(candidates.begin(), candidates.end());
-  std::ranges::stable_sort(fit_first, {}, [](auto& one) { return std::pair(!one.unfit.empty(), one.suspicion); });
+  std::ranges::stable_sort(fit_first, {},
+                           [](auto& one) { return std::pair(!one.unfit.empty(), one.suspicion); });
   for (const auto& [profile, promise, unfit, suspicion] : fit_first) {
     for (const Holding& holding : promise->holdings) {
       if (holding.checkpoint != checkpoint) continue;
@@ -144,8 +147,8 @@ std::optional<CheckpointId> fallback(const JobTerms& job, std::int64_t latest,
   if ((now.consent.given && complete) || now.consent.named >= latest)
     return best_within_reach(job, candidates, now);
   const CheckpointId archived = usable_archive(job, now);
-  const bool moved =
-      std::ranges::none_of(candidates, [](auto& one) { return one.promise->current && one.promise->record; });
+  const bool moved = std::ranges::none_of(
+      candidates, [](auto& one) { return one.promise->current && one.promise->record; });
   if (moved && archived.iteration > 0 && archived.iteration >= latest) return archived;
   return std::nullopt;
 }
@@ -165,7 +168,8 @@ Fit fit_ones(const JobTerms& job, Candidates candidates, const std::optional<Rec
     return one.promise->record ? one.promise->record->epoch : Epoch{};
   });
   auto votes = [&](StoreId store) {
-    return record && std::ranges::any_of(record->configurations, [&](const Configuration& configuration) {
+    return record &&
+           std::ranges::any_of(record->configurations, [&](const Configuration& configuration) {
              return configuration.contains(store);
            });
   };

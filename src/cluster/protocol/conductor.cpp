@@ -6,7 +6,12 @@
 namespace tessel::protocol {
 
 Conductor::Conductor(Post& post, Audience& audience, const JobTerms& job, Choice choice)
-    : post_(post), audience_(audience), job_(job), choice_(std::move(choice)), replicator_(post, job, choice_), proposed_(choice_.record.version()) {
+    : post_(post),
+      audience_(audience),
+      job_(job),
+      choice_(std::move(choice)),
+      replicator_(post, job, choice_),
+      proposed_(choice_.record.version()) {
   for (const auto& [number, seat] : roster().seats) seat_of_[seat.peer] = number;
   tally_ = Tally(roster().children_of(kRootSeat).size());
 }

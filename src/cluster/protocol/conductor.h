@@ -36,7 +36,9 @@ class Conductor {
   const Roster& roster() const { return choice_.roster; }
   const CheckpointId& origin() const { return choice_.record.checkpoint; }
   bool has_seat(const Peer& peer) const { return seat_of_.contains(peer); }
-  bool is_holder(const Peer& peer) const { return has_seat(peer) && !roster().is_spare(seat_of(peer)); }
+  bool is_holder(const Peer& peer) const {
+    return has_seat(peer) && !roster().is_spare(seat_of(peer));
+  }
   int seat_of(const Peer& peer) const { return seat_of_.at(peer); }
   std::vector<Status::Worker> workers_of(const Peer& peer) const;
   bool computing() const { return computing_; }
@@ -63,9 +65,9 @@ class Conductor {
   std::map<Peer, int> seat_of_;
   Tally tally_;
   Replicator replicator_;
-  RecordVersion proposed_;           // By the adoption, and then by the last commit.
+  RecordVersion proposed_;            // By the adoption, and then by the last commit.
   std::optional<Report> acceptance_;  // The holders' answer to that, until it is chosen.
-  std::vector<int> pids_;  // By rank.
+  std::vector<int> pids_;             // By rank.
   bool running_ = false, computing_ = false, stopped_ = false;
   std::optional<std::int64_t> saved_, committing_;
   Pace pace_;

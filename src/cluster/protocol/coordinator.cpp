@@ -22,9 +22,9 @@ Coordinator::Coordinator(Post& post, Mandate mandate)
       iteration_(mandate.iteration),
       furthest_saved_(mandate.saved) {
   const std::optional<Record>& record = mandate.hard_state.record;
-  occasion_ = !mandate.succession.empty() ? Occasion::succession
+  occasion_ = !mandate.succession.empty()      ? Occasion::succession
               : record && record->revision > 0 ? Occasion::restart
-                                          : Occasion::first_start;
+                                               : Occasion::first_start;
   audience_.tell_saved({mandate.saved});
   if (occasion_ == Occasion::succession)
     audience_.tell({Event::Kind::failed, iteration_, mandate.succession});

@@ -14,11 +14,12 @@ void Member::prepare(const Peer& coordinator, const Prepare& request) {
   hard_state_.promised = request.epoch;
   if (hard_state_.store == 0) hard_state_.store = request.store;
   phase_ = Phase::promised;
-  world_.disk.write_hard_state(hard_state_, once_written([this, request](Disk::Written written) {
-                             world_.post.send(coordinator_, Promise{request.epoch, hard_state_.record,
-                                                                    std::move(written.holdings),
-                                                                    current_, holder_, hard_state_.store});
-                           }));
+  world_.disk.write_hard_state(
+      hard_state_, once_written([this, request](Disk::Written written) {
+        world_.post.send(coordinator_,
+                         Promise{request.epoch, hard_state_.record, std::move(written.holdings),
+                                 current_, holder_, hard_state_.store});
+      }));
 }
 
 void Member::leave() {
@@ -136,7 +137,8 @@ void Member::introduce(const Listing& listing, int child) {
 void Member::take(const Commit& commit) {
   if (!job_->saves) return;
   hard_state_.record->advance({roster_.epoch, commit.iteration});
-  world_.disk.write_commit(hard_state_.record->checkpoint, once_written([this, commit](Disk::Written) {
+  world_.disk.write_commit(hard_state_.record->checkpoint,
+                           once_written([this, commit](Disk::Written) {
                              if (commit.archive && !roster_.tiles_of(seat_).empty())
                                return archive();
                              report(Stage::recorded, {.iteration = commit.iteration});

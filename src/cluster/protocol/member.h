@@ -14,7 +14,10 @@ namespace tessel::protocol {
 class Member {
  public:
   Member(World world, Peer self, checkpoint::HardState hard_state)
-      : world_(world), self_(std::move(self)), hard_state_(std::move(hard_state)), current_(hard_state_.store == 0) {}
+      : world_(world),
+        self_(std::move(self)),
+        hard_state_(std::move(hard_state)),
+        current_(hard_state_.store == 0) {}
 
   const checkpoint::HardState& hard_state() const { return hard_state_; }
   /// Of the last epoch that it took part in since it started, if any.
@@ -84,7 +87,7 @@ class Member {
   Peer self_, coordinator_;
   checkpoint::HardState hard_state_;  // As it will be on disk once all writes are done.
   Phase phase_ = Phase::outside;
-  std::uint64_t visit_ = 0;  // Counts departures, to tell stale callbacks.
+  std::uint64_t visit_ = 0;        // Counts departures, to tell stale callbacks.
   bool current_, holder_ = false;  // As in `Promise`.
   bool has_begun_ = false;
 

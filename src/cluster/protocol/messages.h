@@ -88,8 +88,9 @@ struct Promise {
   Epoch epoch;
   std::optional<Record> record;
   std::vector<Holding> holdings;
-  bool current = false;  // Its disk is not old: it was empty at the start, or has had a record since.
-  bool holder = false;   // It is current and was a holder, so it knows of all that epoch's saves.
+  bool current =
+      false;  // Its disk is not old: it was empty at the start, or has had a record since.
+  bool holder = false;  // It is current and was a holder, so it knows of all that epoch's saves.
   StoreId store = 0;
   TESSEL_FIELDS(epoch, record, holdings, current, holder, store)
 };
@@ -187,7 +188,7 @@ struct Report {
   Pace pace;                           // For `stored`.
   std::string archive_error;           // For `recorded`.
   std::int64_t furthest = 0;           // For `held`: no worker will end a later iteration.
-  RecordVersion version;  // For `accepted`.
+  RecordVersion version;               // For `accepted`.
   bool to_root = false;                // A coordinator's node also has a seat, with children.
   TESSEL_FIELDS(epoch, stage, iteration, workers, pace, archive_error, furthest, version, to_root)
 };
@@ -211,7 +212,9 @@ struct Fault {
   std::int64_t iteration = 0;
   std::vector<int> awaited;  // Ranks that its workers were waiting for, or had lost contact with.
 
-  std::string describe(const std::string& machine) const { return "on machine " + machine + ", " + text; }
+  std::string describe(const std::string& machine) const {
+    return "on machine " + machine + ", " + text;
+  }
   TESSEL_FIELDS(epoch, kind, text, other, iteration, awaited)
 };
 /// Printed lines, from rank 0's machine to the coordinator and on to clients.
@@ -267,9 +270,9 @@ struct Ask {
   TESSEL_NO_FIELDS
 };
 
-using Message = std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping,
-                             Prepare, Promise, Order, Locate, Report, Fault, Lines, Finished, Halt,
-                             End, Attach, Attached, Logged, Event, Farewell, Stop, Ask, Status>;
+using Message = std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, Prepare,
+                             Promise, Order, Locate, Report, Fault, Lines, Finished, Halt, End,
+                             Attach, Attached, Logged, Event, Farewell, Stop, Ask, Status>;
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.

@@ -122,7 +122,9 @@ int Roster::turn_of(int seat, std::optional<int> lost) const {
 }
 
 Run Roster::children_of(Run run) const {
-  auto bound = [&](std::int64_t row) { return int(std::min<std::int64_t>(row * fan_out, holders)); };
+  auto bound = [&](std::int64_t row) {
+    return int(std::min<std::int64_t>(row * fan_out, holders));
+  };
   return {bound(run.begin + 1), bound(run.end + 1)};
 }
 

@@ -32,8 +32,8 @@ struct JobTerms {
   std::int64_t pause_limit_s = 600;
   std::string archive;  // A shared directory, or empty.
   std::int64_t save_period_s = 60, archive_period_s = 600;
-  CheckpointId archived;               // The latest that was there when the job was submitted.
-  int fan_out = 32;                    // Of the tree that carries an epoch's orders and reports.
+  CheckpointId archived;  // The latest that was there when the job was submitted.
+  int fan_out = 32;       // Of the tree that carries an epoch's orders and reports.
   std::string payload;
   TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive,
                 save_period_s, archive_period_s, archived, fan_out, payload)

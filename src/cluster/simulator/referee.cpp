@@ -51,7 +51,8 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::set<checkpoint::
     configurations.push_back(configuration.voters());
   for (const auto& configuration : configurations) {
     auto seated = [&](auto store) { return std::ranges::count(configurations.back(), store) > 0; };
-    if (2 * std::ranges::count_if(configuration, seated) == std::ssize(configuration)) forgetful_ = true;
+    if (2 * std::ranges::count_if(configuration, seated) == std::ssize(configuration))
+      forgetful_ = true;
   }
   // So it is if strangers start the job afresh, and no machine that saw a save is among them.
   if (first_configuration_.empty()) first_configuration_ = configurations.back();
@@ -63,7 +64,7 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::set<checkpoint::
   }
   epochs_.try_emplace(adopt.roster.epoch,
                       EpochFacts{.holders = std::move(holders),
- .configurations = {adopt.record.configurations.back()},
+                                 .configurations = {adopt.record.configurations.back()},
                                  .origin = adopt.record.checkpoint.iteration});
 }
 

@@ -54,12 +54,14 @@ TEST(Scale, ALostCoordinatorOfTwoThousandIsReplacedWithinTwoSeconds) {
     job.kill(job.coordinator());
     // Until every survivor has promised, and has recorded the successor's epoch.
     const Epoch before = job.cluster.referee.latest_epoch();
-    while (job.cluster.referee.begun_epoch() <= before && job.clock.now() < lost + 60s) job.clock.step();
+    while (job.cluster.referee.begun_epoch() <= before && job.clock.now() < lost + 60s)
+      job.clock.step();
     EXPECT_LT(job.clock.now() - lost, 2s);
     const Time replaced = job.clock.now() - lost;
     ASSERT_TRUE(job.await(Kind::resumed));
     RecordProperty("microseconds" + std::to_string(loss),
-                   fmt::format("{} to replace, {} to resume", replaced.count(), (job.clock.now() - lost).count()));
+                   fmt::format("{} to replace, {} to resume", replaced.count(),
+                               (job.clock.now() - lost).count()));
   }
 }
 

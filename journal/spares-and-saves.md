@@ -1,0 +1,23 @@
+# Spares vote, but nothing waits for them
+
+This overturns "a save is announced once its record is on *all* machines" in [recovery-protocol.md](recovery-protocol.md).
+
+## The problem
+Spares were leaves of the tree of saves. On separate machines an idle spare with a slow disk took the job from 142 iterations a second to 69, and one with 500 ms of delay to 44. Losing a spare restarted every worker.
+
+## Options
+| | Why not |
+|---|---|
+| Spares do not vote | Two machines and a spare could not survive a loss without the client, nor could a job survive losing half of its holders, which is a contiguous third |
+| Only holders record, and a new epoch needs a majority *and* a holder | Safe, but the spares then know nothing, so a holder with an old disk beside a new client would take the job back by hours |
+| **A version is chosen once all holders and a majority have it** | Chosen. It is ordinary Paxos, so the rule for beginning an epoch hardly changes |
+
+Spares hang from the root and are sent one version at a time, so a slow one skips versions. With more holders than spares, which is the usual case, no save waits for any spare; otherwise it waits for the quickest.
+
+Two things followed that were not in the plan.
+- **Lost spares must be voted out within the epoch.** The restart used to do that. Without it, two machines with three spares that died over a week could not survive the loss of a holder with a fresh machine at hand.
+  The configuration shrinks in two steps, as an epoch's first record does.
+- **A spare no longer knows every save.** "All voters are present and one has run throughout" now needs that one to be a holder. And a spare that is cut off before it has the epoch's record was not
+  "current", so three of four machines had no majority (seed 2465). A store that was empty when its node started cannot be old, so it now counts.
+
+Every save also passes through the coordinator, so its machine is seated as a holder if that costs nothing.
