@@ -253,19 +253,16 @@ class Explainer {
 
   void describe(const If& branch, Span span) {
     if (branch.asks == If::Asks::if_inside) return;
-    if (is_brief_ && branch.asks != If::Asks::the_program &&
-        branch.asks != If::Asks::if_table_fits) {
+    if (is_brief_ && branch.asks == If::Asks::if_listable) {
       hid_dense_versions_ = true;
       for (const Statement& statement : branch.then)
-        if (branch.asks != If::Asks::if_listable ||
-            !(statement.as<Sweep>() || statement.as<Swap>()))
-          describe(statement);
+        if (!statement.as<Sweep>() && !statement.as<Swap>()) describe(statement);
       return;
     }
     static const char* const kQuestions[] = {"if", "if its operands are stored sparsely",
-
-                                             "if each tile can hold all that it might look up"};
-    static const char* const kElse[] = {"else", "else, visiting the zeros too", "else"};
+                                             "if each tile can hold all that it might look up",
+                                             "if the updates are few beside their target"};
+    static const char* const kElse[] = {"else", "else, visiting the zeros too", "else", "else"};
     nested(span, kQuestions[int(branch.asks)], branch.then);
     nested(span, kElse[int(branch.asks)], branch.otherwise);
   }
@@ -302,7 +299,10 @@ class Explainer {
         [&](const Gather& s) {
           tell("gather from " + name(s.source) + ": requests, then replies");
         },
-        [&](const Scatter& s) { tell("scatter to " + name(s.target) + ": one exchange"); },
+        [&](const Scatter& s) {
+          tell((s.adds ? "add at their subscripts to " : "scatter to ") + name(s.target) +
+               ": one exchange");
+        },
         [&](const Swap& s) {
           tell("swap the storage of " + name(s.first) + " and " + name(s.second));
         },

@@ -239,13 +239,17 @@ void Executor::execute(const plan::Gather& gather) {
 
 void Executor::execute(const plan::Scatter& scatter) {
   if (instances_[scatter.target].is_sparse()) return scatter_sparse(worker_, scatter);
-  run_indirect(kept_[current_].scatter, scatter.values, scatter.positions, scatter.target);
+  Kept& kept = kept_[current_];
+  const auto [values, positions, target, adds] = scatter;
+  if (!adds) return run_indirect(kept.scatter, values, positions, target);
+  run_indirect(kept.scatter_add, values, positions, target,
+               worker_.plan.arrays[target].element.kind);
 }
 
 template <class Indirect>
 void Executor::run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from,
-                            plan::ArrayId positions, plan::ArrayId to) {
-  if (!kept) kept = std::make_unique<Indirect>();
+                            plan::ArrayId positions, plan::ArrayId to, auto... settings) {
+  if (!kept) kept = std::make_unique<Indirect>(settings...);
   const dense::Array& source = instances_.for_reading(from);
   const dense::Array& places = instances_.for_reading(positions);
   kept->run(worker_.team, source, places, instances_.for_writing(to));

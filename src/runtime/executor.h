@@ -32,6 +32,7 @@ class Executor {
     FourierStep fourier;
     std::unique_ptr<dense::Gather> gather;
     std::unique_ptr<dense::Scatter> scatter;
+    std::unique_ptr<dense::ScatterAdd> scatter_add;
     bool has_run = false;
   };
 
@@ -68,7 +69,7 @@ class Executor {
 
   template <class Indirect>
   void run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from, plan::ArrayId positions,
-                    plan::ArrayId to);
+                    plan::ArrayId to, auto... settings);
   void after_combining(std::span<const plan::ReductionId> reductions);
   std::string describe_common_state() const;
   [[noreturn]] void fail_here(Diagnostic diagnostic);

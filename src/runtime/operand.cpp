@@ -2,7 +2,7 @@
 
 #include "base/errors.h"
 #include "base/kernel/ranges.h"
-#include "data/dense/pick.h"
+#include "data/dense/indirect.h"
 
 namespace tessel::runtime {
 

@@ -143,9 +143,10 @@ struct If {
   Block then, otherwise;
   enum class Asks {
     the_program,
-    // In these two both branches mean the same, and `then` is the faster where it serves.
+    // In these three both branches mean the same, and `then` is the faster where it serves.
     if_listable,
     if_table_fits,
+    if_updates_are_few,
     if_inside,  // Has only an `otherwise`, which reports a read outside an array.
   };
   Asks asks = Asks::the_program;

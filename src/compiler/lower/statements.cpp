@@ -226,6 +226,8 @@ void StatementLowering::lower(const tree::Parallel& parallel) {
   for (Expr& mask : domain.mask) mask = rename(mask);
   Expr target = element(builder_.program, array(parallel.array), {}, builder_.span);
   for (const Expr& subscript : parallel.subscripts) target.operands.push_back(rename(subscript));
+  if (parallel.adds_by_key)
+    return lower_adding_by_key(builder_, domain, std::move(target), rename(parallel.value));
   Expr stored = as_stored(builder_, array_of(target), rename(parallel.value));
   lower_parallel(builder_, domain, std::move(target), std::move(stored));
 }

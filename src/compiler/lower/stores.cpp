@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "compiler/ir/affine.h"
+#include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/values.h"
 
 namespace tessel::lower {
@@ -41,8 +42,10 @@ void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& 
                           select(site.guard, position_stored(builder, target), integer(-1)));
   const ArrayId values =
       builder.materialise("the values stored in " + name, site.space, std::move(value), site.guard);
-  if (how != Scattering::store) builder.emit(Clear{array_of(target)});
-  builder.emit(Scatter{values, positions, array_of(target), how == Scattering::add_to_zeros});
+  if (how == Scattering::store_in_zeros || how == Scattering::add_to_zeros)
+    builder.emit(Clear{array_of(target)});
+  const bool adds = how == Scattering::add || how == Scattering::add_to_zeros;
+  builder.emit(Scatter{values, positions, array_of(target), adds});
 }
 
 void emit_in_place(Builder& builder, const Expr& target, Expr value, Site site) {
@@ -75,7 +78,57 @@ void emit_in_place(Builder& builder, const Expr& target, Expr value, Site site) 
   builder.emit_sweep(site.space, {Store{target, std::move(value)}, site.guard}, target);
 }
 
+/// As a float, which cannot overflow.
+Expr size_of_region(const Builder& builder, const Region& region) {
+  std::optional<Expr> size;
+  for (int d = 0; d < region.rank(); ++d) {
+    const Expr count = builtin("range_count", Type::integer(), {axis(builder.program, region, d)});
+    const Expr real = apply(Op::convert, Type::real(), {count});
+    size = size ? apply(Op::multiply, Type::real(), {*size, real}) : real;
+  }
+  return *size;
+}
+
 }  // namespace
+
+void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr target, Expr value) {
+  // Planning a scatter costs about this many elements of a pass, for each update.
+  constexpr std::int64_t kUpdateCost = 16;
+  const Type& type = target.type;
+  const auto is_sparse = [&](const Expr& part) {
+    return part.op == Op::element && builder.may_be_sparse.contains(array_of(part));
+  };
+  const auto by_key = [&] {
+    Expr sum = value;
+    if (sum.op == Op::add && !type.is_integer() && !is_sparse(target))  // So that -0 stays.
+      sum = apply(Op::subtract, type,
+                  {sum.operands[0], apply(Op::subtract, type, {zero(type), sum.operands[1]})});
+    lower_parallel(builder, domain, target, as_stored(builder, array_of(target), sum));
+  };
+  const Expr* total = value.op == Op::add || value.op == Op::subtract ? &value.operands[1] : &value;
+  if (total->op == Op::convert) total = &total->operands[0];
+  if (total->op != Op::reduce || contains(*total, is_sparse) ||
+      !total->reduce[0].inputs[0].type.is_number())
+    return by_key();
+
+  tree::Reduce updates = total->reduce[0];
+  const Region region = lower_space(builder, updates.domain).region;
+  updates.domain.region = builder.read(region.variable);
+  const Expr cost = apply(
+      Op::multiply, Type::real(),
+      {apply(Op::convert, Type::real(), {integer(kUpdateCost)}), size_of_region(builder, region)});
+  const Expr size = size_of_region(builder, builder.program.arrays[array_of(target)].region);
+  const auto scatter = [&] {
+    Expr term = updates.inputs[0];
+    if (term.type != type) term = apply(Op::convert, type, {term});
+    if (value.op == Op::subtract) term = apply(Op::negate, type, {term});
+    lower_scatter(builder, updates.domain,
+                  element(builder.program, array_of(target), updates.keys, target.span), term,
+                  Scattering::add);
+  };
+  builder.emit(If{builder.hold(apply(Op::less, Type::boolean(), {cost, size})),
+                  builder.collect(scatter), builder.collect(by_key), If::Asks::if_updates_are_few});
+}
 
 void lower_scatter(Builder& builder, const tree::Domain& domain, Expr target, Expr value,
                    Scattering how) {
@@ -87,12 +140,12 @@ void lower_scatter(Builder& builder, const tree::Domain& domain, Expr target, Ex
 
 void lower_dense_parallel(Builder& builder, const tree::Domain& domain, Expr target, Expr value) {
   const Site site = masked(builder, {lower_space(builder, domain)}, domain);
+  const Expr as_written = target;
   for (Expr& subscript : target.operands) {
     // A subscript that is the same for every index is read once, and then the store is affine.
     const bool uniform = !site.is_guarded() && !uses(subscript, domain.indices);
     subscript = lower_value(builder, std::move(subscript), uniform ? Site{} : site);
   }
-  const Expr as_written = target;
   const bool in_place =
       is_one_to_one(builder, target, domain) && normalise_subscripts(builder, target, site);
   // So that `a[n / 2] += 1` is seen to read just the element that it writes.

@@ -72,8 +72,13 @@ Expr lower_tables(Builder& builder, Expr call, const Site& site);
 
 void lower_dense_parallel(Builder& builder, const tree::Domain& domain, Expr target, Expr value);
 
+/// For a tree::Parallel that `adds_by_key`. If the updates turn out to be few, only their targets
+/// are touched.
+void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr target, Expr value);
+
 enum class Scattering {
   store,
+  add,
   store_in_zeros,  // Once all is read, the target is cleared and becomes sparse.
   add_to_zeros,
 };

@@ -17,6 +17,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
     optimise(fused, true);
     group_as_in(fused, program);
   }
+  run(keep_subscripts, "keep_subscripts");
   run(choose_layouts, "choose_layouts");
   if (fuse) {
     // Temporaries go first, or the scheduler would compute them early and have to store them.

@@ -15,6 +15,11 @@ using Observer = std::function<void(std::string_view pass, const ir::Program&)>;
 /// cannot do without.
 void optimise(ir::Program& program, bool fuse, const Observer& observer = {});
 
+/// Computes the positions of a gather or scatter in a loop only once, if they cannot change. The
+/// runtime then knows without a round that its plan still serves. It moves declarations of arrays,
+/// so it runs before layouts are chosen.
+void keep_subscripts(ir::Program& program);
+
 /// Reads operators first, so that they can choose the layouts of their sides, and settles every
 /// other layout just before its first use. It runs before any pass that moves or removes a use.
 void choose_layouts(ir::Program& program);

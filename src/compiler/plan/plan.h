@@ -218,7 +218,7 @@ struct Gather {
 /// Of colliding stores the last in row-major order of i wins.
 struct Scatter {
   ArrayId values, positions, target;
-  bool adds = false;  // Colliding stores add up instead. Only just after a Clear of the target.
+  bool adds = false;  // The values are instead added to the target, which has numbers.
 };
 
 /// As tree::Fourier.

@@ -1,112 +1,94 @@
 #include "data/dense/indirect.h"
 
-#include <tsl/robin_map.h>
-
+#include <complex>
 #include <cstring>
-#include <map>
+#include <numeric>
 
+#include "base/copying.h"
 #include "base/errors.h"
+#include "base/kernel/subscripts.h"
 #include "comm/collectives/setup.h"
 #include "data/dense/transfer.h"
 
 namespace tessel::dense {
 namespace {
 
-using collectives::Exchange;
-using collectives::Parcel;
+using collectives::Team;
+using scatter::Index;
+using scatter::kBlock;
 
-/// Positions are often strided, so their bits must be mixed.
-struct Mixed {
-  std::size_t operator()(std::int64_t position) const {
-    const std::uint64_t product = std::uint64_t(position) * 0x9e3779b97f4a7c15;
-    return product ^ (product >> 32);
-  }
-};
-template <class Value>
-using ByPosition = tsl::robin_map<std::int64_t, Value, Mixed>;
+enum Row : std::uint32_t { kNone, kFetched, kFirstTile };
 
-void copy_element(void* to, const void* from, std::size_t bytes) {
-  if (bytes == 8)
-    std::memcpy(to, from, 8);
-  else if (bytes == 4)
-    std::memcpy(to, from, 4);
-  else
-    std::memcpy(to, from, bytes);
-}
-
-Place place_in(const Array& array, int tile, const Point& position) {
-  const Tile& home = array.tile(tile);
-  return {std::uint64_t(tile - array.owned().first),
-          std::uint64_t(home.patch.at(position) - home.memory.data())};
-}
-
-std::vector<char*> memories_of(const Array& array) {
-  std::vector<char*> memories;
-  for (const Tile& tile : array.tiles()) memories.push_back(tile.memory.data());
-  return memories;
-}
-
-/// Fills and sends each message of an exchange from its places in the array.
-void send_places(Exchange& exchange, const std::vector<std::vector<Place>>& messages,
-                 const Array& array) {
-  const std::vector<char*> homes = memories_of(array);
-  const std::size_t bytes = array.element_bytes();
-  exchange.start();
-  for (std::size_t i = 0; i < messages.size(); ++i) {
-    std::byte* to = exchange.outgoing(i).data();
-    for (const Place place : messages[i]) {
-      copy_element(to, homes[place.home] + place.offset, bytes);
-      to += bytes;
-    }
-    exchange.send(i);
-  }
-}
-
-/// A store that a worker offers. `order` is the row-major position of its value.
-struct Claim {
-  std::int64_t position, order;
-};
-struct Offer {
-  std::vector<Claim> claims;
-  std::vector<Place> values;
-};
-
-/// By rank, this worker's last store to each position.
-std::map<int, Offer> make_offers(const collectives::Team& team, const Array& values,
-                                 std::span<const std::int64_t> positions, const Layout& target) {
-  const Box whole = target.region().box(), all_values = values.region().box();
-  const std::int64_t size = whole.size();
-  std::map<int, Offer> offers;
-  ByPosition<std::size_t> claim_at;
-  claim_at.reserve(std::min<std::size_t>(positions.size(), size));
-  auto next = positions.begin();
+/// A leaf for each of the `values`, whose root is where it is to go. A replica has none.
+scatter::SharedPlan plan_stores(Team& team, const Array& values,
+                                std::span<const std::int64_t> positions, const Array& target) {
+  RootFinder finder(target.layout(), target.format());
+  std::vector<scatter::Leaves> leaves;
   for (const Tile& tile : values.tiles()) {
-    const Box box = values.layout().box(tile.number);  // A replica offers nothing.
-    for_each_row(box, [&](const Point& first) {
-      Place value = place_in(values, tile.number, first);
-      const std::int64_t row = all_values.offset_of(first);
-      for (std::int64_t i = 0; i < box.extent(box.rank - 1); ++i) {
-        if (const Claim claim{*next++, row + i}; claim.position >= 0 && claim.position < size) {
-          Offer& offer = offers[team.owner_of(target.owner(whole.position_at(claim.position)))];
-          const auto [at, is_new] = claim_at.try_emplace(claim.position, offer.claims.size());
-          if (is_new) {
-            offer.claims.push_back(claim);
-            offer.values.push_back(value);
-          } else if (offer.claims[at->second].order < claim.order) {
-            offer.claims[at->second] = claim;
-            offer.values[at->second] = value;
-          }
-        }
-        value.offset += values.element_bytes();
-      }
+    std::vector<scatter::Root> roots(values.layout().box(tile.number).size());
+    for (std::size_t i = 0; i < roots.size(); ++i) roots[i] = finder(positions[i]);
+    leaves.emplace_back(roots);
+    positions = positions.subspan(tile.box.size());
+  }
+  return std::make_shared<scatter::Plan>(team, std::move(leaves), sizeof(std::int64_t));
+}
+
+/// Combines a Value for each of the `values`. `fill(tile, a row's first position, its length, its
+/// leaves)` gives them.
+template <class Value>
+void reduce_rows(scatter::Reduce& reduce, const Array& values, auto fill) {
+  reduce.begin();
+  for (int i = 0; const Tile& tile : values.tiles()) {
+    auto* leaves = reinterpret_cast<Value*>(reduce.leaves(i++));
+    if (values.layout().is_replicated() && tile.number > 0) continue;
+    const std::int64_t length = tile.box.extent(tile.box.rank - 1);
+    for_each_row(tile.box, [&](const Point& first) {
+      fill(tile, first, length, std::exchange(leaves, leaves + length));
     });
   }
-  return offers;
+  reduce.start();
+  reduce.finish();
+}
+
+/// For integers, which are all at least 0 if they are to be compared.
+scatter::Combiner combining_words(auto combine) {
+  return {sizeof(std::uint64_t),
+          [=](char* left, const char* right, std::int64_t count) {
+            auto* lefts = reinterpret_cast<std::uint64_t*>(left);
+            std::transform(lefts, lefts + count, reinterpret_cast<const std::uint64_t*>(right),
+                           lefts, combine);
+          },
+          [](char* words, std::int64_t count) {
+            std::fill_n(words, count * sizeof(std::uint64_t), 0);
+          }};
+}
+
+/// Says which tiles a scatter has written, and passes tile 0's on if the target is replicated.
+void finish_stores(Team& team, Array& target, auto roots_of_tile) {
+  target.mark_partly_written();
+  for (int i = 0; i < target.owned().count; ++i)
+    if (!roots_of_tile(i).empty()) target.mark_tile_written(target.owned().first + i);
+  replicate(team, target);
+}
+
+/// The row-major position of the element that gives `index` its value, or -1.
+std::int64_t source_of(const Point& index, const Region& region, Border border) {
+  std::int64_t position = 0;
+  for (int d = 0; d < region.rank; ++d) {
+    const kernel::Range range = region.ranges[d];
+    const std::int64_t inside = border == Border::clamp     ? kernel::clamp_index(range, index[d])
+                                : border == Border::wrap    ? kernel::wrap_index(range, index[d])
+                                : border == Border::reflect ? kernel::reflect_index(range, index[d])
+                                                            : index[d];
+    if (!kernel::range_contains(range, inside)) return -1;
+    position = position * range.count + kernel::range_position(range, inside);
+  }
+  return position;
 }
 
 }  // namespace
 
-bool KnownPositions::update(collectives::Team& team, const Array& positions, const Array& from,
+bool KnownPositions::update(Team& team, const Array& positions, const Array& from,
                             const Array& to) {
   bool reshaped = false;
   for (int i = 0; const Array* array : {&positions, &from, &to}) {
@@ -134,149 +116,142 @@ bool KnownPositions::update(collectives::Team& team, const Array& positions, con
   return reshaped || collectives::max_of_all(team, moved);
 }
 
-void Gather::plan(collectives::Team& team, const Array& source) {
-  const Box whole = source.region().box();
-  const std::int64_t size = whole.size();
+ElementList::ElementList(Team& team, const Array& source, std::span<const std::int64_t> positions)
+    : elements_(positions.size()), none_(source.element_bytes()) {
+  const TileRun own = source.owned();
+  RootFinder finder(source.layout(), source.format(), own.first);
+  std::vector<scatter::Root> remote;
+  std::ranges::transform(positions, elements_.begin(), [&](std::int64_t position) -> Element {
+    const scatter::Root root = finder(position);
+    if (root.tile == scatter::Root::kNone) return {kNone, 0};
+    if (own.contains(root.tile)) return {kFirstTile + (root.tile - own.first), root.index};
+    remote.push_back(root);
+    return {kFetched, Index(remote.size() - 1)};
+  });
+  if (team.size() == 1 || source.layout().is_replicated()) return;
+  std::vector<scatter::Leaves> leaves(own.count);
+  leaves[0] = scatter::Leaves(remote);  // So that the worker fetches each element once.
   const std::size_t bytes = source.element_bytes();
-  const auto home_of = [&](const Point& at) {
-    return source.layout().is_replicated() ? source.owned().first : source.layout().owner(at);
-  };
-
-  std::vector<Exchange::Peer> sends, receives;
-  std::vector<std::vector<std::int64_t>> requested;  // For each of `receives`.
-  tsl::robin_map<int, std::size_t> message_from;
-  ByPosition<Place> fetched;
-  const auto fetch = [&](std::int64_t position, int rank) {
-    const auto [known, is_new] = fetched.try_emplace(position);
-    if (!is_new) return known->second;
-    const std::size_t message = message_from.try_emplace(rank, receives.size()).first->second;
-    if (message == receives.size()) {
-      receives.push_back({rank});
-      requested.emplace_back();
-    }
-    requested[message].push_back(position);
-    return known.value() = {
-               source.owned().count + message,
-               std::exchange(receives[message].bytes, receives[message].bytes + bytes)};
-  };
-  wanted_.assign(known_.positions().size(), {});
-  for (std::size_t i = 0; i < wanted_.size(); ++i) {
-    const std::int64_t position = known_.positions()[i];
-    if (position < 0 || position >= size) continue;
-    const Point at = whole.position_at(position);
-    const int home = home_of(at);
-    wanted_[i] = source.owned().contains(home) ? place_in(source, home, at)
-                                               : fetch(position, team.owner_of(home));
-  }
-
-  std::vector<Parcel> requests;
-  for (std::size_t i = 0; i < receives.size(); ++i)
-    requests.push_back(Parcel::of(receives[i].rank, std::exchange(requested[i], {})));
-  served_.clear();
-  for (const Parcel& request : collectives::all_to_all(team, std::move(requests))) {
-    std::vector<Place>& places = served_.emplace_back();
-    places.reserve(request.as<std::int64_t>().size());
-    for (std::int64_t position : request.as<std::int64_t>()) {
-      const Point at = whole.position_at(position);
-      places.push_back(place_in(source, home_of(at), at));
-    }
-    sends.push_back({request.rank, places.size() * bytes});
-  }
-  exchange_.emplace(team, std::move(sends), std::move(receives));
+  fetch_.emplace(std::make_shared<scatter::Plan>(team, std::move(leaves), bytes), bytes);
 }
 
-void Gather::run(collectives::Team& team, const Array& source, const Array& positions,
-                 Array& target) {
+void ElementList::fetch(const Array& source) {
+  if (fetch_) {
+    start_fetch(*fetch_, source);
+    fetch_->finish();
+  }
+  rows_ = {reinterpret_cast<const char*>(none_.data()), fetch_ ? fetch_->take(0) : nullptr};
+  for (const Tile& tile : source.tiles()) rows_.push_back(first_root(tile));
+  next_ = 0;
+}
+
+void ElementList::copy_next(std::size_t count, char* to, const Index* places) {
+  const Element* const elements = elements_.data() + std::exchange(next_, next_ + count);
+  with_size(none_.size(), [=, rows = rows_.data()](auto bytes) {
+    for (std::size_t i = 0; i < count; ++i)
+      std::memcpy(to + (places ? places[i] : i) * bytes,
+                  rows[elements[i].row] + elements[i].index * bytes, bytes);
+  });
+}
+
+void Gather::run(Team& team, const Array& source, const Array& positions, Array& target) {
   TESSEL_CHECK(target.shared_layout() == positions.shared_layout() && &source != &target,
                "a gather's target must lie with its positions, and apart from its source");
-  if (known_.update(team, positions, source, target)) plan(team, source);
-  send_places(*exchange_, served_, source);
-  const std::vector<char*> memories = memories_of(source);
-  std::vector<const void*> homes(memories.begin(), memories.end());
-  for (std::size_t i = 0; i < exchange_->receives().size(); ++i)
-    homes.push_back(exchange_->incoming(i).data());
-
-  const std::size_t bytes = source.element_bytes();
-  const Place* place = wanted_.data();
-  for (const Tile& tile : target.tiles()) {
+  if (known_.update(team, positions, source, target))
+    wanted_.emplace(team, source, known_.positions());
+  wanted_->fetch(source);
+  for (const Tile& tile : target.tiles())
     for_each_row(tile.box, [&](const Point& first) {
-      char* to = tile.patch.at(first);
-      for (auto left = tile.box.extent(tile.box.rank - 1); left > 0; --left, ++place, to += bytes) {
-        if (place->home == Place::kNowhere)
-          std::memset(to, 0, bytes);
-        else
-          copy_element(to, static_cast<const char*>(homes[place->home]) + place->offset, bytes);
-      }
+      wanted_->copy_next(tile.box.extent(tile.box.rank - 1), tile.patch.at(first));
     });
-  }
   target.mark_written();
 }
 
-void Scatter::plan(collectives::Team& team, const Array& values, const Array& target) {
-  const std::size_t bytes = target.element_bytes();
-  std::vector<Exchange::Peer> sends, receives;
-  std::vector<Parcel> parcels;
-  sent_.clear();
+void Scatter::plan(Team& team, const Array& values, const Array& target) {
+  scatter::Reduce latest(plan_stores(team, values, known_.positions(), target),
+                         combining_words(std::ranges::max), scatter::Totals::of_reached_roots);
+  const Box all = values.region().box();
+  reduce_rows<std::int64_t>(latest, values,
+                            [&](auto&, const Point& first, auto length, auto* turns) {
+                              std::iota(turns, turns + length, all.offset_of(first));
+                            });
+  std::vector<std::int64_t> winners;
   stored_.clear();
-  written_tiles_.clear();
-  for (auto& [rank, offer] : make_offers(team, values, known_.positions(), target.layout())) {
-    sends.push_back({rank, offer.values.size() * bytes});
-    sent_.push_back(std::move(offer.values));
-    parcels.push_back(Parcel::of(rank, std::exchange(offer.claims, {})));
+  for (int i = 0; i < target.owned().count; ++i) {
+    const std::span<const Index> roots = latest.reached(i);
+    stored_.emplace_back(roots.begin(), roots.end());
+    winners.resize(winners.size() + roots.size());
+    latest.totals(i, roots.size(),
+                  reinterpret_cast<char*>(std::span(winners).last(roots.size()).data()));
   }
-  parcels = collectives::all_to_all(team, std::move(parcels));
-
-  struct Winner {
-    std::int64_t order;
-    Place* place;
-  };
-  ByPosition<Winner> winners;
-  std::size_t claimed = 0;
-  for (const Parcel& parcel : parcels) claimed += parcel.as<Claim>().size();
-  if (parcels.size() > 1) winners.reserve(claimed);
-  std::vector<bool> is_written(target.owned().count);
-  const Box whole = target.region().box();
-  for (const Parcel& parcel : parcels) {
-    const std::span<const Claim> claims = parcel.as<Claim>();
-    receives.push_back({parcel.rank, claims.size() * bytes});
-    Place* place = stored_.emplace_back(claims.size()).data();
-    for (const Claim& claim : claims) {
-      const Point at = whole.position_at(claim.position);
-      *place = place_in(target, target.layout().owner(at), at);
-      is_written[place->home] = true;
-      Winner rival{claim.order, place++};
-      if (parcels.size() == 1) continue;
-      const auto [winner, is_first] = winners.try_emplace(claim.position, rival);
-      if (is_first) continue;
-      if (winner->second.order < rival.order) std::swap(winner.value(), rival);
-      *rival.place = {};
-    }
-  }
-  for (int i = 0; i < target.owned().count; ++i)
-    if (is_written[i]) written_tiles_.push_back(target.owned().first + i);
-  exchange_.emplace(team, std::move(sends), std::move(receives));
+  winners_.emplace(team, values, winners);
 }
 
-void Scatter::run(collectives::Team& team, const Array& values, const Array& positions,
-                  Array& target) {
+void Scatter::run(Team& team, const Array& values, const Array& positions, Array& target) {
   TESSEL_CHECK(values.shared_layout() == positions.shared_layout(),
                "a scatter's values must lie with its positions");
   if (known_.update(team, positions, values, target)) plan(team, values, target);
-  send_places(*exchange_, sent_, values);
+  winners_->fetch(values);
+  for (std::size_t i = 0; i < stored_.size(); ++i)
+    winners_->copy_next(stored_[i].size(), first_root(target.tiles()[i]), stored_[i].data());
+  finish_stores(
+      team, target, [&](int i) -> auto& { return stored_[i]; });
+}
 
-  const std::vector<char*> homes = memories_of(target);
-  const std::size_t bytes = target.element_bytes();
-  for (std::size_t i = 0; i < stored_.size(); ++i) {
-    const std::byte* from = exchange_->incoming(i).data();
-    for (const Place place : stored_[i]) {
-      if (place.home != Place::kNowhere)
-        copy_element(homes[place.home] + place.offset, from, bytes);
-      from += bytes;
+template <class Number, class Total>
+void ScatterAdd::add(Team& team, bool is_new, const Array& values, Array& target) {
+  if (is_new)
+    reduce_.emplace(plan_stores(team, values, known_.positions(), target),
+                    std::is_integral_v<Total>
+                        ? combining_words(std::plus())
+                        : scatter::Combiner::sum(sizeof(Total), sizeof(double)),
+                    scatter::Totals::of_reached_roots);
+  reduce_rows<Total>(
+      *reduce_, values, [](const Tile& tile, const Point& first, auto length, Total* terms) {
+        std::copy_n(reinterpret_cast<const Number*>(tile.patch.at(first)), length, terms);
+      });
+  alignas(Total) char block[kBlock * sizeof(Total)];
+  for (int i = 0; const Tile& tile : target.tiles()) {
+    Number* const elements = reinterpret_cast<Number*>(first_root(tile));
+    const std::span<const Index> roots = reduce_->reached(i);
+    for (std::size_t done = 0; done < roots.size(); done += kBlock) {
+      const auto some = roots.subspan(done, std::min<std::size_t>(kBlock, roots.size() - done));
+      reduce_->totals(i, done / kBlock, some.size(), block);
+      // Adding would turn a -0 into +0 where the total is zero.
+      for (const Total* total = reinterpret_cast<const Total*>(block); const Index root : some)
+        elements[root] -= Number() - Number(*total++);
     }
+    ++i;
   }
-  target.mark_partly_written();
-  for (int tile : written_tiles_) target.mark_tile_written(tile);
-  replicate(team, target);
+}
+
+void ScatterAdd::run(Team& team, const Array& values, const Array& positions, Array& target) {
+  using Complex = std::complex<double>;
+  const bool is_new = known_.update(team, positions, values, target);
+  // Integers are unsigned here, so that they wrap.
+  if (kind_ == Type::Kind::i32) add<std::uint32_t, std::uint64_t>(team, is_new, values, target);
+  if (kind_ == Type::Kind::i64) add<std::uint64_t, std::uint64_t>(team, is_new, values, target);
+  if (kind_ == Type::Kind::f32) add<float, double>(team, is_new, values, target);
+  if (kind_ == Type::Kind::f64) add<double, double>(team, is_new, values, target);
+  if (kind_ == Type::Kind::c64) add<std::complex<float>, Complex>(team, is_new, values, target);
+  if (kind_ == Type::Kind::c128) add<Complex, Complex>(team, is_new, values, target);
+  finish_stores(team, target, [&](int i) { return reduce_->reached(i); });
+}
+
+void pick(Team& team, const Array& array, const std::function<Point(const Point&)>& index_of,
+          std::span<const Box> boxes, std::span<const Patch> targets) {
+  const Format& format = array.format();
+  std::vector<std::int64_t> sources;
+  for (const Box& box : boxes)
+    for (std::int64_t k = 0; k < box.size(); ++k)
+      sources.push_back(source_of(index_of(box.position_at(k)), array.region(), format.border));
+  ElementList elements(team, array, sources);
+  if (format.border == Border::constant) elements.give_where_none(format.border_value);
+  elements.fetch(array);
+  for (std::size_t i = 0; i < boxes.size(); ++i)
+    for_each_row(boxes[i], [&](const Point& first) {
+      elements.copy_next(boxes[i].extent(boxes[i].rank - 1), targets[i].at(first));
+    });
 }
 
 }  // namespace tessel::dense

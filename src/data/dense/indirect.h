@@ -1,16 +1,15 @@
 // Reading and writing an array at positions that another array holds. Those are row-major
 // positions, of type int; a negative one means none.
 //
-// Planning takes one all-to-all. The plan is kept for as long as the positions have the same
-// values, as those of a mesh do, and a use is then one message between each pair of workers
-// concerned.
+// The scatter plan is kept for as long as the positions have the same values, as those of a mesh
+// do. A use then costs what the positions cost, however large the array.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
-#include "comm/collectives/exchange.h"
-#include "data/dense/array.h"
+#include "data/dense/roots.h"
 
 namespace tessel::dense {
 
@@ -36,28 +35,45 @@ class KnownPositions {
   std::vector<std::int64_t> positions_;
 };
 
-/// An element: so many bytes into one of a list of tiles or messages.
-struct Place {
-  static constexpr std::uint64_t kNowhere = (1 << 22) - 1;
-  std::uint64_t home : 22 = kNowhere, offset : 42 = 0;
+/// A list of elements of an array. This worker's own are read in place, and the rest are fetched.
+class ElementList {
+ public:
+  /// Serves arrays with the layout and format of `source`. Collective.
+  ElementList(collectives::Team& team, const Array& source,
+              std::span<const std::int64_t> positions);
+
+  /// What a negative position gives, in place of zeros.
+  void give_where_none(const Bytes& value) { none_ = value; }
+  /// Collective. Copying then starts from the first element.
+  void fetch(const Array& source);
+  /// Copies the next `count` elements to consecutive places, or to the `places` listed.
+  void copy_next(std::size_t count, char* to, const scatter::Index* places = nullptr);
+
+ private:
+  struct Element {
+    std::uint32_t row;
+    scatter::Index index;
+  };
+
+  std::vector<Element> elements_;
+  std::vector<const char*> rows_;  // `none_`, what was fetched, and then this worker's tiles.
+  Bytes none_;
+  std::optional<scatter::Fetch> fetch_;
+  std::size_t next_ = 0;
 };
 
-/// target[i] = source at positions[i]. A worker fetches each distinct element once.
+/// target[i] = source at positions[i].
 class Gather {
  public:
   void run(collectives::Team& team, const Array& source, const Array& positions, Array& target);
 
  private:
-  void plan(collectives::Team& team, const Array& source);
-
   KnownPositions known_;
-  std::vector<Place> wanted_;  // For each position: in the source's tiles, then the messages.
-  std::vector<std::vector<Place>> served_;  // For each message sent.
-  std::optional<collectives::Exchange> exchange_;
+  std::optional<ElementList> wanted_;
 };
 
 /// Stores values[i] at positions[i] of the target. Of colliding stores the last in row-major order
-/// of i wins. A worker sends one value for each distinct position.
+/// of i wins. Planning finds the winners, so that a use is a gather of those alone.
 class Scatter {
  public:
   void run(collectives::Team& team, const Array& values, const Array& positions, Array& target);
@@ -66,9 +82,34 @@ class Scatter {
   void plan(collectives::Team& team, const Array& values, const Array& target);
 
   KnownPositions known_;
-  std::vector<std::vector<Place>> sent_, stored_;  // For each message. Losers are stored nowhere.
-  std::vector<int> written_tiles_;
-  std::optional<collectives::Exchange> exchange_;
+  std::vector<std::vector<scatter::Index>> stored_;  // By this worker's tiles of the target.
+  std::optional<ElementList> winners_;
 };
+
+/// Adds to each element of the target the total of the values[i] whose positions[i] name it. Totals
+/// are kept in 64 bits, as a `sum`'s are, and one that is zero changes nothing.
+class ScatterAdd {
+ public:
+  /// Both arrays have numbers of this kind.
+  explicit ScatterAdd(Type::Kind kind) : kind_(kind) {}
+  void run(collectives::Team& team, const Array& values, const Array& positions, Array& target);
+
+ private:
+  template <class Number, class Total>
+  void add(collectives::Team& team, bool is_new, const Array& values, Array& target);
+
+  Type::Kind kind_;
+  KnownPositions known_;
+  std::optional<scatter::Reduce> reduce_;
+};
+
+/// Fills `boxes` of the `targets`, one for each of this worker's tiles, with what the array has at
+/// the index of each cell, border and all. Collective.
+///
+/// It goes element by element, so it is for strides so long that a box around the indices would be
+/// nearly all waste. An index that has no value gives zeros.
+void pick(collectives::Team& team, const Array& array,
+          const std::function<Point(const Point&)>& index_of, std::span<const Box> boxes,
+          std::span<const Patch> targets);
 
 }  // namespace tessel::dense

@@ -78,6 +78,7 @@ void scatter(Context& context, const Nest& nest, Expr target, Expr value, const 
   Expr element = element_at(context, array, read_variables(context, all.indices), span);
   Expr updated = new_value(context, element, std::move(total), update);
   store(context, all, std::move(element), std::move(updated), span);
+  std::get<tree::Parallel>(context.out->back().node).adds_by_key = adds && target.type.is_number();
 }
 
 /// The small arrays' subscripts on the way from an element to `target`, outermost first.

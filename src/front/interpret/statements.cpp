@@ -58,15 +58,28 @@ Flow Interpreter::run(const tree::DeclareArray& stmt, Span span) {
   return Flow::next;
 }
 
+/// Where a real, or a part of a complex number, was a zero and is one still, gives it its old sign.
+static void keep_zeros(const Type& type, const std::byte* old, Bytes& value) {
+  if (type.is_integer()) return;
+  const std::size_t part = value.size() / (type.is_complex() ? 2 : 1);
+  const auto is_zero = [&](const std::byte* real) {
+    return std::count(real, real + part - 1, std::byte{}) + 1 == std::ptrdiff_t(part) &&
+           (real[part - 1] << 1) == std::byte{};
+  };
+  for (std::size_t at = 0; at < value.size(); at += part)
+    if (is_zero(old + at) && is_zero(&value[at])) std::copy_n(old + at, part, &value[at]);
+}
+
 Flow Interpreter::run(const tree::Parallel& stmt, Span span) {
   Array& target = *array(stmt.array);
   std::vector<std::int64_t> positions;
   Bytes values;
   for_each_index(stmt.domain, [&](const Index&) {
-    const Bytes value = evaluate(stmt.value);
+    Bytes value = evaluate(stmt.value);
     const Index index = integers(stmt.subscripts);
     const auto position = position_in(target.region, index);
     if (!position) fail_outside(span, stmt.array, index, /*reads=*/false);
+    if (stmt.adds_by_key) keep_zeros(stmt.value.type, target.at(*position), value);
     positions.push_back(*position);
     values.insert(values.end(), value.begin(), value.end());
   });

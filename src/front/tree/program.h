@@ -76,6 +76,9 @@ struct Parallel {
   ArrayId array;
   std::vector<Expr> subscripts;
   Expr value;
+  /// It stands for `a[key] += v` or `-=`, and its value is the element plus or minus a keyed sum.
+  /// Where that sum is zero, the element stays as it is, even if it is -0.
+  bool adds_by_key = false;
 };
 
 /// Transforms each line of `source` along one dimension, into `array`, which was declared for it.
