@@ -21,3 +21,11 @@ Two things followed that were not in the plan.
   "current", so three of four machines had no majority (seed 2465). A store that was empty when its node started cannot be old, so it now counts.
 
 Every save also passes through the coordinator, so its machine is seated as a holder if that costs nothing.
+
+## What the model checker found
+`tests/model/epochs.pml` has the rules for promises, records and copies, and Spin visits every state of nine small worlds (3 to 5 machines, 2 or 3 epochs, up to 4 million states each).
+Its first run found a bug in this very design that 40,000 simulated schedules had not. A node promises epoch 3, accepts it, and comes back with an old disk. Epoch 2 is still preparing, and has a true majority of promises from
+before. It seats the node, whose *acceptance* then completes a majority, so both epochs run. When every machine had to accept, the third, which had promised epoch 3, would have refused. So a node whose
+disk may be old now counts for neither kind of majority until an adoption has been chosen without it. The bug stays among the eleven that are planted.
+
+One world with everything in it (4 machines, 3 epochs, copies, restarts) passed 15 million states without an end, hence the nine. The model is written by hand, so it checks the rules and not the code; the simulator does the reverse.

@@ -206,11 +206,14 @@ std::string way_out(std::int64_t latest, const CheckpointId& best) {
 }
 
 void add_configuration(Choice& choice, Candidates seated) {
-  std::map<Peer, StoreId> stores;
-  for (const Candidate& one : seated) stores[one.profile->peer] = one.profile->store;
-  for (const auto& [number, seat] : choice.roster.seats) choice.stores.push_back(stores[seat.peer]);
+  std::map<Peer, Voter> voters;
+  for (const Candidate& one : seated)
+    voters[one.profile->peer] = {one.profile->store, one.promise->current};
+  std::vector<StoreId> stores;
+  for (const auto& [number, seat] : choice.roster.seats)
+    stores.push_back(choice.voters.emplace_back(voters[seat.peer]).store);
   Record& record = choice.record;
-  Configuration configuration(choice.stores);
+  Configuration configuration(std::move(stores));
   std::erase(record.configurations, configuration);
   record.configurations.push_back(std::move(configuration));
 }

@@ -37,9 +37,14 @@ struct Circumstances {
   std::set<CheckpointId> damaged;
 };
 
+struct Voter {
+  StoreId store = 0;
+  bool current = false;  // As in `Promise`.
+};
+
 struct Choice {
   Roster roster;
-  std::vector<StoreId> stores;  // By seat.
+  std::vector<Voter> voters;  // By seat.
   Record record;
   std::vector<Source> sources;
   bool accept_older = false;

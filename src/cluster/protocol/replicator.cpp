@@ -10,35 +10,37 @@ namespace tessel::protocol {
 using checkpoint::Configuration;
 
 Replicator::Replicator(Post& post, const JobTerms& job, const Choice& choice)
-    : post_(post),
-      roster_(choice.roster),
-      record_(choice.record),
-      kept_(record_.checkpoint.epoch),
-      holders_(choice.stores.begin(), choice.stores.begin() + roster_.holders) {
+    : post_(post), roster_(choice.roster), record_(choice.record), kept_(record_.checkpoint.epoch) {
+  const auto holders = std::span(choice.voters).first(roster_.holders);
+  for (const Voter& holder : holders) holders_.push_back(holder.store);
   for (const Configuration& voters : record_.configurations) {
-    holders_in_.push_back(
-        std::ranges::count_if(holders_, [&](StoreId store) { return voters.contains(store); }));
+    current_holders_in_.push_back(std::ranges::count_if(
+        holders, [&](const Voter& one) { return one.current && voters.contains(one.store); }));
   }
   pass_down(post_, roster_, kRootSeat, {record_.epoch, Adopt{roster_, record_, job}});
   for (int seat = roster_.holders; seat < roster_.size(); ++seat) {
     const Peer& peer = roster_.seats.at(seat).peer;
     post_.send(peer, Order{record_.epoch, Adopt{roster_.excerpt_for(seat), record_, job}});
-    if (job.saves) spares_[peer] = {choice.stores[seat], record_.version()};
+    if (job.saves) spares_[peer] = {choice.voters[seat], record_.version()};
   }
 }
 
-bool Replicator::has_quorum(const std::function<bool(const Spare&)>& count) const {
+/// A node with an old disk may have forgotten a promise to a later epoch, so until the adoption is
+/// chosen it does not count towards a majority. Those that count may then be too few, as they are
+/// when a client has broken a tie, and in that case all who promised must accept.
+bool Replicator::has_quorum(const std::function<bool(const Spare&)>& has_accepted) const {
+  const bool adopting = record_.revision == 0;
   for (std::size_t i = 0; i < record_.configurations.size(); ++i) {
     const Configuration& voters = record_.configurations[i];
-    std::size_t counted = record_.revision == 0 ? holders_in_[i] : holders_.size();
-    std::size_t seated = counted;
+    std::size_t counted = adopting ? current_holders_in_[i] : holders_.size();
     if (2 * counted > voters.size()) continue;
+    bool all = true;
     for (const auto& [peer, spare] : spares_) {
-      seated += voters.contains(spare.store);
-      counted += voters.contains(spare.store) && count(spare);
+      if (!voters.contains(spare.store)) continue;
+      all &= has_accepted(spare);
+      counted += has_accepted(spare) && (spare.current || !adopting);
     }
-    // Only half of an earlier epoch's voters are seated if a client broke the tie.
-    if (2 * counted <= voters.size() && counted < seated) return false;
+    if (2 * counted <= voters.size() && !all) return false;
   }
   return true;
 }

@@ -36,14 +36,13 @@ class Replicator {
   void tick();
 
  private:
-  struct Spare {
-    StoreId store = 0;
+  struct Spare : Voter {
     RecordVersion sent, accepted;
     bool lost = false;
   };
 
-  /// Whether the holders and the spares that `count` are a majority of each configuration.
-  bool has_quorum(const std::function<bool(const Spare&)>& count) const;
+  /// Whether the holders and these spares are a majority of each configuration.
+  bool has_quorum(const std::function<bool(const Spare&)>& has_accepted) const;
   void reconfigure();
   void update_spares();
   void update(const Peer& peer, Spare& spare);
@@ -53,7 +52,7 @@ class Replicator {
   Record record_;
   Epoch kept_;
   std::vector<StoreId> holders_;
-  std::vector<int> holders_in_;  // Each of the first revision's configurations.
+  std::vector<int> current_holders_in_;  // Each of the configurations that are being adopted.
   std::map<Peer, Spare> spares_;
   RecordVersion holders_accepted_;
   std::optional<RecordVersion> reconfiguring_;

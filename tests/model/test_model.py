@@ -1,0 +1,58 @@
+"""Spin finds nothing wrong in any state of epochs.pml, and does find each bug that is planted in it.
+
+To see how a run goes wrong, go to its directory and type: spin OPTIONS -t -T epochs.pml
+"""
+
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+# All the dimensions at once have too many states, so each world stretches one or two.
+WORLDS = {
+    "a newcomer, or four voters": "N=4",
+    "an empty disk": "N=3 RESTARTS=1 COPIES",
+    "an old disk": "N=3 RESTARTS=1 OLD COPIES",
+    "an old disk, and a spare voted out": "N=3 RESTARTS=1 OLD SHRINK=2",
+    "two old disks of five": "N=5 EPOCHS=2 RESTARTS=2 OLD",
+    "more spares than holders, some voted out": "N=5 EPOCHS=2 SHRINK=1",
+    "a client, and a restart": "N=3 CLIENT RESTARTS=1",
+    "a client, and an old disk": "N=3 CLIENT RESTARTS=1 OLD",
+    "a client, and an even split": "N=4 EPOCHS=2 CLIENT SHRINK=1 RESTARTS=1",
+}
+PLANTED = {
+    "NO_MAJORITY": "a newcomer, or four voters",
+    "NO_FENCE": "a newcomer, or four voters",
+    "NO_JOINT_CONFIGURATION": "a newcomer, or four voters",
+    "SHRINKS_IN_ONE_STEP": "more spares than holders, some voted out",
+    "HOLDERS_SUFFICE": "more spares than holders, some voted out",
+    "OLD_DISKS_VOTE": "an old disk",
+    "OLD_DISKS_ACCEPT": "an old disk",
+    "EMPTY_DISK_KEEPS_ITS_NAME": "an empty disk",
+    "ONE_COPY": "an empty disk",
+    "PRUNES_EARLY": "an empty disk",
+    "IGNORES_THE_WITNESS": "a client, and an old disk",
+}
+
+
+def search(directory, settings):
+    shutil.copy(Path(__file__).with_name("epochs.pml"), directory)
+    options = [f"-D{setting}" for setting in settings.split()]
+    subprocess.run(["spin", *options, "-a", "epochs.pml"], cwd=directory, check=True)
+    flags = ["-O1", "-w", "-fwrapv", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-DMEMLIM=2000"]
+    subprocess.run(["cc", *flags, "-o", "pan", "pan.c"], cwd=directory, check=True)
+    return subprocess.run(["./pan", "-n", "-m1000", "-w22"], cwd=directory, capture_output=True, text=True).stdout
+
+
+@pytest.mark.parametrize("world", WORLDS)
+def test_no_state_breaks_a_promise(tmp_path, world):
+    said = search(tmp_path, WORLDS[world])
+    assert "errors: 0" in said and not re.search("not completed|MEMLIM|too small", said), said
+
+
+@pytest.mark.parametrize("bug", PLANTED)
+def test_a_planted_bug_is_caught(tmp_path, bug):
+    said = search(tmp_path, f"{WORLDS[PLANTED[bug]]} BUG={bug}")
+    assert re.search("pan:1: assertion violated", said), said
