@@ -30,7 +30,7 @@ tessel_components(
   runtime
   cluster/net cluster/checkpoint cluster/protocol cluster/simulator cluster/node
   cluster/launch
-  tools/report tools/cli)
+  tools/report tools/resident tools/cli tools/library)
 
 if(TESSEL_FUZZ)
   add_subdirectory(tests/fuzz)

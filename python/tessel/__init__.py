@@ -3,12 +3,16 @@
     result = tessel.run("solver.tsl", inputs={"A": matrix, "b": vector}, processes=8)
     result["x"]
 
+    with tessel.Job("solver.tsl", inputs={"A": matrix}, processes=8) as job:
+        x = job.solve(vector)  # A function of the program. The workers and A's plan stay alive between calls.
+
 In IPython or Jupyter, `%load_ext tessel` gives the `%%tessel` cell magic. See docs/python.md.
 """
 from .errors import Error, InternalError, Mistake, TryLater
+from .resident import Job, operator
 from .running import Result, check, executable, explain, run
 
-__all__ = ["Error", "InternalError", "Mistake", "Result", "TryLater", "check", "executable", "explain", "run"]
+__all__ = ["Error", "InternalError", "Job", "Mistake", "Result", "TryLater", "check", "executable", "explain", "operator", "run"]
 
 
 def load_ipython_extension(shell):

@@ -7,6 +7,7 @@
 
 #include "base/encoding.h"
 #include "base/errors.h"
+#include "base/files/reader.h"
 #include "data/sparse/array_files.h"
 #include "runtime/survey.h"
 
@@ -44,8 +45,13 @@ FileToRead choose_file(Worker& worker, const plan::File& file, plan::ArrayId arr
   return {location};
 }
 
+std::optional<std::string> given_by_caller(const Worker& worker, const plan::File& file) {
+  return worker.caller ? worker.caller->name_of_input(file) : std::nullopt;
+}
+
 /// Rank 0 chooses for all, since machines may see different directories.
 FileToRead file_to_read(Worker& worker, const plan::File& file, plan::ArrayId array) {
+  if (const auto name = given_by_caller(worker, file)) return {worker.caller->location_of(*name)};
   const std::string bytes = dense::from_rank_0(
       worker.team, [&] { return encoding::encode(choose_file(worker, file, array)); });
   const FileToRead chosen = encoding::decode<FileToRead>(bytes).value();
@@ -101,9 +107,13 @@ void on_rank_0(Worker& worker, const std::function<void()>& action) {
 /// Other inputs are used as dense arrays anyway, so their zeros are not counted.
 bool may_be_sparse(const plan::Array& array, const files::Location& location) {
   if (array.storage != Storage::automatic) return array.storage == Storage::sparse;
-  return files::lists_entries(files::format_of(location)) ||
+  const files::Format format = files::format_of(location);
+  return files::lists_entries(format) ||
+         (format == files::Format::memory && files::describe(location).lists_entries) ||
          (array.is_operator && !array.keeps_zero_signs);
 }
+
+}  // namespace
 
 void read_into(Worker& worker, Instance& instance, const files::Location& location,
                bool can_be_read_again) {
@@ -126,8 +136,6 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
   instance.version_read = instance.version();
   instance.origin.reset();
 }
-
-}  // namespace
 
 void start_files(Worker& worker, job::Inputs inputs, dense::WrittenFiles::State written) {
   const bool writes = std::ranges::any_of(worker.plan.steps, [](const plan::Step& step) {
@@ -158,9 +166,14 @@ void read_input(Worker& worker, Instance& instance, const files::Location& locat
 
 void run_step(Worker& worker, const plan::Read& read) {
   worker.traps.settle();
+  Instance& instance = worker.instances[read.array];
+  if (const auto name = given_by_caller(worker, read.file))
+    return worker.caller->read(
+        *name, instance,
+        describe(worker.plan.arrays[read.array], dense::shape_of(instance.region)));
   const auto [location, is_input] = file_to_read(worker, read.file, read.array);
-  if (is_input) return read_input(worker, worker.instances[read.array], location);
-  read_into(worker, worker.instances[read.array], location, /*can_be_read_again=*/false);
+  if (is_input) return read_input(worker, instance, location);
+  read_into(worker, instance, location, /*can_be_read_again=*/false);
 }
 
 void run_step(Worker& worker, const plan::Write& write) {
@@ -169,6 +182,8 @@ void run_step(Worker& worker, const plan::Write& write) {
   Instance& instance = worker.instances[write.array];
   const files::Declared declared =
       describe(worker.plan.arrays[write.array], dense::shape_of(instance.region));
+  if (const auto name = worker.caller ? worker.caller->name_of_output(write.file) : std::nullopt)
+    return worker.caller->write(*name, instance, declared);
   files::DraftOptions options;
   on_rank_0(worker, [&] {
     options = worker.written.begin_write(location.path, may_be_read(worker, location),

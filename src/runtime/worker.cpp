@@ -33,6 +33,7 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
       products(team, plan, instances, threads, traps, progress) {
   for (Workspace& workspace : workspaces)
     workspace.context = {frame.data(), &workspace.trap, kernels.externs(), team.tiles()};
+  if (host.caller()) caller.emplace(*this, *host.caller());
   groupings.items.resize(plan.reductions.size());
   wholes_.items.resize(plan.reductions.size());
   keyeds_.items.resize(plan.reductions.size());

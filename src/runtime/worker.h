@@ -11,6 +11,7 @@
 #include "data/dense/written_files.h"
 #include "data/reductions/keyed.h"
 #include "data/reductions/whole.h"
+#include "runtime/caller_steps.h"
 #include "runtime/frame.h"
 #include "runtime/instances.h"
 #include "runtime/loaded_kernels.h"
@@ -87,6 +88,7 @@ struct Worker {
   dense::WrittenFiles written;
 
   Products products;
+  std::optional<CallerSteps> caller;  // In a resident job.
   /// For a survey: why each array that might be sparse is so, or is not.
   std::map<plan::ArrayId, std::string> storage_reasons;
   /// And how each statement over such arrays ran, by its place in the source.

@@ -1,6 +1,6 @@
 """Follows the guides as a reader would.
 
-A `tessel` or `python` listing is saved under the name in its first line. A `console` listing is typed
+A listing of a program is saved under the name in its first line. A `console` listing is typed
 into one shell, and must show the lines that follow its commands, in order, where `...` is anything.
 Only a command that is shown complaining may fail.
 """
@@ -20,14 +20,15 @@ def type_in(tessel, listing):
         may_fail = shown.startswith("error")
         script += [command, "[ $? != 0 ] || exit 1" if may_fail else "[ $? = 0 ] || exit 1"]
     path = f"{tessel.directory}/bin:{tessel.environment['PATH']}"
-    found = tessel.start_other("bash", "-c", "\n".join(script), env={"PATH": path, "PYTHONPATH": str(ROOT / "python")}).wait().stdout
+    found = tessel.start_other("bash", "-c", "\n".join(script), env={"PATH": path, "PYTHONPATH": str(ROOT / "python"),
+                                                                   "PKG_CONFIG_PATH": str(TESSEL.parents[1] / "lib/pkgconfig")}).wait().stdout
     lines = iter(found.splitlines())
     for shown in "".join(shown for _, shown in steps).splitlines():
         pattern = ".*".join(map(re.escape, shown.split("...")))
         assert shown == "..." or any(re.fullmatch(pattern, line) for line in lines), f"expected {shown!r} in:\n{found}"
 
 
-@pytest.mark.parametrize("guide", ["tutorial", "coming-from", "files", "python"])
+@pytest.mark.parametrize("guide", ["tutorial", "coming-from", "files", "python", "calling"])
 def test_the_examples_do_what_the_guide_says(tessel, guide):
     (tessel.directory / "bin").mkdir()
     (tessel.directory / "bin/tessel").symlink_to(TESSEL)
@@ -37,7 +38,7 @@ def test_the_examples_do_what_the_guide_says(tessel, guide):
     for kind, text in listings:
         if kind == "console":
             type_in(tessel, text)
-        elif kind in ("tessel", "python"):
+        elif kind in ("tessel", "python", "c", "fortran"):
             tessel.write(text, text.split()[1])
 
 

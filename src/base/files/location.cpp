@@ -106,6 +106,7 @@ Location place_output(const std::string& name, const std::string& directory,
 }
 
 Format format_of(const Location& location) {
+  if (location.memory >= 0) return Format::memory;
   if (const auto format = format_by_ending(location.path)) return *format;
   const bool is_text = location.path.ends_with(".csv") || location.path.ends_with(".txt");
   throw UserError(fmt::format(

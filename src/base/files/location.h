@@ -9,7 +9,7 @@
 
 namespace tessel::files {
 
-enum class Format { npy, npz, matrix_market, hdf5, segy };
+enum class Format { npy, npz, matrix_market, hdf5, segy, memory };
 
 struct Location {
   std::string path;
@@ -18,6 +18,7 @@ struct Location {
   std::string name;  // What the program calls the input or output, if anything.
   /// The file is meant for this array alone, so its only dataset will do, whatever its name.
   bool is_own_file = true;
+  int memory = -1;  // If it is an argument of a resident job, the descriptor of those.
   TESSEL_FIELDS(path, dataset, name, is_own_file)
 };
 
@@ -26,6 +27,10 @@ using Bindings = std::map<std::string, std::string>;
 
 /// Splits `path` or `path:dataset`. A relative path is taken from `directory`.
 Location locate(const std::string& text, const std::string& directory = "");
+
+inline Location in_memory(int descriptor, const std::string& name) {
+  return {.path = "the caller", .name = name, .memory = descriptor};
+}
 
 /// `location`, as where the program reads the array `name` from.
 Location for_array(Location location, const std::string& name);

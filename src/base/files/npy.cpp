@@ -112,7 +112,9 @@ const Type& unfold(const Type& type, Shape& shape) {
   return unfold(type.fields[0], shape);
 }
 
-std::string descr_of(const Type& type) {
+}  // namespace
+
+std::string npy_description(const Type& type) {
   if (type.kind != Type::Kind::tuple) {
     const Number number = element_of(type).fields[0].number;
     return fmt::format("'{}{}{}'", number.bytes == 1 ? '|' : '<', "biufc"[int(number.kind)],
@@ -121,14 +123,12 @@ std::string descr_of(const Type& type) {
   std::vector<std::string> fields;
   for (std::size_t i = 0; i < type.fields.size(); ++i) {
     Shape shape;
-    const std::string item = descr_of(unfold(type.fields[i], shape));
+    const std::string item = npy_description(unfold(type.fields[i], shape));
     fields.push_back(fmt::format("('{}', {}{})", field_name(type, i), item,
                                  shape.empty() ? "" : ", " + to_string(shape)));
   }
   return fmt::format("[{}]", fmt::join(fields, ", "));
 }
-
-}  // namespace
 
 std::unique_ptr<StridedSource> open_npy(std::unique_ptr<Contents> contents) {
   auto array = std::make_unique<StridedSource>();
@@ -153,7 +153,7 @@ std::unique_ptr<StridedSource> open_npy(std::unique_ptr<Contents> contents) {
 }
 
 std::string npy_header(const Type& element, Shape shape) {
-  const std::string descr = descr_of(unfold(element, shape));
+  const std::string descr = npy_description(unfold(element, shape));
   return npy_header(descr, shape);
 }
 

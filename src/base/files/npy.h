@@ -12,7 +12,10 @@ std::unique_ptr<StridedSource> open_npy(std::unique_ptr<Contents> contents);
 /// become further dimensions, and tuples and records structured types.
 std::string npy_header(const Type& element, Shape shape);
 
-/// The same for any type that NumPy can name, such as `'|S3'`.
+/// What the header calls `descr`, for a type that is not a small array.
+std::string npy_description(const Type& type);
+
+/// As the first, for any type that NumPy can name, such as `'|S3'`.
 std::string npy_header(std::string_view descr, const Shape& shape);
 
 }  // namespace tessel::files

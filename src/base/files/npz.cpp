@@ -14,8 +14,8 @@ namespace {
 /// A member with one dimension.
 class Vector {
  public:
-  Vector(const ZipArchive& archive, std::string name) : name_(std::move(name)) {
-    auto contents = archive.open(name_ + ".npy");
+  Vector(const Members& archive, std::string name) : name_(std::move(name)) {
+    auto contents = archive(name_);
     try {
       array_ = open_npy(std::move(contents));
     } catch (const Malformed& problem) {
@@ -118,7 +118,7 @@ class Offsets {
 
 class SciPyMatrix : public SparseSource {
  public:
-  explicit SciPyMatrix(const ZipArchive& archive) : data_(archive, "data") {
+  explicit SciPyMatrix(const Members& archive) : data_(archive, "data") {
     Vector extents(archive, "shape");
     extents.expect_size(2, "a matrix");
     shape.resize(2);
@@ -155,7 +155,7 @@ class SciPyMatrix : public SparseSource {
 
 class Coordinates : public SciPyMatrix {
  public:
-  explicit Coordinates(const ZipArchive& archive)
+  explicit Coordinates(const Members& archive)
       : SciPyMatrix(archive), rows_(archive, "row"), columns_(archive, "col") {
     rows_.expect_size(entries, "as in `data`");
     columns_.expect_size(entries, "as in `data`");
@@ -173,7 +173,7 @@ class Coordinates : public SciPyMatrix {
 /// CSR, whose lines are rows, or CSC, whose lines are columns.
 class CompressedLines : public SciPyMatrix {
  public:
-  CompressedLines(const ZipArchive& archive, bool by_rows)
+  CompressedLines(const Members& archive, bool by_rows)
       : SciPyMatrix(archive),
         by_rows_(by_rows),
         indices_(archive, "indices"),
@@ -195,7 +195,7 @@ class CompressedLines : public SciPyMatrix {
   }
 
  private:
-  Vector open_offsets(const ZipArchive& archive) const {
+  Vector open_offsets(const Members& archive) const {
     Vector offsets(archive, "indptr");
     offsets.expect_size(shape[by_rows_ ? 0 : 1] + 1, "for the shape " + to_string(shape));
     return offsets;
@@ -226,15 +226,18 @@ class CompressedLines : public SciPyMatrix {
 };
 
 /// SciPy stores three letters, as bytes or as UTF-32.
-std::string sparse_format(const ZipArchive& archive) {
-  const auto text = open_npy(archive.open("format.npy"));
-  std::string letters(text->shape.empty() ? std::min<std::size_t>(text->element.bytes, 12) : 0, 0);
+std::string sparse_format(const Members& archive) {
+  const auto text = open_npy(archive("format"));
+  std::string letters(volume(text->shape) == 1 ? std::min<std::size_t>(text->element.bytes, 12) : 0,
+                      0);
   text->contents->read_at(text->offset, std::as_writable_bytes(std::span(letters)));
   std::erase_if(letters, [](char letter) { return letter < 'a' || letter > 'z'; });
   return letters;
 }
 
-std::unique_ptr<Source> open_sparse(const ZipArchive& archive) {
+}  // namespace
+
+std::unique_ptr<Source> open_scipy_matrix(const Members& archive) {
   const std::string format = sparse_format(archive);
   if (format == "coo") return std::make_unique<Coordinates>(archive);
   if (format == "csr" || format == "csc")
@@ -244,15 +247,14 @@ std::unique_ptr<Source> open_sparse(const ZipArchive& archive) {
       format));
 }
 
-}  // namespace
-
 std::unique_ptr<Source> open_npz(FileDescriptor file, const Location& location) {
   const ZipArchive archive(std::move(file));
   std::vector<std::string> names;
   for (const std::string& member : archive.members())
     if (member.ends_with(".npy")) names.push_back(member.substr(0, member.size() - 4));
   const auto has = [&](const std::string& name) { return std::ranges::count(names, name) > 0; };
-  if (location.dataset.empty() && has("format") && has("shape")) return open_sparse(archive);
+  if (location.dataset.empty() && has("format") && has("shape"))
+    return open_scipy_matrix([&](const std::string& name) { return archive.open(name + ".npy"); });
   return open_npy(archive.open(choose_dataset(location, names) + ".npy"));
 }
 

@@ -12,6 +12,7 @@
 #include "base/files/hdf5.h"
 #include "base/files/matching.h"
 #include "base/files/matrix_market.h"
+#include "base/files/members.h"
 #include "base/files/npy.h"
 #include "base/files/npz.h"
 #include "base/files/segy.h"
@@ -59,8 +60,10 @@ std::unique_ptr<Source> open_source(const Location& location, const Declared& ar
   const Format format = format_of(location);
   if (!location.dataset.empty() && format != Format::npz && format != Format::hdf5)
     throw Malformed("only HDF5 and .npz files hold arrays by name");
-  FileDescriptor file = open_input(location.path);
+  FileDescriptor file = format == Format::memory ? FileDescriptor() : open_input(location.path);
   switch (format) {
+    case Format::memory:
+      return open_argument(location.memory, location.name);
     case Format::npy:
       return open_npy(contents_of(std::move(file)));
     case Format::npz:

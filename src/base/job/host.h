@@ -12,6 +12,8 @@
 
 namespace tessel::job {
 
+class Caller;
+
 /// One worker's state at the end of an iteration. No image depends on which process made it, and
 /// any process can resume from the images of the tiles that it owns. Tile 0's holds the scalars.
 ///
@@ -62,6 +64,9 @@ class Host {
   /// Rank 0 reports a file of the job's own that is no longer as the restored state had it. A host
   /// that may go back further can then reject this checkpoint.
   virtual void lacks(const std::string& /*path*/) {}
+
+  /// Only a resident job has one.
+  virtual Caller* caller() { return nullptr; }
 
   /// This worker's machine, for messages.
   virtual std::string machine() const { return "this machine"; }

@@ -1,6 +1,7 @@
 #include "cluster/launch/local_run.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -31,16 +32,23 @@ class LocalRun {
  public:
   LocalRun(const Request& request, Scribe& scribe, Display& display)
       : job_(request.job),
+        caller_(request.caller),
         scribe_(scribe),
         display_(display),
         memory_(transport::SharedMemory::create(job_.processes, job_.processes * job_.threads)),
         zygote_([this](node::WorkerStart start) {
-          run_local_worker(job_, memory_, start.index, start.channel.get());
+          const auto caller = caller_.pid ? caller_.connect(std::move(start.shared)) : nullptr;
+          run_local_worker(job_, memory_, start.index, start.channel.get(), caller.get());
         }) {
     for (const int number : {SIGINT, SIGTERM, SIGUSR1}) {
       waits_.push_back(loop_.on_signal(number, [this] { stop(); }));
     }
     if (!is_ignored(SIGHUP)) waits_.push_back(loop_.on_signal(SIGHUP, [this] { stop(); }));
+    if (caller_.pid) {
+      waits_.push_back(loop_.every(100ms, [this] {
+        if (::getppid() != caller_.pid) stop();
+      }));
+    }
     if (request.job_directory.empty()) return;
     waits_.push_back(loop_.every(200ms, [this, ledger = Ledger(request.job_directory)] {
       if (ledger.take_order() == Order::stop) stop();
@@ -61,9 +69,9 @@ class LocalRun {
  private:
   void start_workers() {
     cores_ = node::claim_cores({.workers = job_.processes, .threads = job_.threads});
-    std::vector<node::Worker> workers =
-        zygote_.start(loop_, {.count = job_.processes, .cores = cores_.cores},
-                      [this](const node::WorkerEnd& end) { on_end(end); });
+    std::vector<node::Worker> workers = zygote_.start(
+        loop_, {.count = job_.processes, .shared = caller_.descriptors, .cores = cores_.cores},
+        [this](const node::WorkerEnd& end) { on_end(end); });
     for (const node::Worker& worker : workers) pids_.push_back(worker.pid);
     scribe_.workers(pids_);
     seconds_stopped_.resize(pids_.size());
@@ -130,8 +138,11 @@ class LocalRun {
       ending_ = {ExitStatus::bug,
                  failure_ + "\nThis is a bug in Tessel, or in an `extern fn` of the program."};
     } else {
-      ending_ = {ExitStatus::try_later,
-                 failure_ + "\nNothing was saved, so the same command starts from the beginning."};
+      ending_ = {
+          ExitStatus::try_later,
+          failure_ + (caller_.pid
+                          ? "\nA resident job is not saved, so start another."
+                          : "\nNothing was saved, so the same command starts from the beginning.")};
     }
   }
 
@@ -158,6 +169,7 @@ class LocalRun {
   }
 
   const job::Job& job_;
+  const CallerAddress& caller_;
   Scribe& scribe_;
   Display& display_;
   transport::SharedMemory memory_;

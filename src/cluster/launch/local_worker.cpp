@@ -12,12 +12,17 @@ namespace {
 /// One machine cannot save anything, so this only passes reports on.
 class LocalHost final : public job::Host {
  public:
-  LocalHost(int rank, int channel) : rank_(rank), channel_(channel) {}
+  LocalHost(int rank, int channel, job::Caller* caller)
+      : rank_(rank), channel_(channel), caller_(caller) {}
 
   std::optional<std::vector<job::SavedImage>> restore() override { return std::nullopt; }
   bool saves() const override { return false; }
   void running(std::int64_t) override {}
-  void print(std::int64_t, const std::string& line) override { send(line); }
+  void print(std::int64_t, const std::string& line) override {
+    if (caller_) return caller_->print(line);
+    send(line);
+  }
+  job::Caller* caller() override { return caller_; }
   void finished(const job::Summary& summary) override { send(summary); }
 
   void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>&,
@@ -33,15 +38,16 @@ class LocalHost final : public job::Host {
   void send(const LocalReport& report) { net::write_frame(channel_, encoding::encode(report)); }
 
   int rank_, channel_;
+  job::Caller* caller_;
   std::chrono::steady_clock::time_point next_report_;
 };
 
 }  // namespace
 
 void run_local_worker(const job::Job& job, const transport::SharedMemory& memory, int rank,
-                      int channel) {
+                      int channel, job::Caller* caller) {
   transport::Endpoint endpoint(memory, transport::Placement::even(job.processes), rank);
-  LocalHost host(rank, channel);
+  LocalHost host(rank, channel, caller);
   runtime::run(job, endpoint, host);
 }
 

@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "base/job/caller.h"
 #include "base/job/job.h"
 #include "comm/transport/shared_memory.h"
 
@@ -12,6 +13,6 @@ namespace tessel::launch {
 using LocalReport = std::variant<std::string, std::int64_t, job::Summary>;
 
 void run_local_worker(const job::Job& job, const transport::SharedMemory& memory, int rank,
-                      int channel);
+                      int channel, job::Caller* caller);
 
 }  // namespace tessel::launch

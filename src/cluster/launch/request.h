@@ -3,11 +3,14 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/errors.h"
+#include "base/job/caller.h"
 #include "base/job/job.h"
 #include "cluster/protocol/reports.h"
 
@@ -33,6 +36,14 @@ struct Machines {
   bool simulated = false, allow_memory_scratch = false;
 };
 
+/// The process that a resident job serves. It is this one's parent, and the job ends with it.
+struct CallerAddress {
+  int pid = 0;  // 0 for any other job.
+  std::vector<int> descriptors;
+  /// Each worker calls this, with its copies of those.
+  std::function<std::unique_ptr<job::Caller>(std::vector<FileDescriptor>)> connect;
+};
+
 struct Request {
   job::Job job;  // Its paths are absolute. Zero processes or tiles leave the choice to `settle`.
   std::string program, program_text;
@@ -49,6 +60,7 @@ struct Request {
   std::string archive;
   std::chrono::seconds archive_period{600}, save_period{60};
 
+  CallerAddress caller;
   bool quiet = false;
   std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();
 

@@ -51,25 +51,25 @@ std::optional<Sorted> read_entries(collectives::Team& team, const files::Locatio
   return sorted;
 }
 
+void visit_entries(const Sorted& matrix, const files::EntryVisitor& visit) {
+  constexpr std::size_t kBatch = 8192;
+  std::vector<std::int64_t> rows;
+  for (const EntryList& list : matrix.tiles)
+    for (const EntryList::Run& run : list.runs())
+      for (std::size_t i = run.begin; i < run.end;) {
+        rows.push_back(run.row);
+        if (++i < list.size() && rows.size() < kBatch) continue;
+        const std::size_t first = i - rows.size();
+        visit({rows, list.columns().subspan(first, rows.size()), list.value(first)});
+        rows.clear();
+      }
+}
+
 void write_entries(dense::ArrayFiles& files, const files::Location& location,
                    const files::Declared& declared, const Sorted& matrix,
                    const files::DraftOptions& options) {
-  constexpr std::size_t kBatch = 8192;
-  files.write_entries(
-      location, declared,
-      [&](const files::EntryVisitor& visit) {
-        std::vector<std::int64_t> rows;
-        for (const EntryList& list : matrix.tiles)
-          for (const EntryList::Run& run : list.runs())
-            for (std::size_t i = run.begin; i < run.end;) {
-              rows.push_back(run.row);
-              if (++i < list.size() && rows.size() < kBatch) continue;
-              const std::size_t first = i - rows.size();
-              visit({rows, list.columns().subspan(first, rows.size()), list.value(first)});
-              rows.clear();
-            }
-      },
-      options);
+  files.write_entries(location, declared, std::bind_front(visit_entries, std::cref(matrix)),
+                      options);
 }
 
 }  // namespace tessel::sparse

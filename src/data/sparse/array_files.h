@@ -24,4 +24,7 @@ void write_entries(dense::ArrayFiles& files, const files::Location& location,
                    const files::Declared& declared, const Sorted& matrix,
                    const files::DraftOptions& options = {});
 
+/// Visits this worker's entries, tile by tile. It is not collective.
+void visit_entries(const Sorted& matrix, const files::EntryVisitor& visit);
+
 }  // namespace tessel::sparse

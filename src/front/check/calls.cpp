@@ -15,6 +15,7 @@
 #include "front/check/reduction_uses.h"
 #include "front/check/regions.h"
 #include "front/check/types.h"
+#include "front/syntax/parse.h"
 
 namespace tessel::check {
 namespace {
@@ -97,20 +98,6 @@ Outcome emit_call(Context& context, FunctionName function, const Binding& bindin
           call.result_array};
 }
 
-bool returns_value(const syntax::Block& block) {
-  return std::ranges::any_of(block, [](const syntax::Stmt& statement) {
-    return std::visit(
-        []<class Node>(const Node& node) {
-          if constexpr (std::is_same_v<Node, syntax::Return>) return node.value.has_value();
-          if constexpr (std::is_same_v<Node, syntax::If>)
-            return returns_value(node.then) || returns_value(node.otherwise);
-          if constexpr (requires { node.body; }) return returns_value(node.body);
-          return false;
-        },
-        statement.node);
-  });
-}
-
 bool differs_by_element(const Context& context, const Binding& binding) {
   return std::ranges::any_of(values_of(binding),
                              [&](const Expr& value) { return find_free_index(context, value); });
@@ -121,7 +108,7 @@ Outcome call_declared(Context& context, FunctionName function, const Binding& bi
   const syntax::Function& written = *function.syntax;
   const Instance* instance = &instantiate(context, function, binding, span);
   if (!instance->finished && (!written.result || written.result->kind == Kind::region) &&
-      returns_value(written.body))
+      syntax::returns_value(written.body))
     throw Mistake("recursion-needs-type", span,
                   "`{}` calls itself, so the type of its result must be written", written.name.text)
         .see(written.name.span, "declared here")

@@ -11,4 +11,7 @@ namespace tessel::syntax {
 [[nodiscard]] Block parse(const Sources& sources, FileId file,
                           std::vector<Diagnostic>& diagnostics);
 
+/// Whether some `return` in a function's body has a value.
+bool returns_value(const Block& block);
+
 }  // namespace tessel::syntax

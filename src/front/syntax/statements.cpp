@@ -149,6 +149,20 @@ Block parse_block(Cursor& in, Diagnostics& diagnostics) {
   return block;
 }
 
+bool returns_value(const Block& block) {
+  return std::ranges::any_of(block, [](const Stmt& statement) {
+    return std::visit(
+        []<class Node>(const Node& node) {
+          if constexpr (std::is_same_v<Node, Return>) return node.value.has_value();
+          if constexpr (std::is_same_v<Node, If>)
+            return returns_value(node.then) || returns_value(node.otherwise);
+          if constexpr (requires { node.body; }) return returns_value(node.body);
+          return false;
+        },
+        statement.node);
+  });
+}
+
 Block parse(const Sources& sources, FileId file, Diagnostics& diagnostics) {
   const std::string& text = sources[file].text;
   Cursor in(text, {file, 0, std::uint32_t(text.size())});

@@ -108,19 +108,28 @@ void add_checkpoints(CLI::App& command, RunOptions& run) {
                    "Accept scratch that a power cut would lose");
 }
 
-void add_options(CLI::App& command, RunOptions& run) {
-  launch::Request& request = run.request;
-  add_program(command, run.program);
-  option(command, "-n,--processes", "N", request.job.processes,
+void add_job(CLI::App& command, ProgramOptions& program, job::Job& job) {
+  add_program(command, program);
+  option(command, "-n,--processes", "N", job.processes,
          "By default one a machine, or under Slurm one a core")
       ->check(positive);
-  option(command, "--tiles", "T", request.job.tiles, "By default one a process")->check(positive);
-  option(command, "--threads", "K", request.job.threads, "In each process (1)")->check(positive);
-  add_inputs(command, run.program);
-  option(command, "--output", "DIR", request.job.output_directory, "`output m` is DIR/m.npy");
+  option(command, "--tiles", "T", job.tiles, "By default one a process")->check(positive);
+  option(command, "--threads", "K", job.threads, "In each process (1)")->check(positive);
+  add_inputs(command, program);
+  option(command, "--output", "DIR", job.output_directory, "`output m` is DIR/m.npy");
+  command.add_flag("--profile", job.profile, "Show time and messages by source line");
+}
+
+void add_options(CLI::App& command, ServeOptions& serve) {
+  add_job(command, serve.program, serve.job);
+  command.group("");  // Only the library starts it.
+}
+
+void add_options(CLI::App& command, RunOptions& run) {
+  launch::Request& request = run.request;
+  add_job(command, run.program, request.job);
   option(command, "--job", "DIR", request.job_directory, "Holds the job's log, state and keys");
   option(command, "--events", "FILE", request.events, "Append what happens, as JSON lines");
-  command.add_flag("--profile", request.job.profile, "Show time and messages by source line");
   command.add_flag("-q,--quiet", request.quiet, "Show no progress");
   command.add_flag("--interpret", run.interpret, "Use the slow reference interpreter");
   add_machines(command, run);
@@ -223,6 +232,7 @@ ExitStatus parse_and_run(int count, char** words) {
   app.get_formatter()->column_width(32);
   ExitStatus status = ExitStatus::mistake;
   add_command(app, status, "run", "Run a program, or attach to or resume its job", run_program);
+  add_command(app, status, "serve", "Be a resident job", serve_program);
   add_command(app, status, "check", "Find a program's mistakes", check_program);
   add_command(app, status, "explain", "Show what is fused, stored and sent", explain_program);
   add_command(app, status, "status", "Show how a job is doing, given its directory", show_status);

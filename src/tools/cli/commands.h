@@ -26,6 +26,12 @@ struct RunOptions {
 };
 ExitStatus run_program(RunOptions options);
 
+struct ServeOptions {
+  ProgramOptions program;
+  job::Job job{.output_directory = ".", .processes = 0, .tiles = 0};
+};
+ExitStatus serve_program(ServeOptions options);
+
 struct CheckOptions {
   ProgramOptions program;
   bool laws = false;

@@ -1,0 +1,216 @@
+"""A job whose workers, arrays and operator plans stay alive between calls."""
+import collections
+import ctypes
+import functools
+import json
+import os
+import sys
+import tempfile
+import threading
+import weakref
+from pathlib import Path
+
+import numpy as np
+
+from . import library
+from .errors import Error, error_for
+from .running import _flags, _program_path, _spelling
+
+PRODUCTS = """
+region Rows = [0..?]
+region Columns = [0..?]
+input A: [Rows, Columns] {T}
+fn forward(x: [Columns] {T}) -> [Rows] {T} {{
+  var y: [Rows] {T}
+  [i in Rows] y = sum[j in Columns](A[i, j] * x[j])
+  return y
+}}
+fn adjoint(y: [Rows] {T}) -> [Columns] {T} {{
+  var x: [Columns] {T}
+  [j in Columns] x = sum[i in Rows]({adjoint} * y[i])
+  return x
+}}
+"""
+
+
+class Job:
+    """Compiles a program, runs its top level, and then serves calls to its functions: `job.solve(b)`.
+
+    The arguments are those of `tessel.run`, for one machine. `sparse` may name functions too.
+    `outputs` has the latest value of each `output`, and `printed` what the last call printed.
+    """
+
+    def __init__(self, program, inputs=None, params=None, *, processes=None, sparse=(), echo=True, **options):
+        self._library, self._lock = library.load(), threading.RLock()
+        self._handle = self._library.tessel_new()
+        if not self._handle:
+            raise Error("there is no memory or descriptor to spare for a job")
+        weakref.finalize(self, self._library.tessel_free, self._handle)
+        self._sparse = {sparse} if isinstance(sparse, str) else set(sparse)
+        self._echo, self.outputs, self.printed, self.messages = echo, {}, "", ""
+        words = _flags({"processes": processes, **options})
+        for name, value in (params or {}).items():
+            words += ["--set", f"{name}={_spelling(value)}"]
+        inputs = dict(inputs or {})
+        for name in [name for name, value in inputs.items() if isinstance(value, (str, os.PathLike))]:
+            words += ["--bind", f"{name}={os.path.abspath(inputs.pop(name))}"]
+        words = (ctypes.c_char_p * (len(words) + 1))(*(os.fsencode(str(word)) for word in words))
+        with tempfile.TemporaryDirectory(prefix="tessel-") as folder:
+            self._request(self._library.tessel_begin_start, _program_path(program, Path(folder)), inputs, words)
+        self._functions = json.loads(self._library.tessel_interface(self._handle))["functions"]
+        self.outputs.update(self._results())
+
+    def call(self, name, /, *arguments, **named):
+        """Returns the function's result. An array that is `inout` is changed in place."""
+        function = self._functions.get(name, {"parameters": []})  # If there is none, the job says so.
+        parameters = {parameter["name"]: parameter for parameter in function["parameters"]}
+        if name in self._functions and (len(arguments) > len(parameters) or named.keys() & list(parameters)[:len(arguments)]):
+            raise TypeError(f"{name}({', '.join(parameters)}) was given too many arguments, or one twice")
+        given = {**dict(zip(parameters, arguments)), **named}
+        changed = {key: given[key] for key in given if parameters.get(key, {}).get("inout") and parameters[key]["array"]}
+        for key, array in changed.items():
+            if not isinstance(array, np.ndarray) or not array.flags.writeable:
+                raise TypeError(f"`{key}` is inout, so it needs a NumPy array that can be written to")
+        for key in given:
+            if not parameters.get(key, {"array": True})["array"]:
+                given[key] = _one_element(given[key])
+        with self._lock:
+            self._request(self._library.tessel_begin_call, name, given)
+            results = self._results(name)
+        for key, array in changed.items():
+            np.copyto(array, results.pop(key).reshape(array.shape), casting="same_kind")
+        result = results.pop("return", None)
+        self.outputs.update(results)
+        return _value_of(result) if function["result"] == "value" else result
+
+    def replace(self, **inputs):
+        """Gives inputs new values of the same shape. What the top level computed from them stays as it is."""
+        with self._lock:
+            for name, value in inputs.items():
+                self._request(self._library.tessel_begin_call, name, {name: value})
+
+    def operator(self, forward, adjoint=None):
+        """A SciPy LinearOperator made of two functions of one array, on flattened arrays."""
+        from scipy.sparse.linalg import LinearOperator
+
+        def flattened(name):
+            with self._lock:
+                self._request(self._library.tessel_begin_describe, name, {})
+                types = {key: (library.shape_of(result), library.dtype_of(result)) for key, result in self._each_result()}
+            arrays = [each["name"] for each in self._functions[name]["parameters"] if each["array"] and not each["optional"]]
+            if len(arrays) != 1:
+                raise TypeError(f"`{name}` must be a function of one array")
+            shape, dtype = types[arrays[0]]
+            return np.zeros(shape, dtype), lambda x: self.call(name, **{arrays[0]: _rounded(x, dtype).reshape(shape)}).ravel()
+
+        zeros, matvec = flattened(forward)
+        sample = matvec(zeros)
+        return LinearOperator((sample.size, zeros.size), matvec, adjoint and flattened(adjoint)[1], dtype=sample.dtype)
+
+    def close(self):
+        """Ends the workers. `messages` is then what Tessel had to say, such as a profile."""
+        with self._lock:
+            if self.is_running:
+                self._library.tessel_stop(self._handle)
+                self.messages = self._message()
+
+    @property
+    def is_running(self):
+        return bool(self._library.tessel_is_running(self._handle))
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def __getattr__(self, name):
+        if name not in self.__dict__.get("_functions", ()):
+            raise AttributeError(f"the program has no function `{name}`")
+        return functools.partial(self.call, name)
+
+    def __dir__(self):
+        return [*super().__dir__(), *self._functions]
+
+    def _message(self):
+        return self._library.tessel_message(self._handle).decode(errors="replace")
+
+    def _check(self, status):
+        if status > 0:
+            raise error_for(status, self._message(), self.printed)
+
+    def _request(self, begin, name, arguments, *rest):
+        self.printed, lines = "", []
+        self._library.tessel_clear(self._handle)
+        for key, value in arguments.items():
+            if hasattr(value, "tocsr"):
+                self._check(self._library.tessel_put_sparse(self._handle, key.encode(), library.to_sparse(value)))
+            else:
+                self._check(self._library.tessel_put(self._handle, key.encode(), library.to_array(value)))
+        try:
+            status = begin(self._handle, os.fsencode(name), *rest) or library.WAITING
+            while status < 0:
+                status = self._library.tessel_wait(self._handle, 50)
+                if status == library.PRINTED:
+                    lines.append(self._message() + "\n")
+                    if self._echo:
+                        sys.stdout.write(lines[-1])
+        except BaseException:  # Such as Ctrl-C. A call cannot be left half done, so the job ends.
+            self._library.tessel_stop(self._handle)
+            raise
+        self.printed = "".join(lines)
+        self._check(status)
+
+    def _each_result(self):
+        index, result = 0, library.Result()
+        while self._library.tessel_result_at(self._handle, index, result):
+            yield result.name.decode(), result
+            index, result = index + 1, library.Result()
+
+    def _results(self, function=None):
+        return {name: library.from_result(result, (function if name == "return" else name) in self._sparse)
+                for name, result in dict(self._each_result()).items() if "." not in name}
+
+
+def operator(matrix, **options):
+    """A SciPy LinearOperator whose products with `matrix` run in a Job of its own, with these options."""
+    single, is_complex = matrix.dtype in (np.float32, np.complex64), matrix.dtype.kind == "c"
+    element = ("c64" if single else "c128") if is_complex else ("f32" if single else "f64")
+    job = Job(PRODUCTS.format(T=element, adjoint="conj(A[i, j])" if is_complex else "A[i, j]"), {"A": matrix}, **options)
+    result = job.operator("forward", "adjoint")
+    result.job = job
+    return result
+
+
+def _rounded(vector, dtype):
+    """SciPy's solvers work in 64 bits whatever the operator's type."""
+    return np.asarray(vector).astype(dtype, casting="same_kind", copy=False)
+
+
+def _one_element(value):
+    """A value travels as an array of one element. A dictionary or a named tuple is a record."""
+    fields = value._asdict() if hasattr(value, "_asdict") else value
+    if isinstance(value, tuple) and fields is value and len({(type(field), np.shape(field)) for field in value}) > 1:
+        fields = {f"f{i}": field for i, field in enumerate(value)}
+    if not isinstance(fields, dict):
+        return np.asarray(value)[np.newaxis]
+    parts = {name: _one_element(field) for name, field in fields.items()}
+    record = np.empty(1, [(name, part.dtype, part.shape[1:]) for name, part in parts.items()])
+    for name, part in parts.items():
+        record[name] = part
+    return record
+
+
+@functools.lru_cache
+def _record_type(names):
+    return collections.namedtuple("Record", names, rename=True)
+
+
+def _value_of(array):
+    """A number, a named tuple, or an array if the value is a small array."""
+    value = array[0] if array.shape == (1,) else array
+    if isinstance(value, np.ndarray) and value.ndim:
+        return value
+    if not value.dtype.names:
+        return value.item()
+    return _record_type(value.dtype.names)(*(_value_of(np.asarray(field)) for field in value))

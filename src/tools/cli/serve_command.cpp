@@ -1,0 +1,90 @@
+// `tessel serve`: a resident job, which the C library starts.
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "base/files/members.h"
+#include "base/files/reader.h"
+#include "cluster/launch/display.h"
+#include "cluster/launch/run.h"
+#include "front/tree/walk.h"
+#include "tools/cli/program.h"
+#include "tools/report/profile.h"
+#include "tools/resident/connection.h"
+#include "tools/resident/driver.h"
+
+namespace tessel::cli {
+namespace {
+
+void take_descriptors() {
+  for (const int number : {kWireSocket, kWireArguments, kWireResults})
+    if (fcntl(number, F_SETFD, FD_CLOEXEC) < 0)
+      throw UserError("`tessel serve` is started by Tessel's library; see docs/calling.md");
+  closefrom(kWireResults + 1);  // Whatever else the caller left open.
+}
+
+void require_inputs(const resident::Interface& interface, const std::set<std::string>& given) {
+  for (const std::string& name : given) {
+    const auto entry = std::ranges::find(interface.entries, name, &resident::Entry::name);
+    if (entry == interface.entries.end() || entry->kind != resident::Entry::Kind::input)
+      throw UserError(fmt::format("the program has no input `{}`", name));
+  }
+}
+
+/// The inputs can be looked at. Of the arguments, only a matrix is expected to come as entries.
+void expect_formats(const tree::Program& program, const std::set<std::string>& given,
+                    lower::FileFormats& formats) {
+  std::set<std::uint32_t> seen;
+  tree::for_each_statement(program.main, [&](const tree::Stmt& statement) {
+    const auto* read = std::get_if<tree::Read>(&statement.node);
+    if (!read || !seen.insert(read->array.value).second) return;
+    const tree::File& file = read->file;
+    const tree::Array& array = program.arrays[read->array];
+    bool lists_entries = array.factors.size() > 1 || array.storage == Storage::sparse;
+    if (given.contains(file.name))
+      lists_entries = files::describe(files::in_memory(kWireArguments, file.name)).lists_entries;
+    else if (!file.name.empty() || !file.path[0].literal.starts_with(job::kCallerPrefix))
+      return;
+    if (lists_entries)
+      formats.read_whole.erase(read->array.value);
+    else
+      formats.read_whole.insert(read->array.value);
+  });
+}
+
+}  // namespace
+
+ExitStatus serve_program(ServeOptions options) {
+  const pid_t caller = getppid();
+  take_descriptors();
+  LoadedProgram program = load(options.program, Purpose::run);
+  resident::Driver driver =
+      resident::make_driver(options.program.path, program.parameters, program.tree.subnormals);
+  program.tree = std::move(driver.program);
+  const std::set<std::string> given = files::argument_names(kWireArguments);
+  require_inputs(driver.interface, given);
+  compiler::Options compiling = compiler_options(options.program, program);
+  expect_formats(program.tree, given, compiling.formats);
+
+  launch::Request request{.job = options.job, .quiet = true};
+  job::Job& job = request.job;
+  job.executable =
+      compiler::compile_and_build(program.tree, compiling, compiler::Processors::this_machine);
+  job.parameters = program.parameters;
+  job.bindings = program.bindings;
+  job.input_directory = program.input_directory;
+  job.output_directory = full_path(job.output_directory);
+  request.caller = {caller,
+                    {kWireSocket, kWireArguments, kWireResults},
+                    [&](std::vector<FileDescriptor> descriptors) {
+                      return std::make_unique<resident::Connection>(driver.interface,
+                                                                    std::move(descriptors));
+                    }};
+  const launch::Ending ending = launch::run(request);
+  if (ending.status != ExitStatus::done) complain(ending.status, ending.message);
+  if (job.profile && !ending.summary.steps.empty())
+    fmt::print(stderr, "{}", report::profile_table(ending.summary, launch::terminal_width()));
+  return ending.status;
+}
+
+}  // namespace tessel::cli

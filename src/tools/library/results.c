@@ -1,0 +1,158 @@
+// Finds results in the memory that the workers wrote, and copies them out.
+#include <complex.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "tools/library/state.h"
+
+static int map_results(tessel_job* job) {
+  const size_t bytes = lseek(job->results, 0, SEEK_END);
+  if (bytes <= job->mapped_bytes) return 1;
+  void* start = job->mapped ? mremap(job->mapped, job->mapped_bytes, bytes, MREMAP_MAYMOVE)
+                            : mmap(NULL, bytes, PROT_READ, MAP_SHARED, job->results, 0);
+  if (start == MAP_FAILED) return 0;
+  job->mapped = start;
+  job->mapped_bytes = bytes;
+  return 1;
+}
+
+/// The first if `previous` is null; null after the last.
+static const struct WireResult* next_result(tessel_job* job, const struct WireResult* previous) {
+  if (!previous && !(job->has_results && map_results(job))) return NULL;
+  const struct WireResult* next =
+      (const void*)(job->mapped + (previous ? previous->member.next : 0));
+  return next->member.name[0] ? next : NULL;
+}
+
+static tessel_result result_of(const tessel_job* job, const struct WireResult* wire) {
+  tessel_result result = {.name = wire->member.name,
+                          .array = {.data = job->mapped + wire->values,
+                                    .rank = wire->rank,
+                                    .item_bytes = wire->item_bytes,
+                                    .description = job->mapped + wire->description},
+                          .step = wire->step,
+                          .entries = wire->entries,
+                          .row_count = wire->row_count,
+                          .rows = (const void*)(job->mapped + wire->rows),
+                          .columns = (const void*)(job->mapped + wire->columns),
+                          .is_declared_sparse = wire->is_declared_sparse};
+  memcpy(result.array.shape, wire->shape, sizeof wire->shape);
+  tessel_type* type = &result.array.type;
+  while (*type < TESSEL_OTHER &&
+         (kNumberTypes[*type].kind != wire->kind || kNumberTypes[*type].bytes != wire->item_bytes))
+    ++*type;
+  return result;
+}
+
+int tessel_result_at(tessel_job* job, int index, tessel_result* result) {
+  const struct WireResult* wire = next_result(job, NULL);
+  for (; wire && index > 0; --index) wire = next_result(job, wire);
+  if (wire) *result = result_of(job, wire);
+  return wire != NULL;
+}
+
+tessel_status tessel_find(tessel_job* job, const char* name, tessel_result* result) {
+  const struct WireResult* last = NULL;
+  for (const struct WireResult* wire = NULL; (wire = next_result(job, wire));)
+    if (strcmp(wire->member.name, name) == 0) last = wire;
+  if (!last) return fail(job, TESSEL_MISTAKE, "the last call gave no result `%s`", name);
+  *result = result_of(job, last);
+  return TESSEL_OK;
+}
+
+/// Holds any number exactly. Fields of records need not be aligned, so all go through memcpy.
+typedef long double complex Wide;
+union Number {
+  double f64;
+  float f32;
+  int64_t i64;
+  int32_t i32;
+  double complex c128;
+  float complex c64;
+  uint8_t flag;
+};
+
+static Wide load(tessel_type type, const char* from) {
+  union Number n;
+  memcpy(&n, from, kNumberTypes[type].bytes);
+  switch (type) {
+    case TESSEL_F64:
+      return n.f64;
+    case TESSEL_F32:
+      return n.f32;
+    case TESSEL_I64:
+      return n.i64;
+    case TESSEL_I32:
+      return n.i32;
+    case TESSEL_C128:
+      return n.c128;
+    case TESSEL_C64:
+      return n.c64;
+    default:
+      return n.flag;
+  }
+}
+
+/// Returns 0 for an integer that does not fit.
+static int store(tessel_type type, Wide value, char* to) {
+  union Number n = {.c128 = value};
+  if (type == TESSEL_F32 || type == TESSEL_C64) n.c64 = value;  // The real part comes first.
+  if (type == TESSEL_I64 || type == TESSEL_I32) n.i64 = value;  // And so do the low bytes.
+  memcpy(to, &n, kNumberTypes[type].bytes);
+  return type != TESSEL_I32 || n.i64 == n.i32;
+}
+
+static int may_convert(const tessel_array* from, const tessel_array* to) {
+  static const char kKinds[] = "bifc";
+  if (from->type == TESSEL_OTHER || to->type == TESSEL_OTHER)
+    return from->type == to->type && from->item_bytes == to->item_bytes;
+  return strchr(kKinds, kNumberTypes[from->type].kind) <=
+         strchr(kKinds, kNumberTypes[to->type].kind);
+}
+
+/// Where the element at a row-major position lies in the array.
+static int64_t place_in(const tessel_array* array, int64_t position) {
+  if (!array->is_column_major || array->rank < 2) return position;
+  int64_t place = 0;
+  for (int d = array->rank - 1; d >= 0; position /= array->shape[d--])
+    place = place * array->shape[d] + position % array->shape[d];
+  return place;
+}
+
+tessel_status tessel_get(tessel_job* job, const char* name, const tessel_array* into) {
+  tessel_result result;
+  if (tessel_find(job, name, &result)) return TESSEL_MISTAKE;
+  const tessel_array* from = &result.array;
+  const int64_t size = size_of(from);
+  const int same_shape =
+      into->rank == from->rank && !memcmp(into->shape, from->shape, from->rank * sizeof(int64_t));
+  if (size < 0 || size_of(into) != size || (into->rank > 1 && !same_shape))
+    return fail(job, TESSEL_MISTAKE,
+                "`%s` has %d dimension(s), %lld elements and %lld along the first, so it does not "
+                "fit the array",
+                name, from->rank, (long long)size, (long long)from->shape[0]);
+  if (!may_convert(from, into))
+    return fail(job, TESSEL_MISTAKE, "the array's type cannot hold `%s`", name);
+  if (size == 0) return TESSEL_OK;
+
+  const int64_t item =
+      into->type == TESSEL_OTHER ? into->item_bytes : kNumberTypes[into->type].bytes;
+  const int is_dense = result.entries < 0, same_type = into->type == from->type;
+  if (is_dense && same_type && result.step == item && (!into->is_column_major || into->rank < 2)) {
+    memcpy(into->data, from->data, size * item);
+    return TESSEL_OK;
+  }
+  if (!is_dense) memset(into->data, 0, size * item);
+  for (int64_t i = 0; i < (is_dense ? size : result.entries); ++i) {
+    const int64_t position =
+        is_dense ? i : result.rows[i] * (size / result.row_count) + result.columns[i];
+    const char* value = (const char*)from->data + i * result.step;
+    char* place = (char*)into->data + place_in(into, position) * item;
+    if (same_type)
+      memcpy(place, value, item);
+    else if (!store(into->type, load(from->type, value), place))
+      return fail(job, TESSEL_MISTAKE, "`%s` has a value that 32 bits cannot hold", name);
+  }
+  return TESSEL_OK;
+}

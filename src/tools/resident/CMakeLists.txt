@@ -1,0 +1,1 @@
+tessel_component(resident tessel_check tessel_files nlohmann_json::nlohmann_json)

@@ -1,0 +1,81 @@
+#include "tools/resident/connection.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/files/members.h"
+#include "base/files/reader.h"
+
+namespace tessel::resident {
+namespace {
+
+bool receive(const FileDescriptor& socket, void* into, std::int64_t bytes) {
+  return bytes == 0 || TEMP_FAILURE_RETRY(recv(socket.get(), into, bytes, MSG_WAITALL)) == bytes;
+}
+
+template <class Named>
+std::string list_of(const std::vector<Named>& all) {
+  std::vector<std::string> names;
+  for (const Named& each : all) names.push_back(each.name);
+  return names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+void Connection::send(WireKind kind, const std::string& text) const {
+  const WireHeading heading{kind, std::ssize(text)};
+  socket().write(std::string(reinterpret_cast<const char*>(&heading), sizeof heading) + text);
+}
+
+job::Caller::Request Connection::next_request(const std::string& refusal) {
+  if (!std::exchange(has_greeted_, true)) send(kWireInterface, interface_.to_json());
+  send(refusal.empty() ? kWireDone : kWireRefused, refusal);
+  for (WireHeading heading; receive(socket(), &heading, sizeof heading);) {
+    std::string name(heading.bytes, '\0');
+    if (!receive(socket(), name.data(), heading.bytes)) break;
+    try {
+      const bool wants_shapes = heading.kind == kWireDescribe;
+      return {numbers_for(name, wants_shapes), wants_shapes};
+    } catch (const UserError& error) {
+      send(kWireRefused, error.what());
+    }
+  }
+  return {std::vector<std::int64_t>(interface_.request_length())};
+}
+
+std::vector<std::int64_t> Connection::numbers_for(const std::string& name,
+                                                  bool wants_shapes) const {
+  const auto entry = std::ranges::find(interface_.entries, name, &Entry::name);
+  if (entry == interface_.entries.end())
+    throw UserError(fmt::format("the program has no function or input `{}`; it has {}", name,
+                                list_of(interface_.entries)));
+  if (!entry->obstacle.empty())
+    throw UserError(
+        fmt::format("`{}` cannot be called from outside, because {}", name, entry->obstacle));
+  if (wants_shapes && !entry->regions.empty())
+    throw UserError(fmt::format("`{}` is generic, so its arguments have no fixed shapes", name));
+
+  std::set<std::string> given = files::argument_names(arguments().get());
+  std::vector<std::int64_t> numbers{entry - interface_.entries.begin() + 1};
+  for (const Parameter& parameter : entry->parameters) {
+    numbers.push_back(given.erase(parameter.name));
+    if (!numbers.back() && !parameter.default_value && !wants_shapes)
+      throw UserError(fmt::format("`{}` needs the argument `{}`", name, parameter.name));
+  }
+  if (!given.empty())
+    throw UserError(fmt::format("`{}` has no parameter `{}`; it has {}", name, *given.begin(),
+                                list_of(entry->parameters)));
+  for (const GenericRegion& region : entry->regions) {
+    const files::Shape shape =
+        files::describe(files::in_memory(arguments().get(), region.parameter)).shape;
+    numbers.push_back(region.dimension < std::ssize(shape) ? shape[region.dimension] : 0);
+  }
+  numbers.resize(interface_.request_length());
+  return numbers;
+}
+
+}  // namespace tessel::resident

@@ -1,0 +1,104 @@
+#include "tools/resident/interface.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/file.h"
+#include "front/syntax/parse.h"
+
+namespace tessel::resident {
+namespace {
+
+using TypeKind = syntax::TypeExpr::Kind;
+
+/// The first place where `name` is a whole item in the brackets of an array parameter.
+std::optional<GenericRegion> find_region(const syntax::Function& function,
+                                         const std::string& name) {
+  for (const syntax::Parameter& parameter : function.parameters) {
+    if (parameter.type.kind != TypeKind::array || parameter.default_value) continue;
+    for (int d = 0; const syntax::Expr& item : parameter.type.extent->operands) {
+      if (item.is(syntax::Expr::Kind::name, name))
+        return GenericRegion{name, parameter.name.text, d};
+      ++d;
+    }
+  }
+  return std::nullopt;
+}
+
+Entry entry_of(const syntax::Function& function, const std::string& source) {
+  const auto text = [&](Span span) { return source.substr(span.begin, span.end - span.begin); };
+  Entry entry{.name = function.name.text, .span = function.name.span};
+  if (syntax::returns_value(function.body)) entry.result = Entry::Result::array;
+  for (const syntax::Parameter& parameter : function.parameters) {
+    const syntax::TypeExpr& type = parameter.type;
+    if (type.kind == TypeKind::function || type.kind == TypeKind::region || type.name == "string") {
+      if (!parameter.default_value)
+        entry.obstacle =
+            fmt::format("its parameter `{}` is not a number or an array", parameter.name.text);
+      continue;
+    }
+    entry.parameters.push_back({parameter.name.text, text(type.span), std::nullopt,
+                                type.kind == TypeKind::array, parameter.inout});
+    if (parameter.default_value)
+      entry.parameters.back().default_value = text(parameter.default_value->span);
+  }
+  for (const syntax::Name& generic : function.generics) {
+    if (const auto region = find_region(function, generic.text))
+      entry.regions.push_back(*region);
+    else
+      entry.obstacle =
+          fmt::format("its generic `{}` is not the region of an array parameter", generic.text);
+  }
+  return entry;
+}
+
+}  // namespace
+
+int Interface::request_length() const {
+  std::size_t most = 0;
+  for (const Entry& entry : entries)
+    most = std::max(most, entry.parameters.size() + entry.regions.size());
+  return 1 + most;
+}
+
+std::string Interface::to_json() const {
+  constexpr const char* kResults[] = {"none", "value", "array"};
+  nlohmann::json all{{"functions", nlohmann::json::object()}, {"inputs", nlohmann::json::array()}};
+  for (const Entry& entry : entries) {
+    if (entry.kind == Entry::Kind::input) {
+      all["inputs"].push_back(entry.name);
+      continue;
+    }
+    nlohmann::json parameters = nlohmann::json::array();
+    for (const Parameter& each : entry.parameters)
+      parameters.push_back({{"name", each.name},
+                            {"array", each.is_array},
+                            {"inout", each.is_inout},
+                            {"optional", each.default_value.has_value()}});
+    all["functions"][entry.name] = {{"parameters", parameters},
+                                    {"result", kResults[int(entry.result)]}};
+  }
+  return all.dump();
+}
+
+Interface interface_of(const std::string& path) {
+  Sources sources;
+  const FileId file = sources.add({path, read_file(path)});
+  std::vector<Diagnostic> none;
+  Interface interface;
+  for (const syntax::Stmt& statement : syntax::parse(sources, file, none)) {
+    if (const auto* function = std::get_if<syntax::Function>(&statement.node);
+        function && !function->library)
+      interface.entries.push_back(entry_of(*function, sources[file].text));
+    const auto* input = std::get_if<syntax::Declare>(&statement.node);
+    if (input && input->kind == syntax::Declare::Kind::input)
+      interface.entries.push_back({.kind = Entry::Kind::input,
+                                   .name = input->pattern.text,
+                                   .parameters = {{input->pattern.text}}});
+  }
+  return interface;
+}
+
+}  // namespace tessel::resident

@@ -1,0 +1,49 @@
+// What a resident job offers: the functions and inputs of its program's own file.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "front/check/check.h"
+
+namespace tessel::resident {
+
+struct Parameter {
+  std::string name, type;  // As the program spells them, as is the next.
+  std::optional<std::string> default_value;
+  bool is_array = false, is_inout = false;
+};
+
+/// A generic region, which is one-dimensional and as long as this dimension of an argument.
+struct GenericRegion {
+  std::string name, parameter;
+  int dimension = 0;
+};
+
+struct Entry {
+  enum class Kind { function, input };
+  enum class Result { none, value, array };
+
+  Kind kind = Kind::function;
+  std::string name;
+  Span span;
+  std::vector<Parameter> parameters;  // An input has one: itself.
+  std::vector<GenericRegion> regions;
+  Result result = Result::none;
+  std::string obstacle;  // Why it cannot be called from outside, if it cannot.
+};
+
+/// A request's numbers are: the place of its entry among these, counted from 1, or 0 to end the
+/// job; then whether each parameter was given; then the length of each generic region.
+struct Interface {
+  std::vector<Entry> entries;
+
+  int request_length() const;
+  std::string to_json() const;
+};
+
+/// From the syntax of a program that is known to be sound. Any result is taken for an array.
+Interface interface_of(const std::string& path);
+
+}  // namespace tessel::resident

@@ -1,0 +1,229 @@
+"""A resident job. docs/calling.md's examples, which tests/docs runs, cover the common use from all three languages."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+
+from support import ROOT, TESSEL, wait_until
+
+sys.path.insert(0, str(ROOT / "python"))
+import tessel as package  # noqa: E402
+
+PROGRAM = """
+param offset = 0.0
+record Pick { ray: i32, time: f64 }
+region Rows = [0..?]
+region Columns = [0..?]
+region Grid = [0..4, 0..3, 0..2]
+input A: [Rows, Columns] f64
+var total: [Grid] f64 = offset
+var calls = 0
+output rows = size(Rows)
+
+fn forward(x: [Columns] f64) -> [Rows] f64 {
+  var y: [Rows] f64
+  [i in Rows] y = sum[j in Columns](A[i, j] * x[j])
+  return y
+}
+fn add(x: [Grid] f64, weight: f32 = 1, more: [Grid] f64 = 0) {
+  total += weight * x + more
+  calls += 1
+  print "call {calls}"
+  output seen = total
+}
+fn kept() = total
+fn later(pick: Pick, by_: f64[2]) = Pick(pick.ray + 1, pick.time + by_[0] * by_[1])
+fn times<R>(picks: [R] Pick) -> [R] f64 = picks.time + picks.ray
+fn twice<R, C>(B: [R, C] f64) -> [R, C] f64 = 2 * B
+fn thin() -> sparse [Rows, Columns] f64 = 3 * A
+fn ramp(n: int, x: [0..n] int) = sum[i in 0..n](i * x)
+fn blur(x: [0..5, 0..5] f64 border 0) -> [0..5, 0..5] f64 = x + x@(0, 1)
+fn checked(x: f64) { assert x > 0, "not positive" }
+fn apply(f: fn, x: f64) = f(x)
+fn half() = [0..2]
+fn for_ever() { print "begun"; iterate while sum(total) >= 0 { total += 1 } }
+"""
+MATRIX = sp.random(30, 20, 0.2, "csr", random_state=1)
+CUBE = np.arange(24.0).reshape(4, 3, 2)
+
+
+@pytest.fixture(scope="module")
+def program(tmp_path_factory):
+    path = tmp_path_factory.mktemp('odd "{name}') / "resident.tsl"
+    path.write_text(PROGRAM)
+    return path
+
+
+@pytest.fixture(params=[dict(processes=1), dict(processes=3, tiles=7)], ids=str)
+def job(program, request):
+    with package.Job(program, {"A": MATRIX}, {"offset": 0.5}, echo=False, **request.param) as job:
+        yield job
+
+
+def test_state_lasts_between_calls(job):
+    assert job.outputs["rows"] == 30
+    job.add(CUBE)
+    job.add(np.asfortranarray(CUBE), 0.1, more=CUBE[::-1].astype("i2"))
+    assert job.printed == "call 2\n"
+    expected = 0.5 + CUBE + (float(np.float32(0.1)) * CUBE + CUBE[::-1])
+    np.testing.assert_array_equal(job.kept(), expected)
+    np.testing.assert_array_equal(job.outputs["seen"], expected)
+
+
+def test_values_records_and_generic_regions(job):
+    pick = job.later({"time": 1.5, "ray": 2}, [2, 3])
+    assert pick == (3, 7.5) and job.later(pick, (1, 1)).time == 8.5
+    for length in 5, 0, 1, 1000:
+        picks = np.rec.fromarrays([np.arange(length), np.full(length, 0.5)], names="ray,time")
+        np.testing.assert_array_equal(job.times(picks), np.arange(length) + 0.5)
+    assert job.ramp(3, [5, 6, 7]) == 20
+
+
+@pytest.mark.parametrize("form", ["csr", "csc", "coo", "lil", "dense"])
+def test_matrices_go_in_and_out(job, form):
+    other = sp.random(30, 20, 0.1, random_state=2)
+    given = other.toarray() if form == "dense" else other.asformat(form)
+    np.testing.assert_array_equal(job.twice(given), 2 * other.toarray())
+    x = np.arange(20.0)
+    np.testing.assert_allclose(job.forward(x), MATRIX @ x)
+    job.replace(A=given)
+    np.testing.assert_allclose(job.forward(x), other @ x)
+    assert sp.issparse(job.thin()) and (job.thin() != 3 * other).nnz == 0
+    np.testing.assert_array_equal(job.blur(sp.eye(5).asformat(form) if form != "dense" else np.eye(5)), np.eye(5) + np.eye(5, k=-1))
+
+
+def test_a_call_that_does_not_fit_is_refused_and_changes_nothing(job):
+    for call, said in [
+            (lambda: job.add(CUBE.T), r"`x`.*expected the shape \(4, 3, 2\)"),
+            (lambda: job.add(CUBE, more=CUBE * 1j), "`more`.*holds exactly"),
+            (lambda: job.add(), "needs the argument `x`"),
+            (lambda: job.add(CUBE, weigth=2), "no parameter `weigth`"),
+            (lambda: job.ramp(2.5, [1, 2]), "`n`"),
+            (lambda: job.call("solve"), "no function or input `solve`"),
+            (lambda: job.apply(1.0), "`f` is not a number or an array"),
+            (lambda: job.half(), "is a region"),
+            (lambda: job.replace(A=MATRIX.T), "transposed")]:
+        with pytest.raises(package.Mistake, match=said):
+            call()
+    np.testing.assert_array_equal(job.kept(), np.full((4, 3, 2), 0.5))
+    np.testing.assert_allclose(job.forward(np.ones(20)), MATRIX @ np.ones(20))
+
+
+def test_a_failure_in_a_call_ends_the_job(job):
+    with pytest.raises(package.Mistake, match="not positive") as failure:
+        job.checked(-1)
+    assert PROGRAM.splitlines()[failure.value.line - 1].startswith("fn checked")
+    with pytest.raises(package.Mistake, match="has ended"):
+        job.kept()
+
+
+def test_an_input_that_is_half_replaced_is_never_used(program):
+    with package.Job(program, {"A": np.ones((3, 2))}) as job:
+        with pytest.raises(package.Mistake, match="holds exactly"):
+            job.replace(A=np.array([[2, 2], [2, 2], [2, 2j]]))
+        assert not job.is_running
+
+
+@pytest.mark.parametrize("inputs, options, said", [
+    ({"A": MATRIX, "B": MATRIX}, {}, "no input `B`"), ({}, {}, "`A` is missing"), ({"A": CUBE}, {}, "expected 2 dimensions"),
+    ({"A": MATRIX}, {"hosts": "a,b"}, "no option --hosts")])
+def test_a_job_that_cannot_start_says_why(program, inputs, options, said):
+    with pytest.raises(package.Mistake, match=said):
+        package.Job(program, inputs, **options)
+
+
+def test_the_bits_depend_on_the_tiles_alone(program):
+    matrix, x = sp.random(3000, 2000, 0.05, "csr", random_state=3), np.random.default_rng(0).normal(size=2000)
+    answers = set()
+    for processes in 1, 2, 4:
+        with package.Job(program, {"A": matrix}, processes=processes, tiles=4) as job:
+            answers |= {job.forward(x).tobytes(), job.forward(x).tobytes()}
+    assert len(answers) == 1
+
+
+@pytest.mark.parametrize("dtype", ["f8", "f4", "c16", "i8"])
+def test_a_matrix_as_a_linear_operator(dtype):
+    matrix = (MATRIX * 100).astype("i8").astype(dtype) * (1 + 2j if dtype == "c16" else 1)
+    operator = package.operator(matrix, processes=2)
+    assert operator.shape == matrix.shape
+    np.testing.assert_array_equal(operator @ np.eye(20), matrix.toarray())
+    np.testing.assert_array_equal(operator.H @ np.ones(30), matrix.conj().T @ np.ones(30))
+    np.testing.assert_allclose(operator @ np.full(20, 0.1), matrix @ np.full(20, 0.1), rtol=1e-6)
+
+
+def start_python(tessel, program, script):
+    opening = f"import os, time, numpy as np, tessel\njob = tessel.Job({str(program)!r}, {{'A': np.ones((2, 2))}}, processes=2)\n"
+    python = tessel.start_other(sys.executable, "-u", "-c", opening + script, env={"PYTHONPATH": str(ROOT / "python")})
+    wait_until(lambda: "begun" in python.stdout or python.process.poll() is not None, "the call")
+    return python
+
+
+@pytest.mark.parametrize("script", ["job.for_ever()", "print('begun'); time.sleep(300)"])
+def test_no_process_outlives_a_python_that_is_killed(tessel, program, script):
+    python = start_python(tessel, program, script)
+    assert "tessel-worker" in tessel.processes().values()
+    os.kill(python.pid, signal.SIGKILL)
+    wait_until(lambda: not tessel.processes(), "the workers to end")
+
+
+def test_nor_one_that_forks_and_never_closes_the_job(tessel, program):
+    script = "if os.fork() == 0: raise SystemExit\nos.wait()\nprint(job.forward([1, 2]))"
+    assert start_python(tessel, program, script).wait().stdout == "[3. 3.]\n"
+    assert not tessel.processes()
+
+
+@pytest.mark.parametrize("waiting, then", [("job.for_ever()", "False"), ("print('begun'); time.sleep(300)", "[3. 3.]")])
+def test_ctrl_c_ends_a_call_but_not_an_idle_job(tessel, program, waiting, then):
+    python = start_python(tessel, program, f"try: {waiting}\nexcept KeyboardInterrupt: print(job.is_running and job.forward([1, 2]))")
+    python.signal(signal.SIGINT)
+    assert python.wait().stdout == f"begun\n{then}\n"
+    assert not tessel.processes()
+
+
+def test_a_lost_worker_is_an_exception(tessel, program):
+    python = start_python(tessel, program, "job.for_ever()")
+    os.kill(max(pid for pid, name in tessel.processes().items() if name == "tessel-worker"), signal.SIGKILL)
+    assert "TryLater: tessel: worker" in python.wait(1).stderr
+    assert not tessel.processes()
+
+
+FORTRAN = """
+program orders
+  use tessel
+  type(tessel_job) :: job
+  real(8) :: cube(4, 3, 2), back(4, 3, 2), matrix(2, 3), wrong(3, 4, 2)
+  integer :: i, status, whole(24)
+  cube = reshape([(i, i = 1, 24)], shape(cube))
+  job = tessel_new()
+  call tessel_put_sparse(job, "A", tessel_csr, 2, 3, [1, 3, 4], [3, 1, 2], [1d0, 2d0, 4d0])
+  call tessel_start(job, "PROGRAM", "  -n 2 --set offset=100")
+  call tessel_put(job, "x", cube)
+  call tessel_put(job, "weight", 2)
+  call tessel_call(job, "add")
+  call tessel_get(job, "seen", back)
+  print *, all(back == 100 + 2 * cube)
+  call tessel_get(job, "seen", wrong, status)
+  print *, status, index(tessel_message(job), "does not fit") > 0
+  call tessel_get(job, "seen", whole, status)
+  print *, status
+  call tessel_call(job, "thin")
+  call tessel_get(job, "return", matrix)
+  print *, nint(matrix)
+  call tessel_call(job, "missing")
+end program
+"""
+
+
+def test_fortran_keeps_its_order_of_indices_and_hears_of_mistakes(tessel):
+    prefix = TESSEL.parents[1]
+    source = tessel.write(FORTRAN.replace("PROGRAM", tessel.write(PROGRAM).name), "orders.f90")
+    subprocess.run(["gfortran", "-std=f2018", "-Wall", "-Werror", "-fcheck=all", prefix / "include/tessel.f90", source, "-L", prefix / "lib",
+                    f"-Wl,-rpath,{prefix}/lib", "-ltessel"], cwd=tessel.directory, check=True)
+    result = tessel.start_other("./a.out").wait(1)
+    assert result.stdout.split() == "call 1 T 1 T 1 6 0 0 12 3 0".split() and "no function or input `missing`" in result.stderr
+    wait_until(lambda: not tessel.processes(), "the workers to end")
