@@ -277,6 +277,7 @@ void Executor::execute(const plan::Write& write) { run_step(worker_, write); }
 void Executor::execute(const plan::TestPattern& test) { run_step(worker_, test); }
 void Executor::execute(const plan::ListPattern& list) { kept_[current_].list.run(worker_, list); }
 void Executor::execute(const plan::MultiplyMatrices& multiply) { run_step(worker_, multiply); }
+void Executor::execute(const plan::Assemble& assemble) { run_step(worker_, assemble); }
 void Executor::execute(const plan::Clear& clear) { run_step(worker_, clear); }
 
 }  // namespace tessel::runtime

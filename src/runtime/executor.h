@@ -65,6 +65,7 @@ class Executor {
   void execute(const plan::ListPattern& list);
   void execute(const plan::Traversal& traversal);
   void execute(const plan::MultiplyMatrices& multiply);
+  void execute(const plan::Assemble& assemble);
   void execute(const plan::Clear& clear);
 
   template <class Indirect>

@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "base/processor.h"
+#include "base/last_words.h"
 
 namespace tessel::runtime {
 namespace {
@@ -34,7 +35,12 @@ LoadedKernels::LoadedKernels(const job::Executable& executable, const plan::Plan
   const std::string path = fmt::format("/proc/self/fd/{}", file_.get());
   handle_.reset(dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL));
   if (!handle_) throw WorldError(fmt::format("cannot load the program's kernels: {}", dlerror()));
-  for (const plan::Extern& function : plan.externs) load_extern(plan, function);
+  std::vector<std::string> names;
+  for (const plan::Extern& function : plan.externs) {
+    load_extern(plan, function);
+    names.push_back(function.symbol);
+  }
+  LastWords::own().name_externs(names);
   list_libraries();
 }
 

@@ -10,6 +10,7 @@
 #include "runtime/operand.h"
 #include "runtime/patterns.h"
 #include "runtime/survey.h"
+#include "base/kernel/rows.h"
 
 namespace tessel::runtime {
 
@@ -73,6 +74,27 @@ void run_step(Worker& worker, const plan::MultiplyMatrices& multiply) {
   worker.instances.make_sparse(result,
                                sparse::multiply(worker.team, *left, *right, shape,
                                                 restricts ? wanted->sparse.get() : nullptr));
+}
+
+void run_step(Worker& worker, const plan::Assemble& assemble) {
+  const dense::Array& rows = worker.instances.for_reading(assemble.rows);
+  const Type& element = worker.plan.arrays[assemble.target].element;
+  const dense::Box all = rows.region().box();
+  const bool is_spare_copy = rows.layout().is_replicated() && worker.team.rank() > 0;
+  sparse::EntryList entries(size_of(element));
+  for (const dense::Tile& tile : rows.tiles())
+    for_each_row(tile.box, [&](dense::Point at) {
+      for (const int last = all.rank - 1; at[last] < tile.box.high[last]; ++at[last]) {
+        auto* row = *reinterpret_cast<kernel::Row* const*>(tile.patch.at(at));
+        if (row && row->count > 0 && !is_spare_copy)
+          entries.append(all.offset_of(at), {row->positions(), std::size_t(row->count)}, row->values());
+        std::free(row);
+      }
+    });
+  Instance& target = worker.instances[assemble.target];
+  worker.instances.make_sparse(
+      target, sparse::sort_entries(worker.team, {target.region, all.rank}, element,
+                                   std::move(entries), sparse::adding(element)));
 }
 
 void run_step(Worker& worker, const plan::Clear& clear) {

@@ -25,6 +25,7 @@ class KeptList {
 
 void run_step(Worker& worker, const plan::TestPattern& test);
 void run_step(Worker& worker, const plan::MultiplyMatrices& multiply);
+void run_step(Worker& worker, const plan::Assemble& assemble);
 void run_step(Worker& worker, const plan::Clear& clear);
 
 /// After a sweep over a list: reports any trap now, while its entry's indices are still known.

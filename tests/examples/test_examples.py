@@ -1,5 +1,7 @@
 """Each example's answer, against a published value or an independent one from NumPy or SciPy."""
 
+import ctypes
+import itertools
 import subprocess
 import sys
 
@@ -154,6 +156,66 @@ def test_sparse_inversion_and_its_residuals_by_station(tessel, way):
         e = (b - A @ x)[station == s]
         assert out["spread"][s].tolist() == pytest.approx((e.mean(), e.var()))
         assert out["drift"][s] == pytest.approx((np.diff(e) ** 2).sum() / (e**2).sum())
+
+
+@WAYS
+def test_each_damping_value_gives_its_own_least_squares_model(tessel, way):
+    random = np.random.default_rng(3)
+    A, t = random.random((60, 12)) * (random.random((60, 12)) < 0.25), random.normal(size=60)
+    scipy.sparse.save_npz(tessel.directory / "A", scipy.sparse.csr_matrix(A))
+    np.save(tessel.directory / "t", t)
+    _, out = run(tessel, "damping_sweep", way, steps=20)
+    np.testing.assert_allclose(out["damping"], np.geomspace(0.01, 10, 8))
+    for damping, model, misfit in zip(out["damping"], out["models"], out["misfit"]):
+        np.testing.assert_allclose(model, np.linalg.solve(A.T @ A + damping**2 * np.eye(12), A.T @ t), atol=1e-9)
+        assert misfit == pytest.approx(np.linalg.norm(t - A @ model))
+
+
+@WAYS
+def test_shots_side_by_side_are_the_shots_one_at_a_time(tessel, way):
+    shots, nx, nz, steps, sponge = 3, 18, 12, 70, 4
+    _, out = run(tessel, "shots", way, shots=shots, nx=nx, nz=nz, steps=steps, sponge=sponge)
+    i, k = np.indices((nx, nz))
+    courant = (np.where(k < nz / 2 + i / 10, 1500, 2500) * 0.001 / 10) ** 2
+    edge = np.minimum.reduce([i, nx - 1 - i, nz - 1 - k])
+    damping = np.exp(-((0.3 * np.maximum(sponge - edge, 0) / sponge) ** 2))
+    for s in range(shots):
+        before = u = np.zeros((nx, nz))
+        for step in range(steps):
+            before, u = u, damping * (2 * u - damping * before + courant * scipy.ndimage.laplace(u, mode="constant"))
+            phase = (np.pi * (15 * step * 0.001 - 1)) ** 2
+            u[(2 * s + 1) * nx // (2 * shots), 2] += (1 - 2 * phase) * np.exp(-phase)
+            np.testing.assert_allclose(out["gathers"][step, s], u[:, 1], atol=2e-4)
+
+
+@WAYS
+def test_bent_rays_give_what_scipy_does_with_the_same_tracer(tessel, way):
+    library = tessel.directory / "libbent_rays.so"
+    subprocess.run(["gfortran", "-O2", "-frecursive", "-shared", "-fPIC", "-o", library, EXAMPLES / "bent_rays.f90"],
+                   check=True, cwd=tessel.directory)
+    tessel.environment["LD_LIBRARY_PATH"] = str(tessel.directory)
+    nx, nz, stations = 9, 12, 7
+    _, out = run(tessel, "bent_rays", way, nx=nx, nz=nz, stations=stations, outer=3, inner=5, damping=1)
+
+    def operator(slowness):
+        A, positions, lengths = np.zeros((stations**2, nx * nz)), np.zeros(999, np.int64), np.zeros(999)
+        depths = (np.arange(stations) + 0.5) / stations * nz
+        for row, (near, far) in zip(A, itertools.product(depths, depths)):
+            arguments = [np.array([0, near]), np.array([nx, far]), slowness, nx, nz, positions, lengths, 999]
+            count = ctypes.CDLL(library).trace_ray(*(ctypes.c_int64(one) if type(one) is int else one.ctypes for one in arguments))
+            np.add.at(row, positions[:count], lengths[:count])
+        return A
+
+    i, k = np.indices((nx, nz)).reshape(2, -1)
+    slowness = 1 / (1 + 0.4 * k / nz)
+    truth = slowness * (1 + 0.12 * np.exp(-30 * ((i / nx - 0.5) ** 2 + (k / nz - 0.45) ** 2)))
+    picks, patterns = operator(truth) @ truth, set()
+    for _ in range(3):
+        A = operator(slowness)
+        patterns.add((A != 0).tobytes())
+        slowness = slowness + scipy.sparse.linalg.lsqr(A, picks - A @ slowness, 1, 0, 0, iter_lim=5)[0]
+    assert len(patterns) == 3
+    np.testing.assert_allclose(out["slowness"].ravel(), slowness, rtol=1e-9)
 
 
 @pytest.mark.parametrize("name", ["eikonal", "sparse_inversion"])

@@ -39,6 +39,8 @@ struct Context {
   Trap* trap;
   void* const* externs;  // The addresses of the plan's extern functions.
   int64_t tiles;
+  volatile int64_t* running_extern;  // As in base/last_words.h.
+  int64_t* row_room;                 // As in rows.h.
 };
 
 /// Where an operand's elements lie. The element for position p of the sweep's region is at

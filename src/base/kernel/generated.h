@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/kernel/builtins.h"
+#include "base/kernel/rows.h"
 #include "base/kernel/scalar.h"
 #include "base/kernel/subscripts.h"
 
@@ -223,6 +224,22 @@ inline int64_t within(Checker& checker, int64_t check, int64_t x, int64_t low, i
   const bool holds = uint64_t(x) - uint64_t(low) < uint64_t(max(low, high)) - uint64_t(low);
   checker.require(holds, check, x, low, high);
   return holds ? x : low;
+}
+
+/// The address of a row that is all within `length`, or 0 after a failed check.
+template <class Checker, class Call>
+inline int64_t checked_row(Checker& checker, int64_t bad_count, int64_t bad_position,
+                           int64_t length, int64_t value_bytes, const Call& call) {
+  int64_t count = 0;
+  Row* row = collect_row(*checker.context->row_room, count, value_bytes, call);
+  checker.require(row, bad_count, count, 0, kMostRowEntries);
+  for (int64_t i = 0; row && i < count; ++i) {
+    if (uint64_t(row->positions()[i]) < uint64_t(length)) continue;
+    checker.require(false, bad_position, row->positions()[i], 0, length);
+    __builtin_free(row);
+    return 0;
+  }
+  return int64_t(row);
 }
 
 }  // namespace tessel::kernel

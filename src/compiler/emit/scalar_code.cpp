@@ -6,6 +6,7 @@
 #include "base/overloaded.h"
 #include "compiler/emit/writer.h"
 #include "compiler/ir/expressions.h"
+#include "front/tree/outside.h"
 
 namespace tessel::emit {
 namespace {
@@ -108,13 +109,28 @@ std::string Writer::extern_caller(const Expr& call) {
                                                                  : p);
     if (parameter.inout) outcome.push_back(p);
   }
+  if (function.entry) {
+    head += ", int64_t length";
+    c_types.insert(c_types.end(), {"int64_t*", "void*", "int64_t"});
+    arguments.insert(arguments.end(), {"positions", "values", "room"});
+  }
   if (function.result) outcome.push_back("result");
-  define(fmt::format(
-      "template <class K> static inline {0} {1}(K& k{2}) {{\n"
-      "{4}(({5} (*)({6}))k.context->externs[{3}])({7});\nreturn {0}{{{8}}};\n}}\n",
-      type(call.type), name, head, call.id, function.result ? "const auto result = " : "",
+  std::string body = fmt::format(
+      "*k.context->running_extern = {0} + 1;\n{1}(({2} (*)({3}))k.context->externs[{0}])({4});\n"
+      "*k.context->running_extern = 0;\nreturn {5}{{{6}}};\n",
+      call.id, function.result ? "const auto result = " : "",
       function.result ? type(*function.result) : "void", fmt::join(c_types, ", "),
-      fmt::join(arguments, ", "), fmt::join(outcome, ", ")));
+      fmt::join(arguments, ", "), type(call.type), fmt::join(outcome, ", "));
+  if (function.entry) {
+    const int bad_count = add_check({tree::bad_count_message(function), true, function.span}),
+              bad_position = add_check({tree::bad_position_message(function), true, function.span});
+    body = fmt::format(
+        "return tk::checked_row(k, {}, {}, length, {}, [&](int64_t* positions, void* values, "
+        "int64_t room) {{\n{}}});\n",
+        bad_count, bad_position, size_of(*function.entry), body);
+  }
+  define(fmt::format("template <class K> static inline {} {}(K& k{}) {{\n{}}}\n", type(call.type),
+                     name, head, body));
   return name;
 }
 

@@ -232,6 +232,7 @@ struct Traversal {
 };
 
 using plan::Alias;
+using plan::Assemble;
 using plan::Clear;
 using plan::Deliver;
 using plan::Fourier;
@@ -250,7 +251,7 @@ using plan::Swap;
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
                Swap, Settle, Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Gather, Scatter,
-               Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Clear,
+               Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Assemble, Clear,
                Traversal, MultiplyMatrices>
       node;
   Span span;

@@ -62,6 +62,12 @@ Expr StatementLowering::rename(Expr expr) {
   return expr;
 }
 
+tree::Domain StatementLowering::rename(tree::Domain domain) {
+  domain.region = rename(domain.region);
+  for (Expr& mask : domain.mask) mask = rename(mask);
+  return domain;
+}
+
 /// Variables declared inside scalar code are C++ locals, so copies of it can share their names.
 void StatementLowering::rename(tree::Stmt& scalar_code) {
   for_each_statement(scalar_code, [&](tree::Stmt& stmt) {
@@ -169,6 +175,9 @@ void StatementLowering::lower(const tree::Stmt& stmt) {
         const VariableId result(current_->variables.at(s.variable).id);
         builder_.emit(Measure{result, file(s.file), array(s.array), s.dimension});
       },
+      [&](const tree::Assemble& s) {
+        lower_assembly(builder_, rename(s.domain), array(s.array), rename(s.row));
+      },
       [&](const tree::Fourier& s) {
         builder_.emit(Fourier{s.kind, s.dimension, array(s.source), array(s.array)});
       },
@@ -221,9 +230,7 @@ void StatementLowering::lower(const tree::DeclareArray& declare) {
 }
 
 void StatementLowering::lower(const tree::Parallel& parallel) {
-  tree::Domain domain = parallel.domain;
-  domain.region = rename(domain.region);
-  for (Expr& mask : domain.mask) mask = rename(mask);
+  const tree::Domain domain = rename(parallel.domain);
   Expr target = element(builder_.program, array(parallel.array), {}, builder_.span);
   for (const Expr& subscript : parallel.subscripts) target.operands.push_back(rename(subscript));
   if (parallel.adds_by_key)

@@ -47,6 +47,7 @@ class StatementLowering {
 
   // statements.cpp
   Expr rename(Expr expr);
+  tree::Domain rename(tree::Domain domain);
   void rename(tree::Stmt& scalar_code);
   Expr value(const Expr& expr) { return lower_value(builder_, rename(expr)); }
   tree::Text text(tree::Text pieces);

@@ -70,6 +70,7 @@ Expr lower_tables(Builder& builder, Expr call, const Site& site);
 
 // stores.cpp
 
+void lower_assembly(Builder& builder, const tree::Domain& domain, ArrayId target, Expr row);
 void lower_dense_parallel(Builder& builder, const tree::Domain& domain, Expr target, Expr value);
 
 /// For a tree::Parallel that `adds_by_key`. If the updates turn out to be few, only their targets

@@ -59,6 +59,12 @@ struct MultiplyMatrices {
   std::optional<ArrayId> wanted;
 };
 
+/// Makes `target` sparse, with a row for each element of `rows`: the address of a kernel::Row on the
+/// worker that holds that element, which this frees, or 0 for an empty row.
+struct Assemble {
+  ArrayId rows, target;
+};
+
 /// Makes an array all zeros, stored sparsely. It stays so until a sweep writes it.
 struct Clear {
   ArrayId array;

@@ -10,6 +10,7 @@
 #include "front/check/statements.h"
 #include "front/check/stores.h"
 #include "front/check/types.h"
+#include "front/check/externs.h"
 
 namespace tessel::check {
 namespace {
@@ -135,6 +136,7 @@ void require_writable(const Context& context, ArrayId array, Span span) {
 }
 
 void check_assign(Context& context, const syntax::Assign& statement, Span span) {
+  if (assigns_rows(context, statement)) return check_rows(context, statement, span);
   // Without a prefix, the statement runs over the target's region if the target is a whole array.
   std::optional<Pushed<Nest>> nest;
   if (context.nests.empty()) nest.emplace(context.nests);

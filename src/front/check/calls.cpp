@@ -134,10 +134,8 @@ enum class Stands { in_expression, alone };
 std::optional<Entity> call_function(Context& context, FunctionName function, const Syntax& call,
                                     Stands stands) {
   const syntax::Function& written = *function.syntax;
-  Binding binding = bind_arguments(
-      context, signature_of(function),
-      check_arguments(context, written.name, written.parameters, arguments_of(call), call.span),
-      call.span);
+  if (gives_row(written)) misplace_row(written.name.text, call.span);
+  Binding binding = bind_call(context, function, call);
   std::optional<Temporarily<std::deque<Nest>>> outside_nests;
   if (std::ranges::any_of(written.parameters, is_inout_value) && stands == Stands::in_expression) {
     if (differs_by_element(context, binding))
@@ -182,6 +180,20 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
 }
 
 }  // namespace
+
+const FunctionName* function_called(const Context& context, const Syntax& call) {
+  if (call.kind != Syntax::Kind::call || call.operands[0].kind != Syntax::Kind::name) return nullptr;
+  const Symbol* symbol = find_symbol(context, call.operands[0].text, Wanted::callable);
+  return symbol ? std::get_if<FunctionName>(&symbol->entity) : nullptr;
+}
+
+Binding bind_call(Context& context, FunctionName function, const Syntax& call) {
+  const syntax::Function& written = *function.syntax;
+  return bind_arguments(
+      context, signature_of(function),
+      check_arguments(context, written.name, written.parameters, arguments_of(call), call.span),
+      call.span);
+}
 
 Entity check_call(Context& context, const Syntax& call) {
   std::optional<Entity> result = call_anything(context, call, Stands::in_expression);

@@ -109,26 +109,6 @@ Expr subscript_value(Context& context, Expr value, Expr subscript) {
   return field_of(std::move(value), *field);
 }
 
-/// An int or a range for each dimension. A tuple or a region stands for several.
-std::vector<Expr> check_subscripts(Context& context, const Syntax& bracket) {
-  std::vector<Expr> subscripts;
-  for (const Syntax& item : bracket.operands) {
-    Entity entity = check_entity(context, item);
-    if (const Region* region = std::get_if<Region>(&entity)) {
-      for (int d = 0; d < region->rank(); ++d)
-        subscripts.push_back(axis(box_of(*region, item.span), d));
-      continue;
-    }
-    Expr value = value_of(context, std::move(entity), item.span);
-    if (value.type == Type::boolean())
-      throw Mistake("type-mismatch", item.span, "a subscript must be an `int`, not a mask")
-          .help("a mask goes in brackets before the statement: `[Grid where a < 0] a = 0`");
-    for (Expr& subscript : to_integers(context, std::move(value), "a subscript"))
-      subscripts.push_back(std::move(subscript));
-  }
-  return subscripts;
-}
-
 Expr check_subscript(Context& context, const Syntax& written) {
   const Syntax& bracket = written.operands[1];
   Entity base = check_entity(context, written.operands[0]);
@@ -295,6 +275,25 @@ void require_uniform(const Context& context, const Expr& value, std::string_view
     throw Mistake("not-uniform", value.span,
                   "{} must be one value, but this differs from element to element", what)
         .help("reduce it to one, as with `max[Grid](...)` or `any[Grid](...)`");
+}
+
+std::vector<Expr> check_subscripts(Context& context, const Syntax& bracket) {
+  std::vector<Expr> subscripts;
+  for (const Syntax& item : bracket.operands) {
+    Entity entity = check_entity(context, item);
+    if (const Region* region = std::get_if<Region>(&entity)) {
+      for (int d = 0; d < region->rank(); ++d)
+        subscripts.push_back(axis(box_of(*region, item.span), d));
+      continue;
+    }
+    Expr value = value_of(context, std::move(entity), item.span);
+    if (value.type == Type::boolean())
+      throw Mistake("type-mismatch", item.span, "a subscript must be an `int`, not a mask")
+          .help("a mask goes in brackets before the statement: `[Grid where a < 0] a = 0`");
+    for (Expr& subscript : to_integers(context, std::move(value), "a subscript"))
+      subscripts.push_back(std::move(subscript));
+  }
+  return subscripts;
 }
 
 Expr subscript_small(Context& context, Expr small, Expr subscript) {

@@ -28,4 +28,7 @@ enum class ArraysInText { refused, shown };
 tree::Text check_text(Context& context, const Syntax& written,
                       ArraysInText arrays = ArraysInText::refused);
 
+/// An int or a range for each dimension. A tuple or a region stands for several.
+std::vector<Expr> check_subscripts(Context& context, const Syntax& bracket);
+
 }  // namespace tessel::check

@@ -4,9 +4,9 @@
 
 #include "front/check/effects.h"
 #include "front/check/facts.h"
-#include "front/check/names.h"
 #include "front/check/statements.h"
 #include "front/check/stores.h"
+#include "front/check/calls.h"
 
 namespace tessel::check {
 namespace {
@@ -54,11 +54,7 @@ bool names(const Context& context, tree::FunctionId function, const Expr& root,
 }  // namespace
 
 bool changes_values(const Context& context, const Syntax& call) {
-  const Symbol* symbol =
-      call.kind == Syntax::Kind::call && call.operands[0].kind == Syntax::Kind::name
-          ? find_symbol(context, call.operands[0].text, Wanted::callable)
-          : nullptr;
-  const auto* function = symbol ? std::get_if<FunctionName>(&symbol->entity) : nullptr;
+  const FunctionName* function = function_called(context, call);
   return function && std::ranges::any_of(function->syntax->parameters, is_inout_value);
 }
 

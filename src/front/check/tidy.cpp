@@ -19,6 +19,8 @@ class Tidier {
       Renaming renaming;
       if (auto* store = std::get_if<tree::Parallel>(&statement.node))
         claim(store->domain, renaming);
+      if (auto* assemble = std::get_if<tree::Assemble>(&statement.node))
+        claim(assemble->domain, renaming);
       for_each_expression(statement, [&](tree::Expr& expr) { tidy(expr, renaming); });
     });
   }

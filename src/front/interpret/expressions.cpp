@@ -165,17 +165,24 @@ Bytes Interpreter::element(const Expr& expr) {
   return std::move(*value);
 }
 
-Bytes Interpreter::call(const Expr& expr) {
+/// A table is the address of its elements.
+std::vector<Bytes> Interpreter::arguments_of(const Expr& call) {
   std::vector<Bytes> arguments;
-  std::vector<std::shared_ptr<Array>> tables;
-  for (const Expr& operand : expr.operands) {
-    if (is_table(operand)) tables.push_back(array(tree::ArrayId(operand.id)));
-    arguments.push_back(is_table(operand) ? to_bytes(tables.back()->elements.data())
-                                          : evaluate(operand));
-  }
+  for (const Expr& operand : call.operands)
+    arguments.push_back(is_table(operand)
+                            ? to_bytes(array(tree::ArrayId(operand.id))->elements.data())
+                            : evaluate(operand));
+  return arguments;
+}
+
+Bytes Interpreter::call(const Expr& expr) {
+  std::vector<Bytes> arguments = arguments_of(expr);
   if (expr.op == Op::extern_call)
     return call_extern(program_.externs[expr.id], externs_[expr.id], arguments, expr.type);
   const tree::Function& function = program_.functions[tree::FunctionId(expr.id)];
+  std::vector<std::shared_ptr<Array>> tables;
+  for (const Expr& table : std::span(expr.operands).subspan(function.parameters.size()))
+    tables.push_back(array(tree::ArrayId(table.id)));
   const Activation activation(*this, expr.span);
   for (std::size_t i = 0; i < function.parameters.size(); ++i)
     declare(function.parameters[i], std::move(arguments[i]));

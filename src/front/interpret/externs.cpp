@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/types/values.h"
 
 namespace tessel::interpret {
 namespace {
@@ -73,6 +74,18 @@ Bytes call_extern(const tree::Extern& function, ExternAddress address, std::span
   for (std::size_t i = 0; i < parts.size(); ++i)
     std::ranges::copy(parts[i], all.begin() + offset_of(outcome, i));
   return all;
+}
+
+std::unique_ptr<kernel::Row, void (*)(void*)> call_for_row(tree::Extern function, ExternAddress address,
+    std::vector<Bytes> arguments, std::int64_t& room, std::int64_t& count) {
+  const Type pointer = Type::table(*function.entry);
+  function.parameters.insert(function.parameters.end(), {{pointer}, {pointer}, {Type::integer()}});
+  const auto call = [&](std::int64_t* positions, void* values, std::int64_t given) {
+    std::vector<Bytes> all = arguments;
+    all.insert(all.end(), {to_bytes(positions), to_bytes(values), to_bytes(given)});
+    return from_bytes<std::int64_t>(call_extern(function, address, all, Type::integer()).data());
+  };
+  return {kernel::collect_row(room, count, size_of(*function.entry), call), std::free};
 }
 
 }  // namespace tessel::interpret

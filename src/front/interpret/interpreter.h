@@ -83,6 +83,7 @@ class Interpreter {
   Bytes arithmetic(const tree::Expr& expr);
   Bytes checked(const tree::Expr& expr);
   Bytes element(const tree::Expr& expr);
+  std::vector<Bytes> arguments_of(const tree::Expr& call);
   Bytes call(const tree::Expr& expr);
   bool is_sparse(const tree::Expr& factor);
 
@@ -110,6 +111,7 @@ class Interpreter {
   Flow run(const tree::Measure& stmt, Span span);
   /// If the array is declared `sparse`.
   void drop_signs_of_zeros(tree::ArrayId id, const std::vector<std::int64_t>& positions);
+  Flow run(const tree::Assemble& stmt, Span span);
   Flow run(const tree::Fourier& stmt, Span span);
   Flow run(const tree::Read& stmt, Span span);
   Flow run(const tree::Write& stmt, Span span);

@@ -11,6 +11,7 @@
 #include "base/types/values.h"
 #include "front/interpret/interpreter.h"
 #include "front/interpret/scalars.h"
+#include "front/tree/outside.h"
 
 namespace tessel::interpret {
 
@@ -172,6 +173,35 @@ Flow Interpreter::run(const tree::Measure& stmt, Span) {
   const auto declared = describe(stmt.array, files::Shape(program_.arrays[stmt.array].rank));
   declare(stmt.variable, to_bytes(files::measure(input_location(stmt.file, stmt.array), declared,
                                                  stmt.dimension)));
+  return Flow::next;
+}
+
+Flow Interpreter::run(const tree::Assemble& stmt, Span) {
+  Array& target = *array(stmt.array);
+  const tree::Extern& function = program_.externs[stmt.row.id];
+  const Region rows = to_region(evaluate(stmt.domain.region));
+  const tree::Expr typed{.type = *function.entry}, sum{tree::Op::add, typed.type, {}, {typed, typed}};
+  std::int64_t room = 0;
+  for_each_index(stmt.domain, [&](const Index& index) {
+    std::vector<Bytes> arguments = arguments_of(stmt.row);
+    const auto length = from_bytes<std::int64_t>(arguments.back().data());
+    arguments.pop_back();
+    std::int64_t count = 0;
+    const auto row = call_for_row(function, externs_[stmt.row.id], arguments, room, count);
+    const auto refuse = [&](const std::string& why, std::int64_t value, std::int64_t end) {
+      fail(function.span, fmt::format("{}: {} is not in 0..{}", why, value, end));
+    };
+    if (!row) refuse(tree::bad_count_message(function), count, kernel::kMostRowEntries);
+    for (std::int64_t i = 0; i < count; ++i) {
+      const std::int64_t position = row->positions()[i], bytes = target.element_bytes;
+      if (position < 0 || position >= length)
+        refuse(tree::bad_position_message(function), position, length);
+      std::byte* place = target.at(*position_in(rows, index) * length + position);
+      const auto* value = reinterpret_cast<const std::byte*>(row->values()) + i * bytes;
+      const std::vector<Bytes> terms = {{place, place + bytes}, {value, value + bytes}};
+      std::ranges::copy(apply_scalar(sum, terms), place);
+    }
+  });
   return Flow::next;
 }
 

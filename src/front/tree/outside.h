@@ -1,5 +1,7 @@
 #pragma once
 
+#include "front/tree/program.h"
+
 namespace tessel::tree {
 
 /// What the interpreter and the runtime both advise when a read falls outside an array.
@@ -8,6 +10,13 @@ inline const char* cure_for_reading_outside(bool is_named, bool in_parallel, boo
     return "an expression has no border, so give the parameter one: `fn f(a: [Grid] f64 border 0)`";
   if (in_parallel) return "shrink the statement's region, or give the array a border";
   return is_negative ? "a negative index does not count from the end: write `a[size(a) - 1]`" : "";
+}
+
+inline std::string bad_count_message(const Extern& function) {
+  return "`" + function.symbol + "` gave a bad count of entries, or another when called again";
+}
+inline std::string bad_position_message(const Extern& function) {
+  return "`" + function.symbol + "` gave a position outside its row";
 }
 
 }  // namespace tessel::tree

@@ -89,6 +89,14 @@ struct Fourier {
   ArrayId source, array;
 };
 
+/// Fills an array that has just been declared. For each index of the domain, `row` is a call of an
+/// extern function that gives entries along the array's other dimensions; those at one place add up.
+struct Assemble {
+  Domain domain;
+  ArrayId array;
+  Expr row;
+};
+
 struct If {
   Expr condition;
   Block then, otherwise;
@@ -153,7 +161,7 @@ struct Write {
 };
 
 struct Stmt {
-  std::variant<Declare, Assign, DeclareArray, Parallel, Fourier, If, Loop, Break, Continue, Call,
+  std::variant<Declare, Assign, DeclareArray, Parallel, Assemble, Fourier, If, Loop, Break, Continue, Call,
                Return, Print, Fail, Measure, Read, Write>
       node;
   Span span;
@@ -217,6 +225,9 @@ struct Extern {
   std::vector<Parameter> parameters;
   std::optional<Type> result;  // A scalar.
   Span span;
+  /// If it gives a row, the type of its entries; see base/kernel/rows.h. A call then has the row's
+  /// length as one operand more.
+  std::optional<Type> entry;
 };
 
 /// Set at launch. Main has a Declare for it, whose value is the default; if it is set at launch,

@@ -60,9 +60,12 @@ void for_each_expression(AnyStmt& statement, Visit&& visit) {
           visit(node.region);
           optional(node.border_value);
         }
-        if constexpr (std::is_same_v<Is, Parallel>) {
+        if constexpr (requires { node.domain; }) {
           visit(node.domain.region);
           all(node.domain.mask);
+        }
+        if constexpr (std::is_same_v<Is, Assemble>) visit(node.row);
+        if constexpr (std::is_same_v<Is, Parallel>) {
           all(node.subscripts);
           visit(node.value);
         }

@@ -17,6 +17,7 @@
 #include "base/process.h"
 #include "cluster/net/frames.h"
 #include "cluster/node/spawning/cores.h"
+#include "base/last_words.h"
 
 namespace tessel::node {
 
@@ -33,6 +34,7 @@ struct Testament {
   bool written;
   Kind kind;
   char message[16384];
+  LastWords last_words;
 };
 
 void mask_child_signals(int how, sigset_t& set) {
@@ -49,6 +51,7 @@ void mask_child_signals(int how, sigset_t& set) {
     std::fflush(nullptr);
     ::_exit(static_cast<int>(status));
   };
+  LastWords::keep_in(testament.last_words);
   try {
     main(std::move(start));
     end(Kind::done, "", ExitStatus::done);
@@ -69,7 +72,9 @@ WorkerEnd end_of(int index, pid_t pid, ProcessEnd how, const Testament& testamen
   if (testament.written) return {index, pid, testament.kind, testament.message};
   constexpr int kCrashes[] = {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP, SIGSYS};
   const bool killed = how.signal != 0 && std::ranges::count(kCrashes, how.signal) == 0;
-  return {index, pid, killed ? Kind::killed : Kind::bug, how.describe()};
+  const std::string culprit = killed ? "" : testament.last_words.running_extern();
+  return {index, pid, killed ? Kind::killed : Kind::bug,
+          how.describe() + (culprit.empty() ? "" : " in the `extern fn` `" + culprit + "`")};
 }
 
 class Parent {

@@ -1,0 +1,35 @@
+// What a worker was doing, kept where its parent can still read it after a crash.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace tessel {
+
+/// Plain bytes, which start as zeros.
+class LastWords {
+ public:
+  /// This process's. They are private to it until `keep_in` says otherwise.
+  static LastWords& own();
+  static void keep_in(LastWords& shared);
+
+  void name_externs(const std::vector<std::string>& names);
+  /// Where a thread notes 1 + the number of the extern function that it is in, or 0.
+  volatile std::int64_t* running_in(std::size_t thread) {
+    return &threads_[thread % threads_.size()].running;
+  }
+
+  /// The extern function that a thread was in, or nothing.
+  std::string running_extern() const;
+
+ private:
+  struct alignas(64) Thread {
+    volatile std::int64_t running;
+  };
+  std::array<Thread, 64> threads_;
+  std::array<std::array<char, 64>, 64> names_;
+};
+
+}  // namespace tessel
