@@ -291,7 +291,9 @@ class Explainer {
         [&](const Multiply& s) {
           tell("start the exchange for the product with " + name(s.product));
         },
-        [&](const Assemble& s) { tell("assemble " + name(s.target) + ": sort its entries among the tiles"); },
+        [&](const Assemble& s) {
+          tell("assemble " + name(s.target) + ": sort its entries among the tiles");
+        },
         [&](const Fourier& s) {
           tell(fmt::format(
               "{} of {} along dimension {}: two transposes, if tiles cut that dimension",

@@ -8,8 +8,8 @@
 #include <filesystem>
 
 #include "base/errors.h"
-#include "base/processor.h"
 #include "base/last_words.h"
+#include "base/processor.h"
 
 namespace tessel::runtime {
 namespace {

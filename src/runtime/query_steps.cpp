@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/kernel/ranges.h"
+#include "base/kernel/rows.h"
 #include "comm/collectives/setup.h"
 #include "data/sparse/convert.h"
 #include "data/sparse/queries/indirect.h"
@@ -10,7 +11,6 @@
 #include "runtime/operand.h"
 #include "runtime/patterns.h"
 #include "runtime/survey.h"
-#include "base/kernel/rows.h"
 
 namespace tessel::runtime {
 
@@ -87,14 +87,15 @@ void run_step(Worker& worker, const plan::Assemble& assemble) {
       for (const int last = all.rank - 1; at[last] < tile.box.high[last]; ++at[last]) {
         auto* row = *reinterpret_cast<kernel::Row* const*>(tile.patch.at(at));
         if (row && row->count > 0 && !is_spare_copy)
-          entries.append(all.offset_of(at), {row->positions(), std::size_t(row->count)}, row->values());
+          entries.append(all.offset_of(at), {row->positions(), std::size_t(row->count)},
+                         row->values());
         std::free(row);
       }
     });
   Instance& target = worker.instances[assemble.target];
-  worker.instances.make_sparse(
-      target, sparse::sort_entries(worker.team, {target.region, all.rank}, element,
-                                   std::move(entries), sparse::adding(element)));
+  worker.instances.make_sparse(target,
+                               sparse::sort_entries(worker.team, {target.region, all.rank}, element,
+                                                    std::move(entries), sparse::adding(element)));
 }
 
 void run_step(Worker& worker, const plan::Clear& clear) {

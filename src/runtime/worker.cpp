@@ -33,9 +33,13 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
       inputs(team, job, host),
       written(job, host),
       products(team, plan, instances, threads, traps, progress) {
-  for (std::size_t thread = 0; Workspace& workspace : workspaces)
-    workspace.context = {frame.data(), &workspace.trap, kernels.externs(), team.tiles(),
-                         LastWords::own().running_in(thread++), &workspace.row_room};
+  for (std::size_t thread = 0; Workspace & workspace : workspaces)
+    workspace.context = {frame.data(),
+                         &workspace.trap,
+                         kernels.externs(),
+                         team.tiles(),
+                         LastWords::own().running_in(thread++),
+                         &workspace.row_room};
   if (host.caller()) caller.emplace(*this, *host.caller());
   groupings.items.resize(plan.reductions.size());
   wholes_.items.resize(plan.reductions.size());

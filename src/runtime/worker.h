@@ -24,7 +24,7 @@ namespace tessel::runtime {
 /// What a thread needs to run kernels. All sweeps use the same, so it stays in cache.
 struct alignas(64) Workspace {
   kernel::Context context{};
-  kernel::Trap trap{};   // Where kernels write.
+  kernel::Trap trap{};  // Where kernels write.
   std::int64_t row_room = 0;
   Trap first_trap;       // The first that this thread has found in the current sweep.
   dense::Buffer memory;  // Columns and lanes.

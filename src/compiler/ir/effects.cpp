@@ -114,7 +114,8 @@ void EffectAnalysis::add(Effects& effects, const Expr& expr) {
   walk(expr, [&](const Expr& part) {
     if (part.op == Op::variable) effects.variables.read.emplace(part.id);
     if (part.op == Op::element) add_read(effects, array_of(part));
-    if (part.op == Op::extern_call && program_.source.externs[part.id].entry) effects.can_fail = true;
+    if (part.op == Op::extern_call && program_.source.externs[part.id].entry)
+      effects.can_fail = true;
     if (is_table(part) && part.name.empty())
       effects.can_fail = true;  // Its checks are yet to come.
     if (part.op == Op::call) effects.merge(of(tree::FunctionId(part.id)));

@@ -251,8 +251,8 @@ using plan::Swap;
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
                Swap, Settle, Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Gather, Scatter,
-               Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Assemble, Clear,
-               Traversal, MultiplyMatrices>
+               Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Assemble,
+               Clear, Traversal, MultiplyMatrices>
       node;
   Span span;
   std::string remark;  // Why a pass left it so, for `tessel explain`.

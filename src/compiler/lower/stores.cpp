@@ -142,7 +142,9 @@ void lower_assembly(Builder& builder, const tree::Domain& domain, ArrayId target
   const Site site = masked(builder, {lower_space(builder, domain)}, domain);
   row = lower_value(builder, std::move(row), site);
   const std::string name = builder.program.arrays[target].info.name;
-  builder.emit(Assemble{builder.materialise("the addresses of " + name, site.space, select(site.guard, row, integer(0))), target});
+  builder.emit(Assemble{builder.materialise("the addresses of " + name, site.space,
+                                            select(site.guard, row, integer(0))),
+                        target});
 }
 
 void lower_dense_parallel(Builder& builder, const tree::Domain& domain, Expr target, Expr value) {

@@ -259,8 +259,8 @@ struct Write {
 struct Step {
   std::variant<Scalars, Jump, JumpUnless, Call, Return, Iteration, Declare, Release, Alias, Swap,
                Settle, Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Gather, Scatter,
-               Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Assemble, Clear,
-               Traversal, MultiplyMatrices>
+               Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Assemble,
+               Clear, Traversal, MultiplyMatrices>
       action;
   std::vector<Span> spans;  // The statements whose work it does.
 };

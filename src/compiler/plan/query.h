@@ -59,8 +59,8 @@ struct MultiplyMatrices {
   std::optional<ArrayId> wanted;
 };
 
-/// Makes `target` sparse, with a row for each element of `rows`: the address of a kernel::Row on the
-/// worker that holds that element, which this frees, or 0 for an empty row.
+/// Makes `target` sparse, with a row for each element of `rows`: the address of a kernel::Row on
+/// the worker that holds that element, which this frees, or 0 for an empty row.
 struct Assemble {
   ArrayId rows, target;
 };

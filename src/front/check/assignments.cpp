@@ -5,12 +5,12 @@
 #include "front/check/conversions.h"
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
+#include "front/check/externs.h"
 #include "front/check/facts.h"
 #include "front/check/nests.h"
 #include "front/check/statements.h"
 #include "front/check/stores.h"
 #include "front/check/types.h"
-#include "front/check/externs.h"
 
 namespace tessel::check {
 namespace {

@@ -182,7 +182,8 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
 }  // namespace
 
 const FunctionName* function_called(const Context& context, const Syntax& call) {
-  if (call.kind != Syntax::Kind::call || call.operands[0].kind != Syntax::Kind::name) return nullptr;
+  if (call.kind != Syntax::Kind::call || call.operands[0].kind != Syntax::Kind::name)
+    return nullptr;
   const Symbol* symbol = find_symbol(context, call.operands[0].text, Wanted::callable);
   return symbol ? std::get_if<FunctionName>(&symbol->entity) : nullptr;
 }

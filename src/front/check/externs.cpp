@@ -2,16 +2,16 @@
 
 #include <algorithm>
 
-#include "front/check/inout.h"
-#include "front/check/per_element.h"
-#include "front/check/types.h"
 #include "front/check/calls.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
+#include "front/check/inout.h"
 #include "front/check/nests.h"
+#include "front/check/per_element.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
 #include "front/check/stores.h"
+#include "front/check/types.h"
 
 namespace tessel::check {
 namespace {
@@ -52,29 +52,32 @@ const FunctionName* row_function_called(const Context& context, const Syntax& ca
 ArrayId check_row_target(Context& context, const syntax::Assign& assign, const Region& row,
                          const std::string& name) {
   const Syntax& target = assign.target;
-  if (context.nests.empty() || target.kind != Syntax::Kind::subscript) misplace_row(name, target.span);
+  if (context.nests.empty() || target.kind != Syntax::Kind::subscript)
+    misplace_row(name, target.span);
   const std::vector<VariableId> indices = context.nests.back().indices;
   const Syntax& written = target.operands[0];
   const ArrayView array = as_array(context, check_entity(context, written), written.span);
   require_writable(context, array.id, written.span);
   const std::vector<Expr> subscripts = check_subscripts(context, target.operands[1]);
   require_subscript_count(context, array, subscripts.size(), target);
-  if (array.shape || subscripts.size() != indices.size() + row.rank()) misplace_row(name, target.span);
+  if (array.shape || subscripts.size() != indices.size() + row.rank())
+    misplace_row(name, target.span);
   for (std::size_t d = 0; d < subscripts.size(); ++d) {
     const Expr& one = subscripts[d];
     if (d < indices.size() ? one.op != Op::variable || one.id != indices[d].value
                            : one.type.is_integer() || find_free_index(context, one))
       misplace_row(name, target.span);
   }
-  require_same_region(context, product({subscripts.begin() + indices.size(), subscripts.end()}), row.box,
-                      fmt::format("the row that `{}` is assigned to", name), target.span);
+  require_same_region(context, product({subscripts.begin() + indices.size(), subscripts.end()}),
+                      row.box, fmt::format("the row that `{}` is assigned to", name), target.span);
   return array.id;
 }
 
 }  // namespace
 
 void misplace_row(const std::string& function, Span span) {
-  throw Mistake("misplaced", span, "`{}` gives a row for each index, which must be assigned whole", function)
+  throw Mistake("misplaced", span, "`{}` gives a row for each index, which must be assigned whole",
+                function)
       .help(fmt::format("as in `[r in Rays] A[r, Grid] = {}(...)`", function));
 }
 
@@ -97,9 +100,11 @@ void check_rows(Context& context, const syntax::Assign& assign, Span span) {
   const ArrayId target = check_row_target(context, assign, row, written.name.text);
 
   const Nest& nest = context.nests.back();
-  const Region whole = multiply_regions({Region::whole(nest.region->box), Region::whole(row.box)}, span);
-  const ArrayId rows = declare_array(context, {fmt::format("the rows of {}", written.name.text), span},
-                                     *context.program.externs[call.id].entry, whole, {}, Storage::sparse);
+  const Region whole =
+      multiply_regions({Region::whole(nest.region->box), Region::whole(row.box)}, span);
+  const ArrayId rows =
+      declare_array(context, {fmt::format("the rows of {}", written.name.text), span},
+                    *context.program.externs[call.id].entry, whole, {}, Storage::sparse);
   context.program.arrays[rows].factors = {nest.region->rank(), row.rank()};
   emit(context, tree::Assemble{domain_of(nest), rows, std::move(call)}, span);
 
@@ -109,7 +114,8 @@ void check_rows(Context& context, const syntax::Assign& assign, Span span) {
   all.mask = nest.mask;
   const std::vector<Expr> at = read_variables(context, all.indices);
   store_to(context, all, element_at(context, target, at, assign.target.span),
-           element_at(context, rows, at, assign.value.span), {assign.operation, "each entry", span});
+           element_at(context, rows, at, assign.value.span),
+           {assign.operation, "each entry", span});
 }
 
 void require_c_signature(const syntax::Function& function) {

@@ -6,7 +6,8 @@
 namespace tessel::check {
 
 inline bool gives_row(const syntax::Function& function) {
-  return function.library && function.result && function.result->kind == syntax::TypeExpr::Kind::array;
+  return function.library && function.result &&
+         function.result->kind == syntax::TypeExpr::Kind::array;
 }
 
 /// `[r in Rays] A[r, Grid] = trace(...)` is the only place for a call that gives a row.

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "front/check/calls.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
 #include "front/check/statements.h"
 #include "front/check/stores.h"
-#include "front/check/calls.h"
 
 namespace tessel::check {
 namespace {

@@ -76,8 +76,11 @@ Bytes call_extern(const tree::Extern& function, ExternAddress address, std::span
   return all;
 }
 
-std::unique_ptr<kernel::Row, void (*)(void*)> call_for_row(tree::Extern function, ExternAddress address,
-    std::vector<Bytes> arguments, std::int64_t& room, std::int64_t& count) {
+std::unique_ptr<kernel::Row, void (*)(void*)> call_for_row(tree::Extern function,
+                                                           ExternAddress address,
+                                                           std::vector<Bytes> arguments,
+                                                           std::int64_t& room,
+                                                           std::int64_t& count) {
   const Type pointer = Type::table(*function.entry);
   function.parameters.insert(function.parameters.end(), {{pointer}, {pointer}, {Type::integer()}});
   const auto call = [&](std::int64_t* positions, void* values, std::int64_t given) {

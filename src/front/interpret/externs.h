@@ -4,8 +4,8 @@
 #include <memory>
 #include <span>
 
-#include "front/tree/program.h"
 #include "base/kernel/rows.h"
+#include "front/tree/program.h"
 
 namespace tessel::interpret {
 
@@ -19,7 +19,9 @@ Bytes call_extern(const tree::Extern& function, ExternAddress address, std::span
                   const Type& outcome);
 
 /// As kernel::collect_row.
-std::unique_ptr<kernel::Row, void (*)(void*)> call_for_row(tree::Extern function, ExternAddress address,
-    std::vector<Bytes> arguments, std::int64_t& room, std::int64_t& count);
+std::unique_ptr<kernel::Row, void (*)(void*)> call_for_row(tree::Extern function,
+                                                           ExternAddress address,
+                                                           std::vector<Bytes> arguments,
+                                                           std::int64_t& room, std::int64_t& count);
 
 }  // namespace tessel::interpret

@@ -180,7 +180,8 @@ Flow Interpreter::run(const tree::Assemble& stmt, Span) {
   Array& target = *array(stmt.array);
   const tree::Extern& function = program_.externs[stmt.row.id];
   const Region rows = to_region(evaluate(stmt.domain.region));
-  const tree::Expr typed{.type = *function.entry}, sum{tree::Op::add, typed.type, {}, {typed, typed}};
+  const tree::Expr typed{.type = *function.entry},
+      sum{tree::Op::add, typed.type, {}, {typed, typed}};
   std::int64_t room = 0;
   for_each_index(stmt.domain, [&](const Index& index) {
     std::vector<Bytes> arguments = arguments_of(stmt.row);

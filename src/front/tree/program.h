@@ -90,7 +90,8 @@ struct Fourier {
 };
 
 /// Fills an array that has just been declared. For each index of the domain, `row` is a call of an
-/// extern function that gives entries along the array's other dimensions; those at one place add up.
+/// extern function that gives entries along the array's other dimensions; those at one place add
+/// up.
 struct Assemble {
   Domain domain;
   ArrayId array;
@@ -161,8 +162,8 @@ struct Write {
 };
 
 struct Stmt {
-  std::variant<Declare, Assign, DeclareArray, Parallel, Assemble, Fourier, If, Loop, Break, Continue, Call,
-               Return, Print, Fail, Measure, Read, Write>
+  std::variant<Declare, Assign, DeclareArray, Parallel, Assemble, Fourier, If, Loop, Break,
+               Continue, Call, Return, Print, Fail, Measure, Read, Write>
       node;
   Span span;
 };

@@ -14,10 +14,10 @@
 #include <map>
 
 #include "base/errors.h"
+#include "base/last_words.h"
 #include "base/process.h"
 #include "cluster/net/frames.h"
 #include "cluster/node/spawning/cores.h"
-#include "base/last_words.h"
 
 namespace tessel::node {
 
