@@ -345,10 +345,9 @@ void BoundOperand::drop_copies() {
 }
 
 void BoundOperand::set_steps(std::size_t i, kernel::View& view) const {
-  view = {};
-  if (!stand_in_.empty()) return;
-  std::ranges::copy(shares_[i].step, view.step);
-  std::ranges::copy(shares_[i].array_step, view.array_step);
+  const bool moves = stand_in_.empty();
+  std::ranges::copy(moves ? shares_[i].step : dense::Point{}, view.step);
+  std::ranges::copy(moves ? shares_[i].array_step : dense::Point{}, view.array_step);
 }
 
 }  // namespace tessel::runtime
