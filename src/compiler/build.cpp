@@ -45,7 +45,11 @@ Words flags_for(const emit::Source& source, const std::string& level) {
   // Otherwise the compiler would work out 1e-300 * 1e-10 itself, and keep the subnormal result.
   if (source.subnormals == Subnormals::flushed) flags.push_back("-frounding-math");
   if (level != "generic") flags.push_back("-march=" + level);
-  if (level == "x86-64-v4") flags.push_back("-mprefer-vector-width=512");
+  // Jamming two trips of an outer loop together keeps a reduction's lanes out of registers.
+  flags.push_back("-fno-loop-unroll-and-jam");
+  // A vector that is loaded just after it was copied in halves waits for them to reach the cache.
+  if (level == "x86-64-v4")
+    flags.insert(flags.end(), {"-mprefer-vector-width=512", "-mmove-max=512", "-mstore-max=512"});
   if (level == "x86-64-v4" || level == "x86-64-v3") flags.push_back("-mtune=skylake-avx512");
   return flags;
 }

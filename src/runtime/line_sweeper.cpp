@@ -278,7 +278,7 @@ Point LineSweeper::shape_of_call(const Box& lines, const Pass& pass) const {
   if (!scan_ && projection(lines, lines_.reduced).size() <= kShortLine) return shape;
   fit(shape, lines_.reduced,
       std::max(scan_ && pass.kernel == scan_ ? kRowsOfScan : kRows,
-               kLeastElements / projection(lines, lines_.kept).size()));
+               kLeastElements / lines.extent(lines.rank - 1)));
   return shape;
 }
 

@@ -141,8 +141,37 @@ template <class T>
   }
 #endif
   for (int j = 0; j < kLanes; ++j)
-    for (int l = 0; l < kLanes; ++l) tile[j][l] = from[l * share + j];
+    for (int l = 0; l < kLanes; ++l) __builtin_memcpy(&tile[j][l], from + l * share + j, sizeof(T));
 }
+
+/// The same for elements of any type, a word at a time, so that each field of a tuple makes a
+/// vector.
+template <class T>
+class Dealt {
+ public:
+  [[gnu::always_inline]] Dealt(const T* from, int64_t share) {
+    for (int w = 0; w < kWords; ++w)
+      deal(*(Word(*)[kLanes][kLanes])words_[w * kLanes], (const Word*)from + w * kLanes,
+           share * kWords);
+  }
+  [[gnu::always_inline]] T at(int j, int lane) const {
+    T element;
+    for (int w = 0; w < kWords; ++w)
+      __builtin_memcpy((Word*)&element + w, &words_[j * kWords + w][lane], sizeof(Word));
+    return element;
+  }
+
+ private:
+  static auto word() {
+    if constexpr (alignof(T) == 8) return int64_t();
+    if constexpr (alignof(T) == 4) return int32_t();
+    if constexpr (alignof(T) == 1) return char();
+  }
+  using Word = decltype(word());
+  static constexpr int kWords = sizeof(T) / sizeof(Word);
+
+  alignas(64) Word words_[kWords * kLanes][kLanes];
+};
 
 /// Covers 0..count with calls of `work<width>(first)`, each as wide as still fits.
 template <int kWidth = kLanes, class Work>

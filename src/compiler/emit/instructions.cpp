@@ -55,10 +55,10 @@ class Speller {
   std::string spell(const loops::Let& let) { return value(let.value); }
   std::string spell(const loops::ReadColumn& read) { return address(read.column); }
   std::string spell(const loops::Store& store) {
-    return fmt::format("{} = {};\n", address(store.element), value(store.value));
+    return writer_.copy(address(store.element), value(store.value), store.value.type);
   }
   std::string spell(const loops::WriteColumn& write) {
-    return fmt::format("{} = {};\n", address(write.column), value(write.value));
+    return writer_.copy(address(write.column), value(write.value), write.value.type);
   }
 
   std::string spell(const loops::Accumulate& accumulate) {

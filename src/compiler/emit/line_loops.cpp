@@ -26,7 +26,8 @@ namespace {
 
 using namespace fmt::literals;
 
-constexpr const char* kVectorLoop = "#pragma GCC ivdep\n#pragma GCC unroll 1\n";
+/// The loop stays whole until the vectoriser has seen it, and is then unrolled if it is short.
+constexpr const char* kVectorLoop = "#pragma GCC ivdep\n#pragma GCC unroll 4\n";
 
 class LineWriter {
  public:
@@ -99,9 +100,10 @@ class LineWriter {
     const std::string accumulate =
         call_step(writer_, lines_.reduction, "accumulate", arguments) + ";\n";
     const std::string give =
-        !target_ ? ""
-                 : fmt::format("a{0}[x * step{0}] = {1};\n", *target_,
-                               call_step(writer_, lines_.reduction, "finalize", state));
+        !target_
+            ? ""
+            : writer_.copy(fmt::format("a{0}[x * step{0}]", *target_),
+                           call_step(writer_, lines_.reduction, "finalize", state), steps_.result);
     return fmt::format(
         "{{\n{}{}}}\n",
         writer_.plan.reductions[lines_.reduction].can_fail ? "tk::Careful k{context};\n" : "",
@@ -120,12 +122,14 @@ class LineWriter {
                       at("l", take(fmt::format("first[l * {}]", step))));
     const int width = Lanes(writer_, lines_.reduction).type().fields.size() <= 2 ? 32 : 16;
     const Lanes lanes(writer_, lines_.reduction, width);
+    const std::string stored = fmt::format("first[(start + l) * {}]", step);
     const auto strip = [&](const std::string& count) {
       return fmt::format(
           "{{\n{type} lanes;\n{each}{{\nconst State& state = {stored};\n{put}}}\n{rows}"
-          "{each}{{\n{get}{stored} = state;\n}}\n}}\n",
+          "{each}{{\n{get}{store}}}\n}}\n",
           "type"_a = writer_.type(lanes.type()), "put"_a = lanes.put("lanes"),
-          "get"_a = lanes.get("lanes"), "stored"_a = fmt::format("first[(start + l) * {}]", step),
+          "get"_a = lanes.get("lanes"), "stored"_a = stored,
+          "store"_a = writer_.copy(stored, "state", writer_.type_of(steps_.state)),
           "each"_a = each_lane(count),
           "rows"_a = each_row(each_lane(count) + at("start + l", take_in_lane(lanes))));
     };
@@ -179,7 +183,8 @@ class LineWriter {
       columns += fmt::format("alignas(64) {} in{}[{}];\n",
                              writer_.type(column_type(writer_.type_of(steps_.inputs[i]))), i, most);
       addresses += fmt::format("(const char*)in{}, ", i);
-      stores += fmt::format("in{}[l] = {};\n", i, text_.inputs[i]);
+      stores += writer_.copy(fmt::format("in{}[l]", i), text_.inputs[i],
+                             writer_.type_of(steps_.inputs[i]));
     }
     return fmt::format("{}const char* const inputs[] = {{{}nullptr}};\n", columns, addresses) +
            each_row(fmt::format(

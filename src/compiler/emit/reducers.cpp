@@ -10,6 +10,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "compiler/ir/columns.h"
 #include "compiler/ir/reduction_traits.h"
 
@@ -74,9 +76,10 @@ class ReducerWriter {
   plan::Reduction write() {
     plan::Reduction info = describe();
     add("identity", "char* states, int64_t count",
-        flat_
-            ? "State first;\n" + step("identity", "first") + each("((State*)states)[i] = first;\n")
-            : each(step("identity", "((State*)states)[i]")));
+        flat_ ? "State first;\n" + step("identity", "first") +
+                    each(writer_.copy("((State*)states)[i]", "first",
+                                      writer_.type_of(reduction_.state)))
+              : each(step("identity", "((State*)states)[i]")));
     add("combine", "char* left, const char* right, int64_t count",
         each(step("combine", "((State*)left)[i], ((const State*)right)[i]")));
     add("finalize", "const char* states, char* results, int64_t count",
@@ -133,6 +136,9 @@ class ReducerWriter {
     return call_step(writer_, id_, name, arguments) + ";\n";
   }
   std::string finalize(const std::string& state) const {
+    if (flat_ && size_of(reduction_.result) <= size_of(writer_.type_of(reduction_.state)))
+      return writer_.copy(fmt::format("(({}*)results)[i]", writer_.type(reduction_.result)),
+                          call_step(writer_, id_, "finalize", state), reduction_.result);
     return fmt::format("new (tk::Place{{results + i * sizeof({0})}}) {0}({1});\n",
                        writer_.type(reduction_.result), call_step(writer_, id_, "finalize", state));
   }
@@ -156,7 +162,11 @@ class ReducerWriter {
 
   std::string accumulate() const {
     const std::string rest = "for (; i < count; ++i) " + step("accumulate", "total" + inputs("i"));
-    if (!flat_ || sifting_test(reduction_))
+    constexpr std::size_t kLargestDealt = 128;
+    const auto is_large = [&](VariableId input) {
+      return size_of(writer_.type_of(input)) > kLargestDealt;
+    };
+    if (!flat_ || sifting_test(reduction_) || std::ranges::any_of(reduction_.inputs, is_large))
       return "State& total = *(State*)states;\nint64_t i = 0;\n" + sift() + rest;
     const Lanes lanes(writer_, id_);
     return fmt::format(
@@ -175,11 +185,8 @@ class ReducerWriter {
   std::string deal_shares(const Lanes& lanes) const {
     std::string tiles, dealt;
     for (std::size_t i = 0; i < reduction_.inputs.size(); ++i) {
-      tiles += fmt::format(
-          "alignas(64) {1} tile{0}[tk::kLanes][tk::kLanes];\ntk::deal(tile{0}, in{0} + j, "
-          "share);\n",
-          i, writer_.type(column_type(writer_.type_of(reduction_.inputs[i]))));
-      dealt += fmt::format(", tile{}[t][l]", i);
+      tiles += fmt::format("const tk::Dealt tile{0}(in{0} + j, share);\n", i);
+      dealt += fmt::format(", tile{}.at(t, l)", i);
     }
     return fmt::format(
         "const int64_t share = count / tk::kLanes;\nint64_t j = 0;\n"
@@ -264,23 +271,11 @@ void write_reducers(Writer& writer) {
 }
 
 Lanes::Lanes(Writer& writer, ReductionId id, int width) : writer_(writer), id_(id), width_(width) {
-  flatten(writer.type_of(declaration_of(writer.program, id).state), "state");
-}
-
-void Lanes::flatten(const Type& type, const std::string& path) {
-  if (type.kind == Type::Kind::small) {
-    for (std::int64_t i = 0; i < type.length; ++i)
-      flatten(type.fields[0], fmt::format("{}.at[{}]", path, i));
-    return;
+  for (const auto& [path, type] :
+       scalars_of(writer.type_of(declaration_of(writer.program, id).state))) {
+    type_.fields.push_back(Type::small(column_type(type), width));
+    paths_.push_back("state" + path);
   }
-  for (std::size_t i = 0; i < type.fields.size(); ++i)
-    flatten(type.fields[i], fmt::format("{}.f{}", path, i));
-  if (type.is_complex())
-    for (const char* part : {".re", ".im"})
-      flatten({type.kind == Type::Kind::c64 ? Type::Kind::f32 : Type::Kind::f64}, path + part);
-  if (type.kind == Type::Kind::tuple || type.is_complex()) return;
-  type_.fields.push_back(Type::small(column_type(type), width_));
-  paths_.push_back(path);
 }
 
 std::string Lanes::get(const std::string& lanes) const {

@@ -32,8 +32,6 @@ class Lanes {
   std::string close(int first_lane) const;
 
  private:
-  void flatten(const Type& type, const std::string& path);
-
   Writer& writer_;
   ReductionId id_;
   int width_;

@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "base/overloaded.h"
+#include "compiler/emit/in_place.h"
 #include "compiler/emit/writer.h"
 #include "compiler/ir/expressions.h"
 #include "front/tree/outside.h"
@@ -17,6 +20,21 @@ bool is_eager(const Expr& expr) {
     return part.op == Op::call || part.op == Op::extern_call || part.op == Op::nonzero ||
            part.op == Op::within || part.op == Op::divide;
   });
+}
+
+/// Whether the loop stores along small arrays, for a vector's length or more. GCC would unroll
+/// a short one before trying to vectorise it, and could then seldom put it together again.
+bool fills_vectors(const tree::Loop& loop) {
+  const Expr& range = loop.counter->range;
+  const auto stores_along = [&](const tree::Stmt& stmt) {
+    const auto* assign = std::get_if<tree::Assign>(&stmt.node);
+    return assign && assign->target.op == Op::small_element &&
+           uses(assign->target.operands[1], {&loop.counter->variable, 1});
+  };
+  return range.op == Op::range &&
+         constant_of(range.operands[1]).value_or(0) >=
+             constant_of(range.operands[0]).value_or(0) + kernel::kLanes &&
+         std::ranges::any_of(loop.body, stores_along);
 }
 
 }  // namespace
@@ -135,34 +153,39 @@ std::string Writer::extern_caller(const Expr& call) {
 }
 
 /// A function takes the variables of main that it needs as further arguments.
-std::string Writer::call(tree::FunctionId id, const std::string& values) {
+std::string Writer::call(tree::FunctionId id, const std::string& values,
+                         std::optional<std::size_t> in_place) {
   const auto& read = effects.of(id).variables.read;
   const std::vector<VariableId> globals(read.begin(), read.end());
-  if (written_.insert(id).second) {
+  const std::string callee =
+      in_place ? fmt::format("f{}_in_place{}", id.value, *in_place) : fmt::format("f{}", id.value);
+  if (written_.insert(callee).second) {
     const tree::Function& function = program.source.functions[id];
-    std::string head = fmt::format("template <class K> static inline {} f{}(K& k",
-                                   type(function.result), id.value);
+    std::string head = fmt::format("template <class K> static inline {} {}(K& k",
+                                   in_place ? "void" : type(function.result), callee);
     std::set<VariableId> assigned;
     for_each_statement(function.body, [&](const tree::Stmt& stmt) {
       if (const auto* assign = std::get_if<tree::Assign>(&stmt.node))
         assigned.insert(root_of(assign->target));
     });
     for (VariableId parameter : function.parameters)
-      head += assigned.contains(parameter)
+      head += in_place && parameter == function.parameters[*in_place]
+                  ? fmt::format(", {}& __restrict {}", type(type_of(parameter)), name(parameter))
+              : assigned.contains(parameter)
                   ? fmt::format(", {} {}", type(type_of(parameter)), name(parameter))
                   : parameters({parameter});
     head += parameters(globals) + ")";
     declarations_ += head + ";\n";
-    std::string body = block(function.body, "{}");
+    std::string body = in_place ? block(body_in_place(program.source, function, *in_place), "")
+                                : block(function.body, "{}") + "return {};\n";
     if (is_recursive(program.source, id)) {
       const auto message = fmt::format("calls are nested more than {} deep", kernel::kDeepestCalls);
       body = fmt::format("const tk::Nested nested(k, {});\nif (k.failed()) return {{}};\n{}",
                          add_check({message, false, function.span}), body);
     }
-    define(fmt::format("// {}\n{} {{\n{}return {{}};\n}}\n", function.name, head, body));
+    define(fmt::format("// {}\n{} {{\n{}}}\n", function.name, head, body));
   }
-  return fmt::format("f{}(k{}{}{})", id.value, values.empty() ? "" : ", ", values,
-                     arguments(globals));
+  return fmt::format("{}(k{}{}{})", callee, values.empty() ? "" : ", ", values, arguments(globals));
 }
 
 std::string Writer::block(const tree::Block& block, const std::string& result) {
@@ -173,6 +196,27 @@ std::string Writer::block(const tree::Block& block, const std::string& result) {
   return code;
 }
 
+std::string Writer::copy(const std::string& target, const std::string& value, const Type& of) {
+  constexpr std::size_t kMostBytes = 128;
+  if (size_of(of) > kMostBytes || (of.fields.empty() && !of.is_complex()))
+    return fmt::format("{} = {};\n", target, value);
+  std::string code = fmt::format("{{\nconst {} whole = {};\n", type(of), value);
+  for (const auto& [path, scalar] : scalars_of(of))
+    code += fmt::format("{1}{0} = whole{0};\n", path, target);
+  return code + "}\n";
+}
+
+std::string Writer::assignment(const tree::Assign& assign) {
+  const auto& [target, value] = assign;
+  if (target.op == Op::variable && same(target, value)) return "";
+  if (value.op == Op::fill_small)
+    return fmt::format("tk::fill_into({}, {});\n", expression(target),
+                       expression(value.operands[0]));
+  if (const auto argument = updated_argument(program, effects, assign))
+    return call(tree::FunctionId(value.id), list(value.operands, {}), argument) + ";\n";
+  return fmt::format("{} = {};\n", expression(target), expression(value));
+}
+
 std::string Writer::loop(const tree::Loop& loop) {
   std::string head = "for (;;) {\n", body;
   if (const auto& counter = loop.counter) {
@@ -180,10 +224,11 @@ std::string Writer::loop(const tree::Loop& loop) {
     const std::string position =
         counter->downward ? fmt::format("{0}_range.count - 1 - {0}_trip", v) : v + "_trip";
     head = fmt::format(
-        "const tk::Range {0}_range = {1};\n"
+        "const tk::Range {0}_range = {1};\n{3}"
         "for (int64_t {0}_trip = 0; {0}_trip < {0}_range.count; ++{0}_trip) {{\n"
         "const int64_t {0} = tk::range_index({0}_range, {2});\n",
-        v, expression(counter->range), position);
+        v, expression(counter->range), position,
+        fills_vectors(loop) ? "#pragma GCC unroll 4\n" : "");
   }
   // The harmless values that follow a trap might never end the loop.
   if (!loop.counter && effects.of(tree::Stmt{loop}).can_fail)
@@ -225,12 +270,7 @@ std::string Writer::statement(const tree::Stmt& stmt) {
         return fmt::format("{} {} = {};\n", type(type_of(s.variable)), name(s.variable),
                            s.value ? expression(*s.value) : "{}");
       },
-      [&](const tree::Assign& s) {
-        if (s.value.op == Op::fill_small)
-          return fmt::format("tk::fill_into({}, {});\n", expression(s.target),
-                             expression(s.value.operands[0]));
-        return fmt::format("{} = {};\n", expression(s.target), expression(s.value));
-      },
+      [&](const tree::Assign& s) { return assignment(s); },
       [&](const tree::If& s) {
         return fmt::format("if ({}) {{\n{}}} else {{\n{}}}\n", expression(s.condition),
                            statements(s.then), statements(s.otherwise));

@@ -38,6 +38,20 @@ std::vector<std::pair<Type, std::size_t>> members_of(const Type& type) {
 
 }  // namespace
 
+std::vector<std::pair<std::string, Type>> scalars_of(const Type& type) {
+  if (type.fields.empty() && !type.is_complex()) return {{"", type}};
+  std::vector<std::pair<std::string, Type>> scalars;
+  for (int i = 0; const auto& [member, offset] : members_of(type)) {
+    const std::string selector = type.is_complex()          ? (i == 0 ? ".re" : ".im")
+                                 : type.kind == Kind::small ? fmt::format(".at[{}]", i)
+                                                            : fmt::format(".f{}", i);
+    for (const auto& [path, scalar] : scalars_of(member))
+      scalars.emplace_back(selector + path, scalar);
+    ++i;
+  }
+  return scalars;
+}
+
 std::string TypeNames::name(const Type& type) {
   static const char* const kScalars[] = {"bool",   "int32_t", "int64_t", "float",
                                          "double", "tk::c64", "tk::c128"};

@@ -22,4 +22,7 @@ class TypeNames {
   std::string definitions_;
 };
 
+/// The real numbers and bools in a value, each with what selects it in C++, such as ".f1.at[2].re".
+std::vector<std::pair<std::string, Type>> scalars_of(const Type& type);
+
 }  // namespace tessel::emit

@@ -31,6 +31,9 @@ class Writer {
 
   std::string expression(const Expr& expr, const ElementName& element = {});
   std::string statement(const tree::Stmt& stmt);
+  /// `target = value`. A few scalars are copied one by one, since GCC does not
+  /// vectorise a loop that copies a struct.
+  std::string copy(const std::string& target, const std::string& value, const Type& type);
   /// `result` is what the enclosing C++ function returns, should it have to give up.
   std::string block(const tree::Block& block, const std::string& result);
 
@@ -62,7 +65,10 @@ class Writer {
  private:
   std::string list(const std::vector<Expr>& exprs, const ElementName& element);
   std::string lazy(const Expr& expr, const ElementName& element);
-  std::string call(tree::FunctionId function, const std::string& arguments);
+  /// If a parameter is `in_place`, calls the version that leaves its result there.
+  std::string call(tree::FunctionId function, const std::string& arguments,
+                   std::optional<std::size_t> in_place = {});
+  std::string assignment(const tree::Assign& assign);
   std::string extern_caller(const Expr& call);
   std::string loop(const tree::Loop& loop);
   std::string failure(const tree::Fail& fail, Span span);
@@ -70,7 +76,7 @@ class Writer {
   TypeNames types_;
   std::map<VariableId, plan::Slot> slots_;
   std::map<ProcedureId, std::pair<plan::Slot, plan::Slot>> frames_;
-  std::set<tree::FunctionId> written_;
+  std::set<std::string> written_;  // The names of functions.
   std::set<std::uint32_t> externs_written_;
   std::string declarations_, definitions_, give_up_ = "return;";
   std::vector<std::string> pieces_;

@@ -185,9 +185,10 @@ void lower_computed_reads(Builder& builder, Block& block) {
       ComputedReads reads(builder, *statement.as<Sweep>());
       // A reduction must end in the block where it begins, and so must the feeding of a product.
       const auto& work = statement.as<Sweep>()->tasks[0].work;
+      const auto* lines = std::get_if<Lines>(&work);
       const bool reduces =
-          std::holds_alternative<Fold>(work) || std::holds_alternative<Group>(work);
-      if (std::holds_alternative<Store>(work))
+          std::holds_alternative<Fold>(work) || std::holds_alternative<Group>(work) || lines;
+      if (std::holds_alternative<Store>(work) || (lines && lines->is_scan))
         reads.emit_in_versions(std::nullopt);
       else if (reduces && next != before.end() && (next->as<Round>() || next->as<Deliver>()))
         reads.emit_in_versions(*next++);
