@@ -30,7 +30,7 @@ struct SavedLayout {
   Plain<dense::Region> region;
   bool in_order = false;
   int model = -1;
-  std::optional<std::vector<Plain<dense::Layout::Cut>>> offered;
+  std::optional<std::vector<Plain<dense::Layout::Departure>>> offered;
   bool replicated = false;
   TESSEL_FIELDS(region, in_order, model, offered, replicated)
 };
@@ -123,7 +123,8 @@ std::string encode_layouts(const dense::Registry& registry) {
     if (!offered) continue;
     saved.offered.emplace();
     saved.replicated = offered->is_replicated();
-    for (const dense::Layout::Cut& cut : offered->cuts()) saved.offered->push_back({cut});
+    if (saved.replicated) continue;
+    for (const auto& departure : offered->departures()) saved.offered->push_back({departure});
   }
   return encoding::encode(layouts);
 }
@@ -171,10 +172,11 @@ void restore_layouts(dense::Registry& registry, const std::vector<SavedLayout>& 
   for (const SavedLayout& saved : layouts) {
     entries.push_back({saved.region.value, saved.in_order, saved.model});
     if (!saved.offered) continue;
-    std::vector<dense::Layout::Cut> cuts;
-    for (const auto& cut : *saved.offered) cuts.push_back(cut.value);
-    auto layout = dense::Layout::from_cuts(saved.region.value, cuts, saved.replicated);
-    TESSEL_CHECK(layout.tiles() == registry.tiles(), "a checkpoint has another number of tiles");
+    std::vector<dense::Layout::Departure> departures;
+    for (const auto& departure : *saved.offered) departures.push_back(departure.value);
+    auto layout = saved.replicated ? dense::Layout::replicated(saved.region.value, registry.tiles())
+                                   : dense::Layout::from_departures(saved.region.value,
+                                                                    registry.tiles(), departures);
     entries.back().offered = std::make_shared<dense::Layout>(std::move(layout));
   }
   registry.restore(std::move(entries));

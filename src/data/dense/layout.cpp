@@ -32,26 +32,6 @@ double imbalance(const Box& box, const Layout::Cut& cut, int tiles) {
   return tiles * std::max(left / cut.left_tiles, (1 - left) / (tiles - cut.left_tiles));
 }
 
-/// Cuts the longest dimension, but counts the last as shorter than it is, and gives up surface for
-/// balance when a dimension is too short to cut evenly.
-Layout::Cut balanced_cut(const Box& box, int, int tiles) {
-  Layout::Cut best = halve(box, 0, tiles);
-  if (box.empty()) return best;
-  double best_merit = 0;
-  for (int d = 0; d < box.rank; ++d) {
-    if (box.extent(d) < 2) continue;
-    const Layout::Cut cut = halve(box, d, tiles);
-    double merit = double(box.extent(d));
-    if (d == box.rank - 1) merit /= box.extent(d) < 2 * kShortRow ? 64 : 8;
-    merit /= 1 + 20 * (imbalance(box, cut, tiles) - 1);
-    if (merit > best_merit) {
-      best = cut;
-      best_merit = merit;
-    }
-  }
-  return best;
-}
-
 int first_long_dimension(const Box& box) {
   int d = 0;
   while (d + 1 < box.rank && box.extent(d) == 1) ++d;
@@ -98,7 +78,47 @@ void Layout::build(const Box& box, int first_tile, int tiles, const Cutter& cutt
   build(right, first_tile + cut.left_tiles, tiles - cut.left_tiles, cutter);
 }
 
-Layout Layout::balanced(const Region& region, int tiles) { return {region, tiles, balanced_cut}; }
+Layout::Cut Layout::balanced_cut(const Box& box, int tiles) {
+  Layout::Cut best = halve(box, 0, tiles);
+  if (box.empty()) return best;
+  double best_merit = 0;
+  for (int d = 0; d < box.rank; ++d) {
+    if (box.extent(d) < 2) continue;
+    const Layout::Cut cut = halve(box, d, tiles);
+    double merit = double(box.extent(d));
+    if (d == box.rank - 1) merit /= box.extent(d) < 2 * kShortRow ? 64 : 8;
+    merit /= 1 + 20 * (imbalance(box, cut, tiles) - 1);
+    if (merit > best_merit) {
+      best = cut;
+      best_merit = merit;
+    }
+  }
+  return best;
+}
+
+Layout Layout::balanced(const Region& region, int tiles) {
+  return from_departures(region, tiles, {});
+}
+
+Layout Layout::from_departures(const Region& region, int tiles, const std::vector<Departure>& all) {
+  auto next = all.begin();
+  std::int64_t node = 0;
+  return {region, tiles, [&](const Box& box, int, int count) {
+            const bool departs = next != all.end() && next->node == node;
+            ++node;
+            return departs ? next++->cut : balanced_cut(box, count);
+          }};
+}
+
+std::vector<Layout::Departure> Layout::departures() const {
+  std::vector<Departure> all;
+  std::int64_t node = 0;
+  const Layout again(region_, tiles(), [&](const Box& box, int, int count) {
+    if (cuts_[node] != balanced_cut(box, count)) all.push_back({node, cuts_[node]});
+    return cuts_[node++];
+  });
+  return all;
+}
 
 Layout Layout::in_order(const Region& region, int tiles) {
   return {region, tiles, [](const Box& box, int, int count) {

@@ -25,6 +25,15 @@ class Layout {
 
   Layout(const Region& region, int tiles, const Cutter& cutter);
 
+  /// A cut that is not the balanced one for its box. Nodes are numbered as in `cuts()`.
+  struct Departure {
+    std::int64_t node = 0;
+    Cut cut;
+  };
+
+  /// Cuts the longest dimension, but counts the last as shorter than it is, and gives up surface
+  /// for balance when a dimension is too short to cut evenly.
+  static Cut balanced_cut(const Box& box, int tiles);
   /// Nearly equal tiles with small surfaces, which keep rows whole where they can.
   static Layout balanced(const Region& region, int tiles);
   /// Nearly equal tiles whose order is row-major order.
@@ -34,6 +43,8 @@ class Layout {
   static Layout replicated(const Region& region, int tiles);
   /// From the `cuts()` of an earlier layout.
   static Layout from_cuts(const Region& region, const std::vector<Cut>& cuts, bool replicated);
+  /// From its `departures()`, unless it was replicated.
+  static Layout from_departures(const Region& region, int tiles, const std::vector<Departure>& all);
   /// Cuts another region of the same rank at the same indices as this layout.
   Layout carried_to(const Region& region) const;
 
@@ -44,6 +55,8 @@ class Layout {
   bool is_ordered() const { return ordered_; }
   /// The tree: each node, then its left side, then its right side.
   const std::vector<Cut>& cuts() const { return cuts_; }
+  /// What to send or save in place of those: few, where most of the tree is balanced.
+  std::vector<Departure> departures() const;
 
   Box box(int tile) const;
   /// The tile that has `position`, or the nearest if it is outside the region.

@@ -32,8 +32,7 @@ Locator::Locator(const dense::Layout& layout)
       per_line_(1 / double(line_length(whole_))),
       recent_(
           std::bit_ceil(std::min<std::uint64_t>(kMostRecent, whole_.size() / line_length(whole_)))),
-      last_box_(layout.box(0)),
-      place_of_tile_(layout.tiles(), -1) {}
+      last_box_(layout.box(0)) {}
 
 void Locator::find_owner(std::int64_t position, Run& run) {
   const dense::Point point = whole_.position_at(position);
@@ -44,12 +43,9 @@ void Locator::find_owner(std::int64_t position, Run& run) {
 }
 
 const dense::Blocks& Locator::blocks_of(int tile) {
-  int& place = place_of_tile_[tile];
-  if (place < 0) {
-    place = int(blocks_.size());
-    blocks_.push_back(addressable_blocks(layout_.box(tile)));
-  }
-  return blocks_[place];
+  std::optional<dense::Blocks>& blocks = blocks_[tile];
+  if (!blocks) blocks = addressable_blocks(layout_.box(tile));
+  return *blocks;
 }
 
 void Locator::find_address(std::int64_t position, Run& run) {

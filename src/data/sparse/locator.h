@@ -3,11 +3,12 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
+#include <optional>
 
 #include "comm/scatter/leaves.h"
 #include "data/dense/blocks.h"
 #include "data/dense/layout.h"
+#include "data/sparse/by_tile.h"
 #include "data/sparse/large_vector.h"
 
 namespace tessel::sparse {
@@ -62,8 +63,7 @@ class Locator {
   LargeVector<Run> recent_;
   int last_owner_ = 0;
   dense::Box last_box_;
-  std::vector<int> place_of_tile_;  // In `blocks_`, or -1.
-  std::vector<dense::Blocks> blocks_;
+  ByTile<std::optional<dense::Blocks>> blocks_;
 };
 
 /// Leaf i stands for the element at `positions[i]`, by its address.

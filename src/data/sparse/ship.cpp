@@ -8,6 +8,7 @@
 #include "comm/collectives/all_to_all.h"
 #include "comm/collectives/setup.h"
 #include "comm/transport/message_reader.h"
+#include "data/sparse/by_tile.h"
 #include "data/sparse/shipment.h"
 
 namespace tessel::sparse {
@@ -31,8 +32,17 @@ class Sender {
         element_bytes_(element_bytes),
         lists_(std::move(lists)),
         bins_(std::move(bins)),
-        bins_per_tile_(bins_per_tile),
-        all_bins_(std::size_t(team.tiles()) * bins_per_tile) {}
+        bins_per_tile_(bins_per_tile) {
+    ByTile<std::uint32_t> places;  // From 1.
+    for (std::uint32_t& bin : bins_) {
+      std::uint32_t& place = places[int(bin)];
+      if (place == 0) {
+        used_bins_.push_back(bin);
+        place = used_bins_.size();
+      }
+      bin = place - 1;
+    }
+  }
 
   /// A header for each bin that will get entries.
   std::vector<Parcel> notices() const {
@@ -45,28 +55,30 @@ class Sender {
   /// Returns the parcels for other workers, which last until the next call. This worker's entries
   /// go straight to its receiver.
   std::vector<ParcelView> pack(std::size_t begin, std::size_t end, Receiver& own) {
-    std::vector<Header> headers = count(begin, end);
-    std::erase_if(headers, [&](const Header& header) {
-      return header.entries == 0 || rank_of(header) == team_.rank();
-    });
+    const std::vector<Header> headers = count(begin, end);
+    const auto leaves = [&](const Header& header) {
+      return header.entries > 0 && rank_of(header) != team_.rank();
+    };
     std::size_t bytes = 0;
-    for (const Header& header : headers) bytes += Packed::bytes_for(header, element_bytes_);
+    for (const Header& header : headers)
+      if (leaves(header)) bytes += Packed::bytes_for(header, element_bytes_);
     if (bytes > wave_.size()) wave_.resize(bytes);
 
     std::vector<ParcelView> parcels;
-    std::vector<Packed> cursors(all_bins_);
+    std::vector<Packed> cursors(used_bins_.size());
     for (std::byte* next = wave_.data(); const Header& header : headers) {
+      if (!leaves(header)) continue;
       std::memcpy(next, &header, sizeof header);
-      cursors[header.bin] = Packed(next);
+      cursors[&header - headers.data()] = Packed(next);
       parcels.push_back({rank_of(header), {next, Packed::bytes_for(header, element_bytes_)}});
       next += parcels.back().bytes.size();
     }
-    std::vector<std::int64_t> last_row(all_bins_, -1);
+    std::vector<std::int64_t> last_row(used_bins_.size(), -1);
     for_each_piece(begin, end, [&](std::uint32_t bin, const EntryList& list, const Run& piece) {
       Packed& cursor = cursors[bin];
       if (!cursor.header) {
         const PackedRun run{piece.row, piece.size()};
-        return own.store(bin, team_.rank(), {&run, 1}, list.columns(piece),
+        return own.store(used_bins_[bin], team_.rank(), {&run, 1}, list.columns(piece),
                          list.value(piece.begin));
       }
       if (std::exchange(last_row[bin], piece.row) != piece.row) *cursor.runs++ = {piece.row, 0};
@@ -102,10 +114,10 @@ class Sender {
   }
 
   std::vector<Header> count(std::size_t begin, std::size_t end) const {
-    std::vector<Header> headers(all_bins_);
-    std::vector<std::int64_t> last_row(all_bins_, -1);
+    std::vector<Header> headers(used_bins_.size());
+    std::vector<std::int64_t> last_row(used_bins_.size(), -1);
     for_each_piece(begin, end, [&](std::uint32_t bin, const EntryList&, const Run& piece) {
-      headers[bin].bin = bin;
+      headers[bin].bin = used_bins_[bin];
       headers[bin].runs += std::exchange(last_row[bin], piece.row) != piece.row;
       headers[bin].entries += piece.size();
     });
@@ -115,9 +127,9 @@ class Sender {
   const Team& team_;
   std::size_t element_bytes_;
   std::vector<EntryList> lists_;
-  Bins bins_;
+  Bins bins_;  // As places in `used_bins_`.
   int bins_per_tile_;
-  std::size_t all_bins_;
+  std::vector<std::uint32_t> used_bins_;
   Bytes wave_;
 };
 

@@ -37,6 +37,8 @@ TEST(Layout, EveryPositionIsInTheBoxOfItsOwnerAlone) {
     EXPECT_TRUE(ordered || !layout->is_ordered());
     EXPECT_TRUE(Layout::in_order(region, layout->tiles()).is_ordered());
     EXPECT_EQ(Layout::from_cuts(region, layout->cuts(), layout->is_replicated()), *layout);
+    if (layout->is_replicated()) continue;
+    EXPECT_EQ(Layout::from_departures(region, layout->tiles(), layout->departures()), *layout);
   }
 }
 

@@ -3,7 +3,6 @@
 #include <array>
 #include <bit>
 #include <cmath>
-#include <numeric>
 
 #include "data/sparse/placing/sample.h"
 
@@ -92,6 +91,29 @@ struct Piece {
   std::size_t size;
 };
 
+/// Replaces this worker's count for each leaf by where those entries start, in a line of all
+/// entries by leaf and then by rank. Each worker counts off a few of the leaves.
+void place_in_line(collectives::Team& team, std::vector<std::int64_t>& counts) {
+  struct Count {
+    int leaf, rank;
+    std::int64_t value;
+  };
+  std::vector<Count> own;
+  for (int leaf = 0; leaf < std::ssize(counts); ++leaf)
+    if (counts[leaf] > 0) own.push_back({leaf, team.rank(), counts[leaf]});
+  std::vector<Count> heard = deliver_each(team, own, [&](const Count& count) {
+    return int(std::size_t(count.leaf) * team.size() / counts.size());
+  });
+  std::ranges::stable_sort(heard, {}, &Count::leaf);
+  std::int64_t total = 0;
+  for (Count& count : heard) count.value = std::exchange(total, total + count.value);
+  const std::int64_t before = collectives::exclusive_sums(team, {&total, 1}).front();
+  for (Count& count : heard) count.value += before;
+  for (const Count& start :
+       deliver_each(team, heard, [](const Count& count) { return count.rank; }))
+    counts[start.leaf] = start.value;
+}
+
 /// Puts the pieces in a line by their leaves in a tree, which is grown on a sample.
 std::vector<Piece> line_up(collectives::Team& team, const Sorted& matrix) {
   const int tiles = team.tiles();
@@ -101,7 +123,7 @@ std::vector<Piece> line_up(collectives::Team& team, const Sorted& matrix) {
     return list.columns().subspan(begin, std::min(piece, run.end - begin));
   };
 
-  std::vector<Split> tree(tiles == 1 ? 1 : std::bit_ceil(std::max(512u, 4u * tiles)));
+  std::vector<Split> tree(tiles == 1 ? 1 : std::bit_ceil(std::clamp(4u * tiles, 512u, 4096u)));
   std::vector<Item> sample = sample_entries<Item>(
       matrix, 16 * tree.size(), [&](const EntryList& list, const Run& run, std::size_t i) {
         return Item{features_of(piece_from(list, run, i - (i - run.begin) % piece), region)};
@@ -122,11 +144,8 @@ std::vector<Piece> line_up(collectives::Team& team, const Sorted& matrix) {
         pieces.push_back({counts[leaf], columns.size()});
         counts[leaf] += columns.size();
       }
-  const std::vector<std::int64_t> on_lower_ranks = collectives::exclusive_sums(team, counts);
-  collectives::combine_each(team, std::span(counts), std::plus{});
-  std::exclusive_scan(counts.begin(), counts.end(), counts.begin(), std::int64_t{0});
-  for (std::size_t i = 0; i < pieces.size(); ++i)
-    pieces[i].start += counts[leaves[i]] + on_lower_ranks[leaves[i]];
+  place_in_line(team, counts);
+  for (std::size_t i = 0; i < pieces.size(); ++i) pieces[i].start += counts[leaves[i]];
   return pieces;
 }
 

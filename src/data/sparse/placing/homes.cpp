@@ -1,14 +1,17 @@
+// Each tile's owner decides for that tile, from a few sums over all of them. No worker holds or
+// hears a number for a tile that it has nothing for.
 #include "data/sparse/placing/homes.h"
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "comm/collectives/setup.h"
 #include "data/sparse/locator.h"
 
 namespace tessel::sparse {
 namespace {
+
+using collectives::Team;
 
 /// Guests cost every product one more dependent exchange, which is worth about this many nonzeros.
 constexpr double kExchangeCost = 3000;
@@ -19,10 +22,29 @@ constexpr double kFullness = 1.1;
 /// A tile's nonzeros over the mean, when they are evened out by themselves.
 constexpr double kEvenness = 1.2;
 
-/// Sends each entry home, and adds to the count that each tile is sent.
-Bins homes_of_entries(const Sorted& matrix, Side side, const dense::Layout& layout,
-                      std::vector<std::int64_t>& counts) {
-  Bins bins(matrix.held());
+/// How many entries a worker has at the positions of a tile.
+struct Holding {
+  int tile, holder;
+  std::int64_t count;
+};
+
+/// One of this worker's tiles.
+struct Load {
+  std::int64_t count = 0;  // Of the nonzeros at its positions.
+  double sweeps = 0;       // The cost of its share of the vectors.
+  std::int64_t quota = 0;  // How many nonzeros it may hold.
+};
+
+/// Some of a holder's entries of one `home`, counted from its first there, and who takes them in.
+struct Diversion {
+  int holder, home, host;
+  std::int64_t first, count;
+};
+
+/// Sends each entry home, and returns what all workers have for this one's tiles, by holder.
+std::vector<Holding> send_all_home(Team& team, const Sorted& matrix, Side side,
+                                   const dense::Layout& layout, Bins& bins) {
+  ByTile<std::int64_t> counts;
   std::uint32_t* next = bins.data();
   for (Locator locator(layout); const EntryList& list : matrix.tiles) {
     if (side == Side::columns && layout.tiles() > 1) {
@@ -39,76 +61,155 @@ Bins homes_of_entries(const Sorted& matrix, Side side, const dense::Layout& layo
       }
     }
   }
-  return bins;
+  std::vector<Holding> holdings;
+  for (const auto& [tile, count] : counts.all()) holdings.push_back({tile, team.rank(), count});
+  return deliver_each(team, holdings, [&](const Holding& h) { return team.owner_of(h.tile); });
 }
 
-/// How many nonzeros each tile may hold, given how many are at its positions.
-std::vector<std::int64_t> quotas_for(const std::vector<std::int64_t>& counts, std::int64_t total,
-                                     const dense::Layout& layout) {
-  const int tiles = layout.tiles();
-  const double cost = element_cost(layout.region().size(), tiles);
-  const double all_sweeps = cost * double(layout.region().size());
-  const double mean = (all_sweeps + double(total)) / tiles;
-  std::vector<double> sweeps(tiles);
-  bool overloaded = false;
-  for (int tile = 0; tile < tiles; ++tile) {
-    sweeps[tile] = cost * double(layout.box(tile).size());
-    overloaded |= counts[tile] > kEvenness * total / tiles + kExchangeCost &&
-                  sweeps[tile] + counts[tile] > kTolerance * mean + kExchangeCost;
+/// The first of `level`, `next(level)`, ... at which the `room` of all tiles adds up to `needed`.
+template <class Level>
+Level least_level(Team& team, std::span<const Load> loads, std::int64_t needed, Level level,
+                  auto next, auto room) {
+  constexpr std::size_t kAtOnce = 32;
+  while (true) {
+    std::array<Level, kAtOnce> levels;
+    std::array<std::int64_t, kAtOnce> sums{};
+    for (std::size_t i = 0; i < kAtOnce; ++i, level = next(level)) {
+      levels[i] = level;
+      for (const Load& load : loads) sums[i] += room(load, level);
+    }
+    collectives::combine_each(team, std::span<std::int64_t>(sums), std::plus{});
+    for (std::size_t i = 0; i < kAtOnce; ++i)
+      if (sums[i] >= needed) return levels[i];
   }
-  if (!overloaded) return counts;
+}
+
+/// Returns false if no tile is overloaded.
+bool set_quotas(Team& team, std::span<Load> loads, std::int64_t total, double all_sweeps) {
+  const int tiles = team.tiles();
+  const double mean = (all_sweeps + double(total)) / tiles;
+  const bool is_overloaded = std::ranges::any_of(loads, [&](const Load& load) {
+    return load.count > kEvenness * total / tiles + kExchangeCost &&
+           load.sweeps + load.count > kTolerance * mean + kExchangeCost;
+  });
+  if (!collectives::max_of_all(team, is_overloaded)) return false;
 
   // Raises the level of work until there is room for all. Where nonzeros are a fair part of the
   // work, they are also kept even by themselves, for the sake of programs that only multiply.
   const double cap = 4.0 * total >= all_sweeps ? kEvenness * total / tiles : total;
-  std::vector<std::int64_t> quotas(tiles);
-  for (double level = kFullness * mean;; level *= 1.02) {
-    for (int tile = 0; tile < tiles; ++tile)
-      quotas[tile] = std::int64_t(std::ceil(std::clamp(level - sweeps[tile], 0.0, cap)));
-    if (std::reduce(quotas.begin(), quotas.end()) >= total) return quotas;
-  }
+  const auto quota = [&](const Load& load, double level) {
+    return std::int64_t(std::ceil(std::clamp(level - load.sweeps, 0.0, cap)));
+  };
+  const double level = least_level(
+      team, loads, total, kFullness * mean, [](double x) { return 1.02 * x; }, quota);
+  for (Load& load : loads) load.quota = quota(load, level);
+  return true;
 }
 
-/// Guests wait for their home tiles' sweeps, so the most that one tile has is what they cost. This
-/// spreads them as thinly as is worth a message.
-std::int64_t most_guests(const std::vector<std::int64_t>& counts,
-                         const std::vector<std::int64_t>& quotas) {
-  for (auto most = std::int64_t(kExchangeCost);; most += most / 8) {
-    std::int64_t spare = 0;
-    for (std::size_t tile = 0; tile < counts.size(); ++tile)
-      spare += std::min(quotas[tile] - counts[tile], most);
-    if (spare >= 0) return most;
+/// Imagine all tiles' excess entries standing in one line, and all their spare room in another
+/// beside it: an entry goes to the room that is next to it. Each worker pairs off one section.
+class Lines {
+ public:
+  /// `count` places from `start` on. They are room if there is no holder.
+  struct Segment {
+    std::int64_t start, count;
+    int tile, holder = -1;
+    std::int64_t first = 0;  // Among the holder's entries of that tile.
+  };
+
+  Lines(Team& team, std::int64_t excess)
+      : team_(team), excess_(excess), section_(excess / team.size() + 1) {}
+
+  void add(Segment rest) {
+    for (rest.count = std::min(rest.count, excess_ - rest.start); rest.count > 0;) {
+      const std::int64_t count = std::min(rest.count, section_ - rest.start % section_);
+      segments_.emplace_back(rest).count = count;
+      rest = {rest.start + count, rest.count - count, rest.tile, rest.holder, rest.first + count};
+    }
+  }
+
+  /// Returns those of this worker's entries.
+  std::vector<Diversion> pair_off() {
+    std::vector<Segment> rooms, entries;
+    for (const Segment& segment :
+         deliver_each(team_, segments_, [&](const Segment& s) { return int(s.start / section_); }))
+      (segment.holder < 0 ? rooms : entries).push_back(segment);
+    std::vector<Diversion> diversions;
+    for (const auto& [start, count, tile, holder, first] : entries)
+      for (auto room = std::ranges::upper_bound(rooms, start, {}, &Segment::start) - 1;
+           room != rooms.end() && room->start < start + count; ++room) {
+        const std::int64_t from = std::max(start, room->start);
+        const std::int64_t to = std::min(start + count, room->start + room->count);
+        diversions.push_back({holder, tile, room->tile, first + from - start, to - from});
+      }
+    return deliver_each(team_, diversions, [](const Diversion& d) { return d.holder; });
+  }
+
+ private:
+  Team& team_;
+  std::int64_t excess_, section_;
+  std::vector<Segment> segments_;
+};
+
+/// A tile keeps the first of its entries, in the order of the matrix.
+std::vector<Diversion> divert_excess(Team& team, std::span<const Load> loads,
+                                     std::vector<Holding> holdings) {
+  // A guest is multiplied only after its tile's sweep, so the most that one tile has is what they
+  // cost. They are spread as thinly as is worth a message.
+  const auto room = [](const Load& load, std::int64_t most) {
+    return std::min(load.quota - load.count, most);
+  };
+  const std::int64_t most = least_level(
+      team, loads, 0, std::int64_t(kExchangeCost), [](std::int64_t x) { return x + x / 8; }, room);
+  std::array<std::int64_t, 2> own{};  // Excess and room.
+  for (const Load& load : loads) own[room(load, most) > 0] += std::abs(room(load, most));
+  std::vector<std::int64_t> next = collectives::exclusive_sums(team, own);
+  Lines lines(team, collectives::sum_of_all(team, own[0]));
+
+  std::ranges::stable_sort(holdings, {}, &Holding::tile);
+  for (int tile = team.own_tiles().begin; const Load& load : loads) {
+    const std::int64_t spare = std::max<std::int64_t>(0, room(load, most));
+    lines.add({std::exchange(next[1], next[1] + spare), spare, tile});
+    for (std::int64_t left = load.quota;
+         const Holding& holding : std::ranges::equal_range(holdings, tile, {}, &Holding::tile)) {
+      const std::int64_t kept = std::min(left, holding.count), excess = holding.count - kept;
+      lines.add({std::exchange(next[0], next[0] + excess), excess, tile, holding.holder, kept});
+      left -= kept;
+    }
+    ++tile;
+  }
+  return lines.pair_off();
+}
+
+void send_away(const std::vector<Diversion>& diversions, Bins& bins) {
+  struct Progress {
+    std::int64_t seen = 0;
+    std::vector<Diversion> rest;  // The next is last.
+  };
+  ByTile<Progress> homes;
+  for (auto diversion = diversions.rbegin(); diversion != diversions.rend(); ++diversion)
+    homes[diversion->home].rest.push_back(*diversion);
+  for (std::uint32_t& bin : bins) {
+    auto& [seen, rest] = homes[bin / kBinsPerTile];
+    if (rest.empty() || seen++ < rest.back().first) continue;
+    bin = bin_of(rest.back().host, kGuests);
+    if (seen == rest.back().first + rest.back().count) rest.pop_back();
   }
 }
 
 }  // namespace
 
-Bins send_home(collectives::Team& team, const Sorted& matrix, Side side,
-               const dense::Layout& layout) {
-  const int tiles = team.tiles();
-  std::vector<std::int64_t> held(tiles);
-  Bins bins = homes_of_entries(matrix, side, layout, held);
-  std::vector<std::int64_t> counts = held;
-  collectives::combine_each(team, std::span(counts), std::plus{});
-  const std::vector<std::int64_t> quotas = quotas_for(counts, matrix.count, layout);
-  if (quotas == counts) return bins;
-
-  // All the excesses stand in one line, and all the room in another beside it.
-  const std::int64_t most = most_guests(counts, quotas);
-  std::vector<std::int64_t> excess_before(tiles + 1), room_before(tiles + 1);
-  for (int tile = 0; tile < tiles; ++tile) {
-    const std::int64_t excess = counts[tile] - quotas[tile];
-    excess_before[tile + 1] = excess_before[tile] + std::max<std::int64_t>(excess, 0);
-    room_before[tile + 1] = room_before[tile] + std::clamp<std::int64_t>(-excess, 0, most);
-  }
-  std::vector<std::int64_t> next = collectives::exclusive_sums(team, held);
-  for (std::uint32_t& bin : bins) {
-    const std::uint32_t owner = bin / kBinsPerTile;
-    const std::int64_t beyond = next[owner]++ - quotas[owner];
-    if (beyond < 0) continue;
-    const auto after = std::ranges::upper_bound(room_before, excess_before[owner] + beyond);
-    bin = bin_of(std::uint32_t(after - room_before.begin() - 1), kGuests);
-  }
+Bins send_home(Team& team, const Sorted& matrix, Side side, const dense::Layout& layout) {
+  Bins bins(matrix.held());
+  const std::vector<Holding> holdings = send_all_home(team, matrix, side, layout, bins);
+  const double cost = element_cost(layout.region().size(), team.tiles());
+  std::vector<Load> loads;
+  for (int tile = team.own_tiles().begin; tile < team.own_tiles().end; ++tile)
+    loads.push_back({.sweeps = cost * double(layout.box(tile).size())});
+  for (const Holding& holding : holdings)
+    loads[holding.tile - team.own_tiles().begin].count += holding.count;
+  if (set_quotas(team, loads, matrix.count, cost * double(layout.region().size())))
+    send_away(divert_excess(team, loads, holdings), bins);
   return bins;
 }
 

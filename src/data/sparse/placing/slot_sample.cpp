@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/radix_sort.h"
 #include "data/sparse/placing/sample.h"
 
 namespace tessel::sparse {
@@ -22,22 +23,17 @@ SlotSample::SlotSample(const Sorted& matrix, Side side, int tiles)
 
 std::vector<SlotSample::Slot> SlotSample::slots(collectives::Team& team,
                                                 const TileOf& tile_of) const {
-  std::vector<std::vector<Slot>> by_rank(team.size());
-  for (const auto& [key, number] : entries_) {
-    const Slot slot{position_of(key, side_), tile_of(key, number)};
-    std::vector<Slot>& slots = by_rank[team.owner_of(int(slot.tile))];
-    if (slots.empty() || slots.back() != slot) slots.push_back(slot);
-  }
-  std::vector<collectives::Parcel> parcels;
-  for (int rank = 0; rank < team.size(); ++rank)
-    if (!by_rank[rank].empty()) parcels.push_back(collectives::Parcel::of(rank, by_rank[rank]));
-
+  const auto distinct = [](std::vector<Slot> slots) {
+    radix_sort(slots, [](const Slot& slot) { return slot.position; });
+    radix_sort(slots, [](const Slot& slot) { return slot.tile; });
+    slots.erase(std::unique(slots.begin(), slots.end()), slots.end());
+    return slots;
+  };
   std::vector<Slot> slots;
-  for (const auto& parcel : collectives::all_to_all(team, std::move(parcels)))
-    std::ranges::copy(parcel.as<Slot>(), std::back_inserter(slots));
-  std::ranges::sort(slots);
-  slots.erase(std::unique(slots.begin(), slots.end()), slots.end());
-  return slots;
+  for (const auto& [key, number] : entries_)
+    slots.push_back({position_of(key, side_), tile_of(key, number)});
+  return distinct(deliver_each(team, distinct(std::move(slots)),
+                               [&](const Slot& slot) { return team.owner_of(int(slot.tile)); }));
 }
 
 }  // namespace tessel::sparse

@@ -1,7 +1,7 @@
 #include "data/sparse/placing/weighted_layout.h"
 
 #include <cmath>
-#include <numeric>
+#include <map>
 #include <ranges>
 
 #include "base/radix_sort.h"
@@ -91,10 +91,15 @@ Layout::Cut best_cut(const Box& box, int tiles, std::span<const Point> points, W
   return best;
 }
 
+/// Only the top of the tree is fitted to the work, so that the sample and the cuts that everyone
+/// must be told do not grow with the job. Guests even out what that leaves.
+constexpr int kMostFittedTiles = 1024, kSamplesPerTile = 128;
+
 Layout bisect(const dense::Region& region, int tiles, std::span<Point> points, Weights weights) {
-  std::vector<std::span<Point>> from_tile(tiles);  // The points of the node that starts there.
-  from_tile[0] = points;
+  std::map<int, std::span<Point>> from_tile{
+      {0, points}};  // The points of the node that starts there.
   return {region, tiles, [&](const Box& box, int first, int count) {
+            if (count <= tiles / kMostFittedTiles) return Layout::balanced_cut(box, count);
             const std::span<Point> inside = from_tile[first];
             const Layout::Cut cut = best_cut(box, count, inside, weights);
             const auto right = std::ranges::partition(
@@ -105,21 +110,21 @@ Layout bisect(const dense::Region& region, int tiles, std::span<Point> points, W
           }};
 }
 
-std::vector<std::int64_t> counts_by_owner(collectives::Team& team, const Layout& layout,
-                                          std::span<const std::int64_t> positions) {
-  std::vector<std::int64_t> counts(layout.tiles());
+/// The most work that a tile has, given a sample of the nonzeros' positions.
+double most_work(collectives::Team& team, const Layout& layout,
+                 std::span<const std::int64_t> positions, Weights weights) {
+  std::vector<int> owners;
   for (Locator locator(layout); std::int64_t position : positions)
-    ++counts[locator.owner(position)];
-  collectives::combine_each(team, std::span(counts), std::plus{});
-  return counts;
-}
-
-double most_work(const Layout& layout, std::span<const std::int64_t> points, Weights weights) {
+    owners.push_back(locator.owner(position));
+  const collectives::Run own = team.own_tiles();
+  std::vector<std::int64_t> points(own.size());
+  for (const int tile : deliver_each(team, owners, [&](int tile) { return team.owner_of(tile); }))
+    ++points[tile - own.begin];
   double most = 0;
-  for (int tile = 0; tile < layout.tiles(); ++tile)
-    most = std::max(most, weights.per_point * double(points[tile]) +
-                              weights.per_element * double(layout.box(tile).size()));
-  return most;
+  for (int i = 0; i < own.size(); ++i)
+    most = std::max(most, weights.per_point * double(points[i]) +
+                              weights.per_element * double(layout.box(own.begin + i).size()));
+  return collectives::combine_all(team, most, std::ranges::max);
 }
 
 }  // namespace
@@ -137,23 +142,24 @@ Layout weighted_layout(collectives::Team& team, const Sorted& matrix, Side side)
   const double per_element = element_cost(region.size(), tiles);
   const double work = double(matrix.count) + per_element * double(region.size());
   const double share = double(matrix.count) / work;  // Only this much of the work is sampled.
-  const std::int64_t wanted = std::max<std::int64_t>(32768 * share * share, 128 * tiles);
+  const std::int64_t wanted = std::max<std::int64_t>(
+      32768 * share * share, kSamplesPerTile * std::min(tiles, kMostFittedTiles));
   const auto sample = sample_entries<std::int64_t>(
       matrix, wanted, [&](const EntryList& list, const EntryList::Run& run, std::size_t i) {
         return side == Side::rows ? run.row : list.columns()[i];
       });
-  const std::vector<std::int64_t> counts = counts_by_owner(team, balanced, sample);
-  const double count = double(std::reduce(counts.begin(), counts.end()));
+  const double count = double(collectives::sum_of_all(team, std::ssize(sample)));
   const Weights weights{double(matrix.count) / count, per_element};
   // A weighted layout would be fitted to the sample's noise too.
   const double noise = 2 * share * std::sqrt(tiles / count);
-  if (most_work(balanced, counts, weights) <= (1.03 + noise) * work / tiles) return balanced;
+  if (most_work(team, balanced, sample, weights) <= (1.03 + noise) * work / tiles) return balanced;
 
   LargeVector<Point> points;
   for (const Box whole = region.box(); std::int64_t position : assemble(team, sample))
     points.push_back(whole.position_at(position));
-  const Layout weighted = team.rank() == 0 ? bisect(region, tiles, points, weights) : balanced;
-  return Layout::from_cuts(region, announce(team, weighted.cuts()), false);
+  std::vector<Layout::Departure> departures;
+  if (team.rank() == 0) departures = bisect(region, tiles, points, weights).departures();
+  return Layout::from_departures(region, tiles, announce(team, departures));
 }
 
 }  // namespace tessel::sparse
