@@ -127,7 +127,6 @@ void read_into(Worker& worker, Instance& instance, const files::Location& locati
   if (entries) {
     worker.files.test_checksums(location);
     worker.instances.make_sparse(instance, std::move(*entries), can_be_read_again);
-    if (array.is_queried && !array.is_operator) instance.sparse->keep_sorted(worker.team);
     if (array.is_operator) worker.products.prepare(instance);
   } else {
     instance.sparse.reset();

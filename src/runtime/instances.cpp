@@ -59,7 +59,13 @@ Instances::Instances(collectives::Team& team, const plan::Plan& plan, Traps& tra
   for (const plan::Array& array : plan.arrays)
     may_be_sparse_.push_back(array.storage == Storage::sparse || array.is_operator ||
                              array.is_queried);
+  is_traversed_.resize(plan.arrays.size());
+  const auto note_leaf = [&](const plan::Access& leaf) { is_traversed_[leaf.array.value] = true; };
   for (const plan::Step& step : plan.steps) {
+    if (const auto* traversal = std::get_if<plan::Traversal>(&step.action))
+      traversal->pattern.for_each_leaf(note_leaf);
+    if (const auto* list = std::get_if<plan::ListPattern>(&step.action))
+      list->pattern.for_each_leaf(note_leaf);
     if (const auto* read = std::get_if<plan::Read>(&step.action))
       may_be_sparse_[read->array.value] = true;
     if (const auto* clear = std::get_if<plan::Clear>(&step.action))
@@ -127,7 +133,8 @@ void Instances::make_sparse(Instance& instance, sparse::Sorted entries, bool can
   instance.windows.clear();
   instance.sparse = std::make_shared<sparse::Array>(std::move(entries));
   instance.sparse_version = next_sparse_version_++;
-  if (saves_ && !can_be_read_again) instance.sparse->keep_sorted(team_);
+  if ((saves_ && !can_be_read_again) || is_traversed_[instance.declared_as.value])
+    instance.sparse->keep_sorted(team_);
 }
 
 SharedInstance Instances::window(Instance& instance, const dense::Region& part) {

@@ -127,7 +127,7 @@ class Instances {
   std::uint64_t next_serial_ = 0;
   std::uint64_t next_sparse_version_ = std::uint64_t{1} << 63;  // No dense array gets so far.
   std::vector<SpareHalo> spare_halos_;
-  std::vector<bool> may_be_sparse_;  // By ArrayId.
+  std::vector<bool> may_be_sparse_, is_traversed_;  // By ArrayId.
   std::optional<double> memory_per_worker_;
   IdVector<plan::ArrayId, SharedInstance> names_;
 };

@@ -95,6 +95,10 @@ kernel::TraversalKernel LoadedKernels::traversal_kernel(plan::KernelId id) const
       symbol(fmt::format("tessel_kernel_{}", id.value)));
 }
 
+kernel::ProductKernel LoadedKernels::product_kernel(plan::KernelId id) const {
+  return reinterpret_cast<kernel::ProductKernel>(symbol(fmt::format("tessel_kernel_{}", id.value)));
+}
+
 const kernel::Reducer& LoadedKernels::reducer(plan::ReductionId id) const {
   return *static_cast<const kernel::Reducer*>(symbol(fmt::format("tessel_reducer_{}", id.value)));
 }

@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "base/job/job.h"
 #include "base/kernel/abi.h"
+#include "base/kernel/spmv.h"
 #include "compiler/plan/plan.h"
 
 namespace tessel::runtime {
@@ -21,6 +22,7 @@ class LoadedKernels {
   kernel::ScalarKernel scalar_kernel(plan::KernelId id) const;
   kernel::BlockKernel block_kernel(plan::KernelId id) const;
   kernel::TraversalKernel traversal_kernel(plan::KernelId id) const;
+  kernel::ProductKernel product_kernel(plan::KernelId id) const;
   const kernel::Reducer& reducer(plan::ReductionId id) const;
   void* const* externs() const { return externs_.data(); }
   /// The paths, by file name, of the extern functions' libraries and of those that they brought in.

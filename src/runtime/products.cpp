@@ -8,23 +8,51 @@
 namespace tessel::runtime {
 namespace {
 
-void check_layout(const sparse::Product& product, bool of_rows, const dense::Layout& layout) {
-  const dense::Layout& own =
-      *product.matrix()->link(of_rows ? sparse::Side::rows : sparse::Side::columns).layout;
-  TESSEL_CHECK(&own == &layout || own == layout,
+void check_layout(const sparse::Link& side, const dense::Layout& layout) {
+  TESSEL_CHECK(side.layout.get() == &layout || *side.layout == layout,
                "a sweep must meet a product on the layout of the product's own region");
+}
+
+/// An element of a product is a state, or a result, for each of its lanes.
+sparse::Arithmetic arithmetic_of(Worker& worker, const plan::Product& planned) {
+  const reductions::Operation operation = worker.operation(planned.reduction);
+  const std::int64_t lanes = planned.lanes;
+  const std::size_t state_bytes = lanes * operation.state_bytes();
+  sparse::Arithmetic arithmetic{
+      operation.context,
+      worker.kernels.product_kernel(planned.along),
+      worker.kernels.product_kernel(planned.across),
+      planned.vector_bytes,
+      lanes * operation.plan->result_bytes,
+      {state_bytes,
+       [=](char* left, const char* right, std::int64_t count) {
+         operation.combine(left, right, count * lanes);
+       },
+       [=](char* states, std::int64_t count) { operation.identity(states, count * lanes); }}};
+  if (planned.sums_doubles) arithmetic.states = scatter::Combiner::sum(state_bytes, sizeof(double));
+  if (!operation.plan->result_is_state)
+    arithmetic.finalize = [=](const char* states, char* results, std::int64_t count) {
+      operation.finalize(states, results, count * lanes);
+    };
+  return arithmetic;
 }
 
 }  // namespace
 
-Products::Products(collectives::Team& team, const plan::Plan& plan, Instances& instances,
-                   Threads& threads, Traps& traps, Progress& progress)
-    : team_(team), plan_(plan), instances_(instances), traps_(traps), progress_(progress) {
-  for_each_tile_ = [&threads](int count, const std::function<void(int)>& work) {
+BoundProduct::BoundProduct(Worker& worker, const plan::Product& planned,
+                           std::shared_ptr<const sparse::Operator> matrix)
+    : product(std::move(matrix), planned.transposed, arithmetic_of(worker, planned)) {
+  if (planned.inspected)
+    non_finite.emplace(product, planned.transposed, *planned.inspected, planned.lanes);
+  if (planned.round_trip) between = worker.kernels.product_kernel(planned.round_trip->between);
+}
+
+Products::Products(Worker& worker) : worker_(worker) {
+  for_each_tile_ = [&worker](int count, const std::function<void(int)>& work) {
     if (count == 1) return work(0);
-    threads.run(count, [&](int, std::int64_t tile) { work(int(tile)); });
+    worker.threads.run(count, [&](int, std::int64_t tile) { work(int(tile)); });
   };
-  current_.items.resize(plan.products.size());
+  current_.items.resize(worker.plan.products.size());
 }
 
 Products::Prepared& Products::prepared_for(Instance& matrix) {
@@ -42,108 +70,91 @@ Products::Prepared& Products::prepared_for(Instance& matrix) {
 }
 
 std::shared_ptr<const sparse::Operator> Products::make_operator(Instance& matrix) {
-  if (matrix.is_sparse()) return matrix.sparse->as_operator(team_, instances_.registry());
-  const plan::Array& array = plan_.arrays[matrix.declared_as];
+  if (matrix.is_sparse())
+    return matrix.sparse->as_operator(worker_.team, worker_.instances.registry());
+  const plan::Array& array = worker_.plan.arrays[matrix.declared_as];
   const auto zeros = array.storage == Storage::sparse ? sparse::Zeros::drop : sparse::Zeros::keep;
   return std::make_shared<sparse::Operator>(
-      team_,
-      sparse::entries_of(team_, instances_.dense(matrix), row_rank_of(array), array.element, zeros),
-      instances_.registry());
+      worker_.team,
+      sparse::entries_of(worker_.team, worker_.instances.dense(matrix), row_rank_of(array),
+                         array.element, zeros),
+      worker_.instances.registry());
 }
 
 void Products::forget_stale(std::uint64_t changed_serial) {
   std::erase_if(prepared_, [&](const auto& entry) {
     const auto& [serial, prepared] = entry;
-    if (serial != changed_serial && instances_.all().contains(serial)) return false;
-    for (const auto& [id, product] : prepared.products) product->settle();
+    if (serial != changed_serial && worker_.instances.all().contains(serial)) return false;
+    for (const auto& [id, bound] : prepared.products) bound->product.settle();
     return true;
   });
 }
 
 const Products::SharedProduct& Products::product_for(plan::ProductId id) {
-  const plan::Product& planned = plan_.products[id];
-  Prepared& prepared = prepared_for(instances_[planned.matrix]);
+  const plan::Product& planned = worker_.plan.products[id];
+  Prepared& prepared = prepared_for(worker_.instances[planned.matrix]);
   SharedProduct& product = prepared.products[id];
-  if (!product)
-    product = std::make_shared<sparse::Product>(team_, prepared.matrix, planned.transposed);
+  if (!product) product = std::make_shared<BoundProduct>(worker_, planned, prepared.matrix);
   return product;
 }
 
-sparse::Product& Products::begin_feed(plan::ProductId id, const dense::Layout& layout,
-                                      sparse::Last last) {
-  sparse::Product& product = *(current_[id].fed = product_for(id));
-  check_layout(product, plan_.products[id].transposed, layout);
-  product.begin_feed(last);
-  return product;
-}
-
-std::shared_ptr<const sparse::Operator> Products::pattern_of(Instance& matrix) {
-  auto& pattern = prepared_for(matrix).pattern;
-  if (pattern) return pattern;
-  sparse::Sorted ones = matrix.sparse->sorted(team_);
-  ones.element = Type::real();
-  for (sparse::EntryList& list : ones.tiles) {
-    sparse::LargeVector<std::byte> values(list.size() * sizeof(double));
-    std::fill_n(reinterpret_cast<double*>(values.data()), list.size(), 1.0);
-    list.swap_values(values, sizeof(double));
-  }
-  return pattern =
-             std::make_shared<sparse::Operator>(team_, std::move(ones), instances_.registry());
+BoundProduct& Products::begin_feed(plan::ProductId id, const dense::Layout& layout,
+                                   sparse::Last last) {
+  BoundProduct& bound = *(current_[id].fed = product_for(id));
+  check_layout(bound.product.fed_side(), layout);
+  const std::optional<plan::ArrayId> scales = worker_.plan.products[id].scales;
+  bound.product.begin_feed(last, scales ? &worker_.instances.for_reading(*scales) : nullptr);
+  if (bound.non_finite) bound.non_finite->forget();
+  return bound;
 }
 
 /// Returns whether NaNs will be put into the result.
-bool Products::check_vector(const plan::Product& planned, sparse::Product& product) {
+bool Products::check_vector(const plan::Product& planned, sparse::NonFinite& non_finite) {
   constexpr double kSmallMatrix = 1 << 20;
-  sparse::NonFinite& found = product.non_finite();
+  Progress& progress = worker_.progress;
   const auto stop_if = [&](bool fails, int check) {
-    if (fails) traps_.note({.moment = progress_.moment, .details = {.check = check}});
-    traps_.suspect();
+    if (fails) worker_.traps.note({.moment = progress.moment, .details = {.check = check}});
+    worker_.traps.suspect();
   };
-  found.stop_spreading();
-  if (planned.is_regrouped)
-    stop_if(found.has_infinity() || product.may_have_underflowed(), planned.leaves_range);
-  Instance& matrix = instances_[planned.matrix];
-  if (!matrix.is_sparse() || plan_.arrays[matrix.declared_as].storage == Storage::sparse)
+  const sparse::NonFinite::Found found = non_finite.found();
+  non_finite.skip();
+  if (planned.is_regrouped) stop_if(found.infinite || found.tiny, planned.leaves_range);
+  Instance& matrix = worker_.instances[planned.matrix];
+  if (!matrix.is_sparse() || worker_.plan.arrays[matrix.declared_as].storage == Storage::sparse)
     return false;
-  if (planned.repeats && team_.tiles() > 1 && matrix.sparse->shape().size() > kSmallMatrix &&
-      progress_.iterations > 0 && !progress_.products_met_nan) {
-    stop_if(found.count() > 0, planned.meets_zeros);
+  if (planned.repeats && worker_.team.tiles() > 1 && matrix.sparse->shape().size() > kSmallMatrix &&
+      progress.iterations > 0 && !progress.products_met_nan) {
+    stop_if(found.any, planned.meets_zeros);
     return false;
   }
-  const bool is_copy = product.fed_side().plan->is_replicated() && team_.rank() != 0;
-  const std::int64_t total = collectives::sum_of_all(team_, is_copy ? 0 : found.count());
-  if (total == 0) return false;
-  progress_.products_met_nan = true;
-  found.count_met(std::make_shared<sparse::Product>(team_, pattern_of(matrix), planned.transposed),
-                  total, for_each_tile_);
-  return true;
+  const bool spreads = non_finite.prepare(worker_.team, for_each_tile_);
+  progress.products_met_nan |= spreads;
+  return spreads;
 }
 
 void Products::multiply(plan::ProductId id) {
+  const plan::Product& planned = worker_.plan.products[id];
   Current& current = current_[id];
   TESSEL_CHECK(current.fed, "a product is multiplied before it is fed");
-  if (current.multiplied && current.multiplied != current.fed) current.multiplied->settle();
-  current.multiplied = std::move(current.fed);
-  sparse::Product& product = *current.multiplied;
-
-  const bool gets_nans = check_vector(plan_.products[id], product);
+  if (current.multiplied && current.multiplied != current.fed) current.multiplied->product.settle();
+  BoundProduct& bound = *(current.multiplied = std::move(current.fed));
+  const bool gets_nans = bound.non_finite && check_vector(planned, *bound.non_finite);
   sparse::Product::RoundTrip round_trip;
-  if (const auto& planned = plan_.products[id].round_trip;
-      planned && !gets_nans && product.can_round_trip()) {
-    const SharedProduct& back = product_for(planned->back);
-    if (back->matrix() == product.matrix())
-      round_trip = {back.get(),
-                    planned->weights ? &instances_.for_reading(*planned->weights) : nullptr};
+  if (planned.round_trip && !gets_nans && bound.product.can_round_trip()) {
+    sparse::Product& back = product_for(planned.round_trip->back)->product;
+    if (back.matrix() == bound.product.matrix()) round_trip = {&back, bound.between};
+    for (plan::ArrayId operand : planned.round_trip->operands)
+      round_trip.operands.push_back(&worker_.instances.for_reading(operand));
   }
-  product.multiply(for_each_tile_, round_trip);
+  bound.product.multiply(for_each_tile_, round_trip);
 }
 
-sparse::Product& Products::begin_emit(plan::ProductId id, const dense::Layout& layout) {
+BoundProduct& Products::begin_emit(plan::ProductId id, const dense::Layout& layout) {
   TESSEL_CHECK(current_[id].multiplied, "a product is emitted before it is multiplied");
-  sparse::Product& product = *current_[id].multiplied;
-  check_layout(product, !plan_.products[id].transposed, layout);
-  product.begin_emit(for_each_tile_);
-  return product;
+  BoundProduct& bound = *current_[id].multiplied;
+  check_layout(bound.product.result_side(), layout);
+  bound.product.begin_emit(for_each_tile_);
+  return bound;
 }
 
 }  // namespace tessel::runtime

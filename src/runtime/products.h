@@ -2,14 +2,34 @@
 
 #include <map>
 #include <memory>
+#include <optional>
+#include <string>
 
-#include "data/sparse/products/product.h"
+#include "data/sparse/products/non_finite.h"
 #include "runtime/instances.h"
-#include "runtime/threads.h"
 
 namespace tessel::runtime {
 
-struct Progress;
+struct Worker;
+
+/// One of the plan's products, with one version of its matrix.
+struct BoundProduct {
+  BoundProduct(Worker& worker, const plan::Product& planned,
+               std::shared_ptr<const sparse::Operator> matrix);
+
+  void feed(int tile, std::int64_t block, const char* column) {
+    if (non_finite) non_finite->inspect(tile, block, column);
+    product.feed(tile, block, column);
+  }
+  void emit(int tile, std::int64_t block, char* column) {
+    product.emit(tile, block, column);
+    if (non_finite) non_finite->spread(tile, block, column);
+  }
+
+  sparse::Product product;
+  std::optional<sparse::NonFinite> non_finite;
+  kernel::ProductKernel between = nullptr;  // Of its round trip.
+};
 
 /// The plan's products, and the operators that they multiply by. All calls are collective.
 ///
@@ -20,15 +40,14 @@ struct Progress;
 /// later stops the job with an error.
 class Products {
  public:
-  Products(collectives::Team& team, const plan::Plan& plan, Instances& instances, Threads& threads,
-           Traps& traps, Progress& progress);
+  explicit Products(Worker& worker);
 
   /// Prepares the operator now, so that it can choose the layouts of its regions.
   void prepare(Instance& matrix) { prepared_for(matrix); }
 
-  /// Before a sweep that has such a stage. Its tiles must be those of `layout`.
-  sparse::Product& begin_feed(plan::ProductId id, const dense::Layout& layout, sparse::Last last);
-  sparse::Product& begin_emit(plan::ProductId id, const dense::Layout& layout);
+  /// Before a sweep that has such an action. Its tiles must be those of `layout`.
+  BoundProduct& begin_feed(plan::ProductId id, const dense::Layout& layout, sparse::Last last);
+  BoundProduct& begin_emit(plan::ProductId id, const dense::Layout& layout);
   void multiply(plan::ProductId id);
 
   /// Of the latest operator made from each array.
@@ -37,12 +56,11 @@ class Products {
   double nonzero_imbalance() const { return imbalance_; }
 
  private:
-  using SharedProduct = std::shared_ptr<sparse::Product>;
+  using SharedProduct = std::shared_ptr<BoundProduct>;
   struct Prepared {
     std::uint64_t version = 0;
     std::shared_ptr<const sparse::Operator> matrix;
     std::map<plan::ProductId, SharedProduct> products;
-    std::shared_ptr<const sparse::Operator> pattern;  // Ones at its entries, once that is needed.
   };
   /// They differ if the matrix changes while an earlier result is still wanted.
   struct Current {
@@ -52,15 +70,10 @@ class Products {
   Prepared& prepared_for(Instance& matrix);
   std::shared_ptr<const sparse::Operator> make_operator(Instance& matrix);
   const SharedProduct& product_for(plan::ProductId id);
-  bool check_vector(const plan::Product& planned, sparse::Product& product);
-  std::shared_ptr<const sparse::Operator> pattern_of(Instance& matrix);
+  bool check_vector(const plan::Product& planned, sparse::NonFinite& non_finite);
   void forget_stale(std::uint64_t changed_serial);
 
-  collectives::Team& team_;
-  const plan::Plan& plan_;
-  Instances& instances_;
-  Traps& traps_;
-  Progress& progress_;
+  Worker& worker_;
   sparse::ForEachTile for_each_tile_;
   std::map<std::uint64_t, Prepared> prepared_;  // By the array's serial.
   IdVector<plan::ProductId, Current> current_;

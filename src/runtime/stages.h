@@ -28,7 +28,7 @@ class Stages {
     kernel::BlockKernel kernel = nullptr;
     reductions::Whole* whole = nullptr;
     reductions::Keyed* keyed = nullptr;
-    sparse::Product* product = nullptr;  // For the current run.
+    BoundProduct* product = nullptr;  // For the current run.
   };
   /// A reduction that kernels accumulate.
   struct InLanes {

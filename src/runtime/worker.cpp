@@ -32,7 +32,7 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
       instances(team, plan, traps, host.saves()),
       inputs(team, job, host),
       written(job, host),
-      products(team, plan, instances, threads, traps, progress) {
+      products(*this) {
   for (std::size_t thread = 0; Workspace & workspace : workspaces)
     workspace.context = {frame.data(),
                          &workspace.trap,

@@ -143,8 +143,8 @@ def test_a_checkpoint_leaves_out_what_the_next_iteration_overwrites(tessel):
     assert "what changed of `a`\n" in text
 
 
-@pytest.mark.parametrize("between, joined", [("", True), ("w = w + 1", False)])
-def test_both_products_share_a_reading_unless_the_weights_change(tessel, between, joined):
+@pytest.mark.parametrize("between, joined", [("", True), ("w = w + 1", True), ("w = w + sum(u)", False)])
+def test_both_products_share_a_reading_unless_the_weights_are_not_yet_known(tessel, between, joined):
     body = f"""[i in Rows] u = sum[j in Columns](A[i, j] * x[j])
 {between}
 [j in Columns] x = sum[i in Rows](w[i] * A[i, j] * u[i])"""

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "compiler/emit/operands.h"
+#include "compiler/emit/products.h"
 #include "compiler/emit/reducers.h"
 #include "compiler/emit/sweeps.h"
 #include "compiler/emit/traversals.h"
@@ -24,6 +25,7 @@ class PlanWriter {
   Generated write() && {
     describe_program();
     write_reducers(writer_);
+    write_products(writer_);
     std::map<ProcedureId, StepId> entries;
     for (ProcedureId id : program_.procedures.ids()) {
       entries[id] = here();
@@ -39,7 +41,6 @@ class PlanWriter {
     plan_.sources = program_.source.sources;
     plan_.subnormals = program_.source.subnormals;
     for (const Array& array : program_.arrays) plan_.arrays.add(array.info);
-    for (const Product& product : program_.products) describe(product.info);
     for (const tree::Extern& function : program_.source.externs)
       plan_.externs.push_back({function.library, function.symbol, function.span});
     for (const Parameter& parameter : program_.parameters) {
@@ -48,24 +49,6 @@ class PlanWriter {
                                   writer_.slot(parameter.given), writer_.slot(parameter.is_set),
                                   declared.span});
     }
-  }
-
-  void describe(plan::Product product) {
-    const std::string matrix = quoted(program_.arrays[product.matrix].info);
-    if (product.is_regrouped)
-      product.leaves_range =
-          writer_.add_check({"the two factors beside " + matrix +
-                                 " are multiplied first here, and that has overflowed or may have "
-                                 "underflowed. If it is meant, put them in parentheses; if not, "
-                                 "store the matrix times the first in an array",
-                             false, product.span});
-    product.meets_zeros = writer_.add_check(
-        {"this product has met a NaN or an infinity, which would spread through the zeros of " +
-             matrix +
-             ", and those are not stored. Declare it `sparse` if its zeros should give zero, or "
-             "`dense` to store them",
-         false, product.span});
-    plan_.products.add(std::move(product));
   }
 
   StepId here() const { return StepId(plan_.steps.size()); }

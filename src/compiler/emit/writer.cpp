@@ -89,7 +89,8 @@ int Writer::add_check(plan::Check check) {
 
 Generated Writer::finish() && {
   const std::string prelude =
-      "#include \"base/kernel/generated.h\"\n#include \"base/kernel/tables.h\"\nnamespace tk = "
+      "#include \"base/kernel/generated.h\"\n#include \"base/kernel/spmv.h\"\n#include "
+      "\"base/kernel/tables.h\"\nnamespace tk = "
       "tessel::kernel;\n" +
       types_.definitions() + declarations_ + definitions_;
   Source source{prelude, std::move(pieces_), plan.subnormals};

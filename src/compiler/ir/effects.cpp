@@ -130,10 +130,27 @@ void EffectAnalysis::add_read(Effects& effects, ArrayId array) {
 
 /// An operator may do its work at any of a product's steps.
 void EffectAnalysis::add_product(Effects& effects, ProductId product) {
-  const plan::Product& info = program_.products[product].info;
-  effects.arrays.read.insert(info.matrix);
-  if (info.round_trip && info.round_trip->weights)
-    effects.arrays.read.insert(*info.round_trip->weights);
+  effects.merge(of(program_.products[product], true));
+}
+
+Effects EffectAnalysis::of(const Product& described, bool with_round_trip) {
+  const plan::Product& info = described.info;
+  const Reduction& use = program_.reductions[info.reduction];
+  Effects own = of(use.declaration);
+  own.variables.read.insert(use.parameters.begin(), use.parameters.end());
+  for (const Expr& input : described.inputs) add(own, input);
+  if (described.mask) add(own, *described.mask);
+  if (described.fed_back && with_round_trip) {
+    Expr without_result = *described.fed_back;
+    rewrite(without_result, [&](Expr& part) {
+      if (part.op == Op::element && array_of(part) == described.result) part = zero(part.type);
+    });
+    add(own, without_result);
+  }
+  for (VariableId local : {described.entry, described.element, described.scale}) forget(own, local);
+  for (VariableId index : program_.indices) forget(own, index);
+  own.arrays.read.insert({info.matrix, info.scales.value_or(info.matrix)});
+  return own;
 }
 
 void EffectAnalysis::add_body(Effects& effects, const tree::Block& body) {

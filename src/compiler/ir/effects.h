@@ -41,6 +41,8 @@ class EffectAnalysis {
   Effects of(const Statement& statement);
   Effects of(const Task& task, const Region& region);
 
+  /// Of its kernels.
+  Effects of(const Product& product, bool with_round_trip);
   /// Of scalar code. Variables declared inside its branches and loops are left out.
   Effects of(const Expr& expr);
   Effects of(const tree::Stmt& stmt);

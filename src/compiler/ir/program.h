@@ -63,7 +63,7 @@ struct Array {
 
 /// One use of a declared reduction.
 struct Reduction {
-  enum class Form { whole, keyed, along, scan, exclusive_scan, part };
+  enum class Form { whole, keyed, along, scan, exclusive_scan, part, product };
   Form form = Form::whole;
   tree::ReductionId declaration;
   std::vector<VariableId> parameters;
@@ -78,6 +78,13 @@ struct Reduction {
 struct Product {
   plan::Product info;
   ArrayId result;
+  /// What each entry gives the reduction. It is in terms of constants and of three locals: the
+  /// entry's value, and one lane of the vector's element and of the scale.
+  std::vector<Expr> inputs;
+  std::optional<Expr> mask;
+  VariableId entry, element, scale;
+  std::optional<Expr>
+      fed_back;  // In a round trip. Its elements are the result's and the operands'.
 };
 
 struct Store {

@@ -155,6 +155,15 @@ bool Builder::equates_equals(const Expr& condition) {
          axes_of(sides[0]) == axes_of(sides[1]);
 }
 
+std::optional<std::int64_t> Builder::known_count(Axis axis) const {
+  for (const auto& [value, axes] : region_values_) {
+    if (value.op != Op::range || axes != Axes{axis}) continue;
+    const auto low = constant_of(value.operands[0]), high = constant_of(value.operands[1]);
+    if (low && high) return *high - *low;
+  }
+  return std::nullopt;
+}
+
 Region Builder::region(Expr value) {
   const VariableId variable = hold(std::move(value));
   return {variable, axes_of(read(variable))};

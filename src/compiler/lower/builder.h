@@ -52,6 +52,9 @@ class Builder {
   /// Whether the condition says only that ranges are equal, and they are known to be.
   bool equates_equals(const Expr& condition);
   Region region(Expr value);
+  /// How many indices it has, if its bounds are literals.
+  std::optional<std::int64_t> known_count(Axis axis) const;
+  Label new_label() { return Label(label_count_++); }
   /// If this is the name of a region, the expression that it was declared with.
   const Expr* definition_of(const Expr& region) const;
   /// The product of some dimensions of some regions.
@@ -94,7 +97,7 @@ class Builder {
   std::map<VariableId, Axes> regions_;
   std::map<VariableId, Expr> definitions_;
   std::vector<std::pair<Expr, Axes>> region_values_;
-  std::uint32_t axis_count_ = 0;
+  std::uint32_t axis_count_ = 0, label_count_ = 0;
   bool has_strides_ = false;
 };
 

@@ -74,7 +74,7 @@ void StatementLowering::inline_call(const tree::Call& call, Activation& callee) 
     if (call.result) callee.result = builder_.read(builder_.new_variable("", function.result));
     if (call.result_array) callee.result_array = array_of_unknown_shape(*call.result_array);
   }
-  callee.after = Label(label_count_++);
+  callee.after = builder_.new_label();
 
   Activation* caller = std::exchange(current_, &callee);
   for (std::size_t i = 0; i < values.size(); ++i) bind(function.parameters[i], values[i]);

@@ -255,6 +255,18 @@ bool is_safe_anywhere(const Builder& builder, const Expr& hazard) {
          });
 }
 
+bool may_stray(const Builder& builder, const Expr& expr, const Space& space) {
+  return contains(expr, [&](const Expr& part) {
+    if (part.op != Op::element ||
+        constant_of(builder.program.arrays[array_of(part)].border).value_or(0) != int(Border::none))
+      return false;
+    for (std::size_t d = 0; d < part.operands.size(); ++d)
+      if (uses(part.operands[d], space.indices) && !builder.runs_over_axis(space, part, d))
+        return true;
+    return false;
+  });
+}
+
 Expr lower_hazard_test(Builder& builder, const std::vector<Expr>& hazards, const Space& space) {
   std::vector<Expr> all;
   for (const Expr& hazard : hazards) {

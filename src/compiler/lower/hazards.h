@@ -35,6 +35,9 @@ bool follows_fewer(const Expr& expr, std::span<const VariableId> indices);
 /// Whether it can be evaluated with no risk of an error, even where the program would not.
 bool is_safe_anywhere(const Builder& builder, const Expr& hazard);
 
+/// Whether some index of the space might take an element outside an array that has no border.
+bool may_stray(const Builder& builder, const Expr& expr, const Space& space);
+
 /// Emits what finds whether no hazard holds anywhere in the space, and returns that bool. Each
 /// costs a pass over the dimensions that it follows, and they share a round.
 Expr lower_hazard_test(Builder& builder, const std::vector<Expr>& hazards, const Space& space);

@@ -1,7 +1,13 @@
-// Sums of products over an operator:  sum[c](A[i, c] * w(c) * x(c))  is  (A v)[i], where v = w * x.
+// Reductions along the rows or columns of an operator (plan::Product). In
+//
+//   [i, s] y = sum[j where keep[j]](abs(A[i, j]) * x[j, s] / d[i])
+//
+// the vector's element is (keep[j], x[j, s]), the scale is d[i], and `s` runs in lanes.
 
 #include <algorithm>
 
+#include "compiler/ir/effects.h"
+#include "compiler/ir/reduction_traits.h"
 #include "compiler/lower/factors.h"
 #include "compiler/lower/hazards.h"
 #include "compiler/lower/sparse_zeros.h"
@@ -41,45 +47,6 @@ std::optional<Match> match_operator(const Builder& builder, const Expr& factor,
   return std::nullopt;
 }
 
-/// What multiplies or divides an operator's element, in the order in which the program does.
-struct Scaling {
-  Expr by;
-  bool divides = false;
-};
-
-std::optional<Match> match_term(const Builder& builder, const Expr& term, const Space& summed,
-                                std::vector<Scaling>& scalings) {
-  if (!is_product(term) && term.op != Op::divide) return match_operator(builder, term, summed);
-  for (int side = 0; side < (is_product(term) ? 2 : 1); ++side) {
-    const auto match = match_term(builder, term.operands[side], summed, scalings);
-    if (!match) continue;
-    scalings.push_back({term.operands[1 - side], term.op == Op::divide});
-    return match;
-  }
-  return std::nullopt;
-}
-
-/// The term, with 1 in place of the operator's element.
-Expr vector_of(const std::vector<Scaling>& scalings, const Type& type, const Expr& is_sparse) {
-  Expr vector = apply(Op::convert, type, {integer(1)});
-  for (bool first = true; const auto& [by, divides] : scalings) {
-    vector = divides ? apply(Op::divide, type, {vector, by})
-             : first ? by
-                     : marked_product(vector, by, is_sparse, boolean(false));
-    first = false;
-  }
-  return vector;
-}
-
-/// A loop cannot afford a round for a test, so two factors are regrouped untested, and the operator
-/// stops the job if that overflows. It rarely could in f64.
-bool may_regroup_untested(const Builder& builder, const Match& match,
-                          const std::vector<Scaling>& scalings) {
-  return builder.loop_depth > 0 && scalings.size() == 2 &&
-         match.element.type.kind == Type::Kind::f64 &&
-         (builder.may_be_sparse.contains(match.matrix) || builder.inputs.contains(match.matrix));
-}
-
 /// The product's result has no rows for the matrix's border.
 bool may_read_border(const Builder& builder, const Match& match, const Space& space) {
   if (constant_of(builder.program.arrays[match.matrix].border) == int(Border::none)) return false;
@@ -88,69 +55,336 @@ bool may_read_border(const Builder& builder, const Match& match, const Space& sp
   return false;
 }
 
-/// Emits the product, and returns an array that holds its result.
-ArrayId emit_product(Builder& builder, const Match& match, const Space& summed, Expr vector,
-                     bool is_regrouped, Span span) {
-  const Array matrix = builder.program.arrays[match.matrix];
-  std::vector<std::pair<Region, int>> dimensions;
-  Space side;
-  for (std::size_t d = 0; d < match.result_subscripts.size(); ++d) {
-    dimensions.emplace_back(matrix.region, match.result_begin + d);
-    side.indices.push_back(builder.new_local("", Type::integer()));
+/// One reduction on its way to being a Product.
+class ProductLowering {
+ public:
+  ProductLowering(Builder& builder, const Expr& expr, const Site& site, Space summed, Match match)
+      : builder_(builder),
+        expr_(expr),
+        site_(site),
+        summed_(std::move(summed)),
+        match_(std::move(match)) {
+    for (int d = 0; const VariableId& index : site.space.indices) {
+      if (uses(match_.element, {&index, 1}))
+        kept_.push_back(index);
+      else if (uses(expr, {&index, 1}))
+        batch_.push_back(d);
+      ++d;
+    }
+    product_ = {
+        .info = {.matrix = match_.matrix, .transposed = match_.transposed, .span = expr.span}};
+    product_.entry = builder.new_local("", match_.element.type);
   }
-  side.region = builder.product(dimensions);
 
-  const std::string name = "the product with " + matrix.info.name + (match.transposed ? "^T" : "");
-  const ProductId id(builder.program.products.size());
-  const ArrayId result =
-      builder.new_array({{name, vector.type, side.region.rank(), {side.region.rank()}},
-                         side.region,
-                         integer(int(Border::none)),
-                         {},
-                         id});
-  builder.program.products.add(
-      {{match.matrix, match.transposed, {}, span, builder.loop_depth > 0, is_regrouped}, result});
-  builder.emit_sweep(summed, {Feed{id, std::move(vector)}});
-  builder.emit(Multiply{id});
-  return builder.materialise(name, side, builder.at_index(result, side));
+  /// One row's sum is not worth a whole product, and several vectors at once repay one only in a
+  /// loop.
+  bool suits() const {
+    const auto has_reduction = [](const Expr& input) {
+      return contains(input, [](const Expr& e) { return e.op == Op::reduce; });
+    };
+    return !kept_.empty() && !may_read_border(builder_, match_, site_.space) &&
+           (batch_.empty() ||
+            (batch_.size() == 1 && builder_.loop_depth > 0 && !site_.is_guarded() &&
+             builder_.may_be_sparse.contains(match_.matrix) &&
+             std::ranges::none_of(expr_.reduce[0].inputs, has_reduction)));
+  }
+
+  /// Takes the term as `entry` times the vector, where `entry` holds the operator's element.
+  bool take_plain(Expr entry, Expr vector, bool is_regrouped) {
+    if (uses(vector, kept_)) return false;
+    if (!expr_.type.is_integer()) product_.info.inspected = expr_.type;
+    is_plain_ = true;
+    product_.info.is_regrouped = is_regrouped;
+    product_.inputs = {apply(Op::multiply, expr_.type, {std::move(entry), vector})};
+    vector_ = {std::move(vector)};
+    return true;
+  }
+
+  /// Takes the inputs and the mask as they are written.
+  bool take_apart() {
+    const tree::Reduce& reduce = expr_.reduce[0];
+    product_.inputs = reduce.inputs;
+    if (!reduce.domain.mask.empty()) product_.mask = reduce.domain.mask[0];
+    return (!product_.mask || find_parts(*product_.mask, false)) &&
+           std::ranges::all_of(reduce.inputs, [&](const Expr& input) {
+             return find_parts(input, product_.mask.has_value());
+           });
+  }
+  bool has_vector() const { return !vector_.empty(); }
+
+  Expr emit() {
+    for (std::size_t d = 0; d < match_.result_subscripts.size(); ++d) {
+      side_dimensions_.emplace_back(builder_.program.arrays[match_.matrix].region,
+                                    match_.result_begin + d);
+      side_.indices.push_back(builder_.new_local("", Type::integer()));
+    }
+    side_.region = builder_.product(side_dimensions_);
+    describe_kernels();
+    if (batch_.empty())
+      return lower_value(builder_, result_at(emit_lanes({}), match_.result_subscripts), site_);
+    constexpr std::int64_t kMostLanes = 8;
+    const std::int64_t count =
+        builder_.known_count(site_.space.region.axes[batch_[0]]).value_or(INT64_MAX);
+    product_.info.lanes = int(std::clamp<std::int64_t>(count, 1, kMostLanes));
+    if (count < 1 || count > kMostLanes) return emit_in_turns();
+    return lower_value(
+        builder_, lane_of(result_at(emit_lanes(integer(0)), match_.result_subscripts), integer(0)),
+        site_);
+  }
+
+ private:
+  VariableId batch_index() const { return site_.space.indices[batch_[0]]; }
+  Expr of_batch(const char* name, std::vector<Expr> more = {}) const {
+    more.insert(more.begin(), axis(builder_.program, site_.space.region, batch_[0]));
+    return builtin(name, Type::integer(), std::move(more));
+  }
+  Expr result_at(ArrayId result, std::vector<Expr> subscripts) const {
+    return element(builder_.program, result, std::move(subscripts), expr_.span);
+  }
+  Expr lane_of(Expr lanes, const Expr& first) const {
+    const Expr position = of_batch("range_position", {builder_.read(batch_index())});
+    return apply(Op::small_element, expr_.type,
+                 {std::move(lanes), apply(Op::subtract, Type::integer(), {position, first})});
+  }
+
+  /// Finds the largest parts that follow only one side. Each is evaluated all along that side, so
+  /// one that the program `guards` must be safe there.
+  bool find_parts(const Expr& expr, bool guards) {
+    if (same(expr, match_.element) || real_constant(expr)) return true;
+    const bool of_vector = uses(expr, summed_.indices), of_scale = uses(expr, kept_);
+    if (of_vector && of_scale) {
+      if (expr.op == Op::element || expr.op == Op::reduce ||
+          EffectAnalysis(builder_.program).of(expr).can_fail)
+        return false;
+      for (std::size_t i = 0; i < expr.operands.size(); ++i)
+        if (!find_parts(expr.operands[i], guards || (is_lazy(expr) && i > 0))) return false;
+      return true;
+    }
+    const bool is_uniform = !of_vector && !uses(expr, site_.space.indices);
+    if (is_uniform && !names_array(expr)) return true;
+    if (contains(expr, [](const Expr& part) { return part.op == Op::reduce; })) return false;
+    if (guards && (!is_safe_anywhere(builder_, expr) || may_stray(builder_, expr, summed_) ||
+                   may_stray(builder_, expr, site_.space) || !has_plain_subscripts(expr)))
+      return false;
+    std::vector<Expr>& parts = of_scale ? scale_ : vector_;
+    if (std::ranges::none_of(parts, [&](const Expr& known) { return same(known, expr); }))
+      parts.push_back(expr);
+    for (std::size_t d = 0; of_scale && d < match_.result_subscripts.size(); ++d)
+      if (!builder_.runs_over_axis(site_.space, match_.element, match_.result_begin + d))
+        return false;
+    return !of_scale || kept_.size() == match_.result_subscripts.size();
+  }
+
+  /// One value for all the parts.
+  static Expr joined(const std::vector<Expr>& parts) {
+    if (parts.size() <= 1) return parts.empty() ? boolean(false) : parts[0];
+    std::vector<Type> types;
+    for (const Expr& part : parts) types.push_back(part.type);
+    return apply(Op::make_tuple, Type::tuple(std::move(types)), parts);
+  }
+
+  /// Puts the kernels' locals in place of the parts, and constants in place of what is uniform.
+  void use_locals(Expr& expr) {
+    if (same(expr, match_.element)) return void(expr = builder_.read(product_.entry));
+    for (const auto& [parts, local] :
+         {std::pair(&vector_, product_.element), std::pair(&scale_, product_.scale)})
+      for (std::size_t i = 0; i < parts->size(); ++i)
+        if (same(expr, (*parts)[i]))
+          return void(expr = parts->size() == 1 ? builder_.read(local)
+                                                : field(builder_.read(local), i));
+    if (real_constant(expr)) return;
+    if (!uses(expr, summed_.indices) && !uses(expr, site_.space.indices))
+      return void(expr = builder_.read(builder_.hold(expr)));
+    for (Expr& operand : expr.operands) use_locals(operand);
+  }
+
+  void describe_kernels() {
+    const tree::Reduce& reduce = expr_.reduce[0];
+    product_.element = builder_.new_local("", joined(vector_).type);
+    product_.scale = builder_.new_local("", joined(scale_).type);
+    if (is_plain_) {
+      use_locals(product_.inputs[0].operands[0]);
+      product_.inputs[0].operands[1] = builder_.read(product_.element);
+    } else {
+      for (Expr& input : product_.inputs) use_locals(input);
+      if (product_.mask) use_locals(*product_.mask);
+    }
+    Reduction use{
+        .form = Reduction::Form::product, .declaration = reduce.reduction, .span = expr_.span};
+    for (const Expr& parameter : reduce.parameters)
+      use.parameters.push_back(builder_.hold(lower_value(builder_, parameter)));
+    product_.info.reduction = builder_.program.reductions.add(std::move(use));
+    product_.info.repeats = builder_.loop_depth > 0;
+  }
+
+  /// The parts for each lane, if there is a `first`. Lanes past the end repeat the last.
+  Expr in_lanes(const std::vector<Expr>& parts, const std::optional<Expr>& first) {
+    if (!first) return joined(parts);
+    std::vector<Expr> lanes;
+    for (int lane = 0; lane < product_.info.lanes; ++lane) {
+      const Expr position =
+          builtin("min", Type::integer(),
+                  {add(*first, integer(lane)), add(of_batch("range_count"), integer(-1))});
+      const Expr index = builder_.read(builder_.hold(of_batch("range_index", {position})));
+      rewrite(lanes.emplace_back(joined(parts)), [&](Expr& part) {
+        if (is_variable(part, batch_index())) part = index;
+      });
+    }
+    return apply(Op::make_small, Type::small(lanes[0].type, product_.info.lanes), lanes);
+  }
+
+  /// Emits the product, and returns an array that holds its result.
+  ArrayId emit_lanes(const std::optional<Expr>& first) {
+    const Expr guard = uniform_guard(site_);
+    const auto lowered = [&](const std::vector<Expr>& parts, const Space& space) {
+      const Expr value = lower_value(builder_, in_lanes(parts, first), {space, guard});
+      return select(guard, value, zero(value.type));
+    };
+    const std::string name = "the product with " +
+                             builder_.program.arrays[match_.matrix].info.name +
+                             (match_.transposed ? "^T" : "");
+    if (!scale_.empty()) {
+      Space kept{{}, side_.region};
+      for (const Expr& subscript : match_.result_subscripts)
+        kept.indices.emplace_back(subscript.id);
+      product_.info.scales =
+          builder_.materialise("the scales of " + name, kept, lowered(scale_, kept));
+    }
+    Expr vector = lowered(vector_, summed_);
+    const ProductId id(builder_.program.products.size());
+    const Type type = first ? Type::small(expr_.type, product_.info.lanes) : expr_.type;
+    product_.result = builder_.new_array({{name, type, side_.region.rank(), {side_.region.rank()}},
+                                          side_.region,
+                                          integer(int(Border::none)),
+                                          {},
+                                          id});
+    builder_.program.products.add(product_);
+    builder_.emit_sweep(summed_, {Feed{id, std::move(vector)}});
+    builder_.emit(Multiply{id});
+    return builder_.materialise(name, side_, builder_.at_index(product_.result, side_));
+  }
+
+  /// Any number of vectors, a few at a time, into an array that has a dimension for them.
+  Expr emit_in_turns() {
+    auto dimensions = side_dimensions_;
+    dimensions.emplace_back(site_.space.region, batch_[0]);
+    Space all{side_.indices, builder_.product(dimensions)};
+    all.indices.push_back(batch_index());
+    const ArrayId results = builder_.temporary("the results of a product", expr_.type, all.region);
+    const VariableId next = builder_.new_local("", Type::integer());
+    builder_.declare(next, integer(0), false);
+    const Label done = builder_.new_label();
+    const auto turn = [&] {
+      const Expr first = builder_.read(builder_.hold(builder_.read(next))),
+                 end = add(first, integer(product_.info.lanes));
+      builder_.emit(
+          If{builder_.hold(apply(Op::less, Type::boolean(), {first, of_batch("range_count")})),
+             {},
+             {{Exit{done}, builder_.span}}});
+      const Expr lanes = builder_.at_index(emit_lanes(first), side_);
+      const Expr these =
+          builtin("range_meet", Type::region(1),
+                  {axis(builder_.program, site_.space.region, batch_[0]),
+                   apply(Op::range, Type::region(1),
+                         {of_batch("range_index", {first}), of_batch("range_index", {end})})});
+      dimensions.back() = {builder_.region(these), 0};
+      lower_dense_parallel(builder_,
+                           {all.indices, builder_.read(builder_.product(dimensions).variable)},
+                           builder_.at_index(results, all), lane_of(lanes, first));
+      builder_.assign(next, end);
+    };
+    builder_.emit(
+        Scope{done, builder_.collect([&] { builder_.emit(Repeat{builder_.collect(turn)}); })});
+    std::vector<Expr> subscripts = match_.result_subscripts;
+    subscripts.push_back(builder_.read(batch_index()));
+    return lower_value(builder_, result_at(results, std::move(subscripts)), site_);
+  }
+
+  Builder& builder_;
+  Expr expr_;
+  Site site_;
+  Space summed_, side_;  // The vector's, and the result's.
+  Match match_;
+  std::vector<std::pair<Region, int>> side_dimensions_;
+  std::vector<VariableId> kept_;  // The site's indices that the operator's element follows.
+  std::vector<int> batch_;        // The site's dimensions that only other operands follow.
+  std::vector<Expr> vector_, scale_;
+  bool is_plain_ = false;
+  Product product_;
+};
+
+/// Finds an operator's element among the term's factors. `entry` becomes that as it is converted,
+/// and `others` the factors, in the order in which the program multiplies by them.
+std::optional<Match> match_term(const Builder& builder, const Expr& term, const Space& summed,
+                                Expr& entry, std::vector<Expr>& others) {
+  if (!is_product(term)) {
+    entry = term;
+    return match_operator(builder, term.op == Op::convert ? term.operands[0] : term, summed);
+  }
+  for (int side : {0, 1}) {
+    const auto match = match_term(builder, term.operands[side], summed, entry, others);
+    if (!match) continue;
+    others.push_back(term.operands[1 - side]);
+    return match;
+  }
+  return std::nullopt;
+}
+
+/// A loop cannot afford a round for a test, so there A * w * x is taken as A * (w * x), and the
+/// operator stops the job if that overflows. It rarely could in f64.
+bool may_regroup(const Builder& builder, const Match& match, const std::vector<Expr>& others) {
+  return builder.loop_depth > 0 && others.size() == 2 && others[0].type == Type::real() &&
+         match.element.type.is_float() &&
+         (builder.may_be_sparse.contains(match.matrix) || builder.inputs.contains(match.matrix));
 }
 
 }  // namespace
 
-std::optional<ProductLowering> match_product(Builder& builder, const Expr& expr, const Site& site,
-                                             Regrouping regrouping) {
+std::optional<Expr> lower_plain_product(Builder& builder, const Expr& expr, const Site& site) {
   const tree::Reduce& reduce = expr.reduce[0];
-  // A mask would become zeros in the vector, which do not keep out a NaN that the matrix stores.
-  if (!expr.type.is_float() || !is_plain_sum(builder, expr) || !reduce.domain.mask.empty())
+  if (!expr.type.is_number() || !is_plain_sum(builder, expr) || !reduce.domain.mask.empty())
+    return std::nullopt;
+  const Space summed = lower_space(builder, reduce.domain);
+  Expr entry;
+  std::vector<Expr> others;
+  const auto match = match_term(builder, reduce.inputs[0], summed, entry, others);
+  // An operator multiplies by the zeros of its vector as by any other number.
+  const auto is_ordinary = [&](const Expr& factor) {
+    return constant_of(is_sparse_factor(builder, factor)) == 0;
+  };
+  if (!match || !std::ranges::all_of(others, is_ordinary) ||
+      (others.size() > 1 && !may_regroup(builder, *match, others)))
+    return std::nullopt;
+  const Expr vector =
+      others.empty() ? apply(Op::convert, expr.type, {integer(1)})
+      : others.size() == 1
+          ? others[0]
+          : marked_product(others[0], others[1], is_declared_sparse(builder, match->matrix),
+                           boolean(false));
+  ProductLowering product(builder, expr, site, summed, *match);
+  if (!product.suits() || !product.take_plain(entry, vector, others.size() > 1))
+    return std::nullopt;
+  return product.emit();
+}
+
+std::function<Expr()> match_product(Builder& builder, const Expr& expr, const Expr& leaf,
+                                    const Site& site) {
+  const tree::Reduce& reduce = expr.reduce[0];
+  const tree::Reduction& reduction = builder.program.source.reductions[reduce.reduction];
+  const bool adds = is_sum(reduction);
+  if (!reduction.commutative || !has_flat_state(builder.program.source, reduction) ||
+      EffectAnalysis(builder.program).of(reduce.reduction).can_fail ||
+      names_array(reduce.domain.region))
     return {};
   const Space summed = lower_space(builder, reduce.domain);
-  std::vector<Scaling> scalings;
-  const auto match = match_term(builder, reduce.inputs[0], summed, scalings);
-  // One row's sum is not worth a whole product.
-  if (!match || std::ranges::none_of(match->result_subscripts, [&](const Expr& subscript) {
-        return uses(subscript, site.space.indices);
-      }))
+  const auto match = match_operator(builder, leaf, summed);
+  if (!match) return {};
+  ProductLowering product(builder, expr, site, summed, *match);
+  // Only a loop repays an operator. A sum with a vector may well share one with a loop.
+  if (!product.suits() || !product.take_apart() ||
+      (builder.loop_depth == 0 && !(adds && product.has_vector())))
     return {};
-  if (may_read_border(builder, *match, site.space)) return {};
-  std::vector<Expr> factors, hazards;
-  for (const auto& [by, divides] : scalings) {
-    // An operator multiplies by the zeros of its vector as by any other number.
-    if (uses(by, site.space.indices) || constant_of(is_sparse_factor(builder, by)) != 0) return {};
-    if (divides && regrouping == Regrouping::untested) return {};
-    factors.push_back(divides ? apply(Op::divide, by.type, {vector_of({}, by.type, {}), by}) : by);
-  }
-  const bool is_regrouped = regrouping == Regrouping::untested && scalings.size() > 1;
-  if (is_regrouped && !may_regroup_untested(builder, *match, scalings)) return {};
-  if (regrouping == Regrouping::tested) hazards = of_regrouping(factors);
-  const Expr vector = vector_of(scalings, expr.type, is_declared_sparse(builder, match->matrix));
-  const auto emit = [=, &builder] {
-    const Site fed{summed, uniform_guard(site)};
-    const Expr value = select(fed.guard, lower_value(builder, vector, fed), zero(vector.type));
-    const ArrayId result = emit_product(builder, *match, summed, value, is_regrouped, expr.span);
-    return lower_value(builder,
-                       element(builder.program, result, match->result_subscripts, expr.span), site);
-  };
-  return {{emit, hazards}};
+  return [product]() mutable { return product.emit(); };
 }
 
 }  // namespace tessel::lower

@@ -27,19 +27,6 @@ std::optional<ArrayId> array_that_covers(const Builder& builder, const Pattern& 
   return covers ? std::optional(array) : std::nullopt;
 }
 
-/// Whether some index of the space might take an element outside an array that has no border.
-bool may_stray(const Builder& builder, const Expr& expr, const Space& space) {
-  return contains(expr, [&](const Expr& part) {
-    if (part.op != Op::element ||
-        constant_of(builder.program.arrays[array_of(part)].border).value_or(0) != int(Border::none))
-      return false;
-    for (std::size_t d = 0; d < part.operands.size(); ++d)
-      if (uses(part.operands[d], space.indices) && !builder.runs_over_axis(space, part, d))
-        return true;
-    return false;
-  });
-}
-
 /// Emits a test of how the array is stored just now.
 Expr is_stored_sparsely(Builder& builder, ArrayId array) {
   Space all{{}, builder.program.arrays[array].region};
@@ -166,7 +153,7 @@ class ReduceQuery {
     if (has_pattern() && !query.shortcut.emit)
       query.shortcut = sparse_result
                            ? match_matrix_product(builder_, expr_, space_, result_, wanted_)
-                           : as_product();
+                           : as_product(listed);
     auto store = [=, this](const Expr& reduce) {
       if (sparse_result) {
         add_up(reduce.reduce[0]);
@@ -182,11 +169,11 @@ class ReduceQuery {
     return query;
   }
 
-  /// A sum can use an operator once its factors have been tested, even if they must be regrouped.
-  Shortcut as_product() {
-    const auto product = match_product(builder_, expr_, {results_}, Regrouping::tested);
+  Shortcut as_product(const Expr& over_entries) {
+    if (pattern_->kind != Pattern::Kind::nonzero || reduce_.form != Form::fold) return {};
+    const auto product = match_product(builder_, over_entries, pattern_->leaf, {results_});
     if (!product) return {};
-    return {[=, this] { store_value(product->emit()); }, product->hazards};
+    return {[=, this] { store_value(product()); }};
   }
 
   bool binds_results(const Pattern& pattern) const {
@@ -257,7 +244,8 @@ class ReduceQuery {
                              {size, line ? of_axis("range_first", 0) : integer(0),
                               line ? of_axis("range_stride", 0) : integer(1)});
     reduce.inputs.resize(background_.size());
-    reduce.inputs.push_back(position);
+    const bool is_ordered = !builder_.program.source.reductions[gaps.reduction].commutative;
+    reduce.inputs.push_back(is_ordered ? position : integer(0));
     return expr;
   }
 

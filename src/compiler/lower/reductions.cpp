@@ -306,8 +306,7 @@ tree::ReductionId declare_pick(Builder& builder, const Type& type) {
 
 Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site) {
   if (auto guarded = lower_with_guarded_finalize(builder, expr, site)) return std::move(*guarded);
-  if (const auto product = match_product(builder, expr, site, Regrouping::untested))
-    return product->emit();
+  if (auto product = lower_plain_product(builder, expr, site)) return std::move(*product);
   if (auto window = lower_window(builder, expr, site)) return std::move(*window);
   if (auto query = lower_reduce_query(builder, expr, site)) return std::move(*query);
   return lower_dense_reduce(builder, expr, site);

@@ -97,8 +97,11 @@ ArrayId StatementLowering::array(tree::ArrayId source) {
     info.factors = {1, 1};
   // Preparing an operator costs tens of products, which one that keeps changing would not repay.
   const bool lasts = builder_.loop_depth == 0 && !facts_.changes_in_loop(source);
-  info.is_operator = info.factors.size() > 1 && declared.element.is_float() &&
-                     (lasts || declared.storage == Storage::sparse);
+  const bool suits = declared.element.is_float() ||
+                     (storage_.may_be_sparse.contains(source) &&
+                      (declared.element.is_number() || declared.element == Type::boolean()));
+  info.is_operator =
+      info.factors.size() > 1 && suits && (lasts || declared.storage == Storage::sparse);
   return current_->arrays[source] = new_array(source, {std::move(info)});
 }
 
@@ -266,7 +269,7 @@ std::optional<Iteration::Marks> StatementLowering::marks_of(const tree::Stmt& st
 }
 
 void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loop) {
-  const LoopLabels labels{Label(label_count_++), Label(label_count_++), marks_of(stmt, loop)};
+  const LoopLabels labels{builder_.new_label(), builder_.new_label(), marks_of(stmt, loop)};
   const bool counted = labels.marks == Iteration::Marks::counted_trip;
   Expr range, trips;
   if (loop.counter) {

@@ -86,7 +86,6 @@ class StatementLowering {
   std::map<ArrayId, tree::ArrayId> sources_;
   std::set<tree::ArrayId> changing_;
   std::set<Label> exited_;
-  std::uint32_t label_count_ = 0;
   CountedLoop counted_loop_ = CountedLoop::none;
 };
 

@@ -110,14 +110,11 @@ std::optional<Expr> lower_window(Builder& builder, const Expr& expr, const Site&
 
 // products.cpp
 
-/// What emits a sum of products over an operator as a Product, and the hazards of doing so.
-struct ProductLowering {
-  std::function<Expr()> emit;
-  std::vector<Expr> hazards;
-};
-/// A Product multiplies the other factors together first. Untested, it has no hazards.
-enum class Regrouping { untested, tested };
-std::optional<ProductLowering> match_product(Builder& builder, const Expr& expr, const Site& site,
-                                             Regrouping regrouping);
+/// If the reduction is a plain sum of an operator's elements times a vector's, emits it as a
+/// Product. That is right however the matrix is stored, so it needs no test.
+std::optional<Expr> lower_plain_product(Builder& builder, const Expr& expr, const Site& site);
+/// If a reduction over just the entries of `leaf` can be a Product, gives what emits it as one.
+std::function<Expr()> match_product(Builder& builder, const Expr& expr, const Expr& leaf,
+                                    const Site& site);
 
 }  // namespace tessel::lower

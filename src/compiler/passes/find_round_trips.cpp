@@ -1,4 +1,6 @@
-// Marks each product whose result is fed straight to its transpose.
+// Marks each product whose result is fed to its transpose, as in A'(w * A x) or A'(b - A x).
+#include <algorithm>
+#include <map>
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
 #include "compiler/ir/expressions.h"
@@ -15,25 +17,83 @@ const Feed* feed_of(const Statement& statement) {
   return sweep ? std::get_if<Feed>(&sweep->tasks[0].work) : nullptr;
 }
 
-/// The round trip, if `back` is fed the result of `forward`, perhaps times an array of weights.
-std::optional<plan::Product::RoundTrip> as_round_trip(const Program& program,
-                                                      const Product& forward, const Feed& back,
-                                                      const Region& rows) {
-  const plan::Product& info = program.products[back.product].info;
-  if (!info.transposed || info.matrix != forward.info.matrix) return std::nullopt;
-  auto is_result = [&](const Expr& e) {
-    return e.op == Op::element && array_of(e) == forward.result;
-  };
-  if (is_result(back.value)) return {{back.product}};
-  if (back.value.op != Op::multiply) return std::nullopt;
-  for (int side : {0, 1}) {
-    const Expr& weights = back.value.operands[1 - side];
-    if (is_result(back.value.operands[side]) && weights.op == Op::element &&
-        is_aligned(program, weights, rows) && !program.arrays[array_of(weights)].product)
-      return {{back.product, array_of(weights)}};
+/// Follows the statements after a product is fed, to see whether its transpose is fed a function of
+/// its result and of what was known by then.
+class Follower {
+ public:
+  Follower(Program& program, Product& forward)
+      : program_(program), forward_(forward), analysis_(program) {}
+
+  /// Returns whether to go on to the next.
+  bool follow(const Statement& statement) {
+    const auto* sweep = statement.as<Sweep>();
+    const Feed* back = feed_of(statement);
+    if (back && is_transpose(program_.products[back->product].info) && mark(*back, sweep->region))
+      return false;
+    std::optional<std::pair<ArrayId, Expr>> stored;
+    if (const auto* store = sweep ? std::get_if<Store>(&sweep->tasks[0].work) : nullptr)
+      if (const auto value = as_known(store->value, sweep->region);
+          value && !sweep->tasks[0].mask && is_aligned(program_, store->target, sweep->region))
+        stored = {array_of(store->target), *value};
+    const Effects effects = analysis_.of(statement);
+    for (ArrayId array : effects.arrays.written) formulas_.erase(array);
+    if (stored) formulas_.insert(std::move(*stored));
+    since_.merge(effects);
+    return !since_.barrier && !since_.arrays.written.contains(forward_.info.matrix);
   }
-  return std::nullopt;
-}
+
+ private:
+  bool is_transpose(const plan::Product& info) const {
+    return info.transposed && info.matrix == forward_.info.matrix && info.lanes == 1 &&
+           !info.scales;
+  }
+
+  /// The value in terms of the result, and of arrays and variables that have not changed since.
+  std::optional<Expr> as_known(Expr value, const Region& rows) {
+    if (rows.axes != program_.arrays[forward_.result].region.axes) return std::nullopt;
+    bool is_known = true;
+    const auto replace = [&](const auto& self, Expr& part) -> void {
+      if (part.op == Op::variable) is_known &= !uses(part, program_.indices);
+      if (part.op != Op::element)
+        return (void)std::ranges::for_each(part.operands, [&](Expr& e) { self(self, e); });
+      const ArrayId array = array_of(part);
+      is_known &= is_aligned(program_, part, rows);
+      if (formulas_.contains(array))
+        part = formulas_.at(array);
+      else if (array != forward_.result)
+        is_known &= !since_.arrays.written.contains(array) && !program_.arrays[array].product;
+    };
+    is_known = has_not_changed(analysis_.of(value));
+    replace(replace, value);
+    return is_known ? std::optional(value) : std::nullopt;
+  }
+
+  bool has_not_changed(const Effects& reads) const {
+    return !reads.can_fail && std::ranges::none_of(reads.variables.read, [&](VariableId variable) {
+      return since_.variables.written.contains(variable);
+    });
+  }
+
+  bool mark(const Feed& back, const Region& rows) {
+    const auto fed = as_known(back.value, rows);
+    if (!fed || !has_not_changed(analysis_.of(program_.products[back.product], false)))
+      return false;
+    std::set<ArrayId> operands;
+    walk(*fed, [&](const Expr& part) {
+      if (part.op == Op::element) operands.insert(array_of(part));
+    });
+    if (operands.erase(forward_.result) == 0) return false;
+    forward_.info.round_trip = {back.product, {operands.begin(), operands.end()}};
+    forward_.fed_back = fed;
+    return true;
+  }
+
+  Program& program_;
+  Product& forward_;
+  EffectAnalysis analysis_;
+  Effects since_;
+  std::map<ArrayId, Expr> formulas_;  // Of the arrays that have been stored since, where known.
+};
 
 }  // namespace
 
@@ -41,21 +101,11 @@ void find_round_trips(Program& program) {
   for_each_block(program, [&](Block& block) {
     for (auto first = block.begin(); first != block.end(); ++first) {
       const Feed* feed = feed_of(*first);
-      if (!feed || program.products[feed->product].info.transposed) continue;
+      if (!feed) continue;
       Product& forward = program.products[feed->product];
-      Effects between;
-      for (auto next = first; next != block.end() && !between.barrier; ++next) {
-        between.merge(EffectAnalysis(program).of(*next));
-        const Feed* back = feed_of(*next);
-        const auto trip =
-            back ? as_round_trip(program, forward, *back, next->as<Sweep>()->region) : std::nullopt;
-        if (!trip) continue;
-        const auto& changed = between.arrays.written;
-        if (!changed.contains(forward.info.matrix) &&
-            !(trip->weights && changed.contains(*trip->weights)))
-          forward.info.round_trip = trip;
-        break;
-      }
+      if (forward.info.transposed || forward.info.lanes > 1) continue;
+      Follower follower(program, forward);
+      for (auto next = first + 1; next != block.end() && follower.follow(*next);) ++next;
     }
   });
 }

@@ -67,22 +67,33 @@ struct Reduction {
   Span span;
 };
 
-/// y = A x or y = A^T x, where A's rows are its first factor and its columns the rest. Vectors have
-/// A's element type, which is f32 or f64.
+/// y = A x or y = A^T x, where A's rows are its first factor and its columns the rest; or any other
+/// commutative reduction along them, of each entry and an element of x (kernel/spmv.h).
 struct Product {
   ArrayId matrix;
   bool transposed = false;
-  /// Says that the transposed product `back` will be fed weights * y (or y), computed just so, with
-  /// the matrix and the weights unchanged. The operator may do both in one reading of the matrix.
+  ReductionId reduction;
+  int lanes = 1;  // So many vectors go side by side, each with states and results of its own.
+  std::uint32_t vector_bytes = 0;
+  KernelId along, across;
+  std::optional<ArrayId> scales;  // The kernels' operand, over the result's region.
+  bool sums_doubles = false;      // States are f64s, or pairs of them, that just add up.
+
+  /// Says that the transposed product `back` will be fed what the kernel `between` computes from y
+  /// and the operands, which are over A's rows. The operator may do both in one reading of A.
   struct RoundTrip {
     ProductId back;
-    std::optional<ArrayId> weights;  // Over the region of A's rows.
+    std::vector<ArrayId> operands;
+    KernelId between;
   };
   std::optional<RoundTrip> round_trip;
-  Span span;
+
+  /// If nothing has tested its hazards, the type of the numbers in x, which it inspects itself.
+  std::optional<Type> inspected;
   bool repeats = false;                   // It is in a loop, where it must not cost a round.
-  bool is_regrouped = false;              // A * w * x is taken as A * (w * x), untested.
+  bool is_regrouped = false;              // A * w * x is taken as A * (w * x).
   int meets_zeros = 0, leaves_range = 0;  // Checks, numbered as in a kernel::Trap.
+  Span span;
 };
 
 /// Something that a kernel tests. It is a kernel::Trap if the test fails.

@@ -38,7 +38,7 @@ class Array {
   /// If so then the two share a skeleton from now on, and asking again costs nothing.
   bool has_keys_of(collectives::Team& team, Array& other);
 
-  /// For f32 and f64 over two regions. It takes the place of the sorted form, which is kept beside
+  /// For an array over two regions. It takes the place of the sorted form, which is kept beside
   /// it only if it is asked for again.
   const std::shared_ptr<const Operator>& as_operator(collectives::Team& team,
                                                      dense::Registry& registry);

@@ -1,66 +1,133 @@
 #include "data/sparse/products/non_finite.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <limits>
 
-#include "data/sparse/products/product.h"
+#include "comm/collectives/setup.h"
 
 namespace tessel::sparse {
+namespace {
 
-void NonFinite::note(int tile, std::int64_t block, const char* column, std::size_t count,
-                     std::size_t element_bytes) {
-  Flags& flags = flags_[tile];
-  with_real(element_bytes, [&]<class Real>(Real) {
-    for (const Real value : std::span(reinterpret_cast<const Real*>(column), count)) {
-      flags.by_block[block].push_back(!std::isfinite(value));
-      flags.count += !std::isfinite(value);
-      flags.has_infinity |= std::isinf(value);
-    }
-  });
+/// Only the largest exponent carries into the sign bit.
+template <class Real>
+#ifdef __x86_64__
+[[gnu::target_clones("avx2", "default")]]
+#endif
+bool all_finite(std::span<const Real> reals) {
+  using Bits = std::conditional_t<sizeof(Real) == 8, std::uint64_t, std::uint32_t>;
+  constexpr Bits kSign = Bits{1} << (8 * sizeof(Real) - 1),
+                 kUnit = std::bit_cast<Bits>(std::numeric_limits<Real>::min());
+  Bits carries = 0;
+#pragma GCC unroll 4
+  for (const Real real : reals) carries |= (std::bit_cast<Bits>(real) & ~kSign) + kUnit;
+  return !(carries & kSign);
 }
 
-std::int64_t NonFinite::count() const {
-  std::int64_t count = 0;
-  for (const Flags& flags : flags_) count += flags.count;
-  return count;
+template <kernel::Direction kDirection>
+void add_elements(const kernel::Context*, const kernel::ProductCall* call) {
+  const auto steps = kernel::product_steps<char, double, double>(
+      [](double& total) { total = 0; }, [](double& total, double right) { total += right; },
+      [](double& total, char, double element, std::size_t) { total += element; });
+  kernel::multiply_panels<kDirection>(steps, *call);
 }
 
-bool NonFinite::has_infinity() const { return std::ranges::any_of(flags_, &Flags::has_infinity); }
+}  // namespace
 
-void NonFinite::forget() {
-  for (Flags& flags : flags_)
-    if (flags.count > 0) flags = {};
+NonFinite::NonFinite(const Product& product, bool transposed, const Type& number, int lanes)
+    : product_(product),
+      transposed_(transposed),
+      lane_count_(lanes),
+      parts_(number.is_complex() ? 2 : 1),
+      real_bytes_(size_of(number) / parts_),
+      tiles_(product.matrix()->shards().size()) {}
+
+void NonFinite::forget() { std::ranges::fill(tiles_, Tile{}); }
+
+template <class Real>
+void NonFinite::inspect(Tile& own, std::int64_t block, std::span<const Real> reals) const {
+  // Below this, an underflow in the vector changes a term by less than the smallest normal number.
+  constexpr double kHuge = 0x1p52;
+  const auto is_tiny = [](Real x) { return std::abs(x) < std::numeric_limits<Real>::min(); };
+  own.found.tiny |=
+      product_.matrix()->counts().largest > kHuge && std::ranges::any_of(reals, is_tiny);
+  if (all_finite(reals)) return;
+  own.found.any = true;
+  std::vector<char>& flags = own.flags[block];
+  flags.resize(reals.size() / parts_);
+  for (std::size_t i = 0; i < reals.size(); ++i) {
+    flags[i / parts_] |= !std::isfinite(reals[i]);
+    own.found.infinite |= std::isinf(reals[i]);
+  }
 }
 
-void NonFinite::count_met(std::shared_ptr<Product> pattern, std::int64_t total,
-                          const ForEachTile& for_each_tile) {
-  pattern_ = std::move(pattern);
-  total_ = total;
-  const std::vector<double> zeros(dense::Blocks::kMostElements);
-  pattern_->begin_feed();
-  for (int tile = 0; const Link::Owner& owner : pattern_->fed_side().owners) {
+void NonFinite::inspect(int tile, std::int64_t block, const char* column) {
+  const std::size_t count = product_.fed_side().owners[tile].sizes[block] * lane_count_ * parts_;
+  if (real_bytes_ == sizeof(float))
+    inspect(tiles_[tile], block, std::span(reinterpret_cast<const float*>(column), count));
+  else
+    inspect(tiles_[tile], block, std::span(reinterpret_cast<const double*>(column), count));
+}
+
+NonFinite::Found NonFinite::found() const {
+  Found all;
+  for (const auto& [own, flags] : tiles_)
+    all = {all.any || own.any, all.infinite || own.infinite, all.tiny || own.tiny};
+  return all;
+}
+
+bool NonFinite::prepare(collectives::Team& team, const ForEachTile& for_each_tile) {
+  std::vector<std::int64_t> counts(lane_count_);
+  if (!product_.fed_side().plan->is_replicated() || team.rank() == 0)
+    for (const Tile& own : tiles_)
+      for (const auto& [block, flags] : own.flags)
+        for (std::size_t i = 0; i < flags.size(); ++i) counts[i % lane_count_] += flags[i];
+  collectives::combine_each(team, std::span(counts), std::plus{});
+  lanes_.clear();
+  if (std::ranges::max(counts) == 0) return false;
+  for (int lane = 0; lane < lane_count_; ++lane)
+    lanes_.push_back({counts[lane], count_met(lane, for_each_tile)});
+  return true;
+}
+
+std::unique_ptr<Product> NonFinite::count_met(int lane, const ForEachTile& for_each_tile) const {
+  auto met = std::make_unique<Product>(
+      product_.matrix(), transposed_,
+      Arithmetic{.along = add_elements<kernel::Direction::along>,
+                 .across = add_elements<kernel::Direction::across>,
+                 .vector_bytes = sizeof(double),
+                 .result_bytes = sizeof(double),
+                 .states = scatter::Combiner::sum(sizeof(double), sizeof(double))});
+  met->begin_feed();
+  for (int tile = 0; const Link::Owner& owner : met->fed_side().owners) {
     for (std::int64_t block = 0; block < owner.blocks.count(); ++block) {
-      const auto found = flags_[tile].by_block.find(block);
-      const std::vector<double>& column =
-          found == flags_[tile].by_block.end() ? zeros : found->second;
-      pattern_->feed(tile, block, reinterpret_cast<const char*>(column.data()));
+      std::vector<double> ones(owner.sizes[block]);
+      if (const auto found = tiles_[tile].flags.find(block); found != tiles_[tile].flags.end())
+        for (std::size_t i = 0; i < ones.size(); ++i)
+          ones[i] = found->second[i * lane_count_ + lane];
+      met->feed(tile, block, reinterpret_cast<const char*>(ones.data()));
     }
     ++tile;
   }
-  pattern_->multiply(for_each_tile, {});
-  pattern_->begin_emit(for_each_tile);
-  pattern_->settle();
+  met->multiply(for_each_tile, {});
+  met->begin_emit(for_each_tile);
+  return met;
 }
 
-void NonFinite::spread(int tile, std::int64_t block, char* column, std::size_t count,
-                       std::size_t element_bytes) const {
-  if (!pattern_) return;
-  alignas(64) double met[dense::Blocks::kMostElements];
-  pattern_->emit(tile, block, reinterpret_cast<char*>(met));
-  with_real(element_bytes, [&]<class Real>(Real) {
-    for (std::size_t i = 0; i < count; ++i)
-      if (met[i] < double(total_)) reinterpret_cast<Real*>(column)[i] = NAN;
-  });
+void NonFinite::spread(int tile, std::int64_t block, char* column) const {
+  for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
+    std::vector<double> met(product_.result_side().owners[tile].sizes[block]);
+    lanes_[lane].met->emit(tile, block, reinterpret_cast<char*>(met.data()));
+    for (std::size_t i = 0; i < met.size(); ++i) {
+      if (met[i] == double(lanes_[lane].count)) continue;
+      const std::size_t first = (i * lane_count_ + lane) * parts_;
+      if (real_bytes_ == sizeof(float))
+        std::fill_n(reinterpret_cast<float*>(column) + first, parts_, NAN);
+      else
+        std::fill_n(reinterpret_cast<double*>(column) + first, parts_, NAN);
+    }
+  }
 }
 
 }  // namespace tessel::sparse

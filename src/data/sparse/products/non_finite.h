@@ -1,51 +1,58 @@
 #pragma once
 
-#include <cstdint>
-#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
 
+#include "base/types/type.h"
+#include "data/sparse/products/product.h"
+
 namespace tessel::sparse {
 
-class Product;
-
-/// Calls `work(i)` for each 0 <= i < count, perhaps on several threads.
-using ForEachTile = std::function<void(int count, const std::function<void(int)>& work)>;
-
-/// Gives a product the NaNs of IEEE arithmetic, where its vector has a NaN or an infinity and its
-/// matrix has a zero that is not stored. A result is NaN unless its entries meet all such elements.
-/// How many they meet is a second product, by the pattern of the matrix.
+/// Gives a sum of products the NaNs of IEEE arithmetic, where its vector has a NaN or an infinity
+/// and its matrix has a zero that is not stored. A result is NaN unless its entries meet all such
+/// elements. How many they meet is a second product, which ignores the matrix's values.
 class NonFinite {
  public:
-  explicit NonFinite(int tiles) : flags_(tiles) {}
+  /// An element of the vector, or of the result, is `lanes` numbers of this type.
+  NonFinite(const Product& product, bool transposed, const Type& number, int lanes);
 
-  /// Notes which elements of a block of the vector are not finite. Tiles may be noted at once.
-  void note(int tile, std::int64_t block, const char* column, std::size_t count,
-            std::size_t element_bytes);
-  /// How many have been noted since `forget`, and whether one of those was an infinity.
-  std::int64_t count() const;
-  bool has_infinity() const;
+  /// Starts on a new vector.
   void forget();
+  /// Looks at a block of it. Different tiles may do so at once.
+  void inspect(int tile, std::int64_t block, const char* column);
+  /// What this worker has seen. Tiny numbers are sought only if the matrix has huge ones.
+  struct Found {
+    bool any = false, infinite = false, tiny = false;
+  };
+  Found found() const;
 
-  /// `pattern` multiplies by ones at the matrix's entries. `total` is the count of all workers.
-  /// Collective.
-  void count_met(std::shared_ptr<Product> pattern, std::int64_t total,
-                 const ForEachTile& for_each_tile);
-  /// Changes a block of the result, if `count_met` has come since the vector was last multiplied.
-  void spread(int tile, std::int64_t block, char* column, std::size_t count,
-              std::size_t element_bytes) const;
-  void stop_spreading() { pattern_.reset(); }
+  /// Finds which results must be NaN, and returns whether the vector has any cause. Collective.
+  bool prepare(collectives::Team& team, const ForEachTile& for_each_tile);
+  void skip() { lanes_.clear(); }
+  /// Changes a block of the result, as the last `prepare` or `skip` says.
+  void spread(int tile, std::int64_t block, char* column) const;
 
  private:
-  struct Flags {
-    std::map<std::int64_t, std::vector<double>> by_block;  // Ones and zeros.
-    std::int64_t count = 0;
-    bool has_infinity = false;
+  struct Tile {
+    Found found;
+    std::map<std::int64_t, std::vector<char>> flags;  // By block, for each number.
   };
-  std::vector<Flags> flags_;  // By tile.
-  std::shared_ptr<Product> pattern_;
-  std::int64_t total_ = 0;
+  struct Lane {
+    std::int64_t count = 0;
+    std::unique_ptr<Product> met;
+  };
+
+  template <class Real>
+  void inspect(Tile& own, std::int64_t block, std::span<const Real> reals) const;
+  std::unique_ptr<Product> count_met(int lane, const ForEachTile& for_each_tile) const;
+
+  const Product& product_;
+  bool transposed_;
+  int lane_count_, parts_;  // A complex number has two.
+  std::size_t real_bytes_;
+  std::vector<Tile> tiles_;
+  std::vector<Lane> lanes_;
 };
 
 }  // namespace tessel::sparse

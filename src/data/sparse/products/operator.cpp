@@ -24,12 +24,14 @@ std::vector<std::int64_t> long_rows(Team& team, const Sorted& matrix) {
 }
 
 double largest_magnitude(const Sorted& matrix) {
-  return with_real(size_of(matrix.element), [&]<class Real>(Real largest) -> double {
+  const auto search = [&]<class Real>(Real largest) -> double {
     for (const EntryList& list : matrix.tiles)
       for (const Real value : std::span(reinterpret_cast<const Real*>(list.value(0)), list.size()))
         largest = std::max(largest, std::abs(value));
     return largest;
-  });
+  };
+  if (!matrix.element.is_float()) return 0;
+  return size_of(matrix.element) == sizeof(float) ? search(0.0f) : search(0.0);
 }
 
 std::vector<std::int64_t> positions_in(const dense::Box& block, const dense::Box& whole) {
@@ -96,8 +98,8 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
     rows.push_back(std::move(slots.rows));
     columns.push_back(std::move(slots.columns));
   }
-  rows_ = Link(team, placement.rows, std::move(rows), element_bytes_);
-  columns_ = Link(team, placement.columns, std::move(columns), element_bytes_);
+  rows_ = Link(team, placement.rows, std::move(rows), sizeof(double));
+  columns_ = Link(team, placement.columns, std::move(columns), sizeof(double));
   count(team, largest);
 }
 
@@ -147,50 +149,37 @@ std::string Operator::describe() const {
   text += fmt::format("\n{:.1f} bytes a nonzero, empty lines left out", formats.bytes / nonzeros);
   const std::pair<std::int64_t, const char*> shares[] = {
       {formats.dense, "dense lines"},
-      {formats.banded, "bands"},
-      {formats.single, "long lines"},
-      {formats.grouped, "short lines, 8 abreast"},
-      {formats.points, "single points"}};
+      {formats.dia, "bands (DIA)"},
+      {formats.csr, "long lines (CSR)"},
+      {formats.sell, "slices of 8 short lines (SELL)"},
+      {formats.coo, "single entries (COO)"}};
   for (const char* joint = ": "; const auto& [count, name] : shares)
     if (count > 0)
       text +=
           fmt::format("{}{:.0f}% in {}", std::exchange(joint, "; "), 100 * count / nonzeros, name);
-  if (formats.without_values > 0)
-    text += fmt::format("\n{:.0f}% share their values with others",
-                        100 * formats.without_values / nonzeros);
   return text + "\n";
 }
 
 EntryList Operator::entries(Team&) const {
   const SlotFinder rows(rows_), columns(columns_);
   EntryList list(element_bytes_);
-  const auto add = [&](Key key, double value) {
-    const auto narrow = float(value);
-    list.append(key, element_bytes_ == sizeof narrow ? static_cast<const void*>(&narrow) : &value);
-  };
   for (int tile = 0; tile < std::ssize(shards_); ++tile) {
     const Shard& shard = shards_[tile];
-    const Nonzeros& factors = shard.factors;
     for (std::int64_t block = 0; block < shard.home.blocks(); ++block) {
       const Link& side = link(*home());
       const auto majors =
           positions_in(side.owners[tile].blocks[block], side.layout->region().box());
-      for (const Panel& panel : shard.home.of_block(block))
-        shard.home.for_each(panel, [&](Nonzero nonzero) {
-          if (!factors.minors.empty())
-            nonzero = {nonzero.major, factors.minors[nonzero.minor], factors.value(nonzero.minor)};
-          add(home() == Side::rows
-                  ? Key{majors[nonzero.major], columns.position(tile, nonzero.minor)}
-                  : Key{rows.position(tile, nonzero.minor), majors[nonzero.major]},
-              nonzero.value);
-        });
+      shard.home.for_each(
+          shard.home.of_block(block), [&](auto major, auto minor, const char* value) {
+            list.append(home() == Side::rows ? Key{majors[major], columns.position(tile, minor)}
+                                             : Key{rows.position(tile, minor), majors[major]},
+                        value);
+          });
     }
     for (const Panels* guests : {&shard.whole_rows, &shard.cut_rows})
-      for (const Panel& panel : *guests)
-        guests->for_each(panel, [&](const Nonzero& nonzero) {
-          add({rows.position(tile, nonzero.major), columns.position(tile, nonzero.minor)},
-              nonzero.value);
-        });
+      guests->for_each(guests->all(), [&](auto major, auto minor, const char* value) {
+        list.append({rows.position(tile, major), columns.position(tile, minor)}, value);
+      });
   }
   return list;
 }

@@ -3,20 +3,20 @@
 #include <string>
 #include <vector>
 
-#include "data/sparse/filing/shard.h"
+#include "data/sparse/assembly/shard.h"
 #include "data/sparse/placing/placement.h"
 #include "data/sparse/products/link.h"
 
 namespace tessel::sparse {
 
-/// A matrix of f32 or f64, placed and filed for products with it and with its transpose.
+/// A matrix, placed and assembled for products with it and with its transpose.
 class Operator {
  public:
   /// Over all tiles.
   struct Counts {
     FormatCounts formats;
     std::int64_t fullest_tile = 0, guests = 0, in_cut_rows = 0, slots = 0, remote_slots = 0;
-    double largest = 0;  // Magnitude of an entry.
+    double largest = 0;  // Magnitude of an entry, if they are floats.
   };
 
   /// Collective.

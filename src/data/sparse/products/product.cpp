@@ -1,200 +1,224 @@
 #include "data/sparse/products/product.h"
 
 #include <algorithm>
-#include <cfloat>
-#include <cmath>
 #include <cstring>
+#include <utility>
 
 #include "base/errors.h"
 
 namespace tessel::sparse {
 
-Product::Product(collectives::Team& team, std::shared_ptr<const Operator> matrix, bool transposed)
+void SideOperand::update(const Link& link, const dense::Array& array, bool by_slot, bool by_block) {
+  if (version_ == array.version()) return;
+  TESSEL_CHECK(array.layout() == *link.layout,
+               "an operand is not laid out like its product's side");
+  version_ = array.version();
+  if (by_slot && !fetch_) fetch_.emplace(link.plan, array.element_bytes());
+  if (by_slot) fetch_->begin();
+  block_bytes_ = by_block ? dense::Blocks::kMostElements * array.element_bytes() : 0;
+  blocks_.resize(link.owners.size());
+  for (int tile = 0; const Link::Owner& owner : link.owners) {
+    blocks_[tile].reserve(owner.blocks.count() * block_bytes_ +
+                          owner.blocks.most_elements() * array.element_bytes());
+    for (std::int64_t block = 0; block < owner.blocks.count(); ++block) {
+      char* const column = blocks_[tile].data() + block * block_bytes_;
+      dense::pack(array.tiles()[tile].patch, owner.blocks[block], column);
+      if (by_slot) link.put(*fetch_, tile, block, column);
+    }
+    ++tile;
+  }
+  if (!by_slot) return;
+  fetch_->start();
+  fetch_->finish();
+  slots_.clear();
+  for (int tile = 0; tile < std::ssize(link.owners); ++tile) slots_.push_back(fetch_->take(tile));
+}
+
+Product::Product(std::shared_ptr<const Operator> matrix, bool transposed, Arithmetic arithmetic)
     : matrix_(std::move(matrix)),
-      kernels_(kernels_for(matrix_->element_bytes())),
+      arithmetic_(std::move(arithmetic)),
       from_(transposed ? Side::rows : Side::columns),
       to_(transposed ? Side::columns : Side::rows),
-      tiles_(team.own_tiles().size()),
       feeds_home_(matrix_->home() == from_),
-      emits_home_(matrix_->home() == to_),
-      non_finite_(tiles_),
-      has_tiny_(tiles_) {
+      emits_home_(matrix_->home() == to_) {
   const bool has_guests = matrix_->counts().guests > 0;
-  if (!feeds_home_ || has_guests)
-    spread_.emplace(matrix_->link(from_).plan, matrix_->element_bytes());
-  if (!emits_home_ || has_guests)
-    collect_.emplace(matrix_->link(to_).plan,
-                     scatter::Combiner::sum(matrix_->element_bytes(), matrix_->element_bytes()));
-  for (int tile = 0; tile < tiles_; ++tile) {
-    const Shard& shard = matrix_->shards()[tile];
-    if (feeds_home_)
-      feeders_.emplace_back(shard, matrix_->link(from_).owners[tile], matrix_->element_bytes());
-    if (emits_home_)
-      emitters_.emplace_back(shard, matrix_->link(to_).owners[tile], matrix_->element_bytes());
-  }
+  if (!feeds_home_ || has_guests) fetch_.emplace(fed_side().plan, arithmetic_.vector_bytes);
+  if (!emits_home_ || has_guests) reduce_.emplace(result_side().plan, arithmetic_.states);
+  for (const Shard& shard : matrix_->shards()) tiles_.push_back({shard});
 }
 
-void Product::begin_feed(Last last) {
-  non_finite_.forget();
-  std::ranges::fill(has_tiny_, false);
-  if (spreads()) spread_->begin(last);
-  if (!feeds_home_) return;
-  collect_->begin(last);
-  for (int tile = 0; tile < tiles_; ++tile) {
-    clear_slots(tile);
-    feeders_[tile].begin(collect_->leaves(tile));
-  }
-}
-
-void Product::inspect(int tile, std::int64_t block, const char* column) {
-  // Below this, an underflow in the vector changes a term by less than the smallest normal number.
-  constexpr double kHuge = 0x1p52;
-  const std::size_t count = fed_side().owners[tile].sizes[block], bytes = matrix_->element_bytes();
-  if (!kernels_.all_finite(column, count)) non_finite_.note(tile, block, column, count, bytes);
-  if (matrix_->counts().largest > kHuge && bytes == sizeof(double))
-    has_tiny_[tile] |=
-        !std::ranges::all_of(std::span(reinterpret_cast<const double*>(column), count),
-                             [](double x) { return !(std::abs(x) < DBL_MIN); });
-}
-
-void Product::feed(int tile, std::int64_t block, const char* column) {
-  inspect(tile, block, column);
-  if (spreads()) matrix_->link(from_).put(*spread_, tile, block, column);
-  if (feeds_home_) feeders_[tile].feed(block, column);
-}
-
-void Product::multiply(const ForEachTile& for_each_tile, RoundTrip round_trip) {
-  TESSEL_CHECK(std::ranges::all_of(feeders_, &HomeFeeder::has_every_block),
-               "a product was not fed every block of its vector");
-  emitted_again_ |= std::exchange(emissions_, 0) > 1;
-  for (HomeEmitter& emitter : emitters_) {
-    emitter.forget();
-    if (emitted_again_ && emitter.is_worth_keeping()) emitter.make_room_to_keep();
-  }
-  const bool spreading = spreads();
-  if (spreading) spread_->start();
-  unpacked_ = !spreading;
-
-  if (matrix_->counts().guests > 0 || (collect_ && !feeds_home_)) {
-    if (!can_round_trip()) round_trip = {};
-    if (round_trip.back) round_trip.back->collect_->begin(Last::still_wanted);
-    if (round_trip.weights) fetch_weights(*round_trip.weights);
-    collect_->begin();
-    if (spreading) spread_->finish();
-    for_each_tile(tiles_, [&](int tile) {
-      const char* const vector = spreading ? spread_->take(tile) : nullptr;
-      if (emits_home_) emitters_[tile].take_slots(vector);
-      if (!feeds_home_ && !whole_rows_done_) clear_slots(tile);
-      apply_guests(tile, vector, round_trip);
-    });
-    unpacked_ = true;
-    if (round_trip.back) round_trip.back->whole_rows_done_ = true;
-  }
-  whole_rows_done_ = false;
-  if (!collect_) return;
-  collect_->start();
-  if (std::ranges::any_of(feeders_, &HomeFeeder::has_set_aside))
-    for_each_tile(tiles_, [&](int tile) { feeders_[tile].feed_set_aside(); });
+void Product::run(kernel::ProductKernel kernel, std::span<const Panel> panels, const char* vector,
+                  char* states, const char* scales) const {
+  const kernel::ProductCall call{panels.data(), panels.size(), const_cast<char*>(vector), states,
+                                 &scales};
+  kernel(arithmetic_.context, &call);
 }
 
 void Product::clear_slots(int tile) {
-  std::fill_n(collect_->leaves(tile), matrix_->link(to_).slots(tile) * matrix_->element_bytes(), 0);
+  arithmetic_.states.identity(reduce_->leaves(tile), result_side().slots(tile));
 }
 
-void Product::apply_guests(int tile, const char* vector, RoundTrip round_trip) {
-  const Shard& shard = matrix_->shards()[tile];
-  char* result = collect_->leaves(tile);
-  const auto apply = [&](const Panels& panels) {
-    for (const Panel& panel : panels) {
-      if (from_ == Side::rows)
-        kernels_.update(panel, vector, result);
-      else
-        kernels_.dot(panel, vector, result, feeds_home_);
-    }
-  };
-  if (round_trip.back) {
-    round_trip.back->clear_slots(tile);
-    char* const back = round_trip.back->collect_->leaves(tile);
-    const char* weights = round_trip.weights ? weights_in_slots_[tile] : nullptr;
-    for (const Panel& panel : shard.whole_rows)
-      kernels_.round_trip(panel, vector, weights, result, back);
-  } else if (!whole_rows_done_) {
-    apply(shard.whole_rows);
+void Product::begin_feed(Last last, const dense::Array* scales) {
+  has_scales_ = scales != nullptr;
+  if (scales) scales_.update(result_side(), *scales, reduce_.has_value(), emits_home_);
+  if (fetches()) fetch_->begin(last);
+  if (!feeds_home_) return;
+  reduce_->begin(last);
+  for (int tile = 0; tile < std::ssize(tiles_); ++tile) {
+    clear_slots(tile);
+    tiles_[tile].next_block = 0;
   }
-  apply(shard.cut_rows);
 }
 
-void Product::fetch_weights(const dense::Array& weights) {
-  if (weights_ && weights_version_ == weights.version()) return;
-  const Link& link = matrix_->link(Side::rows);
-  TESSEL_CHECK(weights.layout() == *link.layout, "weights are not laid out like the rows");
-  if (!weights_) weights_.emplace(link.plan, matrix_->element_bytes());
-  weights_version_ = weights.version();
+void Product::feed_home(int tile, std::int64_t block, const char* column) {
+  run(arithmetic_.across, tiles_[tile].shard.home.of_block(block), column, reduce_->leaves(tile),
+      scales_in_slots(tile));
+}
 
-  std::vector<double> column(dense::Blocks::kMostElements);
-  weights_->begin();
-  for (int tile = 0; tile < tiles_; ++tile)
-    for (std::int64_t block = 0; block < link.owners[tile].blocks.count(); ++block) {
-      dense::pack(weights.tiles()[tile].patch, link.owners[tile].blocks[block], column.data());
-      link.put(*weights_, tile, block, column.data());
+void Product::feed(int tile, std::int64_t block, const char* column) {
+  if (fetches()) fed_side().put(*fetch_, tile, block, column);
+  Tile& own = tiles_[tile];
+  if (!feeds_home_ || own.shard.home.blocks() == 0) return;
+  const auto is_interior = [&](std::int64_t which) {
+    return std::ranges::binary_search(own.shard.interior, which);
+  };
+  if (block != own.next_block || is_interior(block))
+    own.waiting[block].assign(
+        column, column + fed_side().owners[tile].sizes[block] * arithmetic_.vector_bytes);
+  else
+    feed_home(tile, own.next_block++, column);
+  for (auto next = own.waiting.find(own.next_block);
+       next != own.waiting.end() && next->first == own.next_block; ++own.next_block) {
+    if (!is_interior(next->first)) feed_home(tile, next->first, next->second.data());
+    next = is_interior(next->first) ? std::next(next) : own.waiting.erase(next);
+  }
+}
+
+void Product::multiply(const ForEachTile& for_each_tile, const RoundTrip& round_trip) {
+  emitted_again_ |= std::exchange(emissions_, 0) > 1;
+  for (Tile& own : tiles_) {
+    TESSEL_CHECK(!feeds_home_ || own.next_block == own.shard.home.blocks(),
+                 "a product was not fed every block of its vector");
+    own.is_kept.assign(emits_home_ ? own.shard.home.blocks() : 0, false);
+  }
+  is_fetching_ = fetches();
+  if (is_fetching_) fetch_->start();
+  if (matrix_->counts().guests > 0 || (reduce_ && !feeds_home_)) {
+    if (round_trip.back) {
+      round_trip.back->reduce_->begin(Last::still_wanted);
+      round_trip.back->whole_rows_done_ = true;
+      round_trip_operands_.resize(round_trip.operands.size());
+      for (std::size_t i = 0; i < round_trip.operands.size(); ++i)
+        round_trip_operands_[i].update(result_side(), *round_trip.operands[i], true, false);
     }
-  weights_->start();
-  weights_->finish();
-  weights_in_slots_.clear();
-  for (int tile = 0; tile < tiles_; ++tile) weights_in_slots_.push_back(weights_->take(tile));
+    reduce_->begin();
+    if (is_fetching_) fetch_->finish();
+    for_each_tile(int(tiles_.size()), [&](int tile) {
+      if (is_fetching_) tiles_[tile].slots = fetch_->take(tile);
+      if (!feeds_home_ && !whole_rows_done_) clear_slots(tile);
+      if (round_trip.back) go_round_trip(tile, round_trip);
+      multiply_guests(tile, !round_trip.back && !whole_rows_done_);
+    });
+    is_fetching_ = false;
+  }
+  whole_rows_done_ = false;
+  if (!reduce_) return;
+  reduce_->start();
+  if (std::ranges::all_of(tiles_, [](const Tile& own) { return own.waiting.empty(); })) return;
+  for_each_tile(int(tiles_.size()), [&](int tile) {
+    for (const auto& [block, column] : std::exchange(tiles_[tile].waiting, {}))
+      feed_home(tile, block, column.data());
+  });
+}
+
+void Product::multiply_guests(int tile, bool with_whole_rows) {
+  const Shard& shard = tiles_[tile].shard;
+  const kernel::ProductKernel kernel = from_ == Side::rows ? arithmetic_.across : arithmetic_.along;
+  for (const Panels* guests : {&shard.whole_rows, &shard.cut_rows})
+    if (with_whole_rows || guests != &shard.whole_rows)
+      run(kernel, guests->all(), tiles_[tile].slots, reduce_->leaves(tile), scales_in_slots(tile));
+}
+
+/// Reads each panel for both products, the second time from cache.
+void Product::go_round_trip(int tile, const RoundTrip& round_trip) {
+  Tile& own = tiles_[tile];
+  Product& back = *round_trip.back;
+  back.clear_slots(tile);
+  own.scratch.reserve(result_side().slots(tile) * back.arithmetic_.vector_bytes);
+  std::vector<const char*> operands;
+  for (const SideOperand& operand : round_trip_operands_) operands.push_back(operand.slots(tile));
+  for (const Panel& panel : own.shard.whole_rows.all()) {
+    run(arithmetic_.along, {&panel, 1}, own.slots, reduce_->leaves(tile), scales_in_slots(tile));
+    const kernel::ProductCall call{&panel, 1, own.scratch.data(), reduce_->leaves(tile),
+                                   operands.data()};
+    round_trip.between(arithmetic_.context, &call);
+    run(back.arithmetic_.across, {&panel, 1}, own.scratch.data(), back.reduce_->leaves(tile),
+        nullptr);
+  }
 }
 
 void Product::begin_emit(const ForEachTile& for_each_tile) {
   ++emissions_;
-  if (!std::exchange(unpacked_, true)) {
+  if (std::exchange(is_fetching_, false)) {
     work_ahead();
-    spread_->finish();
-    for_each_tile(tiles_, [&](int tile) { emitters_[tile].take_slots(spread_->take(tile)); });
+    fetch_->finish();
+    for_each_tile(int(tiles_.size()), [&](int tile) { tiles_[tile].slots = fetch_->take(tile); });
   }
-  if (collect_) collect_->finish();
+  if (reduce_) reduce_->finish();
 }
 
 /// Goes on only until the messages are there. Inside a machine they take no time, and this measured
 /// slower than waiting.
 void Product::work_ahead() {
-  if (!matrix_->link(from_).plan->reaches_another_machine()) return;
-  for (int tile = 0; tile < tiles_; ++tile) {
-    HomeEmitter& emitter = emitters_[tile];
-    for (bool first = true; const std::int64_t block : matrix_->shards()[tile].interior) {
-      if (spread_->has_arrived()) return;
-      if (std::exchange(first, false)) {
-        emitter.take_slots(spread_->take_own(tile));
-        emitter.make_room_to_keep();
-      }
-      alignas(64) char column[dense::Blocks::kMostElements * sizeof(double)] = {};
-      emitter.emit(block, column, false);
-      emitter.keep(block, column);
+  if (!fed_side().plan->reaches_another_machine()) return;
+  for (int tile = 0; tile < std::ssize(tiles_); ++tile) {
+    for (bool first = true; const std::int64_t block : tiles_[tile].shard.interior) {
+      if (fetch_->has_arrived()) return;
+      if (std::exchange(first, false)) tiles_[tile].slots = fetch_->take_own(tile);
+      compute(tile, block, kept(tile, block));
+      tiles_[tile].is_kept[block] = true;
     }
   }
 }
 
-void Product::emit(int tile, std::int64_t block, char* column) {
-  emit_sums(tile, block, column);
-  non_finite_.spread(tile, block, column, matrix_->link(to_).owners[tile].sizes[block],
-                     matrix_->element_bytes());
+char* Product::kept(int tile, std::int64_t block) {
+  const dense::Blocks& blocks = result_side().owners[tile].blocks;
+  const std::size_t block_bytes = blocks.most_elements() * arithmetic_.result_bytes;
+  tiles_[tile].kept.reserve(blocks.count() * block_bytes);
+  return tiles_[tile].kept.data() + block * block_bytes;
 }
 
-void Product::emit_sums(int tile, std::int64_t block, char* column) {
-  if (emits_home_ && emitters_[tile].recall(block, column)) return;
-  const std::size_t count = matrix_->link(to_).owners[tile].sizes[block];
-  if (collect_)
-    collect_->totals(tile, block, count, column);
+void Product::compute(int tile, std::int64_t block, char* column) {
+  Tile& own = tiles_[tile];
+  const std::size_t count = result_side().owners[tile].sizes[block];
+  if (arithmetic_.finalize) own.scratch.reserve(count * arithmetic_.states.element_bytes);
+  char* const states = arithmetic_.finalize ? own.scratch.data() : column;
+  if (reduce_)
+    reduce_->totals(tile, block, count, states);
   else
-    std::memset(column, 0, count * matrix_->element_bytes());
-  if (!emits_home_) return;
-  HomeEmitter& emitter = emitters_[tile];
-  emitter.emit(block, column, collect_.has_value());
-  if (emitted_again_ && emitter.is_worth_keeping()) emitter.keep(block, column);
+    arithmetic_.states.identity(states, count);
+  if (!own.is_kept.empty())
+    run(arithmetic_.along, own.shard.home.of_block(block), own.slots, states,
+        has_scales_ ? scales_.block(tile, block) : nullptr);
+  if (arithmetic_.finalize) arithmetic_.finalize(states, column, count);
+}
+
+void Product::emit(int tile, std::int64_t block, char* column) {
+  Tile& own = tiles_[tile];
+  const Link::Owner& owner = result_side().owners[tile];
+  const std::size_t bytes = owner.sizes[block] * arithmetic_.result_bytes;
+  if (own.is_kept.empty()) return compute(tile, block, column);
+  if (own.is_kept[block]) return void(std::memcpy(column, kept(tile, block), bytes));
+  compute(tile, block, column);
+  // Keeping an element moves about as many bytes as two nonzeros do.
+  own.is_kept[block] =
+      emitted_again_ && own.shard.home.counts().nonzeros() > 2 * owner.blocks.box().size();
+  if (own.is_kept[block]) std::memcpy(kept(tile, block), column, bytes);
 }
 
 void Product::settle() {
-  if (spread_) spread_->finish();
-  if (collect_) collect_->finish();
+  if (fetch_) fetch_->finish();
+  if (reduce_) reduce_->finish();
 }
 
 }  // namespace tessel::sparse

@@ -1,55 +1,90 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
+#include "comm/scatter/scatter.h"
 #include "data/dense/array.h"
-#include "data/sparse/products/home_work.h"
-#include "data/sparse/products/non_finite.h"
 #include "data/sparse/products/operator.h"
 
 namespace tessel::sparse {
 
 using scatter::Last;
 
-/// y = A x or y = A^T x, computed over and over. Each time goes:
+/// Calls `work(i)` for each 0 <= i < count, perhaps on several threads.
+using ForEachTile = std::function<void(int count, const std::function<void(int)>& work)>;
+
+/// What a product computes. Each entry, with an element of the vector, goes into a state of some
+/// reduction: for y = A x, the state of its row. See kernel/spmv.h.
+struct Arithmetic {
+  const kernel::Context* context = nullptr;
+  kernel::ProductKernel along = nullptr, across = nullptr;
+  std::size_t vector_bytes = 0, result_bytes = 0;
+  scatter::Combiner states;
+  /// Empty if a state is its own result.
+  std::function<void(const char* states, char* results, std::int64_t count)> finalize;
+};
+
+/// A dense array over one side of an operator, copied to where the kernels want it. It is copied
+/// again only once it has changed.
+class SideOperand {
+ public:
+  /// Collective.
+  void update(const Link& link, const dense::Array& array, bool by_slot, bool by_block);
+  const char* slots(int tile) const { return slots_[tile]; }
+  const char* block(int tile, std::int64_t block) const {
+    return blocks_[tile].data() + block * block_bytes_;
+  }
+
+ private:
+  std::optional<std::uint64_t> version_;
+  std::optional<scatter::Fetch> fetch_;
+  std::vector<const char*> slots_;
+  std::vector<Buffer> blocks_;
+  std::size_t block_bytes_ = 0;
+};
+
+/// y = A x or y = A^T x, computed over and over: a fetch of x, a kernel, and an ordered reduce.
+/// Each time goes:
 ///
 ///   begin_feed;  feed each block of x;  multiply;  then any number of times: begin_emit, and emit
 ///   blocks of y in any order.
 ///
-/// Messages travel during whatever comes between `multiply` and `begin_emit`, and during the work
-/// on a shard's interior blocks.
+/// Nonzeros at home are multiplied a block at a time, as it is fed or emitted. Messages travel
+/// during whatever comes between `multiply` and `begin_emit`, and during the work on interior
+/// blocks.
 ///
 /// `feed` and `emit` may run at once for different tiles; the rest are collective. Tiles count from
 /// this worker's first, and blocks are the dense::Blocks of a tile's box. A replicated vector is
 /// fed and emitted whole, as tile 0.
 class Product {
  public:
-  Product(collectives::Team& team, std::shared_ptr<const Operator> matrix, bool transposed);
+  Product(std::shared_ptr<const Operator> matrix, bool transposed, Arithmetic arithmetic);
 
   const std::shared_ptr<const Operator>& matrix() const { return matrix_; }
-
   const Link& fed_side() const { return matrix_->link(from_); }
-  /// Of the vector that has been fed.
-  NonFinite& non_finite() { return non_finite_; }
-  /// Whether it has a zero or a subnormal number. Only looked for if the matrix has huge entries.
-  bool may_have_underflowed() const { return std::ranges::count(has_tiny_, true) > 0; }
+  const Link& result_side() const { return matrix_->link(to_); }
 
-  /// `last` says whether the sweep that feeds it will also emit its last result.
-  void begin_feed(Last last = Last::finished_with);
+  /// `last` says whether the sweep that feeds it will also emit its last result. `scales` is the
+  /// kernels' operand, over the result's side, if they have one.
+  void begin_feed(Last last = Last::finished_with, const dense::Array* scales = nullptr);
   /// Fastest in rising order of blocks. Any that comes early is copied, and waits its turn.
   void feed(int tile, std::int64_t block, const char* column);
 
-  /// A promise that `back`, the transposed product, will next be fed weights * y, or y if there are
-  /// no weights. It may spare a reading of the matrix, and changes no bit.
+  /// A promise that `back`, the transposed product, will next be fed what `between` makes of each
+  /// row's state and the operands. That spares a reading of the matrix, and changes no bit.
   struct RoundTrip {
     Product* back = nullptr;
-    const dense::Array* weights = nullptr;
+    kernel::ProductKernel between = nullptr;
+    std::vector<const dense::Array*> operands;
   };
-  bool can_round_trip() const { return !matrix_->home() && from_ == Side::columns; }
+  bool can_round_trip() const {
+    return !matrix_->home() && from_ == Side::columns && !result_side().plan->is_replicated();
+  }
   /// Starts the messages that make up the result.
-  void multiply(const ForEachTile& for_each_tile, RoundTrip round_trip);
+  void multiply(const ForEachTile& for_each_tile, const RoundTrip& round_trip);
 
   void begin_emit(const ForEachTile& for_each_tile);
   void emit(int tile, std::int64_t block, char* column);
@@ -58,37 +93,49 @@ class Product {
   void settle();
 
  private:
-  void inspect(int tile, std::int64_t block, const char* column);
-  void emit_sums(int tile, std::int64_t block, char* column);
-  void work_ahead();
+  struct Tile {
+    const Shard& shard;
+    const char* slots = nullptr;  // Of the vector.
+    Buffer scratch;               // For a block's states, or a round trip's vector.
+    // If the vector is at home.
+    std::int64_t next_block = 0;
+    std::map<std::int64_t, std::vector<char>> waiting;  // Blocks that came early, or are interior.
+    // If the result is: blocks of it that have been computed already.
+    Buffer kept;
+    std::vector<char> is_kept;
+  };
+
+  void run(kernel::ProductKernel kernel, std::span<const Panel> panels, const char* vector,
+           char* states, const char* scales) const;
+  const char* scales_in_slots(int tile) const {
+    return has_scales_ ? scales_.slots(tile) : nullptr;
+  }
   void clear_slots(int tile);
-  void apply_guests(int tile, const char* vector, RoundTrip round_trip);
-  void fetch_weights(const dense::Array& weights);
+  void feed_home(int tile, std::int64_t block, const char* column);
+  void multiply_guests(int tile, bool with_whole_rows);
+  void go_round_trip(int tile, const RoundTrip& round_trip);
+  void work_ahead();
+  void compute(int tile, std::int64_t block, char* column);
+  char* kept(int tile, std::int64_t block);
   /// Whether the slots of the vector are needed this time.
-  bool spreads() const {
-    return spread_ && !(whole_rows_done_ && matrix_->counts().in_cut_rows == 0);
+  bool fetches() const {
+    return fetch_ && !(whole_rows_done_ && matrix_->counts().in_cut_rows == 0);
   }
 
   std::shared_ptr<const Operator> matrix_;
-  const Kernels& kernels_;
+  Arithmetic arithmetic_;
   Side from_, to_;
-  int tiles_;
   bool feeds_home_, emits_home_;
-  NonFinite non_finite_;
-  std::vector<char> has_tiny_;  // By tile.
-
-  std::optional<scatter::Fetch> spread_;    // Unless all nonzeros are at home with the vector.
-  std::optional<scatter::Reduce> collect_;  // Unless all are at home with the result.
-  std::vector<HomeFeeder> feeders_;         // By tile, if the vector is at home.
-  std::vector<HomeEmitter> emitters_;       // Or if the result is.
-  bool unpacked_ = true;
-  int emissions_ = 0;           // Of this result.
-  bool emitted_again_ = false;  // Once some result has been, costly ones are kept.
-
+  std::vector<Tile> tiles_;
+  std::optional<scatter::Fetch> fetch_;    // Unless all nonzeros are at home with the vector.
+  std::optional<scatter::Reduce> reduce_;  // Unless all are at home with the result.
+  SideOperand scales_;
+  std::vector<SideOperand> round_trip_operands_;
+  bool has_scales_ = false;
+  bool is_fetching_ = false;
+  int emissions_ = 0;             // Of this result.
+  bool emitted_again_ = false;    // Once some result has been, costly ones are kept.
   bool whole_rows_done_ = false;  // By a round trip.
-  std::optional<scatter::Fetch> weights_;
-  std::vector<const char*> weights_in_slots_;  // By tile.
-  std::uint64_t weights_version_ = 0;
 };
 
 }  // namespace tessel::sparse

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "data/sparse/filing/numbering.h"
+#include "data/sparse/assembly/numbering.h"
 
 namespace tessel::sparse {
 namespace {

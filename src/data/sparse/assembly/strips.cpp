@@ -1,4 +1,4 @@
-#include "data/sparse/filing/strips.h"
+#include "data/sparse/assembly/strips.h"
 
 #include <algorithm>
 

@@ -1,15 +1,14 @@
 // Positions get provisional numbers as they are met. Once the lines are in their final order, those
 // become slots.
-#include "data/sparse/filing/shard.h"
+#include "data/sparse/assembly/shard.h"
 
 #include <algorithm>
 #include <cstring>
 
 #include "base/radix_sort.h"
-#include "data/sparse/filing/numbering.h"
-#include "data/sparse/filing/repeats.h"
-#include "data/sparse/filing/strips.h"
-#include "data/sparse/filing/transpose.h"
+#include "data/sparse/assembly/numbering.h"
+#include "data/sparse/assembly/strips.h"
+#include "data/sparse/assembly/transpose.h"
 #include "data/sparse/placing/clusters.h"
 
 namespace tessel::sparse {
@@ -42,7 +41,6 @@ Nonzeros nonzeros_of(EntryList& list, Side side, Numbering& numbering) {
   else
     for (const Run& run : list.runs())
       std::fill_n(&nonzeros.minors[run.begin], run.size(), numbering(run.row));
-  drop_ones(nonzeros);
   return nonzeros;
 }
 
@@ -74,13 +72,29 @@ Draft draft_home(EntryList list, Nonzeros& nonzeros, Side side, const dense::Lay
   return transpose(nonzeros, std::move(addresses), blocks);
 }
 
-/// Once the majors are final.
+/// Once the majors are final. A panel is small enough to be read again from cache.
 void cut_into_panels(Draft& draft) {
-  constexpr std::uint32_t kPanelRows = 1024;
-  for (std::size_t i = 1; i < draft.lines.size(); ++i)
-    if (draft.lines[i].major / kPanelRows != draft.lines[i - 1].major / kPanelRows)
-      draft.starts.push_back(i);
+  constexpr std::uint32_t kMostRows = 1024, kEnoughNonzeros = 2048;
+  std::size_t nonzeros = 0;
+  for (std::size_t i = 1; i < draft.lines.size(); ++i) {
+    nonzeros += draft.lines[i - 1].size;
+    const bool is_full =
+        nonzeros >= kEnoughNonzeros &&
+        (i % kernel::kLanes == 0 || draft.lines[i].size >= kEnoughNonzeros / kernel::kLanes);
+    if (!is_full && draft.lines[i].major / kMostRows == draft.lines[i - 1].major / kMostRows)
+      continue;
+    draft.starts.push_back(i);
+    nonzeros = 0;
+  }
   draft.end_panel();
+}
+
+/// Whether nearly all entries follow their neighbours in a row without a gap.
+bool is_made_of_runs(const EntryList& list) {
+  const auto columns = list.columns();
+  std::size_t gaps = 0;
+  for (std::size_t i = 1; i < columns.size(); ++i) gaps += columns[i] != columns[i - 1] + 1;
+  return gaps < columns.size() / 16;
 }
 
 /// Gives final numbers to provisional ones. Those that are not fixed follow the order of first use.
@@ -104,22 +118,6 @@ class Renumbering {
   LargeVector<std::uint32_t> final_;
   std::uint32_t next_ = 0;
 };
-
-/// Numbers factors in the order in which the home panels use them.
-Nonzeros in_order_of_use(const Nonzeros& factors, const Draft& home, Nonzeros& pattern) {
-  if (factors.minors.empty()) return {};
-  Renumbering numbers(factors.minors.size());
-  numbers.apply_to_minors(home, pattern);
-  Nonzeros ordered = factors;
-  const std::size_t bytes = factors.element_bytes;
-  for (std::uint32_t i = 0; i < factors.minors.size(); ++i) {
-    std::uint32_t place = i;
-    numbers.apply(place);
-    ordered.minors[place] = factors.minors[i];
-    std::memcpy(&ordered.values[place * bytes], &factors.values[i * bytes], bytes);
-  }
-  return ordered;
-}
 
 enum class SlotOrder {
   first_use,  // Keeps the slots that a line touches in few cache lines.
@@ -146,8 +144,7 @@ scatter::Leaves assign_slots(Numbering numbering, const dense::Layout& layout, S
 
 /// The last few blocks that have nonzeros, and no slot of another tile's position.
 std::vector<std::int64_t> interior_blocks(const Draft& home, const Nonzeros& nonzeros,
-                                          const Nonzeros& factors, const scatter::Leaves& slots,
-                                          int tile) {
+                                          const scatter::Leaves& slots, int tile) {
   // They are copied, so there should be no more than take as long as a message on a network does.
   constexpr std::size_t kMostBlocks = 4, kEnoughNonzeros = 40'000;
   const auto own = std::ranges::find(slots.owners, tile, &scatter::Leaves::Owner::tile);
@@ -155,10 +152,8 @@ std::vector<std::int64_t> interior_blocks(const Draft& home, const Nonzeros& non
   std::vector<char> is_own(slots.numbers.size());
   for (std::size_t i = own->begin; i < own->end; ++i) is_own[slots.numbers[i]] = true;
   const auto is_interior = [&](const Line& line) {
-    return std::ranges::all_of(
-        std::span(&nonzeros.minors[line.begin], line.size), [&](std::uint32_t minor) {
-          return is_own[factors.minors.empty() ? minor : factors.minors[minor]];
-        });
+    return std::ranges::all_of(std::span(&nonzeros.minors[line.begin], line.size),
+                               [&](std::uint32_t minor) { return is_own[minor]; });
   };
   std::vector<std::int64_t> blocks;
   std::size_t count = 0;
@@ -171,38 +166,6 @@ std::vector<std::int64_t> interior_blocks(const Draft& home, const Nonzeros& non
   return blocks;
 }
 
-/// A shard before it is filed.
-struct Drafts {
-  Nonzeros at_home, factors, of_guests;
-  Draft home, whole_rows, cut_rows;
-
-  bool has_factors() const { return !factors.minors.empty(); }
-
-  void add_home(EntryList list, Side side, const dense::Layout& layout, int tile,
-                Numbering& minors) {
-    at_home = nonzeros_of(list, side == Side::rows ? Side::columns : Side::rows, minors);
-    factors = factor_out_values(at_home, minors.positions().size());
-    home = draft_home(std::move(list), at_home, side, layout, tile);
-    factors = in_order_of_use(factors, home, at_home);
-  }
-
-  void renumber_home(Renumbering& slots) {
-    if (!has_factors()) slots.apply_to_minors(home, at_home);
-    for (std::uint32_t& minor : factors.minors) slots.apply(minor);
-  }
-
-  /// `slots` are those of the side that is not home.
-  Shard file(const scatter::Leaves& slots, int tile) && {
-    std::vector<std::int64_t> interior = interior_blocks(home, at_home, factors, slots, tile);
-    cut_into_strips(home, at_home);
-    cut_into_panels(whole_rows);
-    cut_into_panels(cut_rows);
-    return {Panels(at_home, home, LineOrder::by_length), std::move(factors),
-            Panels(of_guests, whole_rows, LineOrder::as_given),
-            Panels(of_guests, cut_rows, LineOrder::as_given), std::move(interior)};
-  }
-};
-
 }  // namespace
 
 Shard build_shard(const Placement& placement, int tile, EntryList home, EntryList guests,
@@ -212,33 +175,45 @@ Shard build_shard(const Placement& placement, int tile, EntryList home, EntryLis
   Numbering rows = numbering_for(Side::rows, {&guests, by_rows ? nullptr : &home});
   Numbering columns = numbering_for(Side::columns, {&guests, by_rows ? &home : nullptr});
 
-  Drafts drafts;
-  if (!home.empty())
-    drafts.add_home(std::move(home), *side, by_rows ? *placement.rows : *placement.columns, tile,
-                    by_rows ? columns : rows);
+  const bool square = placement.rows->region() == placement.columns->region();
+  const SlotOrder order =
+      square || is_made_of_runs(by_rows ? home : guests) ? SlotOrder::travel : SlotOrder::first_use;
+
+  Nonzeros at_home;
+  Draft home_lines, whole_rows, cut_rows;
+  if (!home.empty()) {
+    at_home = nonzeros_of(home, by_rows ? Side::columns : Side::rows, by_rows ? columns : rows);
+    home_lines = draft_home(std::move(home), at_home, *side,
+                            by_rows ? *placement.rows : *placement.columns, tile);
+  }
   const std::vector<Run> runs = side ? std::vector(guests.runs().begin(), guests.runs().end())
                                      : in_local_order(guests, placement.columns->region());
   for (const Run& run : runs)
-    (side || std::ranges::binary_search(cut, run.row) ? drafts.cut_rows : drafts.whole_rows)
+    (side || std::ranges::binary_search(cut, run.row) ? cut_rows : whole_rows)
         .lines.push_back({rows(run.row), std::uint32_t(run.size()), run.begin});
-  drafts.of_guests = nonzeros_of(guests, Side::columns, columns);
+  Nonzeros of_guests = nonzeros_of(guests, Side::columns, columns);
   guests = EntryList();
 
-  const bool square = placement.rows->region() == placement.columns->region();
-  const SlotOrder order = square || drafts.has_factors() ? SlotOrder::travel : SlotOrder::first_use;
   slots.rows = assign_slots(std::move(rows), *placement.rows, side ? order : SlotOrder::first_use,
                             [&](Renumbering& numbers) {
-                              for (Draft* draft : {&drafts.whole_rows, &drafts.cut_rows})
+                              for (Draft* draft : {&whole_rows, &cut_rows})
                                 for (Line& line : draft->lines) numbers.apply(line.major);
-                              if (!by_rows) drafts.renumber_home(numbers);
+                              if (!by_rows) numbers.apply_to_minors(home_lines, at_home);
                             });
   slots.columns =
       assign_slots(std::move(columns), *placement.columns, order, [&](Renumbering& numbers) {
-        for (const Draft* draft : {&drafts.whole_rows, &drafts.cut_rows})
-          numbers.apply_to_minors(*draft, drafts.of_guests);
-        if (by_rows) drafts.renumber_home(numbers);
+        for (const Draft* draft : {&whole_rows, &cut_rows})
+          numbers.apply_to_minors(*draft, of_guests);
+        if (by_rows) numbers.apply_to_minors(home_lines, at_home);
       });
-  return std::move(drafts).file(by_rows ? slots.columns : slots.rows, tile);
+
+  std::vector<std::int64_t> interior =
+      interior_blocks(home_lines, at_home, by_rows ? slots.columns : slots.rows, tile);
+  cut_into_strips(home_lines, at_home);
+  cut_into_panels(whole_rows);
+  cut_into_panels(cut_rows);
+  return {
+      {at_home, home_lines}, {of_guests, whole_rows}, {of_guests, cut_rows}, std::move(interior)};
 }
 
 }  // namespace tessel::sparse

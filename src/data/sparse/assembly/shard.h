@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "data/sparse/filing/panels.h"
+#include "data/sparse/assembly/panels.h"
 #include "data/sparse/locator.h"
 #include "data/sparse/placing/placement.h"
 
@@ -13,9 +13,6 @@ struct Shard {
   /// Panels for each of the tile's blocks on the home side, or none. Majors are offsets in the
   /// block, and minors are slots of the other side.
   Panels home;
-  /// If there are any, the minors of `home` are instead the numbers of these, and its values ones.
-  /// See repeats.h.
-  Nonzeros factors;
   /// Guests, whose majors are row slots and whose minors are column slots: the rows that this tile
   /// has all of, and pieces of other rows.
   Panels whole_rows, cut_rows;
@@ -23,11 +20,7 @@ struct Shard {
   /// work that can overlap an exchange.
   std::vector<std::int64_t> interior;
 
-  FormatCounts counts() const {
-    return home.counts() + whole_rows.counts() + cut_rows.counts() +
-           FormatCounts{.bytes = std::int64_t(factors.minors.size() * sizeof(std::uint32_t) +
-                                              factors.values.size())};
-  }
+  FormatCounts counts() const { return home.counts() + whole_rows.counts() + cut_rows.counts(); }
 };
 
 /// A tile's slots on each side, numbered as its shard does. None on a replicated side.

@@ -1,8 +1,10 @@
 // First by block and then within each, so that all the places being written stay in cache.
-#include "data/sparse/filing/transpose.h"
+#include "data/sparse/assembly/transpose.h"
+#include "base/copying.h"
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <numeric>
 #include <utility>
 
@@ -11,8 +13,8 @@ namespace {
 
 constexpr std::uint32_t kBlock = dense::Blocks::kMostElements;
 
-template <class Real>
-Draft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int64_t blocks) {
+Draft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int64_t blocks,
+                   auto bytes) {
   std::vector<std::size_t> starts(blocks + 1);
   for (Address address : addresses) ++starts[address / kBlock + 1];
   const std::size_t count = addresses.size();
@@ -21,15 +23,14 @@ Draft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int6
   struct Item {
     std::uint32_t offset, minor;
   };
-  Real* const values =
-      nonzeros.values.empty() ? nullptr : reinterpret_cast<Real*>(nonzeros.values.data());
+  std::byte* const values = nonzeros.values.data();
   LargeVector<Item> items(count);
-  LargeVector<Real> by_block(values ? count : 0);
+  LargeVector<std::byte> by_block(count * bytes);
   std::vector<std::size_t> next = starts;
   for (std::size_t i = 0; i < count; ++i) {
     const std::size_t place = next[addresses[i] / kBlock]++;
     items[place] = {addresses[i] % kBlock, nonzeros.minors[i]};
-    if (values) by_block[place] = values[i];
+    std::memcpy(&by_block[place * bytes], values + i * bytes, bytes);
   }
   addresses = LargeVector<Address>();
 
@@ -48,7 +49,7 @@ Draft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int6
     for (std::size_t i = starts[block]; i < starts[block + 1]; ++i) {
       place = places[items[i].offset]++;
       nonzeros.minors[place] = items[i].minor;
-      if (values) values[place] = by_block[i];
+      std::memcpy(values + place * bytes, &by_block[i * bytes], bytes);
     }
   }
   return draft;
@@ -57,9 +58,11 @@ Draft transpose_as(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int6
 }  // namespace
 
 Draft transpose(Nonzeros& nonzeros, LargeVector<Address> addresses, std::int64_t blocks) {
-  return with_real(nonzeros.element_bytes, [&]<class Real>(Real) {
-    return transpose_as<Real>(nonzeros, std::move(addresses), blocks);
+  Draft draft;
+  with_size(nonzeros.element_bytes, [&](auto bytes) {
+    draft = transpose_as(nonzeros, std::move(addresses), blocks, bytes);
   });
+  return draft;
 }
 
 }  // namespace tessel::sparse

@@ -1,4 +1,4 @@
-#include "data/sparse/filing/numbering.h"
+#include "data/sparse/assembly/numbering.h"
 
 #include <algorithm>
 #include <bit>

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "data/sparse/filing/draft.h"
+#include "data/sparse/assembly/draft.h"
 
 namespace tessel::sparse {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "data/sparse/filing/draft.h"
+#include "data/sparse/assembly/draft.h"
 #include "data/sparse/locator.h"
 
 namespace tessel::sparse {

@@ -5,33 +5,15 @@
 #include <span>
 #include <vector>
 
-#include "data/sparse/kernels/kernels.h"
 #include "data/sparse/large_vector.h"
 
 namespace tessel::sparse {
-
-/// Calls `work` with a zero of the element's type, which is f32 or f64.
-auto with_real(std::size_t element_bytes, auto work) {
-  return element_bytes == sizeof(float) ? work(0.0f) : work(0.0);
-}
 
 /// Minor indices, and their values.
 struct Nonzeros {
   std::size_t element_bytes = 0;
   LargeVector<std::uint32_t> minors;
-  LargeVector<std::byte> values;  // None if all are ones.
-
-  template <class Real>
-  const Real* values_as() const {
-    return values.empty() ? nullptr : reinterpret_cast<const Real*>(values.data());
-  }
-  double value(std::size_t i) const {
-    return with_real(element_bytes,
-                     [&]<class Real>(Real) -> double { return values_as<Real>()[i]; });
-  }
-  Factors view() const {
-    return {minors.data(), reinterpret_cast<const char*>(values.data()), minors.size()};
-  }
+  LargeVector<std::byte> values;
 };
 
 /// `size` of the nonzeros from `begin` on, which have one major index.

@@ -1,0 +1,285 @@
+// How a tile's nonzeros lie in memory, and the loops of a sparse matrix-vector product (SpMV) over
+// them. A program instantiates the loops with its own types and its own reduction.
+//
+// A line is the part of one row, or of one column, that a tile holds. Its `major` index says which
+// row or column that is, and each of its nonzeros has a `minor` index along it. Both are local:
+// they count elements of the short vectors that the loops are given. A panel is some lines with
+// majors near one another, in four formats, in this order:
+//
+//   DIA   8 lines with consecutive majors, each the last one shifted by one, as in a stencil. They
+//         are stored a step (one nonzero of each line) at a time, with one index a step.
+//   SELL  8 short lines of one length, a step at a time.
+//   CSR   a long line, or a run of one. If its minors are consecutive only the first is stored.
+//   COO   all other nonzeros, each with both of its indices.
+//
+// The loops are plain C++, and fix the order in which each state takes its terms. So the bits are
+// the same on every processor.
+#pragma once
+
+#include <stddef.h>
+
+#include "base/kernel/abi.h"
+
+namespace tessel::kernel {
+
+struct DiaBand {
+  uint32_t length, major;
+};
+
+struct SellSlice {
+  uint16_t majors[kLanes];
+  uint32_t length;
+};
+
+struct CsrLine {
+  uint32_t length;
+  uint16_t major, is_dense;
+};
+
+struct Panel {
+  /// The bands, slices and lines, COO's majors (16 bits, an even number), and all the minors.
+  const char* structure = nullptr;
+  const char* values = nullptr;
+  uint32_t bands = 0, slices = 0, lines = 0, points = 0;
+  uint32_t first_major = 0, first_minor = 0;  // Added to every index.
+  uint32_t majors = 0;                        // From the first to the last.
+  bool wide = false;                          // Minors have 32 bits rather than 16.
+};
+
+/// One call's share of a product (plan::Product).
+struct ProductCall {
+  const Panel* panels;
+  size_t count;
+  char* vector;
+  char* states;
+  const char* const* operands;  // Indexed as the states are.
+};
+using ProductKernel = void (*)(const Context*, const ProductCall*);
+
+/// The parts of a panel. `minors` and `values` move on as the loops take nonzeros.
+template <class Index, class Value>
+struct PanelReader {
+  explicit PanelReader(const Panel& panel)
+      : bands(reinterpret_cast<const DiaBand*>(panel.structure)),
+        slices(reinterpret_cast<const SellSlice*>(bands + panel.bands)),
+        lines(reinterpret_cast<const CsrLine*>(slices + panel.slices)),
+        points(reinterpret_cast<const uint16_t*>(lines + panel.lines)),
+        minors(reinterpret_cast<const Index*>(points + panel.points + panel.points % 2)),
+        values(reinterpret_cast<const Value*>(panel.values)) {}
+
+  /// The hardware's own prefetching falls behind among so many gathers.
+  void advance(size_t indices, size_t nonzeros) {
+    minors += indices;
+    values += nonzeros;
+    if (indices > 1) __builtin_prefetch(reinterpret_cast<const char*>(minors) + 1024);
+    for (size_t at = 0; at < nonzeros * sizeof(Value); at += 64)
+      __builtin_prefetch(reinterpret_cast<const char*>(values) + 2048 + at);
+  }
+
+  const DiaBand* const bands;
+  const SellSlice* const slices;
+  const CsrLine* const lines;
+  const uint16_t* const points;
+  const Index* minors;
+  const Value* values;
+};
+
+#define TESSEL_EACH_LANE(k, count) _Pragma("GCC unroll 8") for (int k = 0; k < count; ++k)
+/// For lanes that are adjacent in memory, where the vectoriser needs to see a loop.
+#define TESSEL_IN_VECTOR(k, count) \
+  _Pragma("GCC ivdep") _Pragma("GCC unroll 1") for (int k = 0; k < count; ++k)
+
+/// The loops over one panel. `Steps` has the types Value, Vector and State, and the functions
+/// identity(state), combine(state, right) and add(state, value, element, the state's index).
+template <class Steps, class Index>
+class PanelLoops {
+  using Value = typename Steps::Value;
+  using Vector = typename Steps::Vector;
+  using State = typename Steps::State;
+
+ public:
+  PanelLoops(const Steps& steps, const Panel& panel) : steps_(steps), panel_(panel), at_(panel) {}
+
+  /// Each line's state takes its nonzeros, with the vector's elements at their minors.
+  void along(const Vector* __restrict vector, State* __restrict states) {
+    vector += panel_.first_minor;
+    const size_t first = panel_.first_major;
+    for (uint32_t b = 0; b < panel_.bands; ++b) {
+      const size_t major = first + at_.bands[b].major;
+      State lanes[kLanes];
+      __builtin_memcpy(lanes, states + major, sizeof lanes);
+      for (uint32_t left = at_.bands[b].length; left > 0; --left, at_.advance(1, kLanes)) {
+        const Vector* const elements = vector + *at_.minors;
+        TESSEL_IN_VECTOR(k, kLanes) steps_.add(lanes[k], at_.values[k], elements[k], major + k);
+      }
+      __builtin_memcpy(states + major, lanes, sizeof lanes);
+    }
+    for (uint32_t s = 0; s < panel_.slices; ++s) {
+      const SellSlice& slice = at_.slices[s];
+      State lanes[kLanes];
+      TESSEL_EACH_LANE(k, kLanes) lanes[k] = states[first + slice.majors[k]];
+      for (uint32_t left = slice.length; left > 0; --left, at_.advance(kLanes, kLanes))
+        TESSEL_EACH_LANE(k, kLanes)
+      steps_.add(lanes[k], at_.values[k], vector[at_.minors[k]], first + slice.majors[k]);
+      TESSEL_EACH_LANE(k, kLanes) states[first + slice.majors[k]] = lanes[k];
+    }
+    for (uint32_t l = 0; l < panel_.lines; ++l) {
+      const size_t major = first + at_.lines[l].major;
+      if (at_.lines[l].is_dense)
+        along_dense(at_.lines[l].length, vector + *at_.minors++, states[major], major);
+      else
+        along_listed(at_.lines[l].length, vector, states[major], major);
+    }
+    scatter(panel_.points, at_.points, first, states,
+            [&, minors = at_.minors](size_t e) -> const Vector& { return vector[minors[e]]; });
+  }
+
+  /// The state at each nonzero's minor takes it, with its line's element of the vector.
+  void across(const Vector* __restrict vector, State* __restrict states) {
+    vector += panel_.first_major;
+    const size_t first = panel_.first_minor;
+    across_bands(vector, states);
+    for (uint32_t s = 0; s < panel_.slices; ++s) {
+      Vector elements[kLanes];
+      TESSEL_EACH_LANE(k, kLanes) elements[k] = vector[at_.slices[s].majors[k]];
+      for (uint32_t left = at_.slices[s].length; left > 0; --left, at_.advance(kLanes, kLanes))
+        scatter_eight(at_.minors, first, states,
+                      [&](int k) -> const Vector& { return elements[k]; });
+    }
+    for (uint32_t l = 0; l < panel_.lines; ++l) {
+      const uint32_t length = at_.lines[l].length;
+      const Vector element = vector[at_.lines[l].major];
+      if (at_.lines[l].is_dense)
+        across_dense(length, element, states, first + *at_.minors++);
+      else
+        scatter(length, at_.minors, first, states,
+                [&](size_t) -> const Vector& { return element; });
+    }
+    scatter(panel_.points, at_.minors, first, states,
+            [&](size_t e) -> const Vector& { return vector[at_.points[e]]; });
+  }
+
+ private:
+  /// A long line is dealt to a few states, so that no addition waits for the last.
+  static constexpr int kWays = sizeof(State) <= 16 ? 4 : 2;
+
+  void along_listed(uint32_t left, const Vector* vector, State& state, size_t major) {
+    State ways[kWays];
+    ways[0] = state;
+    TESSEL_EACH_LANE(k, kWays - 1) steps_.identity(ways[k + 1]);
+    for (; left >= kLanes; left -= kLanes, at_.advance(kLanes, kLanes)) TESSEL_EACH_LANE(k, kLanes)
+    steps_.add(ways[k % kWays], at_.values[k], vector[at_.minors[k]], major);
+#pragma GCC unroll 1
+    for (; left > 0; --left) steps_.add(ways[0], *at_.values++, vector[*at_.minors++], major);
+    TESSEL_EACH_LANE(k, kWays - 1) steps_.combine(ways[0], ways[k + 1]);
+    state = ways[0];
+  }
+
+  void along_dense(uint32_t left, const Vector* vector, State& state, size_t major) {
+    State lanes[kLanes], total = state;
+    TESSEL_IN_VECTOR(k, kLanes) steps_.identity(lanes[k]);
+    for (; left >= kLanes; left -= kLanes, vector += kLanes, at_.advance(0, kLanes))
+      TESSEL_IN_VECTOR(k, kLanes) steps_.add(lanes[k], at_.values[k], vector[k], major);
+#pragma GCC unroll 1
+    for (; left > 0; --left) steps_.add(total, *at_.values++, *vector++, major);
+    for (int half = kLanes / 2; half > 0; half /= 2)
+      TESSEL_EACH_LANE(k, half) steps_.combine(lanes[k], lanes[k + half]);
+    steps_.combine(total, lanes[0]);
+    state = total;
+  }
+
+  /// A band's steps often overlap, and a load of part of a recent store stalls. So this takes a
+  /// step of each of several equally long bands before their next steps.
+  void across_bands(const Vector* vector, State* states) {
+    constexpr size_t kMostAbreast = 16;
+    for (const DiaBand *band = at_.bands, *end = band + panel_.bands; band != end;) {
+      const size_t length = band->length;
+      size_t count = 1;
+      while (count < kMostAbreast && band + count != end && band[count].length == length) ++count;
+      for (size_t step = 0; step < length; ++step)
+        for (size_t b = 0; b < count; ++b) {
+          __builtin_prefetch(at_.values + (count * (length + step) + b) * kLanes);
+          const size_t i = b * length + step, minor = panel_.first_minor + at_.minors[i];
+          const Vector* const elements = vector + band[b].major;
+          TESSEL_IN_VECTOR(k, kLanes)
+          steps_.add(states[minor + k], at_.values[i * kLanes + k], elements[k], minor + k);
+        }
+      band += count;
+      at_.minors += count * length;
+      at_.values += count * length * kLanes;
+    }
+  }
+
+  void across_dense(uint32_t left, const Vector& element, State* states, size_t minor) {
+    for (; left >= kLanes; left -= kLanes, minor += kLanes, at_.advance(0, kLanes))
+      TESSEL_IN_VECTOR(k, kLanes) steps_.add(states[minor + k], at_.values[k], element, minor + k);
+#pragma GCC unroll 1
+    for (; left > 0; --left, ++minor) steps_.add(states[minor], *at_.values++, element, minor);
+  }
+
+  /// Loads all the places before it stores, because on some processors a load waits for the address
+  /// of every earlier store.
+  template <class Place>
+  void scatter_eight(const Place* places, size_t first, State* states, auto element) {
+    size_t at[kLanes];
+    TESSEL_EACH_LANE(k, kLanes) at[k] = places[k];
+    State* const from_first = states + first;
+    TESSEL_EACH_LANE(k, kLanes)
+    steps_.add(from_first[at[k]], at_.values[k], element(k), first + at[k]);
+  }
+
+  /// Takes the next `count` nonzeros into the states at `places`.
+  template <class Place>
+  void scatter(size_t count, const Place* places, size_t first, State* states, auto element) {
+    size_t e = 0;
+    for (; e + kLanes <= count; e += kLanes, at_.advance(kLanes, kLanes))
+      scatter_eight(places + e, first, states,
+                    [&](int k) -> const Vector& { return element(e + k); });
+#pragma GCC unroll 1
+    for (; e < count; ++e, ++at_.minors)
+      steps_.add(states[first + places[e]], *at_.values++, element(e), first + places[e]);
+  }
+
+  const Steps steps_;
+  const Panel panel_;
+  PanelReader<Index, Value> at_;
+};
+
+enum class Direction { along, across };
+
+template <Direction kDirection, class Steps>
+inline void multiply_panels(const Steps& steps, const ProductCall& call) {
+  const auto run = [&](auto loops) {
+    const auto* vector = reinterpret_cast<const typename Steps::Vector*>(call.vector);
+    auto* states = reinterpret_cast<typename Steps::State*>(call.states);
+    if constexpr (kDirection == Direction::along)
+      loops.along(vector, states);
+    else
+      loops.across(vector, states);
+  };
+  for (const Panel *panel = call.panels, *end = panel + call.count; panel != end; ++panel) {
+    if (panel->wide)
+      run(PanelLoops<Steps, uint32_t>(steps, *panel));
+    else
+      run(PanelLoops<Steps, uint16_t>(steps, *panel));
+  }
+}
+
+/// Steps made of three functions.
+template <class TheValue, class TheVector, class TheState, class Identity, class Combine, class Add>
+struct ProductSteps {
+  using Value = TheValue;
+  using Vector = TheVector;
+  using State = TheState;
+  Identity identity;
+  Combine combine;
+  Add add;
+};
+
+template <class Value, class Vector, class State>
+inline auto product_steps(auto identity, auto combine, auto add) {
+  return ProductSteps<Value, Vector, State, decltype(identity), decltype(combine), decltype(add)>{
+      identity, combine, add};
+}
+
+}  // namespace tessel::kernel

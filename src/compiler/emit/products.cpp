@@ -1,0 +1,138 @@
+// A product's kernels instantiate the loops of kernel/spmv.h with three functions. In those `a` is
+// the entry's value, `x` the vector's element, and `at` the index of the state `s`.
+#include "compiler/emit/products.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "compiler/emit/reducers.h"
+#include "compiler/ir/expressions.h"
+#include "compiler/ir/reduction_traits.h"
+
+namespace tessel::emit {
+namespace {
+
+class ProductWriter {
+ public:
+  explicit ProductWriter(Writer& writer) : writer_(writer), program_(writer.program) {}
+
+  plan::Product write(const Product& product) {
+    plan::Product out = product.info;
+    const tree::Reduction& reduction = declaration(product);
+    const Type& state = writer_.type_of(reduction.state);
+    out.vector_bytes = out.lanes * size_of(writer_.type_of(product.element));
+    out.sums_doubles =
+        is_sum(reduction) && state.fields.size() == 1 &&
+        (state.fields[0].kind == Type::Kind::f64 || state.fields[0].kind == Type::Kind::c128);
+    const std::string steps = set_up(product) + steps_of(product);
+    out.along = kernel(steps + "tk::multiply_panels<tk::Direction::along>(steps, *block);\n");
+    out.across = kernel(steps + "tk::multiply_panels<tk::Direction::across>(steps, *block);\n");
+    if (out.round_trip) out.round_trip->between = kernel(set_up(product, true) + between(product));
+    if (out.inspected) add_checks(out);
+    return out;
+  }
+
+ private:
+  /// The loops take long to compile, so products that compute alike share them.
+  plan::KernelId kernel(const std::string& body) {
+    const auto [known, is_new] = kernels_.try_emplace(body);
+    if (is_new)
+      known->second =
+          writer_.add_kernel("const tk::Context* context, const tk::ProductCall* block", body);
+    return known->second;
+  }
+
+  const tree::Reduction& declaration(const Product& product) const {
+    return program_.source.reductions[program_.reductions[product.info.reduction].declaration];
+  }
+
+  std::string set_up(const Product& product, bool with_round_trip = false) {
+    return "tk::Careful k{context};\n" +
+           writer_.load(writer_.effects.of(product, with_round_trip).variables.read);
+  }
+
+  std::string in_lanes(const Product& product, const Type& type) {
+    return fmt::format("tk::Small<{}, {}>", writer_.type(type), product.info.lanes);
+  }
+
+  std::string steps_of(const Product& product) {
+    const auto value = [&](Expr expr) {
+      const std::map<VariableId, std::string> locals{
+          {product.entry, "a"}, {product.element, "x.at[l]"}, {product.scale, "scales[at].at[l]"}};
+      rewrite(expr, [&](Expr& part) {
+        if (part.op == Op::variable && locals.contains(VariableId(part.id))) part.op = Op::element;
+      });
+      return writer_.expression(expr,
+                                [&](const Expr& local) { return locals.at(VariableId(local.id)); });
+    };
+    const auto step = [&](const char* name, const std::string& more = "") {
+      return call_step(writer_, product.info.reduction, name, "s.at[l]" + more);
+    };
+    std::string inputs;
+    for (const Expr& input : product.inputs) inputs += ", " + value(input);
+    return fmt::format(
+        "using Value = {0};\nusing Vector = {1};\nusing State = {2};\n"
+        "const auto* const scales = (const {3}*)block->operands[0];\n"
+        "const auto steps = tk::product_steps<Value, Vector, State>(\n"
+        "[&](State& s) {{ {4} {5}; }},\n"
+        "[&](State& s, const State& right) {{ {4} {6}; }},\n"
+        "[&](State& s, Value a, const Vector& x, size_t at) {{ {4} if ({7}) {8}; }});\n",
+        writer_.type(writer_.type_of(product.entry)),
+        in_lanes(product, writer_.type_of(product.element)),
+        in_lanes(product, writer_.type_of(declaration(product).state)),
+        in_lanes(product, writer_.type_of(product.scale)),
+        fmt::format("TESSEL_IN_VECTOR(l, {})", product.info.lanes), step("identity"),
+        step("combine", ", right.at[l]"), product.mask ? value(*product.mask) : "true",
+        step("accumulate", inputs));
+  }
+
+  /// For each of a panel's rows, from its state to the element that the transpose is fed.
+  std::string between(const Product& product) {
+    const std::vector<ArrayId>& operands = product.info.round_trip->operands;
+    const std::string fed = writer_.expression(*product.fed_back, [&](const Expr& element) {
+      if (array_of(element) == product.result) return std::string("y");
+      return fmt::format("((const {}*)block->operands[{}])[at]", writer_.type(element.type),
+                         std::ranges::find(operands, array_of(element)) - operands.begin());
+    });
+    return fmt::format(
+        "const size_t first = block->panels->first_major, end = first + block->panels->majors;\n"
+        "for (size_t at = first; at < end; ++at) {{\nauto s = (({}*)block->states)[at];\n"
+        "const auto y = {};\n(({}*)block->vector)[at] = {};\n}}\n",
+        writer_.type(writer_.type_of(declaration(product).state)),
+        call_step(writer_, product.info.reduction, "finalize", "s"),
+        writer_.type(product.fed_back->type), fed);
+  }
+
+  void add_checks(plan::Product& product) {
+    const std::string matrix = quoted(program_.arrays[product.matrix].info);
+    if (product.is_regrouped)
+      product.leaves_range =
+          writer_.add_check({"the two factors beside " + matrix +
+                                 " are multiplied first here, and that has overflowed or may have "
+                                 "underflowed. If it is meant, put them in "
+                                 "parentheses; if not, multiply the term by 1.0",
+                             false, product.span});
+    product.meets_zeros = writer_.add_check(
+        {"this product has met a NaN or an infinity, which would spread through the zeros of " +
+             matrix +
+             ", and those are not stored. Declare it `sparse` if its zeros should give zero, or "
+             "`dense` to store them",
+         false, product.span});
+  }
+
+  Writer& writer_;
+  const Program& program_;
+  std::map<std::string, plan::KernelId> kernels_;
+};
+
+}  // namespace
+
+void write_products(Writer& writer) {
+  ProductWriter products(writer);
+  for (const Product& product : writer.program.products)
+    writer.plan.products.add(products.write(product));
+}
+
+}  // namespace tessel::emit
