@@ -70,10 +70,11 @@ inline Matrix lopsided(bool heavy_row, std::int64_t length, std::int64_t other, 
                        });
 }
 
-/// Each row's values become small multiples of one number.
-inline Matrix with_repeats(Matrix matrix) {
-  for (auto& [key, value] : matrix.entries)
-    value = std::ceil(1.1 + std::abs(value) * 1.5) * (key.row + 0.3) / 1024;
+/// As in a graph without weights.
+inline Matrix with_equal_values(Matrix matrix) {
+  const std::map<Key, double> distinct = matrix.summed();
+  matrix.entries.clear();
+  for (const auto& [key, value] : distinct) matrix.entries.emplace_back(key, 0.75);
   return matrix;
 }
 
@@ -86,8 +87,8 @@ inline std::vector<Matrix> assorted_matrices() {
       {"cancelling", {Region::of({2, 2})}, {{{1, 0}, 2}, {{0, 1}, 3}, {{1, 0}, -2}}},
       scattered("few rays", {Region::of({37, 20, 70, 300})}, 9000),
       scattered("many rays", {Region::of({900, 9, 8, 7})}, 40000),
-      with_repeats(scattered("few sampled rays", {Region::of({37, 20, 30, 100})}, 20000)),
-      with_repeats(scattered("many sampled rays", {Region::of({300, 9, 8, 70})}, 40000)),
+      with_equal_values(scattered("few sampled rays", {Region::of({37, 20, 30, 100})}, 20000)),
+      with_equal_values(scattered("many sampled rays", {Region::of({300, 9, 8, 70})}, 40000)),
       scattered("tall", {Region::of({90, 100, 11}), 2}, 12000),
       scattered("wide indices", {Region::of({3000, 200000})}, 150000),
       scattered("square", {Region::of({3001, 3001})}, 20000),
@@ -98,6 +99,10 @@ inline std::vector<Matrix> assorted_matrices() {
       random_matrix("full", {Region::of({45, 131})}, 45 * 131,
                     [](auto&, int i) {
                       return Key{i / 131, i % 131};
+                    }),
+      random_matrix("runs", {Region::of({200, 3000})}, 200 * 300,
+                    [](auto&, int i) {
+                      return Key{i / 300, i / 300 * 11 + i % 300 + i % 300 / 37 * 20};
                     }),
       lopsided(true, 30000, 4000, 60000),
       lopsided(false, 30000, 4000, 60000),

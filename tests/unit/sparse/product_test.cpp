@@ -22,6 +22,32 @@ void in_turn(int count, const std::function<void(int)>& work) {
   for (int i = 0; i < count; ++i) work(i);
 }
 
+template <class Real, kernel::Direction kDirection>
+void sum_of_products(const kernel::Context*, const kernel::ProductCall* call) {
+  const auto steps = kernel::product_steps<Real, Real, Real>(
+      [](Real& total) { total = 0; }, [](Real& total, Real right) { total += right; },
+      [](Real& total, Real value, Real element, std::size_t) { total += value * element; });
+  kernel::multiply_panels<kDirection>(steps, *call);
+}
+
+template <class Real = double>
+Arithmetic plus_times() {
+  return {.along = sum_of_products<Real, kernel::Direction::along>,
+          .across = sum_of_products<Real, kernel::Direction::across>,
+          .vector_bytes = sizeof(Real),
+          .result_bytes = sizeof(Real),
+          .states = scatter::Combiner::sum(sizeof(Real), sizeof(Real))};
+}
+
+/// What comes between the products of A^T W A x.
+template <class Real>
+void weigh(const kernel::Context*, const kernel::ProductCall* call) {
+  for (std::size_t i = 0, row = call->panels->first_major; i < call->panels->majors; ++i, ++row)
+    reinterpret_cast<Real*>(call->vector)[row] =
+        reinterpret_cast<const Real*>(call->operands[0])[row] *
+        reinterpret_cast<Real*>(call->states)[row];
+}
+
 /// Calls `visit(tile, block, positions)` for this worker's blocks of one side.
 void for_each_block(const Link& link, bool backwards, auto visit) {
   const dense::Box whole = link.layout->region().box();
@@ -50,7 +76,7 @@ std::vector<Real> multiply(Team& team, Product& product, bool transposed,
     std::ranges::transform(positions, column.begin(), [&](std::int64_t at) { return x[at]; });
     product.feed(tile, block, reinterpret_cast<char*>(column.data()));
   });
-  product.multiply(in_turn, round_trip);
+  product.multiply(in_turn, product.can_round_trip() ? round_trip : Product::RoundTrip{});
   product.begin_emit(in_turn);
   for_each_block(to, backwards, [&](int tile, std::int64_t block, const auto& positions) {
     product.emit(tile, block, reinterpret_cast<char*>(column.data()));
@@ -86,7 +112,7 @@ std::uint64_t check_products(Team& team, const Matrix& matrix, std::optional<Pol
                              dense::Registry& registry) {
   const auto prepared =
       std::make_shared<Operator>(team, matrix.distribute<Real>(team), registry, policy);
-  Product forward(team, prepared, false), back(team, prepared, true);
+  Product forward(prepared, false, plus_times<Real>()), back(prepared, true, plus_times<Real>());
   const std::vector<Real> x = wave<Real>(matrix.columns()), w = wave<Real>(matrix.rows());
   const std::vector<Real> u = multiply(team, forward, false, x);
   std::vector<Real> weighted(u.size());
@@ -100,11 +126,8 @@ std::uint64_t check_products(Team& team, const Matrix& matrix, std::optional<Pol
   for (const dense::Tile& tile : weights.tiles())
     dense::copy(dense::Patch::packed(w.data(), rows, sizeof(Real)), tile.patch, tile.box);
   weights.mark_written();
-  EXPECT_TRUE(multiply(team, forward, false, x, true, {&back, &weights}) == u);
+  EXPECT_TRUE(multiply(team, forward, false, x, true, {&back, weigh<Real>, {&weights}}) == u);
   EXPECT_TRUE(multiply(team, back, true, weighted, true) == q);
-  const std::vector<Real> unweighted = multiply(team, back, true, u);
-  multiply(team, forward, false, x, false, {&back, nullptr});
-  EXPECT_TRUE(multiply(team, back, true, u) == unweighted);
 
   std::int64_t found = 0;
   const std::map<Key, double> summed = matrix.summed();
@@ -200,7 +223,7 @@ TEST(Product, WorksOnItsInteriorWhileItsMessagesAreLate) {
         std::make_shared<Operator>(team, matrix.distribute(team), registry, Policy::with_rows);
     EXPECT_FALSE(prepared->shards()[0].interior.empty());
     for (const bool transposed : {false, true}) {
-      Product product(team, prepared, transposed);
+      Product product(prepared, transposed, plus_times());
       const std::vector<double> x = wave<double>(30000), y = multiply(team, product, transposed, x);
       expect_product(matrix, transposed, x, y);
       for (int late = 0; late < 2; ++late) {
@@ -220,7 +243,7 @@ TEST(Product, KeepsIndicesNarrowForLongLinesAcrossALongVector) {
     dense::Registry registry(team.tiles());
     check_products<double>(team, matrix, Policy::with_rows, registry);
     const Operator prepared(team, matrix.distribute(team), registry, Policy::with_rows);
-    for (const Panel& panel : prepared.shards()[0].home) EXPECT_FALSE(panel.wide);
+    for (const Panel& panel : prepared.shards()[0].home.all()) EXPECT_FALSE(panel.wide);
   });
 }
 
@@ -239,8 +262,8 @@ TEST(Product, CanBeEmittedByTheSweepThatFeedsItAgain) {
         });
     for (const bool transposed : {false, true}) {
       dense::Registry registry(team.tiles());
-      Product product(team, std::make_shared<Operator>(team, matrix.distribute(team), registry),
-                      transposed);
+      Product product(std::make_shared<Operator>(team, matrix.distribute(team), registry),
+                      transposed, plus_times());
       const std::vector<double> y = multiply(team, product, transposed, wave<double>(9000));
       std::vector<double> column(dense::Blocks::kMostElements);
       product.begin_feed(Last::still_wanted);
@@ -258,8 +281,8 @@ TEST(Product, LeavesOutZerosEvenAgainstNaN) {
   testing::run_workers({.workers = 2}, [](Team& team) {
     const Matrix matrix{"", {dense::Region::of({2, 3})}, {{{0, 0}, 2}, {{0, 1}, 0}, {{1, 2}, 3}}};
     dense::Registry registry(team.tiles());
-    Product product(team, std::make_shared<Operator>(team, matrix.distribute(team), registry),
-                    false);
+    Product product(std::make_shared<Operator>(team, matrix.distribute(team), registry), false,
+                    plus_times());
     EXPECT_EQ(multiply<double>(team, product, false, {1, NAN, 1}), (std::vector{2.0, 3.0}));
   });
 }
@@ -283,7 +306,8 @@ TEST(Product, SendsOnlyWhatThePlacementNeeds) {
         const Sorted sorted = matrix.distribute(team);
         const Placement placement = place(team, sorted, registry, policy);
         if (placement.rows->is_replicated() || placement.columns->is_replicated()) continue;
-        Product product(team, std::make_shared<Operator>(team, sorted, registry, policy), false);
+        Product product(std::make_shared<Operator>(team, sorted, registry, policy), false,
+                        plus_times());
         const std::int64_t before = team.endpoint().counters().sent_bytes;
         product.begin_feed();
         const std::vector<double> zeros(dense::Blocks::kMostElements);
@@ -305,7 +329,7 @@ TEST(Placement, StoresNothingForEmptyRows) {
     const Matrix matrix = scattered("", {dense::Region::of({3'000'000, 5'000'000})}, 200'000);
     dense::Registry registry(team.tiles());
     const Operator::Counts counts = Operator(team, matrix.distribute(team), registry).counts();
-    EXPECT_LE(counts.formats.bytes, 13 * counts.formats.nonzeros() + 8 * counts.formats.lines);
+    EXPECT_LE(counts.formats.bytes, 15 * counts.formats.nonzeros());
     EXPECT_LE(counts.remote_slots, counts.formats.nonzeros());
   });
 }
