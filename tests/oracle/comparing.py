@@ -72,7 +72,11 @@ class Runner:
         output = self.directory / "out"
         shutil.rmtree(output, ignore_errors=True)
         command = [self.tessel, "run", "program.tsl", "--input", "in", "--output", "out", *options]
-        environment = os.environ | {"TESSEL_PIN": "0", "TESSEL_CACHE": str(self.directory / "cache")}
+        environment = os.environ | {
+            "TESSEL_PIN": "0",
+            "TESSEL_LOCKSTEP": "1",
+            "TESSEL_CACHE": str(self.directory / "cache"),
+        }
         environment |= {} if self.optimised else {"TESSEL_CXX": QUICK_COMPILER}
         try:
             done = subprocess.run(

@@ -11,12 +11,13 @@ class Control:
     # What runs for each index: the inside of a parallel block, or of a function of values.
 
     def per_index_statements(self, scope, region, count, depth):
-        """Only a block has a `region`, and only a function has loops that differ by index."""
+        """Only a block has a `region`."""
         statements = []
         for _ in range(count):
             variables = [s for s in scope.scalars if s.per_index and s.writable]
             kinds = ["declare"] * 2 + ["assign"] * 2 * bool(variables) + ["store"] * 4 * bool(region)
-            kinds += ["if", "if", "for", "for" if region else "while"] * (depth > 0 and bool(variables or region))
+            kinds += ["if", "if", "for", "uneven_for", "while"] * (depth > 0 and bool(variables or region))
+            kinds += ["call"] * 2 * bool(variables and scope.updaters)
             made, scope = getattr(self, f"per_index_{self.pick(*kinds)}")(scope, region, depth)
             statements += made
         return statements, scope
@@ -53,10 +54,35 @@ class Control:
         body = self.per_index_body(scope.adding(scalars=Scalar(k, "int")), region, depth)
         return [Statement(f"for {k} in 0..{trips}", f"for {k} in np.arange({trips}):", body)], scope
 
+    def perhaps_leaving(self, body, scope):
+        if self.chance(0.4):
+            condition = self.condition(scope, 1)
+            exit = Statement(f"if {condition.tessel} {{ break }}", f"leave({condition.numpy})")
+            body.insert(self.random.randint(0, len(body)), exit)
+        return body
+
+    def per_index_uneven_for(self, scope, region, depth):
+        k, trips = self.fresh("k"), self.number("int", scope, 1)
+        inner = scope.adding(scalars=Scalar(k, "int", per_index=True))
+        body = self.perhaps_leaving(self.per_index_body(inner, region, depth), inner)
+        return [Statement(f"for {k} in 0..{trips.tessel} % 4", f"for {k} in count_to({trips.numpy} % 4):", body)], scope
+
+    def per_index_call(self, scope, region, depth):
+        """Of a function whose first parameter is `inout`."""
+        variables = [s for s in scope.scalars if s.per_index and s.writable]
+        function = self.pick(*scope.updaters)
+        names = [s.name for s in variables if s.type == function.result]
+        if not names:
+            return [], scope
+        name, others = self.pick(*names), [self.number(type, scope, 1) for type in function.parameters[1:]]
+        tessel = f"{function.name}({', '.join([name] + [other.tessel for other in others])})"
+        numpy = f"{function.name}({', '.join([name] + [other.numpy for other in others])})"
+        return [Statement(tessel, f"{name} = update({name}, {numpy})")], scope
+
     def per_index_while(self, scope, region, depth):
         n, trips = self.fresh("n"), self.number("int", scope, 1)
         inner = scope.adding(scalars=Scalar(n, "int", per_index=True))
-        body = self.per_index_body(inner, region, depth)
+        body = self.perhaps_leaving(self.per_index_body(inner, region, depth), inner)
         # One statement, so that shrinking cannot leave the loop without its step.
         tessel = f"var {n} = {trips.tessel} % 4\nwhile {n} > 0"
         numpy = f"{n} = {trips.numpy} % 4\nfor _ in repeat(lambda: {n} > 0):"
@@ -72,22 +98,27 @@ class Control:
     # Functions
 
     def declare_function(self, scope):
-        """Of values; or a formula, which may read arrays but has no statements."""
-        name, result = self.fresh("f"), self.number_type()
+        """It runs for each element, and may read arrays. It gives a result, or changes its first argument."""
+        name, reads_arrays, inout = self.fresh("f"), self.chance(0.4), self.chance(0.25)
         parameters = [Scalar(self.fresh("x"), self.number_type(), per_index=True) for _ in range(self.pick(1, 2, 2))]
-        formula = self.chance(0.3)
-        functions = tuple(f for f in scope.functions if formula or not f.reads_arrays)
-        inner = Scope(scope.arrays if formula else (), tuple(parameters), functions=functions, reductions=0)
-        body, inner = self.per_index_statements(inner, None, 0 if formula else self.random.randint(0, 3), 2)
-        last = inner.scalars[-1]
-        value = self.apply(
-            "+", cast(Expression(last.name, last.name, last.type), result), self.number(result, inner, 2), result
-        )
-        body.append(Statement(f"return {value.tessel}", f"return {value.numpy}", essential=True))
-        tessel = f"fn {name}({', '.join(f'{p.name}: {p.type}' for p in parameters)}) -> {result}"
+        parameters[0] = replace(parameters[0], writable=inout)
+        result = parameters[0].type if inout else self.number_type()
+        inner = Scope(scope.arrays * reads_arrays, tuple(parameters), functions=scope.functions, reductions=0)
+        body, inner = self.per_index_statements(inner, None, self.random.randint(0, 3), 2)
+        last = Expression(inner.scalars[-1].name, inner.scalars[-1].name, inner.scalars[-1].type)
+        value = self.apply("+", cast(last, result), self.number(result, inner, 2), result)
+        ending = f"{parameters[0].name} = " if inout else "return "
+        body.append(Statement(ending + value.tessel, f"return {value.numpy}", essential=True))
+        signature = ", ".join(f"{p.name}: {p.type}" for p in parameters)
+        tessel = f"fn {name}(inout {signature})" if inout else f"fn {name}({signature}) -> {result}"
         numpy = f"def {name}({', '.join(p.name for p in parameters)}):"
-        function = Function(name, tuple(p.type for p in parameters), result, formula)
-        return [Statement(tessel, numpy, body)], scope.adding(functions=function)
+        function = Function(
+            name,
+            tuple(p.type for p in parameters),
+            result,
+            reads_arrays or any(f.reads_arrays for f in scope.functions),
+        )
+        return [Statement(tessel, numpy, body)], scope.adding(**{"updaters" if inout else "functions": function})
 
     def declare_procedure(self, scope):
         """It changes one array, given another that may take a border of its own; and is called at once."""

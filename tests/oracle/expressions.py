@@ -223,6 +223,7 @@ class Expressions:
                 ("branches", 0.5, self.guarded_read),
                 ("functions", 1.5, self.call),
                 ("folds", 1.2, self.nested_reduction),
+                ("windows", 1.5, self.window),
             ]
         )
         return maker(type, scope, depth)

@@ -18,7 +18,7 @@ from .statements import Statements
 
 # Each program uses some of these, since a bug often hides behind the features that a program lacks.
 FEATURES = """annotations blocks branches builtins components control folds functions gathers keyed masks
-    matrices oddities parts scans scatters shifts strides""".split()
+    matrices oddities parts scans scatters shifts strides windows""".split()
 
 # What a program surely has, and what it surely lacks.
 THEMES = [
@@ -96,6 +96,7 @@ class Maker(Expressions, Reductions, Statements, Control):
             ("keyed", 2.5, self.reduce_by_key),
             ("scans", 2.5, self.scan),
             ("builtins", 0.5, self.elementary),
+            ("builtins", 0.4, self.fourier),
             ("scatters", 2.5, self.scatter),
             ("matrices", 2, self.declare_matrix),
             ("components", 2, self.declare_structured),

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 
 from .expressions import cast, combine, plain
-from .scope import FLOATS, Expression
+from .scope import CONVERT, FLOATS, Expression
 
 FINGERPRINT = """\
 reduction fingerprint(x: int) noncommutative {
@@ -142,6 +142,27 @@ class Reductions:
             return self.leaf(type, scope, depth)
         value = self.fold(scope if self.chance(0.5) else scope.uniform(), min(depth - 1, 1))
         return self.as_type(value, type)
+
+    def window(self, type, scope, depth):
+        """A few neighbours along an array's last dimension: summed with weights, or as a slice."""
+        here = {index.axis for index in scope.indices}
+        arrays = [a for a in scope.arrays if a.border and a.type == type and set(a.axes) <= here]
+        if not arrays or scope.reductions <= 0:
+            return self.leaf(type, scope, depth)
+        array, d = self.pick(*arrays), self.fresh("d")
+        *rest, last = [self.subscript(axis, scope, 0, True, regular=True) for axis in array.axes]
+        low, high = self.pick((-1, 2), (0, 2), (-2, 3), (-3, 1))
+        before = "".join(f"{subscript.tessel}, " for subscript in rest)
+        element = f"{array.name}.at({''.join(f'{s.numpy}, ' for s in rest)}{last.numpy} + {d})"
+        if self.chance(0.6):
+            tessel = f"sum[{d} in {low}..{high}]({array.name}[{before}{last.tessel} + {d}] * {type}({d} + 2))"
+            terms = f"lambda {d}: ({element} * {CONVERT[type]}({d} + 2),)"
+            numpy = f"along(total, (range({low}, {high}),), lambda {d}: True, {terms})"
+            return cast(Expression(tessel, numpy, "int" if type == "i32" else type), type)
+        place = self.random.randrange(high - low)
+        tessel = f"(sort({array.name}[{before}{last.tessel} + {low}..{last.tessel} + {high}])[{place}] + 0)"
+        numpy = f"(np.sort([{element} for {d} in range({low}, {high})], 0)[{place}] + {CONVERT[type]}(0))"
+        return Expression(tessel, numpy, type)
 
     def as_type(self, value, type):
         if type == "bool":

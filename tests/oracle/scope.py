@@ -138,6 +138,7 @@ class Scope:
     scalars: tuple = ()
     indices: tuple = ()
     functions: tuple = ()
+    updaters: tuple = ()  # Functions whose first parameter is an `inout` value.
     calls: tuple = ()  # Statements that call a function of arrays.
     implicit: tuple = ()  # The indices at which an array without subscripts is read.
     enclosed: bool = False  # It lies in a statement whose indices it hides.

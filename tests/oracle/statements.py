@@ -199,6 +199,16 @@ class Statements:
 
         return self.into_some_array(scope, make)
 
+    def fourier(self, scope):
+        source = self.pick(*[a for a in scope.arrays if a.type != "bool" and not a.components])
+        array = replace(source, name=self.fresh("a"), type="f32" if source.type == "f32" else "f64", sparse=False)
+        name, part = self.pick("fft", "ifft"), self.pick("real", "imag")
+        dimension = self.random.randrange(len(source.axes))
+        value = Expression("", f"fourier(np.fft.{name}, {source.name}, {dimension}, np.{part})", array.type)
+        numpy = self.whole_store(array, scope, lambda _: value)[1]
+        tessel = f"{array.name} = {part}({name}({source.name}, {dimension}))"
+        return [self.declaration(array), Statement(tessel, numpy)], scope.adding(arrays=array)
+
     def scatter(self, scope):
         array, region = self.target(scope), self.region(self.pick(*self.shapes), scope)
         inner = scope.inside(region)

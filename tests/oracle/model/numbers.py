@@ -88,3 +88,13 @@ def sign(x):
 def sign_bit(x):
     """`copysign(1, x)`, for which a NaN is positive."""
     return np.where(np.signbit(x) & (x == x), -1, 1).astype(x.dtype)
+
+
+def fourier(function, array, dimension, part):
+    x = array.at(*np.ix_(*array.ranges))
+    dtype = np.float32 if x.dtype == np.float32 else np.float64
+    spectrum = function(x, axis=dimension)
+    size = np.abs(spectrum).max(dimension, keepdims=True)
+    if not (np.abs(x.astype(np.float64)) < 1e25).all():
+        raise Unspecified("what an overflow spoils depends on the algorithm")
+    return Rounded(part(spectrum).astype(dtype), 20 * np.finfo(dtype).eps * size + np.finfo(dtype).tiny)

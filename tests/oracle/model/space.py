@@ -4,6 +4,7 @@ A region is a tuple of Python ranges. Each index is a NumPy array along an axis 
 expression broadcasts over all of them. Indices that are opened later take the leading axes.
 """
 
+import itertools
 import math
 from contextlib import contextmanager
 
@@ -85,3 +86,16 @@ def repeat(condition):
             return
         with _with_active(going):
             yield
+            going = Space.active
+
+
+def count_to(ends):
+    """`for`, with an end that may differ by index."""
+    trips = itertools.count()
+    for trip, _ in enumerate(repeat(lambda: next(trips) < ends)):
+        yield np.int64(trip)
+
+
+def leave(condition):
+    """`if condition { break }`, directly inside one of those two loops."""
+    Space.active = Space.active & ~condition
