@@ -36,7 +36,8 @@ bool is_integer_sum(const tree::Program& program, const Expr& expr) {
 void retype(tree::Program& program, Expr& sum, const Type& type) {
   tree::Reduce& use = sum.reduce[0];
   Expr& term = use.inputs[0];
-  if (term.op == Op::convert && term.operands[0].type == type) term = Expr(term.operands[0]);
+  const bool was_widened = term.op == Op::convert && type.kind == Type::Kind::i32;
+  if (was_widened && term.operands[0].type == type) term = Expr(term.operands[0]);
   if (term.type != type) term = apply(Op::convert, type, {term});
   use.reduction = declare_sum(program, tree::Reduction(program.reductions[use.reduction]), type);
   use.parameters.clear();
