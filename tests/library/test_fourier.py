@@ -52,7 +52,12 @@ def test_every_kind_of_length(tessel, type):
     found = outputs(tessel, text)
     for n in lengths:
         z = source[0, :, :n] + 1j * source[1, :, :n]
-        wanted = {"fft": np.fft.fft(z), "ifft": np.fft.ifft(z), "rfft": np.fft.rfft(z.real), "irfft": np.fft.irfft(z, n)}
+        wanted = {
+            "fft": np.fft.fft(z),
+            "ifft": np.fft.ifft(z),
+            "rfft": np.fft.rfft(z.real),
+            "irfft": np.fft.irfft(z, n),
+        }
         for name, values in wanted.items():
             assert_close(found[f"{name}{n}"], values, type, (name, n))
 

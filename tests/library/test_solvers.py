@@ -1,7 +1,8 @@
-"""The library's solvers against direct solutions, for real and complex operators."""
+"""The library's linear solvers against direct solutions and SciPy's, for real and complex operators."""
 
 import numpy as np
 import pytest
+import scipy.sparse.linalg
 
 PROGRAM = """
 import solvers
@@ -11,19 +12,32 @@ input A: [Rows, Columns] {type}
 input b: [Rows] {type}
 fn apply(v: [Columns] {type}) -> [Rows] {type} = sum[Columns](A * v)
 fn adjoint(v: [Rows] {type}) -> [Columns] {type} = sum[Rows](conj(A) * v)
+fn by_diagonal(v: [Columns] {type}) -> [Columns] {type} {{
+  var scaled: [Columns] {type}
+  [j in Columns] scaled = v / A[j, j]
+  return scaled
+}}
+fn by_columns(v: [Columns] {type}) -> [Columns] {type} {{
+  var scaled: [Columns] {type}
+  [j in Columns] scaled = v / norm[i in Rows](A[i, j])
+  return scaled
+}}
 var x: [Columns] {type}
 let outcome = {call}
 print outcome.converged, outcome.iterations, outcome.residual
+print_outcome(outcome)
 output x
 """
 
 
-def solve(tessel, call, matrix, right):
+def solve(tessel, call, matrix, right, saying=""):
     np.save(tessel.directory / "A.npy", matrix)
     np.save(tessel.directory / "b.npy", right)
     kind = {"float32": "f32", "float64": "f64", "complex128": "c128"}[matrix.dtype.name]
     program = tessel.write(PROGRAM.format(type=kind, call=call))
-    converged, iterations, residual = tessel("run", program, "-n", 3, "--input", ".", "--output", ".").stdout.split()
+    numbers, words = tessel("run", program, "-n", 3, "--input", ".", "--output", ".").stdout.splitlines()
+    assert saying in words
+    converged, iterations, residual = numbers.split()
     return np.load(tessel.directory / "x.npy"), converged == "true", int(iterations), float(residual)
 
 
@@ -33,7 +47,7 @@ def random(dtype, *shape):
 
 
 @pytest.mark.parametrize("dtype, tolerance", [(float, 1e-11), (complex, 1e-11), (np.float32, 1e-5)])
-@pytest.mark.parametrize("solver", ["cg", "bicgstab"])
+@pytest.mark.parametrize("solver", ["cg", "bicgstab", "gmres"])
 def test_square_system(tessel, solver, dtype, tolerance):
     matrix, right = random(dtype, 30, 30), random(dtype, 30)
     matrix = (matrix @ matrix.conj().T if solver == "cg" else matrix) + 12 * np.eye(30, dtype=dtype)
@@ -43,16 +57,77 @@ def test_square_system(tessel, solver, dtype, tolerance):
 
 
 @pytest.mark.parametrize("dtype, rows, damping", [(float, 50, 0), (float, 10, 0), (complex, 50, 2)])
-def test_least_squares(tessel, dtype, rows, damping):
+@pytest.mark.parametrize("solver", ["lsqr", "lsmr"])
+def test_least_squares(tessel, solver, dtype, rows, damping):
     matrix, right = random(dtype, rows, 20), random(dtype, rows)
-    x, converged, _, residual = solve(tessel, f"lsqr(apply, adjoint, b, x, 1e-12, damping = {damping})", matrix, right)
+    x, converged, _, residual = solve(
+        tessel,
+        f"{solver}(apply, adjoint, b, x, 1e-12, damping = {damping})",
+        matrix,
+        right,
+        "least squares" if rows > 20 else "converged",
+    )
     stacked, padded = np.vstack([matrix, damping * np.eye(20)]), np.concatenate([right, np.zeros(20)])
     assert converged
     np.testing.assert_allclose(x, np.linalg.lstsq(stacked, padded, rcond=None)[0], atol=1e-9)
     assert residual == pytest.approx(np.linalg.norm(stacked @ x - padded), abs=1e-9)
 
 
-@pytest.mark.parametrize("call", ["cg(apply, b, x, limit = 2)", "bicgstab(apply, b, x, limit = 2)", "lsqr(apply, adjoint, b, x, limit = 2)"])
+CALLS = {name: f"{name}(apply, b, x" for name in ("cg", "bicgstab", "gmres")}
+CALLS |= {name: f"{name}(apply, adjoint, b, x" for name in ("lsqr", "lsmr")}
+
+
+@pytest.mark.parametrize("solver", CALLS)
+def test_early_iterates_are_scipys(tessel, solver):
+    matrix, right = random(float, 30, 30), random(float, 30)
+    matrix = (matrix @ matrix.T if solver == "cg" else matrix) + 4 * np.eye(30)
+    ours, theirs = {
+        "gmres": (", restart = 3", {"restart": 3, "maxiter": 2, "atol": 0}),
+        "lsqr": (", damping = 0.7", {"damp": 0.7, "iter_lim": 6}),
+        "lsmr": (", damping = 0.7", {"damp": 0.7, "maxiter": 6}),
+    }.get(solver, ("", {"maxiter": 6, "atol": 0}))
+    x, _, iterations, residual = solve(tessel, f"{CALLS[solver]}, limit = 6{ours})", matrix, right, "did not converge")
+    np.testing.assert_allclose(x, getattr(scipy.sparse.linalg, solver)(matrix, right, **theirs)[0], atol=1e-11)
+    true_residual = np.hypot(np.linalg.norm(matrix @ x - right), theirs.get("damp", 0) * np.linalg.norm(x))
+    assert iterations == 6 and residual == pytest.approx(true_residual, rel=1e-9)
+
+
+@pytest.mark.parametrize("solver", CALLS)
+def test_a_preconditioner_cures_ill_scaled_unknowns(tessel, solver):
+    scales, right, square = np.logspace(-3, 3, 40), random(float, 60), solver not in ("lsqr", "lsmr")
+    matrix = random(float, 60, 40)
+    if square:
+        matrix = matrix.T @ matrix / 60 + np.eye(40) if solver == "cg" else matrix[:40] / 20 + np.eye(40)
+    matrix, right = matrix * scales * (scales[:, None] if solver == "cg" else 1), right[: len(matrix)]
+    assert not solve(tessel, f"{CALLS[solver]}, 1e-9, 60)", matrix, right)[1]
+    call = f"{CALLS[solver]}, 1e-9, 60, precondition = {'by_diagonal' if square else 'by_columns'})"
+    x, converged, _, _ = solve(tessel, call, matrix, right)
+    wanted = (
+        np.linalg.solve(matrix, right) if square else np.linalg.lstsq(matrix / scales, right, rcond=None)[0] / scales
+    )
+    assert converged and np.linalg.norm((x - wanted) * scales) < 1e-7 * np.linalg.norm(wanted * scales)
+
+
+@pytest.mark.parametrize("solver", CALLS)
+def test_each_says_why_it_failed(tessel, solver):
+    call, ones, spoilt = f"{CALLS[solver]}, limit = 2)", np.ones(9), np.eye(9)
+    spoilt[3, 4] = np.inf
+    for matrix, right in [(spoilt, ones), (np.eye(9), np.where(np.arange(9) == 5, np.nan, 1))]:
+        assert not solve(tessel, call, matrix, right, "a number is NaN")[1]
+    x, converged, _, _ = solve(
+        tessel, call, np.zeros((9, 9)), ones, "least squares" if "ls" in solver else "broke down"
+    )
+    assert converged == ("ls" in solver) and not x.any()
+
+
+def test_gmres_stalls_on_a_rotation_unless_it_keeps_enough(tessel):
+    matrix, right = np.roll(np.eye(9), 1, 0), np.eye(9)[0]
+    assert not solve(tessel, "gmres(apply, b, x, restart = 4)", matrix, right, "stalled after 4")[1]
+    x, converged, iterations, _ = solve(tessel, "gmres(apply, b, x)", matrix, right)
+    assert converged and iterations == 9 and np.allclose(matrix @ x, right)
+
+
+@pytest.mark.parametrize("call", [f"{call}, limit = 2)" for call in CALLS.values()])
 def test_zero_right_side_easy_operator_and_limit(tessel, call):
     x, converged, iterations, _ = solve(tessel, call, np.eye(9), np.zeros(9))
     assert converged and iterations == 0 and not x.any()
@@ -72,9 +147,10 @@ fn apply(u: [Line] TYPE) -> [Line] TYPE {
   return v
 }
 let b: [Line] TYPE = size
-var x, y, z: [Line] TYPE
+var v, w, x, y, z: [Line] TYPE
 print cg(apply, b, x, 1e-5, 50).converged, bicgstab(apply, b, y, 1e-5, 50).converged, lsqr(apply, apply, b, z, 1e-5, 50).converged
-output x, y, z
+print gmres(apply, b, v, 1e-5, 50).converged, lsmr(apply, apply, b, w, 1e-5, 50).converged
+output v, w, x, y, z
 """
 
 
@@ -84,13 +160,13 @@ def test_extreme_scales_are_solved_or_refused(tessel, kind, far):
 
     def converged(size, gain):
         claims = tessel("run", program, "--set", f"size={size}", "--set", f"gain={gain}", "-n", 1).stdout.split()
-        for claim, name in zip(claims, "xyz"):
+        for claim, name in zip(claims, "xyzvw"):
             if claim == "true":
                 x = np.load(tessel.directory / f"{name}.npy").astype(complex)
                 np.testing.assert_allclose(x * gain * (1 + np.arange(10) % 3) / size, 1, rtol=1e-4, equal_nan=False)
         return claims.count("true")
 
-    assert [converged(size, 1) for size in (far, 1 / far)] == [3, 3]
-    assert min(converged(1, far), converged(1, 1 / far), converged(far, far), converged(1 / far, 1 / far)) >= 2
+    assert [converged(size, 1) for size in (far, 1 / far)] == [5, 5]
+    assert min(converged(1, far), converged(1, 1 / far), converged(far, far), converged(1 / far, 1 / far)) >= 4
     hopeless = [("inf", 1), ("nan", 1), (1, "inf"), (1, "nan"), (far, 1 / far), (1 / far, far)]
     assert [converged(*case) for case in hopeless] == [0] * len(hopeless)

@@ -43,6 +43,10 @@ class Deduction {
     }
   }
 
+  bool knows_region(const Syntax& bracket) const {
+    return std::ranges::none_of(bracket.operands, [&](const Syntax& item) { return is_open_region(item); });
+  }
+
   void finish(Span use, bool trial) {
     for (const auto& [name, sample] : samples_) decide(name, sample.type);
     for (const syntax::Name& generic : signature_.generics) {
@@ -139,6 +143,9 @@ void deduce_generics(Context& context, const Signature& signature, const Argumen
     const Whole& argument = *arguments[i];
     if (type.kind == Kind::array) {
       const auto region = region_of(context, argument);
+      // A number fills the array, if earlier arguments have said over what region.
+      if (!region && std::holds_alternative<Expr>(argument.entity) && deduction.knows_region(*type.extent))
+        continue;
       if (!region) as_array(context, argument.entity, argument.span);
       deduction.from_type(type.parts[0], {Op::variable, element_type(context, argument)}, true);
       deduction.from_region(i, *type.extent, *region, argument.span);

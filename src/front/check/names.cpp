@@ -91,11 +91,11 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Wa
   if (name == "arange" || name == "linspace" || name == "meshgrid")
     return "declare an array, and compute it from its index: `[i in 0..n] x = i * step`";
   if (name == "transpose") return kHowToTranspose;
-  if (name.ends_with("fft"))
-    return "the library has no FFT; a few frequencies are sums, as in `sum[t in Times](x[t] * "
-           "exp(-1i * omega * t))`";
+  if (name.ends_with("fft2") || name.ends_with("fftn"))
+    return "name the dimensions, as in `fft(x, (0, 1))`";
   if (kHabits.contains(name)) return fmt::format("did you mean `{}`?", kHabits.at(name));
-  if (name == "cg" || name == "lsqr" || name == "bicgstab") return "add `import solvers`";
+  for (const char* solver : {"cg", "bicgstab", "gmres", "lsqr", "lsmr", "lbfgs"})
+    if (name == solver) return "add `import solvers`";
   if (name == "index")
     return "only `accumulate` sees `index`; elsewhere name one, as in `[i in Rays]`";
   if (wanted == Wanted::anything && !context.nests.empty() && (name == "i" || name == "j"))
