@@ -44,7 +44,8 @@ class Deduction {
   }
 
   bool knows_region(const Syntax& bracket) const {
-    return std::ranges::none_of(bracket.operands, [&](const Syntax& item) { return is_open_region(item); });
+    return std::ranges::none_of(bracket.operands,
+                                [&](const Syntax& item) { return is_open_region(item); });
   }
 
   void finish(Span use, bool trial) {
@@ -144,7 +145,8 @@ void deduce_generics(Context& context, const Signature& signature, const Argumen
     if (type.kind == Kind::array) {
       const auto region = region_of(context, argument);
       // A number fills the array, if earlier arguments have said over what region.
-      if (!region && std::holds_alternative<Expr>(argument.entity) && deduction.knows_region(*type.extent))
+      if (!region && std::holds_alternative<Expr>(argument.entity) &&
+          deduction.knows_region(*type.extent))
         continue;
       if (!region) as_array(context, argument.entity, argument.span);
       deduction.from_type(type.parts[0], {Op::variable, element_type(context, argument)}, true);

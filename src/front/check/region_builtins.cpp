@@ -174,7 +174,8 @@ void add_region_builtins(BuiltinRules& rules) {
   rules["unflatten"] = {2, 2, to_index};
   rules["reshape"] = {2, 2, reshape};
   // A function in Tessel would have to copy.
-  rules["unchanged"] = {1, 1, [](const BuiltinCall& call) { return check_entity(call.context, call.arguments[0]); }};
+  rules["unchanged"] = {
+      1, 1, [](const BuiltinCall& call) { return check_entity(call.context, call.arguments[0]); }};
   rules["nonzero"] = {1, 1, nonzero};
 }
 
