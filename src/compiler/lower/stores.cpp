@@ -159,7 +159,7 @@ void lower_dense_parallel(Builder& builder, const tree::Domain& domain, Expr tar
       is_one_to_one(builder, target, domain) && normalise_subscripts(builder, target, site);
   // So that `a[n / 2] += 1` is seen to read just the element that it writes.
   rewrite(value, [&](Expr& part) {
-    if (same(part, as_written)) part.operands = target.operands;
+    if (in_place && same(part, as_written)) part.operands = target.operands;
   });
   value = lower_value(builder, std::move(value), site);
   if (in_place)
