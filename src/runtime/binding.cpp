@@ -207,7 +207,8 @@ void Binding::close(std::uint32_t stage, std::span<Instance* const> arrays) {
     dense::Array& array = *arrays[i]->dense;
     if (operands_[i].fetches()) operands_[i].put_back(array);
     array.mark_partly_written();
-    for (const Share& share : shares_) array.mark_tile_written(share.tile);
+    for (const Share& share : shares_)
+      array.mark_box_written(share.tile, operands_[i].written(share.tile - array.owned().first));
     if (skew_of(i).on_ghosts) array.mark_ghosts_fresh();
   }
   for (std::uint32_t i : awaited_)

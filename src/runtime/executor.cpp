@@ -14,7 +14,7 @@ namespace tessel::runtime {
 
 using kernel::kDeepestCalls;
 
-Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instances) {
+Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instances), guesses_(worker, [this] { take_step(); }) {
   kept_.items.resize(worker.plan.steps.size());
 }
 
@@ -22,18 +22,12 @@ void Executor::run(Meter& meter) try {
   Progress& progress = worker_.progress;
   while (progress.next.value < worker_.plan.steps.size() &&
          !(worker_.job.survey && progress.iterations > 0)) {
-    current_ = progress.next;
-    ++progress.next.value;
-    ++progress.moment;
-    if (worker_.job.survey && is_left_out_of_survey(worker_.plan.steps[current_])) continue;
-    worker_.team.endpoint().check_lockstep([this] { return describe_common_state(); });
+    const plan::StepId step = progress.next;
     const std::int64_t iterations = progress.iterations;
-    const bool timed = meter.times(current_);
+    const bool timed = meter.times(step);
     if (timed) meter.start_step();
-    std::visit([this](const auto& action) { execute(action); },
-               worker_.plan.steps[current_].action);
-    if (timed) meter.end_step(current_);
-    if (worker_.job.survey) note_storage(worker_);
+    take_step();
+    if (timed) meter.end_step(step);
     if (progress.iterations > iterations) meter.end_iteration();
   }
   worker_.traps.check_now();
@@ -43,6 +37,17 @@ void Executor::run(Meter& meter) try {
     diagnostic.labels.insert(diagnostic.labels.begin(), {spans.front(), "while running this"});
   const std::string details = render(worker_.plan.sources, diagnostic);
   throw WorldError("ran out of memory\n" + details.substr(0, details.size() - 1));
+}
+
+void Executor::take_step() {
+  current_ = worker_.progress.next;
+  ++worker_.progress.next.value;
+  ++worker_.progress.moment;
+  const plan::Step& step = worker_.plan.steps[current_];
+  if (worker_.job.survey && is_left_out_of_survey(step)) return;
+  worker_.team.endpoint().check_lockstep([this] { return describe_common_state(); });
+  std::visit([this](const auto& action) { execute(action); }, step.action);
+  if (worker_.job.survey) note_storage(worker_);
 }
 
 /// What every worker must have alike before a step, since the step's decisions rest on it.
@@ -112,9 +117,15 @@ void Executor::execute(const plan::Return& result) {
 }
 
 void Executor::execute(const plan::Iteration& iteration) {
-  if (!worker_.progress.pass(iteration.marks)) return;
+  using enum plan::Iteration::Marks;
+  Progress& progress = worker_.progress;
+  const bool is_left = iteration.is_last && worker_.frame.get<bool>(*iteration.is_last);
+  if (!progress.pass(is_left ? outer_trip_start : iteration.marks)) return;
+  if (iteration.marks == outer_trip)
+    progress.passes = {progress.iterations, progress.iterations - progress.passes.last_end};
   worker_.host.end_iteration(
-      worker_.progress.iterations, [this, &iteration] { return take_snapshot(worker_, iteration); },
+      progress.iterations,
+      [this, &iteration] { return take_snapshot(worker_, iteration, guesses_); },
       [this] { worker_.team.endpoint().progress(); });
 }
 

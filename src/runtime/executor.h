@@ -6,6 +6,7 @@
 #include "data/dense/indirect.h"
 #include "runtime/fourier_step.h"
 #include "runtime/line_sweeper.h"
+#include "runtime/guesses.h"
 #include "runtime/meter.h"
 #include "runtime/query_steps.h"
 #include "runtime/sweeper.h"
@@ -20,6 +21,7 @@ class Executor {
   explicit Executor(Worker& worker);
 
   void run(Meter& meter);
+  Guesses& guesses() { return guesses_; }
 
  private:
   /// What a step keeps from one time to the next. Each is made when first needed.
@@ -36,6 +38,7 @@ class Executor {
     bool has_run = false;
   };
 
+  void take_step();
   void execute(const plan::Scalars& scalars);
   void execute(const plan::Jump& jump);
   void execute(const plan::JumpUnless& jump);
@@ -77,6 +80,7 @@ class Executor {
 
   Worker& worker_;
   Instances& instances_;
+  Guesses guesses_;
   plan::StepId current_;
   IdVector<plan::StepId, Kept> kept_;
   std::vector<SharedInstance> delayed_halos_;  // Until the next round has started.

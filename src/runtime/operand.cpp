@@ -167,6 +167,8 @@ void BoundOperand::bind(const Setting& setting, const Array& array) {
   for (std::size_t i = 0; i < shares_.size(); ++i) {
     shares_[i].copied = false;
     if (setting.shares[i].empty()) continue;
+    if (writes_)
+      shares_[i].written = intersection(needed_for(setting.shares[i]), array.tiles()[i].box);
     if (!lender_) find_storage(shares_[i], setting.shares[i], array.owned().first + int(i), array);
     find_view(shares_[i], (lender_ ? lender_ : this)->shares_[i].storage);
   }

@@ -57,6 +57,9 @@ class BoundOperand {
     return reinterpret_cast<char*>(start + shares_[i].offset);
   }
 
+  /// The positions of its own that this worker's i-th tile stores to, if the operand is written.
+  const dense::Box& written(std::size_t i) const { return shares_[i].written; }
+
  private:
   /// The furthest that any tile must go.
   enum class Reach { own, ghosts, anywhere, scattered };
@@ -66,6 +69,7 @@ class BoundOperand {
     dense::Patch storage;  // By cells, with the tile's origin or the copy's start at address 0.
     std::uintptr_t offset = 0;
     dense::Point step{}, array_step{};
+    dense::Box written;
 
     bool copied = false;
     dense::Box needed, cells;

@@ -1,5 +1,6 @@
 #include "runtime/snapshot.h"
 
+#include <list>
 #include <set>
 
 #include "base/encoding.h"
@@ -10,7 +11,9 @@
 namespace tessel::runtime {
 namespace {
 
-enum Key : std::uint64_t { kHeaderKey, kControlKey, kFrameKey, kLayoutsKey, kFirstArrayKey };
+enum Key : std::uint64_t { kHeaderKey, kControlKey, kFrameKey, kLayoutsKey };
+
+std::uint64_t first_key_of(const Instance& instance) { return (instance.serial + 1) * kKeysOfAnArray; }
 
 /// A value that is plain bytes, for cereal.
 template <class Value>
@@ -36,7 +39,7 @@ struct SavedLayout {
 };
 
 struct SavedInstance {
-  enum class Values { none, in_tiles, in_entries, in_file };
+  enum class Values { none, in_tiles, in_distances, in_entries, in_file };
 
   std::uint64_t serial = 0;
   std::uint32_t declared_as = 0;
@@ -129,28 +132,10 @@ std::string encode_layouts(const dense::Registry& registry) {
   return encoding::encode(layouts);
 }
 
-void add_tiles(job::Snapshot& snapshot, const Instance& instance) {
-  const dense::Array& array = *instance.dense;
-  for (job::Snapshot::Image& image : snapshot.images) {
-    const dense::Tile& tile = array.tile(image.tile);
-    const std::uint64_t bytes = array.layout().box(image.tile).size() * array.element_bytes();
-    if (tile.version == 0 || bytes == 0) continue;
-    image.pieces.push_back(
-        {kFirstArrayKey + instance.serial, tile.version, bytes,
-         [&tile](std::span<std::byte> into) { pack(tile.patch, tile.box, into.data()); }});
-    const int last = tile.box.rank - 1;
-    constexpr std::int64_t kLongRow = 16;
-    if (last < 0 || tile.patch.step[last] != 1 || tile.box.extent(last) < kLongRow) continue;
-    image.pieces.back().for_each_run = [&tile](const auto& visit) {
-      for_each_row(tile.patch, tile.box, visit);
-    };
-  }
-}
-
 void add_entries(job::Snapshot& snapshot, const Instance& instance) {
   for (std::size_t i = 0; const sparse::EntryList& list : instance.sparse->kept().tiles)
     snapshot.images[i++].pieces.push_back(
-        {kFirstArrayKey + instance.serial, instance.version(), list.image_bytes(),
+        {first_key_of(instance), instance.version(), list.image_bytes(),
          [&list](std::span<std::byte> into) { list.write_image(into); }});
 }
 
@@ -182,28 +167,13 @@ void restore_layouts(dense::Registry& registry, const std::vector<SavedLayout>& 
   registry.restore(std::move(entries));
 }
 
-void restore_tiles(Worker& worker, Instance& instance, std::span<const job::SavedImage> images) {
-  dense::Array& array = worker.instances.for_writing(instance);
-  array.mark_partly_written();
-  for (const job::SavedImage& image : images) {
-    const std::span<const std::byte> bytes = find_piece(image, kFirstArrayKey + instance.serial);
-    if (bytes.empty()) continue;
-    const dense::Tile& tile = array.tile(image.tile);
-    TESSEL_CHECK(bytes.size() == tile.box.size() * array.element_bytes(),
-                 "a saved tile has the wrong size");
-    unpack(bytes.data(), tile.patch, tile.box);
-    array.mark_tile_written(image.tile);
-  }
-  dense::replicate(worker.team, array);
-}
-
 void restore_entries(Worker& worker, Instance& instance, std::span<const job::SavedImage> images) {
   const plan::Array& array = worker.plan.arrays[instance.declared_as];
   sparse::EntryList entries(size_of(array.element));
   for (int tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile) {
     const job::SavedImage& image = *std::ranges::find(images, tile, &job::SavedImage::tile);
     entries.append(sparse::EntryList::from_image(
-        find_piece(image, kFirstArrayKey + instance.serial), entries.element_bytes()));
+        find_piece(image, first_key_of(instance)), entries.element_bytes()));
   }
   worker.instances.make_sparse(
       instance,
@@ -227,16 +197,55 @@ void restore_names(Worker& worker, const Control& control) {
     worker.stack.push_back({plan::StepId(caller.call), caller.slots, instances_of(caller.arrays)});
 }
 
+/// Under another name, a guess could read the very array that it is to restore.
+bool has_other_names(Worker& worker, plan::ArrayId id) {
+  return std::ranges::count(worker.instances.names(), worker.instances.name(id)) > 1;
+}
+
+SavedInstance& entry_of(std::vector<SavedInstance>& instances, const Instance& instance) {
+  return *std::ranges::find(instances, instance.serial, &SavedInstance::serial);
+}
+
+void add_distances(job::Snapshot& snapshot, Worker& worker, const plan::Iteration& iteration,
+                   Guesses& guesses, std::vector<SavedInstance>& instances) {
+  const auto storage = std::make_shared<std::list<Guesses::Guessed>>();
+  snapshot.memory = storage;
+  for (const plan::Guess& guess : iteration.guesses) {
+    const Instance& instance = worker.instances[guess.array];
+    SavedInstance::Values& values = entry_of(instances, instance).values;
+    if (values != SavedInstance::Values::in_tiles || has_other_names(worker, guess.array)) continue;
+    auto guessed = guesses.try_guess(guess);
+    if (!guessed) continue;
+    storage->push_back(std::move(*guessed));
+    storage->back().distances.add_to(snapshot, first_key_of(instance));
+    values = SavedInstance::Values::in_distances;
+  }
+}
+
+void restore_distances(Worker& worker, Guesses& guesses, std::vector<SavedInstance> instances,
+                       std::span<const job::SavedImage> images) {
+  const plan::Step& step = worker.plan.steps[plan::StepId(worker.progress.next.value - 1)];
+  for (const plan::Guess& guess : std::get<plan::Iteration>(step.action).guesses) {
+    Instance& instance = worker.instances[guess.array];
+    if (entry_of(instances, instance).values != SavedInstance::Values::in_distances) continue;
+    const SharedInstance guessed = guesses.compute(guess);
+    dense::Array& array = worker.instances.for_writing(instance);
+    Distances::restore(images, first_key_of(instance), *guessed->dense, array);
+    dense::replicate(worker.team, array);
+  }
+}
+
 }  // namespace
 
-job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
+job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration, Guesses& guesses) {
   const std::int64_t now = worker.progress.iterations;
   const std::string header = encoding::encode(Header{now, {worker.traps.first_noted()}});
-  job::Snapshot snapshot;
+  job::Snapshot snapshot{.passes = worker.progress.passes};
   for (int tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile)
     snapshot.images.push_back({tile, {piece_of(kHeaderKey, now, header)}});
 
-  const std::vector<SavedInstance> instances = describe_instances(worker, iteration);
+  std::vector<SavedInstance> instances = describe_instances(worker, iteration);
+  add_distances(snapshot, worker, iteration, guesses, instances);
   if (worker.team.rank() == 0) {
     const dense::Registry& registry = worker.instances.registry();
     std::vector<job::Snapshot::Piece>& pieces = snapshot.images.front().pieces;
@@ -246,14 +255,14 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration) {
         piece_of(kLayoutsKey, registry.entries().size() + 1, encode_layouts(registry)));
   }
   for (const SavedInstance& saved : instances) {
-    const Instance& instance = *worker.instances.all().at(saved.serial);
-    if (saved.values == SavedInstance::Values::in_tiles) add_tiles(snapshot, instance);
+    Instance& instance = *worker.instances.all().at(saved.serial);
+    if (saved.values == SavedInstance::Values::in_tiles) add_tiles(snapshot, first_key_of(instance), *instance.dense);
     if (saved.values == SavedInstance::Values::in_entries) add_entries(snapshot, instance);
   }
   return snapshot;
 }
 
-void restore(Worker& worker, std::span<const job::SavedImage> images) {
+void restore(Worker& worker, std::span<const job::SavedImage> images, Guesses& guesses) {
   TESSEL_CHECK(std::ssize(images) == worker.team.own_tiles().size(), "a tile's image is missing");
   const auto from_tile_0 = [&](Key key) {
     const auto image = std::ranges::find(images, 0, &job::SavedImage::tile);
@@ -281,11 +290,15 @@ void restore(Worker& worker, std::span<const job::SavedImage> images) {
   restore_names(worker, control);
   for (const SavedInstance& saved : control.instances) {
     Instance& instance = *worker.instances.all().at(saved.serial);
-    if (saved.values == SavedInstance::Values::in_tiles) restore_tiles(worker, instance, images);
+    if (saved.values == SavedInstance::Values::in_tiles) {
+      restore_tiles(images, first_key_of(instance), worker.instances.for_writing(instance));
+      dense::replicate(worker.team, *instance.dense);
+    }
     if (saved.values == SavedInstance::Values::in_entries)
       restore_entries(worker, instance, images);
     if (saved.values == SavedInstance::Values::in_file) read_input(worker, instance, saved.file);
   }
+  restore_distances(worker, guesses, control.instances, images);
 }
 
 }  // namespace tessel::runtime

@@ -1,7 +1,7 @@
 // A worker's state as tile images, and back.
 //
-// Every image has a header, and a piece for each live array that has been written in that tile: its
-// elements in row-major order, without ghosts. What all workers have alike (the place in the plan,
+// Every image has a header, and pieces for each live array that has been written in that tile (see
+// saved_tiles.h). What all workers have alike (the place in the plan,
 // the frame, the call stack, the arrays' names and regions, the layouts) is in tile 0's image
 // alone, and is broadcast on restoring. Nothing depends on which worker owns a tile.
 //
@@ -10,15 +10,15 @@
 
 #include <span>
 
-#include "runtime/worker.h"
+#include "runtime/guesses.h"
 
 namespace tessel::runtime {
 
-/// Sends nothing. A trap that this worker has noted and the others have not yet heard of is saved
+/// Sends nothing unless the iteration has guesses. A trap that this worker has noted and the others have not yet heard of is saved
 /// too, so a resumed job ends with the same error.
-job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration);
+job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration, Guesses& guesses);
 
 /// Collective, on workers that have run no step.
-void restore(Worker& worker, std::span<const job::SavedImage> images);
+void restore(Worker& worker, std::span<const job::SavedImage> images, Guesses& guesses);
 
 }  // namespace tessel::runtime

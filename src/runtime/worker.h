@@ -47,6 +47,7 @@ struct Progress {
   std::int64_t iterations = 0, lines = 0;
   std::int64_t products_met_nan = 0;  // So they go on looking for one (products.h).
   std::int64_t earlier_rounds = 0;    // Those run before this worker started.
+  job::Passes passes;
   // Since the last iteration ended. See plan::Iteration::Marks.
   std::int64_t inner_trips = 0, outer_trips_started = 0;
 

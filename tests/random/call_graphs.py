@@ -17,6 +17,8 @@ let prime = 1000003
 region G = [0..n]
 region Rows = [0..16384]
 var shared: [G] int border wrap
+var history: [0..40, G] int
+var solution, residual: [G] f64 border 0
 var beats = 0
 var mark = salt
 fn tick() {
@@ -68,6 +70,7 @@ class Maker:
         ]
         self.weights = {
             self.declare: 2, self.store: 3, self.reduce: 2, self.loop: 3, self.call: 2, self.branch: 1,
+            self.record: self.pick(0, 2), self.solve: self.pick(0, 1, 2),
             self.collective: self.pick(0, 2), self.file: self.pick(0, 2, 4), self.show: 1,
         }  # fmt: skip
 
@@ -128,6 +131,19 @@ class Maker:
             f"[G] {name} = sum[i in G per {source} % n](i + 1)",
         )
         return [f"var {name}: [G] int", made, f"[G] {target} = ({target} + {name}) % prime"], scope
+
+    def record(self, scope):
+        """Only a part of the array changes, and only that part is saved."""
+        layer = self.pick("beats div 6", self.scalar(scope))
+        return [f"[i in {self.pick('G', '0..n div 2')}] history[({layer}) % 40, i] = shared[i] + mark"], scope
+
+    def solve(self, scope):
+        """Passes of a solver, whose residual may be saved as its distance from a guess."""
+        operator = "(3 * {0} - {0}@1 - {0}@-1)".format
+        steps = ["solution += residual / 4", f"residual -= {operator('residual')} / 4", "tick()"]
+        body = [f"[G] residual = 1000 - {operator('solution')}", f"iterate {self.fresh('k')} in 0..{self.pick(3, 9, 30)} {{",
+                *indented(steps), "}", "solution = solution / 2 + mark % 7"]  # fmt: skip
+        return ["if beats < length {", f"for {self.fresh('pass')} in 0..{self.pick(1, 2)} {{", *indented(body), "}}"], scope
 
     def file(self, scope):
         path, name = f'"state{{{self.scalar(scope)} % {FILES}}}.npy"', self.fresh("a")
@@ -208,10 +224,10 @@ class Maker:
         lines += ["iterate k in 0..warm_up { tick() }"]  # Moves the saves against the rest.
         made, scope = self.declare(Scope())
         body, inner = self.block(replace(scope, nesting=1), self.pick(0, 1, 2))
-        body += self.call(inner)[0] + ["iterate k in 0..1 { tick() }"]
+        body += self.solve(inner)[0] * self.pick(0, 1) + self.call(inner)[0] + ["iterate k in 0..1 { tick() }"]
         lines += [*made, f"{self.pick('', 'iterate ')}while beats < length {{", *indented(body), "}"]
         lines += self.use_all(scope) + (self.large_row_sum() if self.random.random() < 0.3 else [])
-        return PRELUDE + "\n".join([*lines, "print mark", "output shared"]) + "\n"
+        return PRELUDE + "\n".join([*lines, "print mark", "output shared, history, solution, residual"]) + "\n"
 
 
 def generate(seed):

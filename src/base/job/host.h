@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -13,6 +14,11 @@
 namespace tessel::job {
 
 class Caller;
+
+/// The trips of a loop around an `iterate`. Less is live at their ends, so saves are best made there.
+struct Passes {
+  std::int64_t last_end = 0, last_length = 0;  // In iterations; 0 until one has ended.
+};
 
 /// One worker's state at the end of an iteration. No image depends on which process made it, and
 /// any process can resume from the images of the tiles that it owns. Tile 0's holds the scalars.
@@ -31,6 +37,8 @@ struct Snapshot {
     std::vector<Piece> pieces;
   };
   std::vector<Image> images;
+  Passes passes;
+  std::shared_ptr<const void> memory;  // What pieces lie in, other than the program's own arrays.
 };
 
 /// A tile's image, read back and verified.
@@ -77,7 +85,7 @@ class Host {
   /// The worker is about to run its first step, with `iteration` iterations complete.
   virtual void running(std::int64_t iteration) = 0;
 
-  /// Every worker calls this after each iteration, counted from 1. The host may take a snapshot,
+  /// Every worker calls this after each iteration, counted from 1. The host may take a snapshot, which is collective,
   /// and blocks for as long as going on would pass the limit of unsaved iterations. While it
   /// blocks it calls `progress` now and then, so that this worker's messages still arrive.
   virtual void end_iteration(std::int64_t iteration, const std::function<Snapshot()>& snapshot,

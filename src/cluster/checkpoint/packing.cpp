@@ -1,6 +1,7 @@
 #include "cluster/checkpoint/packing.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -11,8 +12,8 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 using Word = std::uint64_t;
-using Exponent = std::uint16_t;  // Or one of these two, at the head of a block:
-constexpr Exponent kZeros = 0xfffe, kPlain = 0xffff;
+using Exponent = std::uint16_t;  // Or one of these, at the head of a block:
+constexpr Exponent kNarrow = 0xfffd, kZeros = 0xfffe, kPlain = 0xffff;
 
 constexpr int kWords = kBlockBytes / sizeof(Word), kMantissaBits = 52, kCodeBytes = 7;
 constexpr Word kMantissaMask = (Word{1} << kMantissaBits) - 1, kExponentMask = 0x7ff, kTooFar = 15;
@@ -33,6 +34,35 @@ std::byte* store(std::byte* to, Value value) {
 
 Word exponent_of(Word word) { return word >> kMantissaBits & kExponentMask; }
 
+/// Eight words of so many bits fill as many bytes. Those wider than a code are stored whole.
+constexpr int kGroup = 8, kGroups = kWords / kGroup, kWidestNarrow = 8 * kCodeBytes;
+
+/// Null if the block would be no smaller this way than as doubles.
+[[gnu::always_inline]] inline std::byte* pack_narrow(const std::byte* block, std::byte* into) {
+  std::array<std::uint8_t, kGroups> widths;
+  std::size_t bytes = sizeof widths;
+  for (int group = 0; group < kGroups; ++group) {
+    Word any = 0;
+    for (int i = 0; i < kGroup; ++i) any |= load<Word>(block, group * kGroup + i);
+    bytes += widths[group] = any >> kWidestNarrow ? 64 : std::bit_width(any);
+  }
+  if (bytes >= kDoublesBytes) return nullptr;
+
+  into = store(store(into, kNarrow), widths);
+  for (const int width : widths) {
+    Word pending = 0;  // The bits of the byte that is not yet full.
+    for (int i = 0, bits = 0; i < kGroup; ++i, block += sizeof(Word)) {
+      pending |= load<Word>(block) << bits;
+      store(into, pending);
+      const int full = (bits + width) / 8;
+      into += full;
+      pending = full < 8 ? pending >> 8 * full : 0;
+      bits = (bits + width) % 8;
+    }
+  }
+  return into;
+}
+
 /// The first two loops are vectorised. TSan cannot start a program that chooses among versions.
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
 [[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]]
@@ -48,6 +78,8 @@ pack_block(const std::byte* __restrict block, std::byte* __restrict into) {
     any |= word;
   }
   if (any == 0) return store(into, kZeros);
+  if (std::min(load<Word>(block), load<Word>(block, kWords - 1)) <= kMantissaMask)
+    if (std::byte* const end = pack_narrow(block, into)) return end;
 
   Word codes[kWords], far = 0;
   for (Word i = 0; i < kWords; ++i) {
@@ -78,11 +110,27 @@ const std::byte* take(std::span<const std::byte>& packed, std::size_t bytes) {
   return front;
 }
 
+bool unpack_narrow(std::span<const std::byte>& packed, std::byte* into) {
+  const std::byte* widths = take(packed, kGroups);
+  for (int group = 0; widths && group < kGroups; ++group) {
+    const int width = load<std::uint8_t>(widths, group);
+    const std::byte* body = width <= 64 ? take(packed, width) : nullptr;
+    if (!body) return false;
+    std::byte padded[(kGroup + 1) * sizeof(Word)]{};
+    std::copy_n(body, width, padded);
+    const Word mask = width < 64 ? (Word{1} << width) - 1 : ~Word{0};
+    for (int bit = 0, i = 0; i < kGroup; ++i, bit += width)
+      into = store(into, load<Word>(padded + bit / 8) >> bit % 8 & mask);
+  }
+  return widths;
+}
+
 bool unpack_block(std::span<const std::byte>& packed, std::byte* into) {
   const std::byte* head = take(packed, sizeof(Exponent));
   if (!head) return false;
   const Exponent highest = load<Exponent>(head);
   if (highest == kZeros) return std::fill_n(into, kBlockBytes, std::byte{});
+  if (highest == kNarrow) return unpack_narrow(packed, into);
   const std::byte* body = take(packed, highest == kPlain ? kBlockBytes : kDoublesBytes);
   if (!body) return false;
   if (highest == kPlain) return std::copy_n(body, kBlockBytes, into);

@@ -85,11 +85,23 @@ void Stager::reserve(std::uint64_t bytes) {
   if (bytes >= kWorthAHugePage) memory_.make_huge();
 }
 
+/// A copy that rots on its disk is replaced in the end, even if it never changes: soon if that adds
+/// little to what is written anyway, and otherwise every hour.
+void Stager::renew_if_due() {
+  constexpr std::uint64_t kLeastParcels = 32, kNegligibleBytes = 4 << 20;
+  if (++since_renewal_.parcels < kLeastParcels) return;
+  std::uint64_t kept_bytes = 0;
+  for (const auto& [key, known] : known_) kept_bytes += known.bytes;
+  if (kept_bytes > kNegligibleBytes + since_renewal_.bytes / 8 &&
+      std::chrono::steady_clock::now() < since_renewal_.start + std::chrono::hours(1))
+    return;
+  known_.clear();
+  since_renewal_ = {};
+}
+
 const Stager::Known* Stager::unchanged(int tile, const job::Snapshot::Piece& piece) const {
-  // A copy that rots on its disk is replaced in the end, even if it never changes.
-  constexpr std::uint64_t kRenewalPeriod = 32;
   // A small piece would pin a page that it hardly uses.
-  if (piece.bytes < kPageBytes || parcels_ % kRenewalPeriod == 0) return nullptr;
+  if (piece.bytes < kPageBytes) return nullptr;
   const auto found = known_.find({tile, piece.key});
   if (found == known_.end()) return nullptr;
   const Known& known = found->second;
@@ -97,7 +109,7 @@ const Stager::Known* Stager::unchanged(int tile, const job::Snapshot::Piece& pie
 }
 
 Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
-  ++parcels_;
+  renew_if_due();
   unpacked_.clear();
   std::uint64_t most_bytes = 0;
   for (const job::Snapshot::Image& image : snapshot.images) {
@@ -130,6 +142,7 @@ Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
   }
   known_ = std::move(now_known);
   parcel.bytes = shelf.bytes();
+  since_renewal_.bytes += parcel.bytes;
   return parcel;
 }
 

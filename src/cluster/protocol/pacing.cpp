@@ -13,6 +13,15 @@ bool Gate::holds(std::int64_t iteration) const {
   return iteration >= saved + kMaxUnsavedIterations;
 }
 
+void Pace::merge(const Pace& other) {
+  iteration_s = std::max(iteration_s, other.iteration_s);
+  save_s = std::max(save_s, other.save_s);
+  period_s = std::max(period_s, other.period_s);
+  into_pass = std::max(into_pass, other.into_pass);
+  pass_length = std::max(pass_length, other.pass_length);
+  share_at_pass_end = std::max(share_at_pass_end, other.share_at_pass_end);
+}
+
 void Pacer::Recent::add(double value) {
   constexpr std::size_t kMost = 7;
   if (!(value > 0 && std::isfinite(value))) return;
@@ -29,9 +38,24 @@ double Pacer::Recent::typical() const {
 }
 
 std::int64_t Pacer::next_interval(const Pace& pace) {
-  // The period just past held the save before this one, which the interval before had placed.
-  if (last_way_ == way_before_) costs_[last_way_].add(pace.period_s / last_interval_);
-  lengths_[way_before_].add(pace.save_s / pace.iteration_s);
+  last_interval_ = interval_of_best_way(pace);
+  if (pace.pass_length <= 0) return last_interval_;
+  // The latest end of a pass that the limit allows, if passes go on being as long as the last.
+  const std::int64_t to_pass_end =
+      kMaxUnsavedIterations - (pace.into_pass + kMaxUnsavedIterations) % pace.pass_length;
+  const bool spares_bytes = to_pass_end >= pace.share_at_pass_end * last_interval_;
+  if (to_pass_end >= kShortestInterval && spares_bytes) last_interval_ = to_pass_end;
+  return last_interval_;
+}
+
+std::int64_t Pacer::interval_of_best_way(const Pace& pace) {
+  // The period just past held the save before this one, which the interval before had placed. One
+  // at the end of a long pass is unlike the rest, and would favour whichever way it fell to.
+  const bool is_unusual = pace.into_pass == 0 && pace.pass_length > kMaxUnsavedIterations;
+  if (!std::exchange(last_was_unusual_, is_unusual)) {
+    if (last_way_ == way_before_) costs_[last_way_].add(pace.period_s / last_interval_);
+    lengths_[way_before_].add(pace.save_s / pace.iteration_s);
+  }
 
   // If a save lasts longer than the limit, most of it would show anyway. If it is over in a few
   // iterations, hiding it hardly adds to the number of saves.
@@ -41,9 +65,9 @@ std::int64_t Pacer::next_interval(const Pace& pace) {
                   : length < kNegligible         ? hidden
                                                  : next_way();
   way_before_ = std::exchange(last_way_, way);
-  if (way == stopped) return last_interval_ = kMaxUnsavedIterations;
+  if (way == stopped) return kMaxUnsavedIterations;
   const double overlap = length > 0 ? kMargin * std::max(length, lengths_[hidden].typical()) : 1e9;
-  return last_interval_ = std::max<double>(kShortestInterval, kMaxUnsavedIterations - overlap);
+  return std::max<double>(kShortestInterval, kMaxUnsavedIterations - overlap);
 }
 
 /// Takes the faster way, but gives the other a short trial: soon after a change of mind, which some

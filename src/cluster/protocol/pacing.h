@@ -34,7 +34,13 @@ struct Pace {
   double iteration_s = 0;  // Without waits for saves.
   double save_s = 0;       // From a snapshot to the news that it was saved. 0 if not yet known.
   double period_s = 0;     // All the time between the two.
-  TESSEL_FIELDS(iteration_s, save_s, period_s)
+  /// A save at the end of an outer loop's pass may be much smaller. See job::Passes.
+  std::int64_t into_pass = 0, pass_length = 0;  // In iterations, at the snapshot; 0 if unknown.
+  double share_at_pass_end = 0;                 // Of the bytes of a save elsewhere; 0 if unknown.
+  TESSEL_FIELDS(iteration_s, save_s, period_s, into_pass, pass_length, share_at_pass_end)
+
+  /// Takes the worse of each.
+  void merge(const Pace& other);
 };
 
 /// Chooses how many iterations lie between one checkpoint and the next.
@@ -58,11 +64,13 @@ class Pacer {
     std::deque<double> values;
   };
   Way next_way();
+  std::int64_t interval_of_best_way(const Pace& pace);
 
   Recent costs_[2];    // For each way, the seconds an iteration, saves included.
   Recent lengths_[2];  // And how many iterations a save lasts.
   Way last_way_ = hidden, way_before_ = hidden, best_ = hidden;
   std::int64_t last_interval_ = 0;
+  bool last_was_unusual_ = false;
   std::int64_t until_trial_ = 6, trial_gap_ = 0, trial_left_ = 0;  // In saves.
 };
 

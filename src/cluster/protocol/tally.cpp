@@ -8,9 +8,7 @@ namespace {
 
 void merge(Report& into, Report from) {
   std::ranges::move(from.workers, std::back_inserter(into.workers));
-  into.pace.iteration_s = std::max(into.pace.iteration_s, from.pace.iteration_s);
-  into.pace.save_s = std::max(into.pace.save_s, from.pace.save_s);
-  into.pace.period_s = std::max(into.pace.period_s, from.pace.period_s);
+  into.pace.merge(from.pace);
   into.furthest = std::max(into.furthest, from.furthest);
   if (into.archive_error.empty()) into.archive_error = std::move(from.archive_error);
 }

@@ -52,7 +52,11 @@ class Team {
   /// The same with one state for each worker, not for each tile.
   void all_reduce_by_rank(std::span<const Field> fields);
 
-  const Routes& routes() const { return *routes_; }
+  /// For a collective that is about to follow them.
+  const Routes& routes(std::source_location where = std::source_location::current()) const {
+    endpoint_.check_lockstep([] { return std::string(); }, where);
+    return *routes_;
+  }
 
  private:
   void finish_round();

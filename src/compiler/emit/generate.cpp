@@ -33,6 +33,9 @@ class PlanWriter {
     }
     for (const auto& [step, procedure] : calls_)
       action<plan::Call>(step).entry = entries[procedure];
+    for (const auto& [step, guess] : guesses_)
+      action<plan::Iteration>(step).guesses.push_back(
+          {guess.array, entries[guess.procedure], program_.procedures[guess.procedure].arrays});
     return std::move(writer_).finish();
   }
 
@@ -129,6 +132,13 @@ class PlanWriter {
         call.procedure);
   }
 
+  void write(const Iteration& iteration) {
+    plan::Iteration step{iteration.marks, iteration.live};
+    if (iteration.is_last) step.is_last = writer_.slot(*iteration.is_last);
+    for (const Guess& guess : iteration.guesses) guesses_.emplace_back(here(), guess);
+    add(step);
+  }
+
   void write(const Declare& declare) {
     const Array& array = program_.arrays[declare.array];
     plan::Declare step{declare.array, writer_.slot(array.region.variable),
@@ -216,6 +226,7 @@ class PlanWriter {
   Span span_;
   std::map<Label, std::vector<StepId>> exits_;
   std::vector<std::pair<StepId, ProcedureId>> calls_;
+  std::vector<std::pair<StepId, Guess>> guesses_;
 };
 
 }  // namespace

@@ -188,7 +188,7 @@ void EffectAnalysis::add_call(Effects& effects, const Call& call) {
   if (call.result) effects.arrays.written.insert(*call.result);
   const auto& shared = program_.procedures[kMain].arrays;
   for (ProcedureId id : program_.procedures.ids()) {
-    if (id == kMain) continue;
+    if (id == kMain || program_.procedures[id].is_guess) continue;
     walk(program_.procedures[id].body, [&](const Statement& statement) {
       if (!blocks_of(statement).empty()) return;
       Touched<ArrayId> touched;
@@ -320,7 +320,9 @@ Effects EffectAnalysis::of(const Statement& statement) {
       [&](const Return& s) {
         if (s.array) reads(*s.array);
       },
-      [](const Iteration&) {},
+      [&](const Iteration& s) {
+if (s.is_last) effects.variables.read.insert(*s.is_last);
+},
       [&](const Declare& s) {
         const Array& array = program_.arrays[s.array];
         effects.variables.read = {array.region.variable};

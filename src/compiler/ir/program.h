@@ -238,13 +238,25 @@ struct Traversal {
   bool repeats = false;
 };
 
+// As in the plan.
+struct Guess {
+  ArrayId array;
+  ProcedureId procedure;
+};
+struct Iteration {
+  using Marks = plan::Iteration::Marks;
+  Marks marks = Marks::counted_trip;
+  std::optional<VariableId> is_last;
+  std::vector<Guess> guesses;
+  std::vector<ArrayId> live;
+};
+
 using plan::Alias;
 using plan::Assemble;
 using plan::Clear;
 using plan::Deliver;
 using plan::Fourier;
 using plan::Gather;
-using plan::Iteration;
 using plan::Multiply;
 using plan::MultiplyMatrices;
 using plan::Prepare;
@@ -274,12 +286,13 @@ struct Statement {
   }
 };
 
-/// Main, or a recursive function. Values go in and out through variables of main.
+/// Main, a recursive function or a guess. Values go in and out through variables of main.
 struct Procedure {
   std::string name;
   std::vector<VariableId> variables;  // Those that live in the frame.
   std::vector<ArrayId> arrays, parameters;
   Block body;
+  bool is_guess = false;  // Then nothing calls it.
 };
 constexpr ProcedureId kMain{0};
 

@@ -137,7 +137,12 @@ void StatementLowering::bind(VariableId source, std::optional<Expr> value) {
 }
 
 void StatementLowering::lower(const tree::Block& block) {
-  for (const tree::Stmt& stmt : block) lower(stmt);
+  const std::size_t outer_guesses = guesses_.size();
+  for (std::size_t i = 0; i < block.size(); ++i) {
+    lower(block[i]);
+    if (starts_a_residual(block, i)) lower_guess(std::span(block).first(i + 1));
+  }
+  guesses_.resize(outer_guesses);
 }
 
 void StatementLowering::lower(const tree::Stmt& stmt) {
@@ -279,6 +284,7 @@ void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loo
   }
 
   auto trip = [&] {
+    std::optional<VariableId> is_last;
     if (loop.counter) {
       const Expr count = builtin("range_count", Type::integer(), {range});
       exit_unless(apply(Op::less, Type::boolean(), {trips, count}), labels.after);
@@ -287,13 +293,14 @@ void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loo
           loop.counter->downward ? apply(Op::subtract, Type::integer(), {count, next}) : trips;
       bind(loop.counter->variable, builtin("range_index", Type::integer(), {range, position}));
       builder_.assign(VariableId(trips.id), next);
+      if (loop.iterate) is_last = builder_.hold(apply(Op::equal, Type::boolean(), {trips, count}));
     }
     lower(loop.prelude);
     if (loop.condition) exit_unless(value(*loop.condition), labels.after);
     if (labels.marks == Iteration::Marks::outer_trip)
       builder_.emit(Iteration{Iteration::Marks::outer_trip_start});
     scope(labels.next_trip, [&] { lower(loop.body); });
-    if (labels.marks) builder_.emit(Iteration{*labels.marks});
+    if (labels.marks) builder_.emit(Iteration{*labels.marks, is_last, guesses()});
   };
 
   const CountedLoop outer_counted = counted_loop_;

@@ -66,6 +66,15 @@ class StatementLowering {
   void exit_unless(Expr condition, Label label);
   void scope(Label label, const std::function<void()>& build);
 
+  // guesses.cpp
+  bool starts_a_residual(const tree::Block& block, std::size_t at) const;
+  /// Of the last of these.
+  void lower_guess(std::span<const tree::Stmt> statements);
+  /// A recursive function is lowered once, for callers that may have made none.
+  std::vector<Guess> guesses() const {
+    return builder_.procedure == kMain ? guesses_ : std::vector<Guess>();
+  }
+
   // calls.cpp
   void lower(const tree::Call& call);
   void lower(const tree::Return& result);
@@ -85,6 +94,7 @@ class StatementLowering {
   std::map<std::pair<tree::FunctionId, CountedLoop>, Linkage> linkages_;
   std::map<ArrayId, tree::ArrayId> sources_;
   std::set<tree::ArrayId> changing_;
+  std::vector<Guess> guesses_;  // Those whose statements run on every path to here.
   std::set<Label> exited_;
   CountedLoop counted_loop_ = CountedLoop::none;
 };

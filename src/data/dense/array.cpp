@@ -79,7 +79,7 @@ void Array::fill_border() {
 
 void Array::mark_written() {
   mark_partly_written();
-  for (Tile& tile : tiles_) tile.version = version_;
+  for (Tile& tile : tiles_) tile.changes.add(tile.box, version_);
 }
 
 void Array::mark_partly_written() {

@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/types/type.h"
+#include "data/dense/changes.h"
 #include "data/dense/layout.h"
 #include "data/dense/patch.h"
 
@@ -36,8 +37,7 @@ struct Tile {
   /// The layout's box; but a worker's first tile of a replicated array holds the whole region.
   Box box;
   Patch patch;  // Covers the box and its ghosts.
-  /// Changes with the values in the box. It is 0 until they are first written.
-  std::uint64_t version = 0;
+  Changes changes;
   Buffer memory;
 };
 
@@ -61,9 +61,15 @@ class Array {
 
   /// Whatever writes elements says so, on every worker, whether or not that worker stored any.
   void mark_written();
-  /// The same, but of this worker's tiles only those named to `mark_tile_written` change version.
+  /// The same, but a checkpoint will store only what is then named to the next two.
   void mark_partly_written();
-  void mark_tile_written(int number) { tiles_[number - owned_.first].version = version_; }
+  void mark_tile_written(int number) { mark_box_written(number, tile(number).box); }
+  void mark_box_written(int number, const Box& box) {
+    tiles_[number - owned_.first].changes.add(box, version_);
+  }
+  std::span<const Changes::Extent> seal_changes(int number) {
+    return tiles_[number - owned_.first].changes.seal(element_bytes());
+  }
   /// Changes with each write, on all workers at once. No two arrays with different values share
   /// one. It is 0 until the first write.
   std::uint64_t version() const { return version_; }

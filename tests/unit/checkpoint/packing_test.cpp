@@ -41,6 +41,8 @@ TEST(Packing, EveryBitSurvives) {
       word = (random() & 0x800f'ffff'ffff'ffff) | (least + random() % spread) % 2048 << 52;
       if (int(random() % 64) < oddness) word = std::bit_cast<std::uint64_t>(odd[random() % 8]);
     }
+    if (trial % 3 == 0)
+      for (std::uint64_t& word : words) word >>= random() % 50 ? trial / 3 % 64 : random() % 64;
     std::fill_n(words.begin(), trial % 5 ? 0 : words.size() / 2, 0);
     const auto bytes = std::as_bytes(std::span(words));
     round_trip(bytes.subspan(trial % 7 ? 0 : 3), 1 + random() % 5000);
@@ -54,6 +56,8 @@ TEST(Packing, DoublesAndZerosShrinkAndNoiseHardlyGrows) {
   EXPECT_LT(share(), 0.005);
   for (double& value : values) value = std::normal_distribution()(random);
   EXPECT_LT(share(), 0.9);
+  for (double& value : values) value = std::bit_cast<double>(random() >> 44);
+  EXPECT_LT(share(), 22.0 / 64);
   for (double& value : values) value = std::bit_cast<double>(random());
   EXPECT_LT(share(), 1.005);
 }

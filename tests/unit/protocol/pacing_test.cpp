@@ -50,5 +50,19 @@ TEST(Pacer, IsNotMisledForLongByASlowSpell) {
   EXPECT_LT(stops, 35);
 }
 
+TEST(Pacer, SavesAtTheEndsOfPassesIfLessIsLiveThere) {
+  const auto saves = [](std::int64_t length, double share) {
+    Pacer pacer;
+    std::vector<std::int64_t> at{25};
+    while (at.back() < 550)
+      at.push_back(at.back() + pacer.next_interval({1, 99, 149, at.back() % length, length, share}));
+    return std::vector(at.end() - 5, at.end());
+  };
+  EXPECT_THAT(saves(200, 0.3), testing::ElementsAre(350, 400, 450, 500, 550));
+  EXPECT_THAT(saves(30, 0.3), testing::ElementsAre(450, 480, 510, 540, 570));
+  const auto without_gain = saves(30, 1);
+  EXPECT_GE(without_gain.back() - without_gain.front(), 4 * 50);
+}
+
 }  // namespace
 }  // namespace tessel::protocol

@@ -156,6 +156,81 @@ TEST_F(Resume, OnlyLiveTilesThatChangedAreStored) {
   expect_same_end_from_every_snapshot(5);
 }
 
+TEST_F(Resume, AHistoryIsStoredOnceWhicheverWayItGrows) {
+  compile(R"(
+    var u: [0..70000] f64
+    var by_rows: [0..8, 0..70000] f64
+    var by_columns: [0..70000, 0..8] f64
+    var ring: [0..3, 0..70000] f64
+    iterate k in 0..8 {
+      [i in 0..70000] u = random(k, i)
+      [i in 0..70000] by_rows[k, i] = u[i]
+      [i in 0..70000] by_columns[i, k] = u[i] + 1
+      [i in 0..70000] ring[k % 3, i] += u[i]
+    }
+    print "{sum(by_rows * by_rows)} {sum(by_columns * by_columns)} {sum(ring * ring)}")");
+  const std::size_t layer = 560000, small = 20000;
+  EXPECT_LT(all_bytes(8) - all_bytes(2), (2 * 6 + 3) * layer + small);
+  EXPECT_LT(new_bytes(8), (1 + 1 + 3) * layer + small);
+  expect_same_end_from_every_snapshot(8);
+}
+
+TEST_F(Resume, TheLastTripOfAPassIsSavedWhereLeastIsLive) {
+  compile(R"(
+    var model, step: [0..70000] f64
+    for pass in 0..2 {
+      [i in 0..70000] step = random(pass, i) + model
+      iterate k in 0..3 { step = step * step / 8; model += step }
+      print sum(model)
+    })");
+  EXPECT_THAT(whole_log_, HasSubstr("6 iterations"));
+  EXPECT_GT(all_bytes(2), 2 * 560000);
+  EXPECT_LT(all_bytes(3), 600000);
+  expect_same_end_from_every_snapshot(6);
+}
+
+constexpr const char* kSolver = R"(
+    import solvers
+    region Line = [0..7000]
+    var A: [Line, Line] f64 sparse
+    [i in Line] A[i, i] = 3 + random(1, i)
+    [i in 0..6999] { A[i, i + 1] = -1; A[i + 1, i] = -1 }
+    fn apply(v: [Line] f64) -> [Line] f64 {
+      var y: [Line] f64
+      [i in Line] y = sum[j in Line](A[i, j] * v[j])
+      return y
+    }
+    var b, x: [Line] f64
+    [i in Line] b = 1000 * random(2, i)
+    let outcome = cg(apply, b, x, 0, 8)
+    print "{sum(x * x):.17e} {sum(b)}")";
+
+TEST_F(Resume, AResidualIsStoredAsItsDistanceFromAGuess) {
+  compile(kSolver);
+  std::size_t narrow = 0;
+  for (const auto& file : fs::recursive_directory_iterator(snapshot(2))) {
+    const std::string bytes = file.is_regular_file() ? read_file(file.path()) : "";
+    for (std::size_t at = 0; at + 8 <= bytes.size(); at += 8)
+      narrow += bytes.compare(at + 3, 5, std::string(5, '\0')) == 0;
+  }
+  EXPECT_GT(narrow, 7000);
+  expect_same_end_from_every_snapshot(8);
+}
+
+TEST_F(Resume, AGuessThatFailsIsNotTheProgramsError) {
+  compile(R"(
+    region Line = [0..7000]
+    var A: [Line, Line] f64
+    [i in Line] A[i, i] = 2
+    var r, x: [Line] f64 = 1
+    [i in Line] r = 5 - sum[j in Line](A[i, j] * x[j])
+    iterate k in 0..4 { r = r / 2; x = x * inf }
+    [i in Line] r += sum[j in Line](A[i, j] * r[j])
+    print "{sum(r)} {max(x)}")");
+  EXPECT_THAT(whole_log_, HasSubstr("3937.5 inf"));
+  expect_same_end_from_every_snapshot(4);
+}
+
 TEST_F(Resume, DataFromAFileThatTheJobWritesIsState) {
   compile(R"(
     var a, b: [0..50] int

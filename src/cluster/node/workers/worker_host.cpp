@@ -134,7 +134,12 @@ void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot
     pace.save_s = Seconds(board_.gate_posted() - *before).count();
     pace.period_s = Seconds(began - *before).count();
   }
-  board_.post_parcel(index_, {stager_.stage(iteration, state), pace});
+  checkpoint::Parcel parcel = stager_.stage(iteration, state);
+  pace.into_pass = iteration - state.passes.last_end;
+  pace.pass_length = state.passes.last_length;
+  (pace.into_pass == 0 ? bytes_at_pass_end_ : bytes_elsewhere_) = parcel.bytes;
+  if (bytes_elsewhere_ > 0) pace.share_at_pass_end = bytes_at_pass_end_ / bytes_elsewhere_;
+  board_.post_parcel(index_, {std::move(parcel), pace});
   staged_ = iteration;
   computing_since_ = Clock::now();
 }

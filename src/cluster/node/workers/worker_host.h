@@ -58,6 +58,7 @@ class WorkerHost final : public job::Host {
   std::optional<std::vector<job::SavedImage>> images_;
   std::int64_t staged_ = 0, next_line_ = 0;
   WriteNumber next_write_;
+  double bytes_at_pass_end_ = 0, bytes_elsewhere_ = 0;  // Of the last parcel of each kind.
   std::optional<Clock::time_point> last_snapshot_;
   Clock::time_point computing_since_;  // The last snapshot's end, moved on by each wait since.
 };

@@ -1,0 +1,70 @@
+// Keeps, of what lowering has proposed to make saves smaller, that which is valid.
+#include <algorithm>
+#include <ranges>
+
+#include "compiler/ir/effects.h"
+#include "compiler/ir/walk.h"
+#include "compiler/passes/passes.h"
+
+namespace tessel::passes {
+namespace {
+
+using namespace ir;
+
+/// A loop's last trip may be left to the loop around it only if nothing else can end an iteration
+/// first. `outer_is_next` says that after the block, the next Iteration ends an outer trip.
+void check_last_trips(EffectAnalysis& effects, Block& block, bool outer_is_next) {
+  for (Statement& statement : block | std::views::reverse) {
+    if (auto* iteration = statement.as<Iteration>()) {
+      iteration->is_last.reset();
+      outer_is_next = iteration->marks == Iteration::Marks::outer_trip;
+    } else if (auto* loop = statement.as<Repeat>()) {
+      auto* end = loop->body.empty() ? nullptr : loop->body.back().as<Iteration>();
+      const auto is_last = end && outer_is_next ? end->is_last : std::nullopt;
+      check_last_trips(effects, loop->body, false);
+      if (end) end->is_last = is_last;
+      outer_is_next = false;
+    } else {
+      for (Block* inner : blocks_of(statement)) check_last_trips(effects, *inner, outer_is_next);
+      outer_is_next = outer_is_next && !effects.of(statement).barrier;
+    }
+  }
+}
+
+/// A restored job computes the guesses in order, each from arrays that it has by then.
+void check_guesses(const Program& program, EffectAnalysis& effects, Iteration& iteration) {
+  std::set<ArrayId> available(iteration.live.begin(), iteration.live.end());
+  std::vector<Guess> kept;
+  for (const Guess& guess : iteration.guesses | std::views::reverse) {
+    const Procedure& procedure = program.procedures[guess.procedure];
+    Effects all;
+    for (const Statement& statement : procedure.body) all.merge(effects.of(statement));
+    for (ArrayId own : procedure.arrays) all.arrays.read.erase(own);
+    if (!available.contains(guess.array) || all.arrays.read.contains(guess.array) ||
+        !std::ranges::includes(available, all.arrays.read))
+      continue;
+    available.erase(guess.array);
+    kept.insert(kept.begin(), guess);
+  }
+  iteration.guesses = std::move(kept);
+}
+
+}  // namespace
+
+void plan_saves(Program& program) {
+  EffectAnalysis effects(program);
+  for (Procedure& procedure : program.procedures) check_last_trips(effects, procedure.body, false);
+  std::set<ProcedureId> used;
+  for_each_block(program, [&](Block& block) {
+    for (Statement& statement : block) {
+      auto* iteration = statement.as<Iteration>();
+      if (!iteration) continue;
+      check_guesses(program, effects, *iteration);
+      for (const Guess& guess : iteration->guesses) used.insert(guess.procedure);
+    }
+  });
+  for (ProcedureId id : program.procedures.ids())
+    if (program.procedures[id].is_guess && !used.contains(id)) program.procedures[id].body.clear();
+}
+
+}  // namespace tessel::passes
