@@ -69,7 +69,8 @@ class Explainer {
 
   std::string run() && {
     text_ += "Arrays\n";
-    for (const Procedure& procedure : program_.procedures) if (!procedure.is_guess) describe_arrays(procedure.body);
+    for (const Procedure& procedure : program_.procedures)
+      if (!procedure.is_guess) describe_arrays(procedure.body);
     for (ProcedureId id : program_.procedures.ids()) {
       if (program_.procedures[id].is_guess) continue;
       text_ += id == kMain ? "\nSteps\n"

@@ -14,7 +14,8 @@ namespace tessel::runtime {
 
 using kernel::kDeepestCalls;
 
-Executor::Executor(Worker& worker) : worker_(worker), instances_(worker.instances), guesses_(worker, [this] { take_step(); }) {
+Executor::Executor(Worker& worker)
+    : worker_(worker), instances_(worker.instances), guesses_(worker, [this] { take_step(); }) {
   kept_.items.resize(worker.plan.steps.size());
 }
 

@@ -5,8 +5,8 @@
 
 #include "data/dense/indirect.h"
 #include "runtime/fourier_step.h"
-#include "runtime/line_sweeper.h"
 #include "runtime/guesses.h"
+#include "runtime/line_sweeper.h"
 #include "runtime/meter.h"
 #include "runtime/query_steps.h"
 #include "runtime/sweeper.h"

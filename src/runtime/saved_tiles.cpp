@@ -136,7 +136,8 @@ void Distances::add_to(job::Snapshot& snapshot, std::uint64_t first_key) const {
   for (const Label* label = labels_.data(); job::Snapshot::Image & image : snapshot.images) {
     const dense::Tile& tile = distances_.tile(image.tile);
     if (is_saved(distances_, image.tile))
-      image.pieces.push_back(piece_of(first_key, distances_.version(), tile.patch, tile.box, *label));
+      image.pieces.push_back(
+          piece_of(first_key, distances_.version(), tile.patch, tile.box, *label));
     ++label;
   }
 }
@@ -150,11 +151,12 @@ void Distances::restore(std::span<const job::SavedImage> images, std::uint64_t f
       const auto label = label_of<Label>(piece);
       unpack_piece<Label>(piece, tile, tile.box);
       Word checksum = 0;
-      for_each_row_of_both(tile, guess.tile(image.tile), [&](Word* values, Word* other, auto count) {
-        checksum *= 3;
-        for (std::int64_t i = 0; i < count; ++i)
-          checksum += values[i] = other[i] + label.bias + unzigzag(values[i]);
-      });
+      for_each_row_of_both(tile, guess.tile(image.tile),
+                           [&](Word* values, Word* other, auto count) {
+                             checksum *= 3;
+                             for (std::int64_t i = 0; i < count; ++i)
+                               checksum += values[i] = other[i] + label.bias + unzigzag(values[i]);
+                           });
       TESSEL_CHECK(checksum == label.checksum, "a guess has other bits than when it was saved");
     }
   }

@@ -13,7 +13,9 @@ namespace {
 
 enum Key : std::uint64_t { kHeaderKey, kControlKey, kFrameKey, kLayoutsKey };
 
-std::uint64_t first_key_of(const Instance& instance) { return (instance.serial + 1) * kKeysOfAnArray; }
+std::uint64_t first_key_of(const Instance& instance) {
+  return (instance.serial + 1) * kKeysOfAnArray;
+}
 
 /// A value that is plain bytes, for cereal.
 template <class Value>
@@ -172,8 +174,8 @@ void restore_entries(Worker& worker, Instance& instance, std::span<const job::Sa
   sparse::EntryList entries(size_of(array.element));
   for (int tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile) {
     const job::SavedImage& image = *std::ranges::find(images, tile, &job::SavedImage::tile);
-    entries.append(sparse::EntryList::from_image(
-        find_piece(image, first_key_of(instance)), entries.element_bytes()));
+    entries.append(sparse::EntryList::from_image(find_piece(image, first_key_of(instance)),
+                                                 entries.element_bytes()));
   }
   worker.instances.make_sparse(
       instance,
@@ -256,7 +258,8 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration, Gu
   }
   for (const SavedInstance& saved : instances) {
     Instance& instance = *worker.instances.all().at(saved.serial);
-    if (saved.values == SavedInstance::Values::in_tiles) add_tiles(snapshot, first_key_of(instance), *instance.dense);
+    if (saved.values == SavedInstance::Values::in_tiles)
+      add_tiles(snapshot, first_key_of(instance), *instance.dense);
     if (saved.values == SavedInstance::Values::in_entries) add_entries(snapshot, instance);
   }
   return snapshot;

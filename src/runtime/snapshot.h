@@ -14,8 +14,8 @@
 
 namespace tessel::runtime {
 
-/// Sends nothing unless the iteration has guesses. A trap that this worker has noted and the others have not yet heard of is saved
-/// too, so a resumed job ends with the same error.
+/// Sends nothing unless the iteration has guesses. A trap that this worker has noted and the others
+/// have not yet heard of is saved too, so a resumed job ends with the same error.
 job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration, Guesses& guesses);
 
 /// Collective, on workers that have run no step.

@@ -15,7 +15,8 @@ namespace tessel::job {
 
 class Caller;
 
-/// The trips of a loop around an `iterate`. Less is live at their ends, so saves are best made there.
+/// The trips of a loop around an `iterate`. Less is live at their ends, so saves are best made
+/// there.
 struct Passes {
   std::int64_t last_end = 0, last_length = 0;  // In iterations; 0 until one has ended.
 };
@@ -85,9 +86,10 @@ class Host {
   /// The worker is about to run its first step, with `iteration` iterations complete.
   virtual void running(std::int64_t iteration) = 0;
 
-  /// Every worker calls this after each iteration, counted from 1. The host may take a snapshot, which is collective,
-  /// and blocks for as long as going on would pass the limit of unsaved iterations. While it
-  /// blocks it calls `progress` now and then, so that this worker's messages still arrive.
+  /// Every worker calls this after each iteration, counted from 1. The host may take a snapshot,
+  /// which is collective, and blocks for as long as going on would pass the limit of unsaved
+  /// iterations. While it blocks it calls `progress` now and then, so that this worker's messages
+  /// still arrive.
   virtual void end_iteration(std::int64_t iteration, const std::function<Snapshot()>& snapshot,
                              const std::function<void()>& progress) = 0;
 

@@ -321,8 +321,8 @@ Effects EffectAnalysis::of(const Statement& statement) {
         if (s.array) reads(*s.array);
       },
       [&](const Iteration& s) {
-if (s.is_last) effects.variables.read.insert(*s.is_last);
-},
+        if (s.is_last) effects.variables.read.insert(*s.is_last);
+      },
       [&](const Declare& s) {
         const Array& array = program_.arrays[s.array];
         effects.variables.read = {array.region.variable};

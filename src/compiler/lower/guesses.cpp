@@ -59,7 +59,8 @@ bool is_plain(const Statement& statement) {
 }
 
 /// Whether it can be run at any time without changing what the program computes. Reading only
-/// constant scalars, it meets only the regions that the statement itself met, and settles no layout.
+/// constant scalars, it meets only the regions that the statement itself met, and settles no
+/// layout.
 bool is_harmless(const Builder& builder, const Procedure& procedure) {
   bool plain = true;
   walk(procedure.body, [&](const Statement& statement) { plain &= is_plain(statement); });

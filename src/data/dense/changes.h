@@ -8,7 +8,8 @@
 
 namespace tessel::dense {
 
-/// A log of the boxes in which a tile has been written, one for each checkpoint that found a change.
+/// A log of the boxes in which a tile has been written, one for each checkpoint that found a
+/// change.
 ///
 /// Boxes may overlap. But if each is stored when it appears, and they are copied back in order,
 /// every element that was ever written gets its latest value. Boxes suit a history that grows along

@@ -55,7 +55,8 @@ TEST(Pacer, SavesAtTheEndsOfPassesIfLessIsLiveThere) {
     Pacer pacer;
     std::vector<std::int64_t> at{25};
     while (at.back() < 550)
-      at.push_back(at.back() + pacer.next_interval({1, 99, 149, at.back() % length, length, share}));
+      at.push_back(at.back() +
+                   pacer.next_interval({1, 99, 149, at.back() % length, length, share}));
     return std::vector(at.end() - 5, at.end());
   };
   EXPECT_THAT(saves(200, 0.3), testing::ElementsAre(350, 400, 450, 500, 550));
