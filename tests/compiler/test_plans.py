@@ -187,3 +187,28 @@ def test_the_profile_lists_every_line_of_a_fused_loop(tessel):
     lines = ["let d = a@(1, 0) + a@(-1, 0)", "let e = 3 * d + b", "c = e * e + c", "total += sum(c)"]
     profile = tessel("run", tessel.write(in_loop("\n".join(lines), GRID.replace("20", "900"))), "--profile").stderr
     assert all(line in profile for line in lines)
+
+
+def last_ir(tessel, text):
+    """The IR after the last pass that changed it, and the loop nests."""
+    sections = tessel("explain", tessel.write(text), "--dump-ir").stdout.split("== ")
+    return [part for part in sections[:-1] if "no change" not in part][-1], sections[-1]
+
+
+def test_leapfrog_stores_over_the_level_that_is_dying(tessel):
+    body = "let next = 2 * a - b + a@(1, 0) + a@(-1, 0); b = a; a = next"
+    program, nests = last_ir(tessel, in_loop(body, results="a, b"))
+    assert "store b#" in nests and "store next#" not in nests
+    assert "Declare" not in program.split("repeat")[1]
+
+
+def test_a_direction_that_is_an_argument_is_served_by_ghosts(tessel):
+    slope = "direction X = (1, 0)\nfn slope(p: [Grid] f64, d: (int, int)) -> [Grid] f64 = p@(2 * d) - p@(-d)"
+    text = explained(tessel, in_loop("b = slope(a, X)", GRID + slope))
+    assert "ghosts (1, 0) below and (2, 0) above" in text and "fetches" not in text
+
+
+def test_a_loop_is_split_around_what_cannot_be_vectorised(tessel):
+    extern = 'extern fn j0(x: f64) -> f64 from "libm.so.6"'
+    nests = last_ir(tessel, in_loop("b = exp(a) * cos(a + k); c = j0(a)", GRID + extern))[1].split("nest of")
+    assert not any("j0" in nest and "exp" in nest for nest in nests)

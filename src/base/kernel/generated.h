@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/kernel/builtins.h"
+#include "base/kernel/division.h"
 #include "base/kernel/rows.h"
 #include "base/kernel/scalar.h"
 #include "base/kernel/subscripts.h"
@@ -229,6 +230,15 @@ inline To float_to_integer(Hasty& checker, From x) {
   constexpr double kShift = 0x1.8p52, kLimit = sizeof(To) == 8 ? 0x1p51 : 0x1p31;
   checker.failures |= !(abs(double(x)) < kLimit);
   return To(word_of(__builtin_trunc(double(x)) + kShift) - uint64_t(word_of(kShift)));
+}
+
+template <Integer T>
+inline Division<T> division(const Careful&, T x, T y) {
+  return {divide(x, y), remainder(x, y)};
+}
+template <Integer T>
+inline Division<T> division(const Hopeful&, T x, T y) {
+  return divide_in_lanes(x, y);
 }
 
 /// Counts a call of a recursive function for as long as it lasts.

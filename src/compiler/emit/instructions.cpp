@@ -98,7 +98,7 @@ NestText spell(Writer& writer, const Operands& operands, const loops::Pipeline& 
   NestText text;
   Speller speller(writer, operands, text);
   text.per_call = speller.spell(nest.per_call);
-  text.per_row = speller.spell(nest.per_row);
+  text.per_row = "constexpr int64_t x = 0;\n" + speller.spell(nest.per_row);
   text.per_index = speller.spell(nest.per_index);
   text.variables.erase(text.variables.lower_bound(VariableId(pipeline.first_local)),
                        text.variables.end());

@@ -26,10 +26,12 @@ class NestWriter {
     nest_.variables.insert(region.variable);
   }
 
-  enum class Checks { as_they_come, by_row };
+  enum class Checks { as_they_come, by_row, outside_rows };
 
   std::string write(Checks checks) const {
-    std::string code = writer_.load(nest_.variables) + set_up() + nest_.per_call;
+    std::string code = writer_.load(nest_.variables) + set_up();
+    for (int d = 0; d <= last_; ++d) code += fmt::format("k.move_to({0}, low{0});\n", d);
+    code += nest_.per_call;
     for (int d = 0; d < last_; ++d)
       code += fmt::format("for (int64_t p{0} = low{0}; p{0} < high{0}; ++p{0}) {{\n{1}", d,
                           index(d, fmt::format("p{}", d)));
@@ -139,6 +141,7 @@ class NestWriter {
   std::string row(Checks checks) const {
     const std::string body = index(last_, fmt::format("low{} + x", last_)) + nest_.per_index;
     if (checks == Checks::as_they_come) return row(body);
+    if (checks == Checks::outside_rows) return row("tk::Hopeful k{context};\n" + body);
     // GCC vectorises the noting of failures only if it is done once for each index.
     const bool stores = std::ranges::any_of(
         nest_.operands, [&](std::uint32_t i) { return operands_.list()[i].writes; });
@@ -258,10 +261,12 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
   const std::string parameters = "const tk::Context* context, const tk::Block* block";
   const NestWriter nest_writer(writer, region, operands, pipeline, nest);
   const std::string store = nest_writer.store_lanes();
-  const std::string loops = nest_writer.write(NestWriter::Checks::as_they_come) + store;
   const std::string guard = nest_writer.fall_back_to_rows();
-  if (!can_fail(writer, nest))
-    return writer.add_kernel(parameters, guard + "tk::Hopeful k{context};\n" + loops);
+  if (!can_fail(writer, {.per_index = nest.per_index}))
+    return writer.add_kernel(parameters, guard + "tk::Careful k{context};\n" +
+                                             nest_writer.write(NestWriter::Checks::outside_rows) +
+                                             store);
+  const std::string loops = nest_writer.write(NestWriter::Checks::as_they_come) + store;
   if (!is_repeatable(nest))
     return writer.add_kernel(parameters, guard + "tk::Careful k{context};\n" + loops);
 

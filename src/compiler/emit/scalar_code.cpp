@@ -68,6 +68,11 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
     const int number = add_check({expr.name, expr.op == Op::within, expr.span});
     return fmt::format("tk::{}(k, {}, {})", name, number, operands());
   };
+  // A loop of the program's own seldom vectorises, and one division at a time is faster as it is.
+  const bool divides_in_lanes = expr.type.is_integer() && loop_depth_ == 0;
+  auto division = [&](const char* part) {
+    return fmt::format("tk::division(k, {}).{}", operands(), part);
+  };
   switch (expr.op) {
     // clang-format off
     case Op::literal: return types_.literal(expr.type, expr.value);
@@ -76,7 +81,7 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
     case Op::add: return function("add");
     case Op::subtract: return function("subtract");
     case Op::multiply: return function("multiply");
-    case Op::divide: return function("divide");
+    case Op::divide: return divides_in_lanes ? division("quotient") : function("divide");
     case Op::equal: return infix("==");
     case Op::not_equal: return infix("!=");
     case Op::less: return infix("<");
@@ -88,7 +93,9 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
       if (expr.type.is_integer() && expr.operands[0].type.is_float())
         return fmt::format("tk::float_to_integer<{}>(k, {})", type(expr.type), operand(0));
       return generic("convert");
-    case Op::builtin: return expr.name == "tile_count" ? "k.context->tiles" : function(expr.name);
+    case Op::builtin:
+      if (expr.name == "remainder" && divides_in_lanes) return division("remainder");
+      return expr.name == "tile_count" ? "k.context->tiles" : function(expr.name);
     case Op::call: return call(tree::FunctionId(expr.id), operands());
     case Op::nonzero: return check("nonzero");
     case Op::within: return check("within");
@@ -233,9 +240,11 @@ std::string Writer::loop(const tree::Loop& loop) {
   // The harmless values that follow a trap might never end the loop.
   if (!loop.counter && effects.of(tree::Stmt{loop}).can_fail)
     body = "if (k.failed()) " + give_up_ + "\n";
+  ++loop_depth_;
   for (const tree::Stmt& stmt : loop.prelude) body += statement(stmt);
   if (loop.condition) body += fmt::format("if (!{}) break;\n", expression(*loop.condition));
   for (const tree::Stmt& stmt : loop.body) body += statement(stmt);
+  --loop_depth_;
   return "{\n" + head + body + "}\n}\n";
 }
 

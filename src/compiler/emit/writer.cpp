@@ -34,6 +34,8 @@ std::string Writer::name(VariableId variable) { return fmt::format("v{}", variab
 
 std::string Writer::load(VariableId name, VariableId from) {
   constexpr std::size_t kLargestCopy = 160;  // Any region.
+  if (const auto known = program.constants.find(from); known != program.constants.end())
+    return fmt::format("const auto {} = {};\n", Writer::name(name), expression(known->second));
   const Type& held = type_of(from);
   return fmt::format("const auto{} {} = tk::at<{}>(context->frame, {});\n",
                      size_of(held) > kLargestCopy ? "&" : "", Writer::name(name), type(held),

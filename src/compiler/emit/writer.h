@@ -80,6 +80,7 @@ class Writer {
   std::set<std::uint32_t> externs_written_;
   std::string declarations_, definitions_, give_up_ = "return;";
   std::vector<std::string> pieces_;
+  int loop_depth_ = 0;
 };
 
 }  // namespace tessel::emit

@@ -67,6 +67,36 @@ bool is_recursive(const tree::Program& source, tree::FunctionId function) {
   return callees.contains(function);
 }
 
+bool has_open_loop(const tree::Program& source, tree::FunctionId function) {
+  std::set<tree::FunctionId> reached{function};
+  add_callees(source, function, reached);
+  bool found = is_recursive(source, function);
+  for (tree::FunctionId id : reached)
+    for_each_statement(source.functions[id].body, [&](const tree::Stmt& stmt) {
+      const auto* loop = std::get_if<tree::Loop>(&stmt.node);
+      found |= (loop && loop->condition) || std::holds_alternative<tree::Break>(stmt.node);
+    });
+  return found;
+}
+
+bool calls_extern(const Program& program, const Expr& expr) {
+  if (program.source.externs.empty()) return false;
+  bool found = false;
+  std::set<tree::FunctionId> reached;
+  const auto search = [&](const Expr& whole) {
+    found |= contains(whole, [](const Expr& part) { return part.op == Op::extern_call; });
+  };
+  search(expr);
+  walk(expr, [&](const Expr& part) {
+    if (part.op == Op::call && reached.emplace(part.id).second)
+      add_callees(program.source, tree::FunctionId(part.id), reached);
+  });
+  for (tree::FunctionId id : reached)
+    for_each_statement(program.source.functions[id].body,
+                       [&](const tree::Stmt& stmt) { for_each_expression(stmt, search); });
+  return found;
+}
+
 void Effects::merge(const Effects& other) {
   merge_into(variables, other.variables);
   merge_into(arrays, other.arrays);

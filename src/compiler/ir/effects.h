@@ -72,6 +72,11 @@ std::vector<Region> regions_laid_out(const Program& program, const Statement& st
 /// Whether a pure function can come to call itself. If so it can fail, by going too deep.
 bool is_recursive(const tree::Program& source, tree::FunctionId function);
 
+/// Whether it, or a function that it calls, has a loop whose trips are not counted beforehand.
+bool has_open_loop(const tree::Program& source, tree::FunctionId function);
+/// Directly, or through functions.
+bool calls_extern(const Program& program, const Expr& expr);
+
 /// Whether reading the element can never be an error.
 bool always_readable(const Program& program, const Expr& element, const Region& region);
 

@@ -306,6 +306,8 @@ struct Program {
   tree::Program source;
   std::array<VariableId, kernel::kMaxRank> indices;
   std::vector<Parameter> parameters;
+  /// Variables whose values are known, so that functions and steps that name them see numbers.
+  std::map<VariableId, Expr> constants;
   IdVector<ArrayId, Array> arrays;
   IdVector<ReductionId, Reduction> reductions;
   IdVector<ProductId, Product> products;

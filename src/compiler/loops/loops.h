@@ -17,6 +17,12 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, const 
 /// one that the stage has stored is taken from the local that was stored.
 Pipeline translate(const ir::Program& program, const ir::Sweep& sweep, const SlotOf& slot_of);
 
+/// Moves what is the same along a row, or throughout a block, out of the loop over indices.
+void hoist_invariants(const ir::Program& program, int rank, Pipeline& pipeline, Nest& nest);
+
+/// Cuts the nest around what would keep the rest from vectorising, if that is worth some columns.
+std::vector<Nest> split_loop(const ir::Program& program, Pipeline& pipeline, const Nest& nest);
+
 std::string print(const ir::Program& program, const Pipeline& pipeline);
 
 }  // namespace tessel::loops

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "compiler/ir/affine.h"
+#include "compiler/ir/constants.h"
 #include "compiler/ir/walk.h"
 
 namespace tessel::lower {
@@ -96,6 +97,7 @@ void Builder::declare(VariableId variable, std::optional<Expr> value, bool const
     definitions_.insert_or_assign(variable, *value);
   }
   if (constant) constants_.insert(variable);
+  if (constant && value && is_whole_constant(*value)) program.constants.emplace(variable, *value);
   emit(Scalar{{tree::Declare{variable, std::move(value)}, span}});
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "compiler/ir/constants.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/lower.h"
 #include "compiler/lower/sparse_zeros.h"
@@ -58,6 +59,7 @@ Expr StatementLowering::rename(Expr expr) {
         part.span = span;
       }
     }
+    fold_constants(part);
   });
   return expr;
 }
@@ -131,7 +133,7 @@ void StatementLowering::bind(VariableId source, std::optional<Expr> value) {
   if (current_ != &main_)
     variable = builder_.new_local(source_.variables[source].name, source_.variables[source].type);
   const bool is_copy = constant && value && builder_.is_constant(*value) &&
-                       (value->op == Op::variable || constant_of(*value));
+                       (value->op == Op::variable || is_whole_constant(*value));
   if (!is_copy || current_ == &main_) builder_.declare(variable, value, constant);
   current_->variables.insert_or_assign(source, is_copy ? *value : builder_.read(variable));
 }

@@ -52,6 +52,14 @@ void find_round_trips(ir::Program& program);
 /// to memory however little it computes. Leaves a remark on each round that says why it is there.
 void schedule(ir::Program& program);
 
+/// Stores a new array over an input that the same index reads for the last time, as in leapfrog's
+/// `next = 2 * now - before + ...`. The loop then cycles two buffers, and not three.
+void overwrite_dying_arrays(ir::Program& program);
+
+/// Declares before a loop the temporaries that it swaps with other arrays, so that their storage
+/// keeps its border from trip to trip.
+void keep_spare_arrays(ir::Program& program);
+
 /// Gives each array the ghosts that its shifts need.
 void size_ghosts(ir::Program& program);
 

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/rounding.h"
+#include "data/dense/border.h"
 
 namespace tessel::dense {
 namespace {
@@ -71,7 +72,10 @@ void Array::allocate(Tile& tile, Buffer::Start start) const {
 }
 
 void Array::fill_border() {
+  if (echoes(format_.border)) border_held_.reset();
   if (format_.border != Border::constant || !format_.has_ghosts()) return;
+  if (border_held_ == format_.border_value) return;
+  border_held_ = format_.border_value;
   for (const Tile& tile : tiles_)
     for_each_outside(grown(tile.box, format_.below, format_.above), region().box(),
                      [&](const Box& side) { fill(tile.patch, side, format_.border_value.data()); });
@@ -97,6 +101,7 @@ void Array::swap_values(Array& other) {
   std::swap(tiles_, other.tiles_);
   std::swap(version_, other.version_);
   std::swap(fresh_, other.fresh_);
+  std::swap(border_held_, other.border_held_);
   if (format_ == other.format_) return;
   fresh_ = other.fresh_ = false;
   fill_border();

@@ -1,6 +1,7 @@
 // A dense distributed array: this worker's tiles of it.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -93,6 +94,7 @@ class Array {
   std::vector<Tile> tiles_;
   std::uint64_t version_ = 0;
   bool fresh_ = false;
+  std::optional<Bytes> border_held_;  // By the ghosts outside the region, if they have one value.
 };
 
 /// Calls `visit` for disjoint boxes that together are the positions of `box` outside `inner`.

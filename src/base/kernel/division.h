@@ -1,0 +1,48 @@
+// Integer division in loops that should vectorise. No processor divides vectors of integers, so
+// these go through doubles. They give exactly what `divide` and `remainder` do.
+#pragma once
+
+#include "base/kernel/arithmetic.h"
+
+namespace tessel::kernel {
+
+template <Integer T>
+struct Division {
+  T quotient, remainder;
+};
+
+/// A double holds the quotient of 32-bit integers well enough to round it down.
+inline Division<int32_t> divide_in_lanes(int32_t x, int32_t y) {
+  const bool is_plain = uint32_t(y) + 1 > 2;  // Neither -1, 0 nor 1.
+  const int32_t quotient =
+      is_plain ? int32_t(floor(double(x) / double(is_plain ? y : 2))) : multiply(x, y);
+  return {quotient, is_plain ? subtract(x, multiply(quotient, y)) : 0};
+}
+
+/// Long division in two digits of 49 bits. The reciprocal is a little low, so neither digit is ever
+/// too high, and together they fall short by at most one. Only AVX-512 converts such vectors.
+inline Division<int64_t> divide_in_lanes(int64_t x, int64_t y) {
+  if (__builtin_constant_p(y) && y > 0 && (y & (y - 1)) == 0)
+    return {x >> __builtin_ctzll(y), x & (y - 1)};
+#ifdef __AVX512DQ__
+  const uint64_t divisor = uint64_t(abs(y)) | (y == 0);
+  const double reciprocal = (1 - 0x1p-50) / double(divisor);
+  uint64_t quotient = 0, rest = y == 0 ? 0 : uint64_t(abs(x));
+  const auto take = [&](uint64_t digit) {
+    quotient += digit;
+    rest -= digit * divisor;
+  };
+  take(uint64_t(double(rest) * reciprocal));
+  take(uint64_t(double(rest) * reciprocal));
+  quotient += rest >= divisor;
+  rest -= rest >= divisor ? divisor : 0;
+  const bool is_negative = (x ^ y) < 0, rounds = is_negative & (rest != 0);
+  rest = rounds ? divisor - rest : rest;
+  return {int64_t(is_negative ? 0 - quotient - rounds : quotient),
+          int64_t(y < 0 ? 0 - rest : rest)};
+#else
+  return {divide(x, y), remainder(x, y)};
+#endif
+}
+
+}  // namespace tessel::kernel

@@ -1,0 +1,16 @@
+// Constant folding, for the whole numbers that shifts, strides, subscripts and divisors are made
+// of.
+#pragma once
+
+#include "compiler/ir/program.h"
+
+namespace tessel::ir {
+
+/// Whether it is a literal int or bool, or a tuple of such.
+bool is_whole_constant(const Expr& expr);
+
+/// Replaces the outermost operation by its result, if its operands are such constants and it does
+/// not fail.
+void fold_constants(Expr& expr);
+
+}  // namespace tessel::ir

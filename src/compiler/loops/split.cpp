@@ -1,0 +1,190 @@
+// Loop fission. One operation that has no vector form makes its whole loop scalar, and so does a
+// check in a loop that overwrites its own input, since that cannot be run again to find what
+// failed. Such a nest is cut into several, which hand values on in columns.
+#include <algorithm>
+#include <utility>
+
+#include "compiler/ir/columns.h"
+#include "compiler/ir/effects.h"
+#include "compiler/loops/loops.h"
+
+namespace tessel::loops {
+namespace {
+
+using ir::Op;
+
+/// Less work than this costs no more in a scalar loop than a column does.
+constexpr std::size_t kLeastVectorWork = 12;
+constexpr std::size_t kLargestColumnValue = 64;
+
+class Splitter {
+ public:
+  Splitter(const ir::Program& program, Pipeline& pipeline, const Nest& nest)
+      : program_(program), pipeline_(pipeline), nest_(nest), effects_(program) {}
+
+  std::vector<Nest> run() {
+    std::size_t vector_work = 0;
+    for (Instruction instruction : nest_.per_index) {
+      for (Expr* value : values_of(instruction)) {
+        isolate_scalar_parts(*value, instruction.mask);
+        vector_work += is_scalar(*value) ? 0 : work_of(*value);
+      }
+      code_.push_back(std::move(instruction));
+    }
+    cut(vector_work >= kLeastVectorWork);
+    if (parts_.size() < 2) return {nest_};
+    placed_.resize(parts_.size());
+    for (std::size_t part = 0; part < parts_.size(); ++part)
+      for (std::size_t i : parts_[part])
+        if (!place(i, part)) return {nest_};
+    std::vector<Nest> nests;
+    for (const auto& placed : placed_) {
+      Code& code = nests.emplace_back(Nest{nest_.per_call, nest_.per_row}).per_index;
+      for (const auto& [at, instruction] : placed) code.push_back(instruction);
+    }
+    for (const Type& type : columns_) pipeline_.columns.add(type);
+    return nests;
+  }
+
+ private:
+  /// Whether the operation itself, whatever its operands, runs one index at a time.
+  bool is_scalar_operation(const Expr& expr) const {
+    if (expr.op == Op::builtin) return expr.name == "remainder" && expr.type.is_float();
+    if (expr.op != Op::call) return expr.op == Op::extern_call;
+    return ir::has_open_loop(program_.source, tree::FunctionId(expr.id)) ||
+           ir::calls_extern(program_, {.op = Op::call, .id = expr.id});
+  }
+  bool is_scalar(const Expr& expr) const {
+    return ir::contains(expr, [&](const Expr& part) { return is_scalar_operation(part); });
+  }
+  static std::size_t work_of(const Expr& expr) {
+    std::size_t work = 0;
+    ir::walk(expr, [&](const Expr& part) {
+      const bool is_long = part.op == Op::call || (part.op == Op::builtin && part.type.is_float());
+      work += is_long ? kLeastVectorWork / 2 : !part.operands.empty();
+    });
+    return work;
+  }
+
+  /// Gives each scalar operation that is sure to be evaluated, and each of its operands, a local.
+  void isolate_scalar_parts(Expr& expr, const std::optional<Expr>& mask) {
+    const auto name = [&](Expr& part) {
+      if (part.operands.empty() || size_of(part.type) > kLargestColumnValue) return;
+      const Expr local = pipeline_.new_local(part.type);
+      code_.push_back({Let{std::exchange(part, local)}, local, mask});
+    };
+    for (Expr& operand :
+         std::span(expr.operands).first(ir::is_lazy(expr) ? 1 : expr.operands.size()))
+      isolate_scalar_parts(operand, mask);
+    if (!is_scalar_operation(expr)) return;
+    std::ranges::for_each(expr.operands, name);
+    name(expr);
+  }
+
+  /// Deals the instructions into parts. Loads are left out: each part makes those that it needs.
+  void cut(bool around_scalars) {
+    struct {
+      std::optional<bool> is_scalar;
+      bool checks = false, overwrites = false;
+    } part;
+    std::set<ir::ArrayId> loaded;
+    for (std::size_t i = 0; i < code_.size(); ++i) {
+      const Instruction& instruction = code_[i];
+      if (instruction.result) definitions_[instruction.result->id] = i;
+      if (const auto* load = instruction.as<Load>()) loaded.insert(ir::array_of(load->element));
+      if (instruction.as<Load>() || instruction.as<ReadColumn>()) continue;
+      const auto* store = instruction.as<Store>();
+      const bool overwrites = store && loaded.contains(ir::array_of(store->element));
+      bool checks = false, scalar = false, computes = false;
+      for (const Expr* value : values_of(instruction)) {
+        checks |= effects_.of(*value).can_fail;
+        scalar |= is_scalar(*value);
+        computes |= !value->operands.empty();
+      }
+      const bool changes_kind = around_scalars && computes && part.is_scalar == !scalar;
+      const bool spoils = part.is_scalar != true && !scalar &&
+                          (checks ? part.overwrites : overwrites && part.checks);
+      if (parts_.empty() || changes_kind || spoils) {
+        parts_.emplace_back();
+        part = {};
+      }
+      parts_.back().push_back(i);
+      if (computes) part.is_scalar = scalar || part.is_scalar == true;
+      part.checks |= checks;
+      part.overwrites |= overwrites;
+    }
+  }
+
+  /// Puts an instruction in a part, with what brings its locals there. Returns false if one of them
+  /// cannot be brought.
+  bool place(std::size_t i, std::size_t part) {
+    std::vector<const Expr*> values = values_of(std::as_const(code_[i]));
+    if (code_[i].mask) values.push_back(&*code_[i].mask);
+    for (const Expr* value : values)
+      if (ir::contains(*value, [&](const Expr& leaf) {
+            return pipeline_.is_local(leaf) && definitions_.contains(leaf.id) && !bring(leaf, part);
+          }))
+        return false;
+    placed_[part].emplace(i, code_[i]);
+    if (code_[i].result) held_[code_[i].result->id].insert(part);
+    return true;
+  }
+
+  /// By loading it again, if that still gives the same value, or else through a column.
+  bool bring(const Expr& local, std::size_t part) {
+    std::set<std::size_t>& holders = held_[local.id];
+    if (holders.contains(part)) return true;
+    const std::size_t at = definitions_.at(local.id);
+    const Instruction& definition = code_[at];
+    const std::optional<std::size_t> overwriter = part_that_overwrites(at);
+    if (!definition.as<Let>() && overwriter.value_or(part) >= part) return place(at, part);
+    if (size_of(local.type) > kLargestColumnValue || local.type.kind == Type::Kind::table)
+      return false;
+    const Expr wide = ir::as_column(local);
+    if (!spilled_.contains(local.id)) {
+      if (holders.empty()) place(at, *overwriter);
+      spilled_[local.id] = ColumnId(pipeline_.columns.size() + columns_.size());
+      columns_.push_back(wide.type);
+      placed_[*holders.begin()].insert(
+          {at, {WriteColumn{spilled_[local.id], wide}, {}, definition.mask}});
+    }
+    const Expr read = pipeline_.new_local(wide.type);
+    const Expr narrow = wide.type == local.type ? read : ir::apply(Op::convert, local.type, {read});
+    placed_[part].insert({at, {ReadColumn{spilled_[local.id]}, read}});
+    placed_[part].insert({at, {Let{narrow}, local}});
+    holders.insert(part);
+    return true;
+  }
+
+  /// If the instruction is a load, the first part that stores to its array after it.
+  std::optional<std::size_t> part_that_overwrites(std::size_t at) const {
+    const auto* load = code_[at].as<Load>();
+    for (std::size_t part = 0; load && part < parts_.size(); ++part)
+      for (std::size_t i : parts_[part])
+        if (const auto* store = code_[i].as<Store>();
+            i > at && store && store->element.id == load->element.id)
+          return part;
+    return std::nullopt;
+  }
+
+  const ir::Program& program_;
+  Pipeline& pipeline_;
+  const Nest& nest_;
+  ir::EffectAnalysis effects_;
+  Code code_;
+  std::vector<std::vector<std::size_t>> parts_;                  // Places in `code_`.
+  std::vector<std::multimap<std::size_t, Instruction>> placed_;  // For each part, by such places.
+  // By local:
+  std::map<std::uint32_t, std::size_t> definitions_;
+  std::map<std::uint32_t, std::set<std::size_t>> held_;  // The parts that have it.
+  std::map<std::uint32_t, ColumnId> spilled_;
+  std::vector<Type> columns_;
+};
+
+}  // namespace
+
+std::vector<Nest> split_loop(const ir::Program& program, Pipeline& pipeline, const Nest& nest) {
+  return Splitter(program, pipeline, nest).run();
+}
+
+}  // namespace tessel::loops
