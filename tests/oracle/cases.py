@@ -19,7 +19,9 @@ def draw_sizes(random, scale):
     if scale == "small":
         return {name: random.choice([1, 2, 3, 3, 4, 5, 7]) for name in ("nx", "ny", "nz")}
     if scale == "medium":
-        return {"nx": random.randint(8, 70), "ny": random.randint(8, 40), "nz": random.randint(2, 9)}
+        return {"nx": random.randint(8, 70), "ny": random.randint(8, 40), "nz": random.randint(2, 11)}
+    if scale == "cube":
+        return {"nx": random.randint(20, 70), "ny": random.randint(10, 50), "nz": random.choice([9, 17, 33, 70])}
     if scale == "vast":  # A product with a matrix of over 2^20 elements takes a path of its own.
         nx, ny = random.choice([(1030, 1030), (1024, 1024), (9000, 120)])
         return {"nx": nx, "ny": ny, "nz": 1}

@@ -12,7 +12,7 @@ import scipy.sparse
 from numpy.lib.recfunctions import structured_to_unstructured
 
 from .cases import Case
-from .model import Rounded, Unspecified
+from .model import Array, Rounded, Unspecified
 
 QUICK_COMPILER = str(Path(__file__).resolve().parents[1] / "random" / "quick-g++")
 
@@ -99,6 +99,8 @@ class Runner:
         compiled = None
         for options in trial.runs:
             outcome = self.run(settings + options)
+            if is_rightly_refused(case, outcome):
+                break
             difference = differs(case, outcome)
             if not difference and compiled and outcome.bits() != compiled.bits():
                 difference = f"bits: differ from those of {' '.join(trial.runs[-2])}"
@@ -131,6 +133,13 @@ def without_one(statements):
         for part in "otherwise", "body":
             for shorter in without_one(getattr(statement, part) or []):
                 yield before + [replace(statement, **{part: shorter})] + after
+
+
+def is_rightly_refused(case, outcome):
+    """The manual lets a product in a loop stop the program, if it meets a NaN or an infinity too late to allow for it."""
+    arrays = [array for array in case.names.values() if isinstance(array, Array)]
+    excused = "would spread through the zeros of" in outcome.message or "put them in parentheses" in outcome.message
+    return outcome.status == 1 and excused and not all(np.isfinite(array.values).all() for array in arrays)
 
 
 def differs(case, outcome):

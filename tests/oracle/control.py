@@ -174,7 +174,9 @@ class Control:
     def loop(self, scope):
         k, trips, word = self.fresh("k"), self.pick(1, 2, 3, 3, 4), self.pick("for", "iterate")
         with self.rehearsal(f"{k} = i64(0)"):
-            body, _ = self.block(scope.nested().adding(scalars=Scalar(k, "int")), self.random.randint(2, 5))
+            body, _ = self.block(
+                scope.nested().adding(scalars=Scalar(k, "int")), self.random.randint(*self.trip_lengths)
+            )
         if self.chance(0.2):
             condition, leave = self.condition(scope, 1), self.pick("break", "continue")
             exit = Statement(f"if {condition.tessel}", f"if {condition.numpy}:", [Statement(leave, leave)])

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from .cases import Case, draw_sizes
 from .control import Control
 from .expressions import Expressions, NothingToPick
+from .iterations import Iterations
 from .model import Unspecified
 from .reductions import FINGERPRINT, Reductions
 from .scope import Axis, Expression, Scope, Statement, as_numpy, as_tessel
@@ -19,17 +20,6 @@ from .statements import Statements
 # Each program uses some of these, since a bug often hides behind the features that a program lacks.
 FEATURES = """annotations blocks branches builtins components control folds functions gathers keyed masks
     matrices oddities parts scans scatters shifts strides windows""".split()
-
-# What a program surely has, and what it surely lacks.
-THEMES = [
-    ({"folds"}, {"annotations"}),
-    ({"shifts", "control"}, {"annotations", "matrices", "scatters", "keyed", "scans", "components", "gathers"}),
-    ({"matrices", "folds", "oddities"}, {"annotations", "components", "blocks"}),
-    ({"matrices", "folds", "annotations"}, {"components", "blocks", "functions"}),
-    ({"folds", "keyed", "scans", "masks"}, {"annotations", "components"}),
-    ({"components", "scatters", "gathers"}, {"annotations", "matrices"}),
-    ({"blocks", "functions", "branches"}, {"annotations"}),
-]
 
 
 @dataclass
@@ -49,30 +39,24 @@ class Program:
 
 
 class Maker(Expressions, Reductions, Statements, Control):
-    def __init__(self, seed):
+    """Draws from the whole language."""
+
+    trip_lengths = (2, 5)  # The fewest and the most statements in a loop.
+
+    def __init__(self, seed, has, lacks):
         random = self.random = randomness.Random(seed)
-        has, lacks = THEMES[seed % len(THEMES)]
         share = random.choice([0.3, 0.6, 0.9])
         self.features = ({f for f in FEATURES if random.random() < share} | has) - lacks
         self.types = self.pick(
             ["f64"], ["f64", "f64", "int"], ["f32", "f32", "f64"], ["i32", "int"], ["f64", "f32", "int", "i32"]
         )
-        self.axes = x, y, z = [
+        self.axes = [
             Axis(name, self.pick(0, 0, 0, 1, -3), self.pick(1, 1, 2, 3) if "strides" in self.features else 1)
             for name in "XYZ"
         ]
         self.products = {"XY", "YZ", "XYZ"}
-        self.shapes = self.pick(
-            [(x,), (x, y), (y,)],
-            [(x,), (x, y), (y,)],
-            [(x, y, z), (x,), (y, z)],
-            [(x,), (x, x)],
-            [(x,), (y,), (x, y), (y, x)],
-        )
-        if "matrices" not in self.features and self.chance(0.5):
-            self.shapes = [self.pick(*self.shapes)]
-        large = self.pick("medium", "wide", "long") if (x, x) not in self.shapes else "medium"
-        if large != "medium" and self.chance(0.1, "matrices"):
+        self.shapes, large = self.draw_shapes(*self.axes)
+        if large in ("wide", "long") and self.chance(0.1, "matrices"):
             large = "vast"
         self.case_arguments = [
             (seed * 3 + k, draw_sizes(random, scale), self.pick(0, 0.3, 0.7) * ("oddities" in self.features))
@@ -80,6 +64,14 @@ class Maker(Expressions, Reductions, Statements, Control):
         ]
         self.cases = [Case(*arguments) for arguments in self.case_arguments]
         self.names, self.stored_last = 0, None
+
+    def draw_shapes(self, x, y, z):
+        """The axes of its arrays, and the scale of its largest case."""
+        matrix = [(x,), (x, y), (y,)]
+        shapes = self.pick(matrix, matrix, [(x, y, z), (x,), (y, z)], [(x,), (x, x)], matrix + [(y, x)])
+        if "matrices" not in self.features and self.chance(0.5):
+            shapes = [self.pick(*shapes)]
+        return shapes, "medium" if (x, x) in shapes else self.pick("medium", "wide", "long")
 
     def makers(self, scope):
         top, shallow = scope.nesting == 0, scope.nesting < 2
@@ -110,18 +102,19 @@ class Maker(Expressions, Reductions, Statements, Control):
             ("functions", 1.5 * bool(scope.calls), self.call_procedure),
         ]
 
-    def attempt(self, maker, scope):
-        """Gives nothing if the maker lacks what it needs, or the statements have no fixed meaning."""
+    def attempt(self, maker, scope, tries=1):
+        """Gives nothing if the maker always lacks what it needs, or its statements have no fixed meaning."""
         saved = [case.save() for case in self.cases]
-        try:
-            statements, after = maker(scope)
-            for case in self.cases:
-                case.run(statements)
-            return statements, after
-        except (Unspecified, NothingToPick):
-            for case, state in zip(self.cases, saved):
-                case.restore(state)
-            return [], scope
+        for _ in range(tries):
+            try:
+                statements, after = maker(scope)
+                for case in self.cases:
+                    case.run(statements)
+                return statements, after
+            except (Unspecified, NothingToPick):
+                for case, state in zip(self.cases, saved):
+                    case.restore(state)
+        return [], scope
 
     @contextmanager
     def rehearsal(self, numpy):
@@ -138,12 +131,8 @@ class Maker(Expressions, Reductions, Statements, Control):
     def block(self, scope, count):
         statements = []
         for _ in range(count):
-            maker = self.weighted(self.makers(scope))
-            for _ in range(4):
-                made, scope = self.attempt(maker, scope)
-                statements += made
-                if made:
-                    break
+            made, scope = self.attempt(self.weighted(self.makers(scope)), scope, tries=4)
+            statements += made
         return statements, scope
 
     def regions(self):
@@ -163,21 +152,88 @@ class Maker(Expressions, Reductions, Statements, Control):
         outputs = [Statement(f"output {a.name}", f"output('{a.name}', {a.name})") for a in kept]
         return outputs + [self.printing(Expression(s.name, s.name, s.type)) for s in scope.scalars]
 
-    def program(self):
-        statements, scope = self.attempt(lambda scope: (self.regions(), scope), Scope())
-        openers = [
-            lambda scope, axes=axes: self.declare_input(scope, axes=axes, type=self.number_type())
-            for axes in self.shapes
+    def inputs_over(self, shapes):
+        return [
+            lambda scope, axes=axes: self.declare_input(scope, axes=axes, type=self.number_type()) for axes in shapes
         ]
-        openers += [self.declare_input] * (3 - len(self.shapes))
+
+    def outline(self):
+        """Makers of the program's first statements, and how many others follow."""
+        openers = self.inputs_over(self.shapes) + [self.declare_input] * (3 - len(self.shapes))
         openers += [self.declare_matrix] * self.pick(1, 2) * ("matrices" in self.features)
         openers += [self.declare_function] * self.pick(1, 2) * ("functions" in self.features)
+        return openers, self.random.randint(3, 6)
+
+    def program(self):
+        statements, scope = self.attempt(lambda scope: (self.regions(), scope), Scope())
+        openers, count = self.outline()
         for opener in openers:
-            made, scope = self.attempt(opener, scope)
+            made, scope = self.attempt(opener, scope, tries=4)
             statements += made
-        made, scope = self.block(scope, self.random.randint(3, 6))
+        made, scope = self.block(scope, count)
         return Program(statements + made + self.results(scope), self.case_arguments)
 
 
+class PipelineMaker(Maker, Iterations):
+    """A loop of stencils, updates and reductions over one grid."""
+
+    trip_lengths = (3, 8)
+
+    def draw_shapes(self, x, y, z):
+        return self.pick(([(x,)], "long"), ([(x, y)], "wide"), ([(x, y)], "wide"), ([(x, y, z)], "cube"))
+
+    def makers(self, scope):
+        return [
+            (None, 8, self.stencil),
+            (None, 2, self.assign_whole),
+            (None, 3, self.add_multiple),
+            (None, 2, self.inner_product),
+            (None, 1.5, self.copy),
+            (None, 0.5, self.assign_element),
+            ("scatters", 0.5, self.scatter),
+            (None, 0.5 * (scope.nesting < 2), self.loop),
+        ]
+
+    def outline(self):
+        return self.inputs_over(self.shapes * self.pick(2, 3, 4)) + [self.loop], self.pick(0, 0, 2)
+
+
+class ProductMaker(PipelineMaker):
+    """The same, around products with a matrix."""
+
+    def draw_shapes(self, x, y, z):
+        self.matrix_axes = self.pick((x, y), (x, y, z))
+        if self.matrix_axes == (x, y, z):
+            return [(x,), (y, z)], self.pick("cube", "wide")
+        return [(x,), (y,)] + [(x, z), (y, z)] * self.chance(0.4), self.pick("medium", "wide", "long")
+
+    def matrix_properties(self):
+        return super().matrix_properties() | {"axes": self.matrix_axes}
+
+    def makers(self, scope):
+        return [(None, 25, self.multiply), *super().makers(scope)]
+
+    def outline(self):
+        first = [self.multiply] * self.pick(0, 0, 1, 2)
+        return self.inputs_over(self.shapes * 2) + [self.declare_matrix, *first, self.loop], self.pick(0, 0, 2)
+
+
+# Who draws a program, the features that it surely has, and those that it surely lacks.
+THEMES = [
+    (Maker, {"folds"}, {"annotations"}),
+    (Maker, {"shifts", "control"}, {"annotations", "matrices", "scatters", "keyed", "scans", "components", "gathers"}),
+    (Maker, {"matrices", "folds", "oddities"}, {"annotations", "components", "blocks"}),
+    (Maker, {"matrices", "folds", "annotations"}, {"components", "blocks", "functions"}),
+    (Maker, {"folds", "keyed", "scans", "masks"}, {"annotations", "components"}),
+    (Maker, {"components", "scatters", "gathers"}, {"annotations", "matrices"}),
+    (Maker, {"blocks", "functions", "branches"}, {"annotations"}),
+    (PipelineMaker, {"shifts"}, {"annotations", "matrices", "gathers", "folds", "windows"}),
+    (PipelineMaker, {"shifts"}, set(FEATURES) - {"shifts", "oddities"}),
+    (ProductMaker, {"matrices"}, {"gathers", "folds", "windows"}),
+    (ProductMaker, {"matrices", "shifts"}, {"gathers", "folds", "windows", "parts", "strides", "scatters"}),
+]
+
+
 def generate(seed):
-    return Maker(seed).program()
+    maker, has, lacks = THEMES[seed % len(THEMES)]
+    return maker(seed, has, lacks).program()

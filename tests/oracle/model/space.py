@@ -78,15 +78,13 @@ def update(old, new):
 
 def repeat(condition):
     """`while`, with a condition that may differ by index."""
-    going = Space.active
+    outer = Space.active
     while True:
-        with _with_active(going):
-            going = going & condition()
-        if not going.any():
-            return
-        with _with_active(going):
-            yield
-            going = Space.active
+        Space.active = Space.active & condition()
+        if not Space.active.any():
+            break
+        yield
+    Space.active = outer
 
 
 def count_to(ends):
