@@ -16,6 +16,8 @@ using namespace ir;
 bool only_reads_in_place(const Program& program, const Statement& statement, const Effects& effects,
                          ArrayId array) {
   const auto* sweep = statement.as<Sweep>();
+  const auto* feed = sweep ? std::get_if<Feed>(&sweep->tasks[0].work) : nullptr;
+  if (feed && program.products[feed->product].info.scales == array) return false;
   return sweep && !sweep->anchor && !effects.arrays.written.contains(array) &&
          std::ranges::all_of(elements_read(sweep->tasks[0]), [&](const Expr* read) {
            return !program.arrays[array_of(*read)].product &&
