@@ -25,6 +25,41 @@ inline T look_up(Table<T> table, Offsets... offsets) {
   return table.first[distance];
 }
 
+/// `otherwise` unless every offset is less than the count that follows it. The load has no branch
+/// around it, so it can be a vector's gather.
+template <class T, class... Integers>
+inline T look_up_or(Table<T> table, T otherwise, Integers... offsets_and_counts) {
+  constexpr int kRank = sizeof...(offsets_and_counts) / 2;
+  const int64_t all[] = {offsets_and_counts...};
+  bool is_inside = true;
+  int64_t distance = 0;
+#pragma GCC unroll 6
+  for (int d = 0; d < kRank; ++d) {
+    is_inside &= uint64_t(all[2 * d]) < uint64_t(all[2 * d + 1]);
+    distance += all[2 * d] * (d == kRank - 1 ? 1 : table.steps[d]);
+  }
+  const T found = table.first[distance & -int64_t(is_inside)];
+  return is_inside ? found : otherwise;
+}
+
+// Each takes any position to one of the first `count`, or to 0 if there are none. Most are inside.
+
+inline bool is_among(int64_t position, int64_t count) {
+  return __builtin_expect(uint64_t(position) < uint64_t(count), true);
+}
+inline int64_t clamp_position(int64_t position, int64_t count) {
+  if (is_among(position, count)) return position;
+  return position < 0 ? 0 : max(count - 1, int64_t(0));
+}
+inline int64_t wrap_position(int64_t position, int64_t count) {
+  return is_among(position, count) ? position : remainder(position, count);
+}
+inline int64_t reflect_position(int64_t position, int64_t count) {
+  if (is_among(position, count)) return position;
+  const int64_t turn = remainder(position, 2 * count);
+  return max(min(turn, 2 * count - 1 - turn), int64_t(0));
+}
+
 /// Whether a tile of `sweep` can afford all of `array` that it might read: the whole of the
 /// `anywhere` dimensions, for each of its indices in the `followed` dimensions. Both are sets of
 /// bits. It only estimates the tile, which is safe since either answer gives the same values.

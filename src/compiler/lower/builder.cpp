@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/kernel/ranges.h"
 #include "compiler/ir/affine.h"
 #include "compiler/ir/constants.h"
 #include "compiler/ir/walk.h"
@@ -146,8 +147,23 @@ Axes Builder::axes_of(const Expr& region) {
       unit = unit && std::ranges::all_of(axes_of(operand), &Axis::unit_stride);
   for (int d = 0; d < region.type.length; ++d)
     axes.push_back({axis_count_++, unit || !has_strides_});
+  if (const auto low = region.op == Op::range ? constant_of(region.operands[0]) : std::nullopt) {
+    firsts_[axes[0].number] = *low;
+    if (const auto high = constant_of(region.operands[1]))
+      counts_[axes[0].number] = kernel::range_make(*low, *high).count;
+  }
   if (constant) region_values_.emplace_back(region, axes);
   return axes;
+}
+
+Expr Builder::first_of(const Region& region, int dimension) const {
+  const auto known = firsts_.find(region.axes[dimension].number);
+  return known != firsts_.end() ? integer(known->second) : builtin("range_first", Type::integer(), {axis(program, region, dimension)});
+}
+
+Expr Builder::count_of(const Region& region, int dimension) const {
+  const auto known = counts_.find(region.axes[dimension].number);
+  return known != counts_.end() ? integer(known->second) : builtin("range_count", Type::integer(), {axis(program, region, dimension)});
 }
 
 bool Builder::equates_equals(const Expr& condition) {

@@ -57,6 +57,9 @@ class Builder {
   Label new_label() { return Label(label_count_++); }
   /// If this is the name of a region, the expression that it was declared with.
   const Expr* definition_of(const Expr& region) const;
+  /// One dimension of a region, with as much of it written as a number as is known.
+  Expr first_of(const Region& region, int dimension) const;
+  Expr count_of(const Region& region, int dimension) const;
   /// The product of some dimensions of some regions.
   Region product(const std::vector<std::pair<Region, int>>& dimensions);
   /// A region that a call or a return will assign, and about which nothing is known.
@@ -97,7 +100,12 @@ class Builder {
   std::map<VariableId, Axes> regions_;
   std::map<VariableId, Expr> definitions_;
   std::vector<std::pair<Expr, Axes>> region_values_;
+<<<<<<< HEAD
   std::uint32_t axis_count_ = 0, label_count_ = 0;
+=======
+  std::map<std::uint32_t, std::int64_t> firsts_, counts_;  // By the number of an axis.
+  std::uint32_t axis_count_ = 0;
+>>>>>>> fb11d31 (Read a table's border without checks, with known bounds as numbers, and inside reductions along dimensions)
   bool has_strides_ = false;
 };
 

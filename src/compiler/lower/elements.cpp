@@ -93,12 +93,11 @@ Expr is_inside(const Builder& builder, const Region& region, const std::vector<E
 Expr checked_position(const Builder& builder, const Region& region, int dimension,
                       const Expr& subscript, const std::string& what, Span span) {
   const Expr range = axis(builder.program, region, dimension);
-  const Expr first = builtin("range_first", Type::integer(), {range});
-  const Expr index =
-      check(Op::within, {subscript, first, builtin("range_end", Type::integer(), {range})},
-            "this index is outside " + what, span);
-  if (region.axes[dimension].unit_stride)
-    return apply(Op::subtract, Type::integer(), {index, first});
+  const Expr first = builder.first_of(region, dimension);
+  const bool is_unit = region.axes[dimension].unit_stride;
+  const Expr end = is_unit ? add(first, builder.count_of(region, dimension)) : builtin("range_end", Type::integer(), {range});
+  const Expr index = check(Op::within, {subscript, first, end}, "this index is outside " + what, span);
+  if (is_unit) return apply(Op::subtract, Type::integer(), {index, first});
   const Expr hit = builtin("range_contains", Type::boolean(), {range, index});
   return after(check(Op::nonzero, {apply(Op::convert, Type::integer(), {hit})},
                      "this index falls between the strides of " + what, span),
@@ -109,7 +108,7 @@ Expr checked_position(const Builder& builder, const Region& region,
                       const std::vector<Expr>& subscripts, const std::string& what, Span span) {
   Expr position = integer(0);
   for (int d = 0; d < region.rank(); ++d) {
-    const Expr count = builtin("range_count", Type::integer(), {axis(builder.program, region, d)});
+    const Expr count = builder.count_of(region, d);
     const Expr here = checked_position(builder, region, d, subscripts[d], what, span);
     position = d == 0 ? here : add(multiply(position, count), here);
   }

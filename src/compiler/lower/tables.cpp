@@ -183,16 +183,18 @@ Expr Table::operand(const Builder& builder) const {
   Expr table = element(builder.program, array_, {}, builder.span);
   table.type = Type::table(source.info.element);
   for (int a = 0; const auto& followed : followed_) {
-    const Expr range = axis(builder.program, source.region, a++);
     table.name += followed ? kFollowed : kAnywhere;
-    table.operands.push_back(followed ? followed->subscript
-                                      : builtin("range_first", Type::integer(), {range}));
+    table.operands.push_back(followed ? followed->subscript : builder.first_of(source.region, a));
+    ++a;
   }
   return table;
 }
 
 Expr Table::read(const Builder& builder, Expr view, const Expr& element) const {
   const Array& source = builder.program.arrays[array_];
+  const auto border = constant_of(source.border);
+  if (border && Border(*border) != Border::none && std::ranges::all_of(source.region.axes, &Axis::unit_stride))
+    return read_with_border(builder, std::move(view), element, Border(*border));
   const std::vector<Expr> folded = fold_into(builder, source, element.operands);
   std::vector<Expr> operands = {std::move(view)};
   for (int a = 0; const auto& followed : followed_) {
@@ -206,6 +208,29 @@ Expr Table::read(const Builder& builder, Expr view, const Expr& element) const {
   const Expr inside = builtin("look_up", element.type, operands);
   if (constant_of(has_border(source, Border::constant)) == 0) return inside;
   return unless_on_border(builder, element, inside, builder.read(source.border_value));
+}
+
+/// The runtime applies the border along the dimensions that are followed. Along the others it needs
+/// no check of each subscript, which would also keep the loop from vectorising.
+Expr Table::read_with_border(const Builder& builder, Expr view, const Expr& element, Border border) const {
+  static const std::map<Border, std::string> kFolds = {{Border::clamp, "clamp_position"},
+      {Border::wrap, "wrap_position"}, {Border::reflect, "reflect_position"}};
+  const Array& source = builder.program.arrays[array_];
+  std::vector<Expr> operands = {std::move(view)};
+  if (border == Border::constant) operands.push_back(builder.read(source.border_value));
+  for (int a = 0; a < source.region.rank(); ++a) {
+    const Expr count = builder.count_of(source.region, a);
+    const Expr position = followed_[a] ? integer(0)
+        : apply(Op::subtract, Type::integer(), {element.operands[a], builder.first_of(source.region, a)});
+    if (border == Border::constant) {
+      operands.insert(operands.end(), {position, count});
+      continue;
+    }
+    const Expr has_any{Op::nonzero, Type::integer(), element.span, {count}, 0,
+                       "this index is outside " + quoted(source.info) + ", which is empty"};
+    operands.push_back(after(has_any, builtin(kFolds.at(border), Type::integer(), {position, count})));
+  }
+  return builtin(border == Border::constant ? "look_up_or" : "look_up", element.type, operands);
 }
 
 Expr Table::fits(const Builder& builder) const {

@@ -27,6 +27,8 @@ class Table {
     bool is_inside = false;  // Evidently.
   };
 
+  Expr read_with_border(const Builder& builder, Expr view, const Expr& element, Border border) const;
+
   ArrayId array_;
   const Space& space_;
   std::vector<std::optional<Followed>> followed_;
