@@ -42,6 +42,13 @@ inline T look_up_or(Table<T> table, T otherwise, Integers... offsets_and_counts)
   return is_inside ? found : otherwise;
 }
 
+/// `convert<int64_t>(x)` if that could be a position, and otherwise a number on the same side.
+template <Float T>
+inline int64_t position_near(T x) {
+  const T above = x <= T(-1) ? T(-1) : x, below = above >= T(0x1p62) ? T(0x1p62) : above;
+  return int64_t(x == x ? below : T(0));
+}
+
 // Each takes any position to one of the first `count`, or to 0 if there are none. Most are inside.
 
 inline bool is_among(int64_t position, int64_t count) {

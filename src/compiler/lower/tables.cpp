@@ -15,6 +15,14 @@ Expr bits(int count, const std::function<bool(int)>& is_wanted) {
   return integer(all);
 }
 
+/// Under these borders, all positions beyond one end are alike. So `int(time)` need not saturate.
+Expr position_of(const Expr& subscript, const Expr& first, Border border) {
+  if ((border == Border::constant || border == Border::clamp) && constant_of(first) == 0 &&
+      subscript.op == Op::convert && subscript.operands[0].type.is_float())
+    return builtin("position_near", Type::integer(), subscript.operands);
+  return apply(Op::subtract, Type::integer(), {subscript, first});
+}
+
 /// Copies a function, and those that it calls, to read the tables of one call in one sweep. Every
 /// copy takes all of those tables after its own parameters.
 class CallOfTables {
@@ -219,9 +227,9 @@ Expr Table::read_with_border(const Builder& builder, Expr view, const Expr& elem
   std::vector<Expr> operands = {std::move(view)};
   if (border == Border::constant) operands.push_back(builder.read(source.border_value));
   for (int a = 0; a < source.region.rank(); ++a) {
-    const Expr count = builder.count_of(source.region, a);
-    const Expr position = followed_[a] ? integer(0)
-        : apply(Op::subtract, Type::integer(), {element.operands[a], builder.first_of(source.region, a)});
+    const bool is_inside = followed_[a] && followed_[a]->is_inside;
+    const Expr count = is_inside ? integer(1) : builder.count_of(source.region, a);
+    const Expr position = followed_[a] ? integer(0) : position_of(element.operands[a], builder.first_of(source.region, a), border);
     if (border == Border::constant) {
       operands.insert(operands.end(), {position, count});
       continue;
