@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/kernel/ranges.h"
 #include "base/overloaded.h"
 #include "compiler/emit/in_place.h"
 #include "compiler/emit/writer.h"
@@ -35,6 +36,32 @@ bool fills_vectors(const tree::Loop& loop) {
          constant_of(range.operands[1]).value_or(0) >=
              constant_of(range.operands[0]).value_or(0) + kernel::kLanes &&
          std::ranges::any_of(loop.body, stores_along);
+}
+
+/// A short loop that carries a value from trip to trip, as Horner's rule does, is one long chain of
+/// latencies. Written out, it lets the loop over elements around it vectorise instead; and so must
+/// the copying of a slice be, which then vanishes.
+std::string unrolling_of(const tree::Loop& loop) {
+  constexpr std::int64_t kMostTrips = 64, kMostNodes = 2000;
+  const Expr& range = loop.counter->range;
+  const auto low = range.op == Op::range ? constant_of(range.operands[0]) : std::nullopt;
+  const auto high = low ? constant_of(range.operands[1]) : std::nullopt;
+  const std::int64_t trips = high ? kernel::range_make(*low, *high).count : 0;
+  std::int64_t nodes = 0;
+  bool reads_table = false, is_straight = true;
+  for (const tree::Stmt& stmt : loop.body) {
+    is_straight &= std::holds_alternative<tree::Assign>(stmt.node) || std::holds_alternative<tree::Declare>(stmt.node);
+    for_each_expression(stmt, [&](const Expr& expr) {
+      walk(expr, [&](const Expr& part) {
+        ++nodes;
+        reads_table |= part.type.kind == Type::Kind::table;
+        is_straight &= part.op != Op::call && part.op != Op::extern_call;
+      });
+    });
+  }
+  const bool is_short = is_straight && trips > 1 && trips <= kMostTrips && trips * nodes <= kMostNodes;
+  if (is_short && (reads_table || !fills_vectors(loop))) return fmt::format("#pragma GCC unroll {}\n", trips);
+  return fills_vectors(loop) ? "#pragma GCC unroll 4\n" : "";
 }
 
 }  // namespace
@@ -235,7 +262,7 @@ std::string Writer::loop(const tree::Loop& loop) {
         "for (int64_t {0}_trip = 0; {0}_trip < {0}_range.count; ++{0}_trip) {{\n"
         "const int64_t {0} = tk::range_index({0}_range, {2});\n",
         v, expression(counter->range), position,
-        fills_vectors(loop) ? "#pragma GCC unroll 4\n" : "");
+        unrolling_of(loop));
   }
   // The harmless values that follow a trap might never end the loop.
   if (!loop.counter && effects.of(tree::Stmt{loop}).can_fail)

@@ -18,12 +18,7 @@ bool has_strides(const tree::Program& source) {
   auto search = [&](const tree::Stmt& stmt) {
     for_each_expression(stmt, [&](const Expr& expr) { found |= contains(expr, makes_stride); });
   };
-  for_each_statement(source.main, search);
-  for (const tree::Function& function : source.functions) for_each_statement(function.body, search);
-  for (const tree::Reduction& reduction : source.reductions)
-    for (const tree::Block* step :
-         {&reduction.identity, &reduction.accumulate, &reduction.combine, &reduction.finalize})
-      for_each_statement(*step, search);
+  for_each_body(source, [&](const tree::Block& body) { for_each_statement(body, search); });
   return found;
 }
 
@@ -162,8 +157,8 @@ Expr Builder::first_of(const Region& region, int dimension) const {
 }
 
 Expr Builder::count_of(const Region& region, int dimension) const {
-  const auto known = counts_.find(region.axes[dimension].number);
-  return known != counts_.end() ? integer(known->second) : builtin("range_count", Type::integer(), {axis(program, region, dimension)});
+  const auto known = known_count(region.axes[dimension]);
+  return known ? integer(*known) : builtin("range_count", Type::integer(), {axis(program, region, dimension)});
 }
 
 bool Builder::equates_equals(const Expr& condition) {
@@ -174,12 +169,8 @@ bool Builder::equates_equals(const Expr& condition) {
 }
 
 std::optional<std::int64_t> Builder::known_count(Axis axis) const {
-  for (const auto& [value, axes] : region_values_) {
-    if (value.op != Op::range || axes != Axes{axis}) continue;
-    const auto low = constant_of(value.operands[0]), high = constant_of(value.operands[1]);
-    if (low && high) return *high - *low;
-  }
-  return std::nullopt;
+  const auto known = counts_.find(axis.number);
+  return known == counts_.end() ? std::nullopt : std::optional(known->second);
 }
 
 Region Builder::region(Expr value) {

@@ -100,12 +100,8 @@ class Builder {
   std::map<VariableId, Axes> regions_;
   std::map<VariableId, Expr> definitions_;
   std::vector<std::pair<Expr, Axes>> region_values_;
-<<<<<<< HEAD
-  std::uint32_t axis_count_ = 0, label_count_ = 0;
-=======
   std::map<std::uint32_t, std::int64_t> firsts_, counts_;  // By the number of an axis.
-  std::uint32_t axis_count_ = 0;
->>>>>>> fb11d31 (Read a table's border without checks, with known bounds as numbers, and inside reductions along dimensions)
+  std::uint32_t axis_count_ = 0, label_count_ = 0;
   bool has_strides_ = false;
 };
 

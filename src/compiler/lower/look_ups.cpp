@@ -190,7 +190,7 @@ void lower_computed_reads(Builder& builder, Block& block) {
           std::holds_alternative<Fold>(work) || std::holds_alternative<Group>(work) || lines;
       if (std::holds_alternative<Store>(work) || (lines && lines->is_scan))
         reads.emit_in_versions(std::nullopt);
-      else if (begins_reduction && next != before.end() && (next->as<Round>() || next->as<Deliver>()))
+      else if (reduces && next != before.end() && (next->as<Round>() || next->as<Deliver>()))
         reads.emit_in_versions(*next++);
       else
         reads.emit(ComputedReads::Way::stored_first);

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "front/check/binding.h"
 #include "front/check/effects.h"
 #include "front/check/modules.h"
 #include "front/check/statements.h"
@@ -11,6 +12,15 @@
 
 namespace tessel::check {
 namespace {
+
+/// The program is compiled afresh whenever a parameter changes that a length relies on. So the
+/// compiler may as well know its value everywhere: in loops' bounds, and in regions.
+void write_in_pinned_parameters(Context& context) {
+  std::vector<VariableId> parameters;
+  for (const tree::Parameter& parameter : context.program.parameters)
+    parameters.push_back(parameter.variable);
+  for_each_body(context.program, [&](tree::Block& body) { substitute_pinned(context, body, parameters); });
+}
 
 void stop_if_mistaken(Context& context) {
   if (context.diagnostics.empty()) return;
@@ -49,6 +59,7 @@ tree::Program check_program(const std::string& name, std::string text,
   resolve_unknown_sizes(context);
   check_aliasing(context);
   stop_if_mistaken(context);
+  write_in_pinned_parameters(context);
   tidy(context.program);
   return std::move(context.program);
 }

@@ -56,14 +56,7 @@ class Tidier {
 
 void tidy(tree::Program& program) {
   Tidier tidier(program);
-  tidier.tidy(program.main);
-  for (tree::Function& function : program.functions) tidier.tidy(function.body);
-  for (tree::Reduction& reduction : program.reductions) {
-    for (tree::Block* step :
-         {&reduction.identity, &reduction.accumulate, &reduction.combine, &reduction.finalize})
-      tidier.tidy(*step);
-    if (reduction.accumulate_run) tidier.tidy(reduction.accumulate_run->body);
-  }
+  for_each_body(program, [&](tree::Block& body) { tidier.tidy(body); });
 }
 
 }  // namespace tessel::check

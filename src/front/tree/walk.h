@@ -98,4 +98,16 @@ void for_each_statement(Code& code, Visit&& visit) {
   }
 }
 
+/// Main's statements, each function's, and those of each step of each reduction.
+template <class AnyProgram, class Visit>
+void for_each_body(AnyProgram& program, Visit&& visit) {
+  visit(program.main);
+  for (auto& function : program.functions) visit(function.body);
+  for (auto& reduction : program.reductions) {
+    for (auto* step : {&reduction.identity, &reduction.accumulate, &reduction.combine, &reduction.finalize})
+      visit(*step);
+    if (reduction.accumulate_run) visit(reduction.accumulate_run->body);
+  }
+}
+
 }  // namespace tessel::tree
