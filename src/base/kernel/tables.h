@@ -42,11 +42,33 @@ inline T look_up_or(Table<T> table, T otherwise, Integers... offsets_and_counts)
   return is_inside ? found : otherwise;
 }
 
-/// `convert<int64_t>(x)` if that could be a position, and otherwise a number on the same side.
-template <Float T>
-inline int64_t position_near(T x) {
-  const T above = x <= T(-1) ? T(-1) : x, below = above >= T(0x1p62) ? T(0x1p62) : above;
-  return int64_t(x == x ? below : T(0));
+/// No table that `can_look_up` allows is this long in any dimension.
+constexpr int32_t kLongestTable = 1 << 30;
+
+/// The same for `int(x)` along the last dimension, counted from 0. Every position beyond a table is
+/// alike, so 32 bits will do: a vector holds twice as many, and they need no exact saturation.
+template <class T, Float Real, Integer Bits>
+inline T look_up_at_bits(Table<T> table, T otherwise, Bits bits, int64_t count) {
+  constexpr Bits kSign = Bits(1) << (8 * sizeof(Bits) - 1);
+  constexpr Bits kFar = __builtin_bit_cast(Bits, Real(kLongestTable)),
+                 kInfinity = __builtin_bit_cast(Bits, Real(__builtin_inf()));
+  // On the bits, since GCC turns comparisons of floats into branches, and those into a mess of
+  // masks.
+  const Bits size = bits & ~kSign;
+  const Bits near = ((bits & kSign) | min(size, kFar)) & -Bits(size <= kInfinity);
+  const int32_t position = int32_t(__builtin_bit_cast(Real, near));
+  const bool is_inside = uint32_t(position) < uint32_t(count);
+  const T found = table.first[position & -int32_t(is_inside)];
+  return is_inside ? found : otherwise;
+}
+
+template <class T>
+inline T look_up_at_float(Table<T> table, T otherwise, float x, int64_t count) {
+  return look_up_at_bits<T, float>(table, otherwise, __builtin_bit_cast(int32_t, x), count);
+}
+template <class T>
+inline T look_up_at_float(Table<T> table, T otherwise, double x, int64_t count) {
+  return look_up_at_bits<T, double>(table, otherwise, __builtin_bit_cast(int64_t, x), count);
 }
 
 // Each takes any position to one of the first `count`, or to 0 if there are none. Most are inside.
@@ -91,6 +113,7 @@ inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, con
     held *= followed >> d & 1 ? extents[d] : 1;
   }
   for (int d = 0; d < int(sizeof array / sizeof(Range)); ++d) {
+    if (axis(array, d).count >= kLongestTable && anywhere >> d & 1) return false;
     all *= axis(array, d).count;
     held *= anywhere >> d & 1 ? axis(array, d).count : 1;
   }

@@ -50,7 +50,8 @@ std::string unrolling_of(const tree::Loop& loop) {
   std::int64_t nodes = 0;
   bool reads_table = false, is_straight = true;
   for (const tree::Stmt& stmt : loop.body) {
-    is_straight &= std::holds_alternative<tree::Assign>(stmt.node) || std::holds_alternative<tree::Declare>(stmt.node);
+    is_straight &= std::holds_alternative<tree::Assign>(stmt.node) ||
+                   std::holds_alternative<tree::Declare>(stmt.node);
     for_each_expression(stmt, [&](const Expr& expr) {
       walk(expr, [&](const Expr& part) {
         ++nodes;
@@ -59,8 +60,10 @@ std::string unrolling_of(const tree::Loop& loop) {
       });
     });
   }
-  const bool is_short = is_straight && trips > 1 && trips <= kMostTrips && trips * nodes <= kMostNodes;
-  if (is_short && (reads_table || !fills_vectors(loop))) return fmt::format("#pragma GCC unroll {}\n", trips);
+  const bool is_short =
+      is_straight && trips > 1 && trips <= kMostTrips && trips * nodes <= kMostNodes;
+  if (is_short && (reads_table || !fills_vectors(loop)))
+    return fmt::format("#pragma GCC unroll {}\n", trips);
   return fills_vectors(loop) ? "#pragma GCC unroll 4\n" : "";
 }
 
@@ -261,8 +264,7 @@ std::string Writer::loop(const tree::Loop& loop) {
         "const tk::Range {0}_range = {1};\n{3}"
         "for (int64_t {0}_trip = 0; {0}_trip < {0}_range.count; ++{0}_trip) {{\n"
         "const int64_t {0} = tk::range_index({0}_range, {2});\n",
-        v, expression(counter->range), position,
-        unrolling_of(loop));
+        v, expression(counter->range), position, unrolling_of(loop));
   }
   // The harmless values that follow a trap might never end the loop.
   if (!loop.counter && effects.of(tree::Stmt{loop}).can_fail)

@@ -153,12 +153,15 @@ Axes Builder::axes_of(const Expr& region) {
 
 Expr Builder::first_of(const Region& region, int dimension) const {
   const auto known = firsts_.find(region.axes[dimension].number);
-  return known != firsts_.end() ? integer(known->second) : builtin("range_first", Type::integer(), {axis(program, region, dimension)});
+  return known != firsts_.end()
+             ? integer(known->second)
+             : builtin("range_first", Type::integer(), {axis(program, region, dimension)});
 }
 
 Expr Builder::count_of(const Region& region, int dimension) const {
   const auto known = known_count(region.axes[dimension]);
-  return known ? integer(*known) : builtin("range_count", Type::integer(), {axis(program, region, dimension)});
+  return known ? integer(*known)
+               : builtin("range_count", Type::integer(), {axis(program, region, dimension)});
 }
 
 bool Builder::equates_equals(const Expr& condition) {

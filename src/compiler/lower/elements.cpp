@@ -95,8 +95,10 @@ Expr checked_position(const Builder& builder, const Region& region, int dimensio
   const Expr range = axis(builder.program, region, dimension);
   const Expr first = builder.first_of(region, dimension);
   const bool is_unit = region.axes[dimension].unit_stride;
-  const Expr end = is_unit ? add(first, builder.count_of(region, dimension)) : builtin("range_end", Type::integer(), {range});
-  const Expr index = check(Op::within, {subscript, first, end}, "this index is outside " + what, span);
+  const Expr end = is_unit ? add(first, builder.count_of(region, dimension))
+                           : builtin("range_end", Type::integer(), {range});
+  const Expr index =
+      check(Op::within, {subscript, first, end}, "this index is outside " + what, span);
   if (is_unit) return apply(Op::subtract, Type::integer(), {index, first});
   const Expr hit = builtin("range_contains", Type::boolean(), {range, index});
   return after(check(Op::nonzero, {apply(Op::convert, Type::integer(), {hit})},

@@ -126,7 +126,7 @@ class ComputedReads {
       normalise_subscripts(builder_, operand, {space_});
       return operand;
     });
-    return table.read(builder_, view, element);
+    return table.read_if_it_fits(builder_, view, element);
   }
 
   Expr stored(const Expr& element, const Site& site, Way way) {

@@ -15,14 +15,6 @@ Expr bits(int count, const std::function<bool(int)>& is_wanted) {
   return integer(all);
 }
 
-/// Under these borders, all positions beyond one end are alike. So `int(time)` need not saturate.
-Expr position_of(const Expr& subscript, const Expr& first, Border border) {
-  if ((border == Border::constant || border == Border::clamp) && constant_of(first) == 0 &&
-      subscript.op == Op::convert && subscript.operands[0].type.is_float())
-    return builtin("position_near", Type::integer(), subscript.operands);
-  return apply(Op::subtract, Type::integer(), {subscript, first});
-}
-
 /// Copies a function, and those that it calls, to read the tables of one call in one sweep. Every
 /// copy takes all of those tables after its own parameters.
 class CallOfTables {
@@ -201,7 +193,8 @@ Expr Table::operand(const Builder& builder) const {
 Expr Table::read(const Builder& builder, Expr view, const Expr& element) const {
   const Array& source = builder.program.arrays[array_];
   const auto border = constant_of(source.border);
-  if (border && Border(*border) != Border::none && std::ranges::all_of(source.region.axes, &Axis::unit_stride))
+  if (border && Border(*border) != Border::none &&
+      std::ranges::all_of(source.region.axes, &Axis::unit_stride))
     return read_with_border(builder, std::move(view), element, Border(*border));
   const std::vector<Expr> folded = fold_into(builder, source, element.operands);
   std::vector<Expr> operands = {std::move(view)};
@@ -220,25 +213,51 @@ Expr Table::read(const Builder& builder, Expr view, const Expr& element) const {
 
 /// The runtime applies the border along the dimensions that are followed. Along the others it needs
 /// no check of each subscript, which would also keep the loop from vectorising.
-Expr Table::read_with_border(const Builder& builder, Expr view, const Expr& element, Border border) const {
+Expr Table::read_with_border(const Builder& builder, Expr view, const Expr& element,
+                             Border border) const {
   static const std::map<Border, std::string> kFolds = {{Border::clamp, "clamp_position"},
-      {Border::wrap, "wrap_position"}, {Border::reflect, "reflect_position"}};
+                                                       {Border::wrap, "wrap_position"},
+                                                       {Border::reflect, "reflect_position"}};
   const Array& source = builder.program.arrays[array_];
   std::vector<Expr> operands = {std::move(view)};
   if (border == Border::constant) operands.push_back(builder.read(source.border_value));
   for (int a = 0; a < source.region.rank(); ++a) {
     const bool is_inside = followed_[a] && followed_[a]->is_inside;
     const Expr count = is_inside ? integer(1) : builder.count_of(source.region, a);
-    const Expr position = followed_[a] ? integer(0) : position_of(element.operands[a], builder.first_of(source.region, a), border);
+    const Expr position = followed_[a]
+                              ? integer(0)
+                              : apply(Op::subtract, Type::integer(),
+                                      {element.operands[a], builder.first_of(source.region, a)});
     if (border == Border::constant) {
       operands.insert(operands.end(), {position, count});
       continue;
     }
-    const Expr has_any{Op::nonzero, Type::integer(), element.span, {count}, 0,
+    const Expr has_any{Op::nonzero,
+                       Type::integer(),
+                       element.span,
+                       {count},
+                       0,
                        "this index is outside " + quoted(source.info) + ", which is empty"};
-    operands.push_back(after(has_any, builtin(kFolds.at(border), Type::integer(), {position, count})));
+    operands.push_back(
+        after(has_any, builtin(kFolds.at(border), Type::integer(), {position, count})));
   }
   return builtin(border == Border::constant ? "look_up_or" : "look_up", element.type, operands);
+}
+
+Expr Table::read_if_it_fits(const Builder& builder, Expr view, const Expr& element) const {
+  const Array& source = builder.program.arrays[array_];
+  const int last = source.region.rank() - 1;
+  const Expr& along = element.operands[last];
+  const bool is_trace = std::all_of(followed_.begin(), followed_.end() - 1,
+                                    [](const auto& one) { return one && one->is_inside; });
+  if (!is_trace || followed_[last] || constant_of(source.border) != int(Border::constant) ||
+      !source.region.axes[last].unit_stride ||
+      constant_of(builder.first_of(source.region, last)) != 0 || along.op != Op::convert ||
+      !along.operands[0].type.is_float())
+    return read(builder, std::move(view), element);
+  return builtin("look_up_at_float", element.type,
+                 {std::move(view), builder.read(source.border_value), along.operands[0],
+                  builder.count_of(source.region, last)});
 }
 
 Expr Table::fits(const Builder& builder) const {

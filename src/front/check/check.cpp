@@ -19,7 +19,8 @@ void write_in_pinned_parameters(Context& context) {
   std::vector<VariableId> parameters;
   for (const tree::Parameter& parameter : context.program.parameters)
     parameters.push_back(parameter.variable);
-  for_each_body(context.program, [&](tree::Block& body) { substitute_pinned(context, body, parameters); });
+  for_each_body(context.program,
+                [&](tree::Block& body) { substitute_pinned(context, body, parameters); });
 }
 
 void stop_if_mistaken(Context& context) {

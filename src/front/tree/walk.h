@@ -104,7 +104,8 @@ void for_each_body(AnyProgram& program, Visit&& visit) {
   visit(program.main);
   for (auto& function : program.functions) visit(function.body);
   for (auto& reduction : program.reductions) {
-    for (auto* step : {&reduction.identity, &reduction.accumulate, &reduction.combine, &reduction.finalize})
+    for (auto* step :
+         {&reduction.identity, &reduction.accumulate, &reduction.combine, &reduction.finalize})
       visit(*step);
     if (reduction.accumulate_run) visit(reduction.accumulate_run->body);
   }
