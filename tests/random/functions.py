@@ -25,6 +25,31 @@ class Functions:
         ]
         self.functions.append(function)
 
+    def reader(self, scope, _):
+        """Declares a function that loops and reads arrays, and calls it for each element."""
+        if not (changed := self.target(scope)):
+            return None
+        given = [changed, *(self.pick(*scope.arrays) for _ in range(2))]
+        own = [replace(array, name=self.fresh("x"), writable=False) for array in given]
+        name, indices = self.fresh("h"), [self.fresh("i") for _ in changed.axes]
+        inner = Scope(arrays=tuple(own), indices=tuple(zip(indices, changed.axes)), folds=1)
+        first = self.make(changed.type, inner, 2)
+        inner = inner.with_scalar(Scalar("y", changed.type)).with_scalar(Scalar("k", "int"))
+        parameters = [f"{a.name}: {region_text(a.axes)} {a.type}" for a in own] + [f"{i}: int" for i in indices]
+        self.declarations += [
+            f"fn {name}({', '.join(parameters)}) -> {changed.type} {{",
+            f"  var y = {first}",
+            f"  for k in 0..{self.pick('2', f'{indices[0]} % 3')} {{",
+            f"    if {self.make('bool', inner, 2)} {{ {self.pick('return y', 'break', 'continue')} }}",
+            f"    y = {self.make(changed.type, inner, 2)}",
+            "  }",
+            "  return y",
+            "}",
+        ]
+        domain, each = self.domain(changed.axes, scope, 1)
+        arguments = [array.name for array in given] + [index for index, _ in each.indices[-len(indices) :]]
+        return [f"[{domain}] {changed.name} = {name}({', '.join(arguments)})"], scope
+
     def call(self, scope, nesting):
         """Declares a function of arrays, and calls it once or twice."""
         changed = self.target(scope)

@@ -42,6 +42,7 @@ MAKERS = [  # The feature that it needs, its weight, and the method.
     ("control", 4, Maker.control),
     ("control", 1, Maker.leave_loop),
     ("calls", 2, Maker.call),
+    ("calls", 2, Maker.reader),
 ]
 
 

@@ -105,7 +105,9 @@ class Statements(Expressions):
             stores[1:] = [f"if {test} {{ {stores[1]} }} else {{ {stores[2]} }}"]
         if self.chance(0.3):
             step = f"{each.name} = {self.make(each.type, inner, 1)}"
-            lines = [lines[0].replace("let", "var", 1), f"for k in 0..2 {{ {step}; {stores[0]} }}"]
+            trips = self.pick("2", "2", f"{self.make('int', inner, 1)} % 4")
+            leave = self.pick("", f"if {self.make('bool', inner, 1)} {{ {self.pick('break', 'continue')} }}; ")
+            lines = [lines[0].replace("let", "var", 1), f"for k in 0..{trips} {{ {step}; {leave}{stores[0]} }}"]
         return [f"[{domain}] {{", *indented(lines + stores), "}"], scope
 
     def named_mask(self, scope, _):
