@@ -208,6 +208,8 @@ class Explainer {
                                    : !sweep.ordered && is_aligned(program_, *read, sweep.region);
         if (array.product)
           needs.insert("takes the product with " + name(*array.product) + " block by block");
+        else if (is_table(*read) && read->name.find(kFollowed) == std::string::npos)
+          needs.insert("each tile holds a whole copy of " + name(array_of(*read)));
         else if (sweep.ordered && sweep.region.rank() > 1)
           needs.insert("an extra exchange deals " + name(array_of(*read)) + " out in index order");
         else if (stored.contains(array_of(*read)))

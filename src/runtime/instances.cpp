@@ -153,6 +153,33 @@ SharedInstance Instances::window(Instance& instance, const dense::Region& part) 
   return window;
 }
 
+double Instances::memory_per_worker() {
+  if (!memory_per_worker_) {
+    const transport::Placement& placement = team_.endpoint().placement();
+    double here =
+        double(memory_limit()) / placement.ranks_on(placement.machine_of(team_.rank())).size();
+    if (const auto limit = process_memory_limit()) here = std::min(here, double(*limit));
+    memory_per_worker_ =
+        collectives::combine_all(team_, here, [](double a, double b) { return std::min(a, b); });
+  }
+  return *memory_per_worker_;
+}
+
+void Instances::check_table(const Instance& instance, const plan::Operand& table) {
+  double bytes = instance.format.element_bytes;
+  for (const int d : table.anywhere) bytes *= instance.region.ranges[d].count;
+  if (bytes < kSurelyFits || bytes <= memory_per_worker()) return;
+  traps_.raise(
+      {.code = "memory",
+       .message =
+           fmt::format("each process would need {} of {} with all its zeros, but has {} of memory",
+                       show_bytes(bytes), quoted(plan_.arrays[table.access.array]),
+                       show_bytes(memory_per_worker())),
+       .labels = {{table.span, "a function that runs for each element may read any of that"}},
+       .help = "read the array in the statement itself, or in a loop under its prefix that "
+               "is written `iterate`: then only the elements that are wanted travel"});
+}
+
 /// Also counts the arrays that are declared but not yet used, so as to refuse a job early.
 void Instances::check_memory(const Instance& added) {
   const auto counts = [&](const Instance* instance) {
@@ -162,15 +189,7 @@ void Instances::check_memory(const Instance& added) {
   for (const auto& [serial, instance] : all_) needed += counts(instance) ? bytes_of(*instance) : 0;
   if (needed < kSurelyFits * team_.size()) return;
 
-  if (!memory_per_worker_) {
-    const transport::Placement& placement = team_.endpoint().placement();
-    double here =
-        double(memory_limit()) / placement.ranks_on(placement.machine_of(team_.rank())).size();
-    if (const auto limit = process_memory_limit()) here = std::min(here, double(*limit));
-    memory_per_worker_ =
-        collectives::combine_all(team_, here, [](double a, double b) { return std::min(a, b); });
-  }
-  const double available = *memory_per_worker_ * team_.size();
+  const double available = memory_per_worker() * team_.size();
   if (needed <= available) return;
   std::vector<const Instance*> counted{&added};
   for (const auto& [serial, instance] : all_)

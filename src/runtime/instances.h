@@ -104,6 +104,9 @@ class Instances {
   /// What to say when an allocation fails on this worker although the arrays seemed to fit.
   Diagnostic out_of_memory() const;
 
+  /// Refuses a table that no worker could hold.
+  void check_table(const Instance& instance, const plan::Operand& table);
+
  private:
   /// Saves planning again for an array that is declared in a loop.
   struct SpareHalo {
@@ -114,6 +117,7 @@ class Instances {
   };
 
   dense::Array& allocate(Instance& instance);
+  double memory_per_worker();
   void check_memory(const Instance& added);
   std::unique_ptr<dense::Halo> halo_for(const Instance& instance);
   void retire(Instance* instance);

@@ -134,12 +134,15 @@ bool LineSweeper::prefers_results() {
   // An empty sweep still has results, which Deliver fills.
   if (dense::checked_size(region).value_or(0) == 0) return false;
   dense::Registry& registry = worker_.instances.registry();
-  const Situation situation{
+  Situation situation{
       region,
       registry.layout_of(sweep_.anchor ? worker_.instances[sweep_.anchor->array].region : region),
       registry.layout_of(worker_.instances[lines_.target].region),
       sweep_.anchor ? indices_of(*sweep_.anchor, region, worker_.frame)
                     : dense::Affine::indices_of(region)};
+  for (const plan::Operand& operand : sweep_.operands)
+    if (!operand.anywhere.empty())
+      situation.tables.push_back(worker_.instances[operand.access.array].region);
   const auto known = std::ranges::find(choices_, situation, &std::pair<Situation, bool>::first);
   if (known != choices_.end()) return known->second;
   if (choices_.size() == kMostChoices) choices_.erase(choices_.begin());
@@ -150,8 +153,23 @@ bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
   constexpr double kMoved = 0.5;  // The cost of moving a byte, where taking an element costs 1.
   const dense::Layout& layout = *situation.elements;
   const Box all = situation.region.box();
+  const auto table_bytes = [&](const Box& share) {
+    double total = 0;
+    for (const plan::Operand& operand : sweep_.operands) {
+      if (operand.anywhere.empty()) continue;
+      const Instance& array = worker_.instances[operand.access.array];
+      double bytes =
+          double(indices_of(operand.access, situation.region, worker_.frame).image(share).size()) *
+          array.format.element_bytes;
+      for (const int d : operand.anywhere) bytes *= array.region.ranges[d].count;
+      total += bytes;
+    }
+    return total;
+  };
   const double with_elements = slowest({all, layout, situation.anchor}, [&](int, const Box& share) {
-    return share.size() + kMoved * projection(share, lines_.kept).size() * operation_.state_bytes();
+    return share.size() +
+           kMoved * (projection(share, lines_.kept).size() * operation_.state_bytes() +
+                     table_bytes(share));
   });
 
   const auto positions = to_positions(situation.anchor, layout.region());
@@ -163,7 +181,8 @@ bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
   };
   const dense::Affine result = indices_of(*at_results_.anchor, situation.region, worker_.frame);
   return slowest({all, *situation.results, result}, [&](int tile, const Box& share) {
-           return share.size() + kMoved * foreign_elements(tile, share) * lines_.element_bytes;
+           return share.size() + kMoved * (foreign_elements(tile, share) * lines_.element_bytes +
+                                           table_bytes(share));
          }) <= with_elements;
 }
 

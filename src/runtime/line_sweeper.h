@@ -42,6 +42,7 @@ class LineSweeper {
     dense::Region region;
     dense::SharedLayout elements, results;
     dense::Affine anchor;
+    std::vector<dense::Region> tables;  // The regions of their arrays.
     bool operator==(const Situation&) const = default;
   };
 

@@ -58,6 +58,8 @@ void Sweeper::run(const std::function<void(const Binding&)>& work) {
 void Sweeper::find_arrays() {
   for (std::size_t i = 0; i < names_.size(); ++i) {
     arrays_[i] = &worker_.instances[names_[i]];
+    if (i < sweep_.operands.size() && !sweep_.operands[i].anywhere.empty())
+      worker_.instances.check_table(*arrays_[i], sweep_.operands[i]);
     if (arrays_[i]->is_sparse()) arrays_[i] = &dense_part(*arrays_[i], i);
     worker_.instances.dense(*arrays_[i]);
   }

@@ -38,6 +38,9 @@ CONSTRUCTS = {
     "a flood": "[(i, j) in Grid] b = a[7, j] + a[i, 7]",
     "a diagonal": "[i in Line] line = a[i, i] + flat[i * (n + 1)]",
     "a gather": "b = flat[a]",
+    "a function of its own rows": "fn walk(i: int) -> int { var j = 0; for k in 0..9 { j = (j + a[i, j] + a[i + 1, j]) % n }; return j }\n"
+                                  "[i in Line] line = walk(i)",
+    "a slice": "[i in Line] line = sort(a[i, 0..20])[3]",
     "a scatter": "[Grid] flat[a] = a",
     "a scatter to one place": "[Grid] line[a % 2] = a",
     "a scatter that adds": "[Grid] flat[a] += 1",

@@ -137,7 +137,9 @@ class CallOfTables {
       for (const Expr& subscript : part.operands) subscripts.push_back(known(subscript, scope));
       part.id = scope.array(part).value;
       const Table table(builder_, array_of(part), subscripts, space_);
-      part = table.read(builder_, view_of(table.operand(builder_), scope), part);
+      Expr operand = table.operand(builder_);
+      operand.span = part.span;
+      part = table.read(builder_, view_of(std::move(operand), scope), part);
     } else if (std::ranges::any_of(part.operands, tree::is_table)) {
       bind(part, scope);
     }
