@@ -37,9 +37,10 @@ void add_cost(const Block& block, TripCost& cost) {
         cost.rounds += lines->is_scan;
     const auto* traversal = statement.as<Traversal>();
     cost.rounds += traversal && traversal->reduction;
-    cost.passes += statement.as<Sweep>() || traversal;
+    cost.passes += statement.as<Sweep>() || statement.as<Recurrence>() || traversal;
     const auto* branch = statement.as<If>();
-    if (!branch || branch->asks != If::Asks::the_program)
+    if (!branch ||
+        (branch->asks != If::Asks::the_program && branch->asks != If::Asks::if_first_trip))
       for (const Block* inner : distinct_blocks(statement)) add_cost(*inner, cost);
   }
 }
@@ -263,12 +264,17 @@ class Explainer {
         if (!statement.as<Sweep>() && !statement.as<Swap>()) describe(statement);
       return;
     }
-    static const char* const kQuestions[] = {"if", "if its operands are stored sparsely",
-                                             "if each tile can hold all that it might look up",
-                                             "if the updates are few beside their target"};
-    static const char* const kElse[] = {"else", "else, visiting the zeros too", "else", "else"};
-    nested(span, kQuestions[int(branch.asks)], branch.then);
-    nested(span, kElse[int(branch.asks)], branch.otherwise);
+    static const std::map<If::Asks, std::pair<const char*, const char*>> kHeadings = {
+        {If::Asks::the_program, {"if", "else"}},
+        {If::Asks::if_listable,
+         {"if its operands are stored sparsely", "else, visiting the zeros too"}},
+        {If::Asks::if_table_fits, {"if each tile can hold all that it might look up", "else"}},
+        {If::Asks::if_updates_are_few, {"if the updates are few beside their target", "else"}},
+        {If::Asks::if_rows_are_whole,
+         {"", "or, if there are too few rows to keep each on one tile"}},
+        {If::Asks::if_first_trip, {"on the first trip only", ""}}};
+    nested(span, kHeadings.at(branch.asks).first, branch.then);
+    nested(span, kHeadings.at(branch.asks).second, branch.otherwise);
   }
 
   void describe(const Statement& statement) {
@@ -276,6 +282,11 @@ class Explainer {
     const std::string why = statement.remark.empty() ? "" : "; it ends because " + statement.remark;
     match(
         statement.node, [&](const Sweep& s) { describe(s, statement.span); },
+        [&](const Recurrence& s) {
+          tell("the loop moves inside one pass, which takes each row from end to end");
+          for (const Task& task : s.sweep.tasks)
+            if (std::get<Store>(task.work).kept) say(task.span, describe(task), 1);
+        },
         [&](const Scope& s) { describe(s.body); },
         [&](const If& s) { describe(s, statement.span); },
         [&](const Repeat& s) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/errors.h"
+#include "comm/collectives/setup.h"
 #include "front/tree/outside.h"
 
 namespace tessel::runtime {
@@ -28,12 +29,33 @@ Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* c
 
   for (std::uint32_t i = 0; i < operands_.size(); ++i)
     if (sweep.operands[i].writes) written_.push_back(i);
+  if (sweep.recurrence)
+    splits_rows_ =
+        collectives::combine_all(worker.team, splits_own_rows(arrays), std::logical_or());
   for (std::uint32_t i = 0; i < operands_.size(); ++i) {
     const plan::Operand& operand = sweep.operands[i];
     if (const auto producer = producer_of(i); producer && !skew_of(*producer).on_ghosts)
       if (operand.before + operand.after > 0 || operand.access != sweep.operands[*producer].access)
         awaited_.push_back(i);
   }
+}
+
+bool Binding::splits_own_rows(std::span<Instance* const> arrays) const {
+  const int last = region_.rank - 1;
+  const auto rows_of = [&](const Instance& array, const dense::Box& tile) {
+    dense::Box rows{last};
+    std::copy_n(tile.low.begin(), last, rows.low.begin());
+    std::copy_n(tile.high.begin(), last, rows.high.begin());
+    const bool is_whole = tile.rank == last || tile.extent(last) == array.region.ranges[last].count;
+    return rows.empty() ? dense::Box{last} : is_whole ? std::optional(rows) : std::nullopt;
+  };
+  const Instance& anchor = *arrays.back();
+  for (std::size_t t = 0; t < anchor.dense->tiles().size(); ++t) {
+    const auto rows = rows_of(anchor, anchor.dense->tiles()[t].box);
+    for (std::uint32_t i : written_)
+      if (!rows || rows != rows_of(*arrays[i], arrays[i]->dense->tiles()[t].box)) return true;
+  }
+  return false;
 }
 
 std::optional<std::uint32_t> Binding::producer_of(std::uint32_t operand) const {
@@ -63,7 +85,8 @@ void Binding::update(std::span<Instance* const> arrays, std::span<const std::int
   const dense::Affine anchor = sweep_.anchor ? indices_of(*sweep_.anchor, region_, worker_.frame)
                                              : dense::Affine::indices_of(region_);
   const bool anchor_moved = !is_bound_ || anchor != partition_.anchor();
-  find_moved_operands(anchor_moved);
+  find_moved_operands(anchor_moved, arrays);
+  if (!anchor_moved && moved_.empty()) return;
   refuse_strays(arrays);
   if (anchor_moved) {
     partition_ = {region_.box(), *layout_, anchor};
@@ -73,12 +96,17 @@ void Binding::update(std::span<Instance* const> arrays, std::span<const std::int
   is_bound_ = true;
 }
 
+bool Binding::slide(std::uint32_t operand, const dense::Affine& indices,
+                    const dense::Array& array) {
+  return operands_[operand].slide({worker_.team, partition_, boxes_, true}, indices, array);
+}
+
 /// Operands of one array may share copies, so they move together.
-void Binding::find_moved_operands(bool all) {
+void Binding::find_moved_operands(bool all, std::span<Instance* const> arrays) {
   moved_.clear();
   for (std::uint32_t i = 0; i < operands_.size(); ++i) {
     const dense::Affine indices = indices_of(sweep_.operands[i].access, region_, worker_.frame);
-    has_moved_[i] = all || indices != indices_[i];
+    has_moved_[i] = all || (indices != indices_[i] && !slide(i, indices, *arrays[i]->dense));
     indices_[i] = indices;
   }
   for (std::uint32_t i = 0; i < operands_.size(); ++i) {
@@ -161,9 +189,9 @@ dense::Box Binding::between_neighbours(int tile) const {
 void Binding::bind_operands(std::span<Instance* const> arrays) {
   const BoundOperand::Setting setting{worker_.team, partition_, boxes_, is_bound_};
   for (std::uint32_t i : moved_) {
-    const bool is_produced = producer_of(i).has_value();
+    const bool is_produced = producer_of(i) || (sweep_.recurrence && is_written(arrays[i], arrays));
     TESSEL_CHECK(!(sweep_.operands[i].writes || is_produced || skew_of(i).on_ghosts) ||
-                     arrays[i]->layout == layout_,
+                     arrays[i]->layout == layout_ || sweep_.recurrence,
                  "an operand that is written, or used on ghosts, must lie with the anchor");
     operands_[i].aim(setting, sweep_.operands[i], indices_[i], *arrays[i]->dense, is_produced);
     // A copy would not show what the sweep itself writes, so a written array's stay apart.

@@ -45,6 +45,8 @@ class Binding {
   std::int64_t slabs() const { return slabs_; }
   std::int64_t elements() const { return elements_; }
   std::int64_t largest_block() const { return largest_block_; }
+  /// Whether a recurrence cannot run on these layouts.
+  bool splits_rows() const { return splits_rows_; }
   bool fetches() const { return !fetched_.empty(); }
 
  private:
@@ -57,7 +59,9 @@ class Binding {
   plan::ArrayId name_of(std::uint32_t operand) const {
     return sweep_.operands[operand].access.array;
   }
-  void find_moved_operands(bool all);
+  bool splits_own_rows(std::span<Instance* const> arrays) const;
+  bool slide(std::uint32_t operand, const dense::Affine& indices, const dense::Array& array);
+  void find_moved_operands(bool all, std::span<Instance* const> arrays);
   void refuse_strays(std::span<Instance* const> arrays) const;
   void share_out();
   void bind_operands(std::span<Instance* const> arrays);
@@ -75,6 +79,7 @@ class Binding {
   std::vector<Shape> shapes_;
   dense::SharedLayout layout_;
 
+  bool splits_rows_ = false;
   bool is_bound_ = false;
   std::vector<std::int64_t> values_;
   std::vector<dense::Affine> indices_;

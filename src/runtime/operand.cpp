@@ -99,7 +99,12 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   cells_ = positions.value_or(indices);
   spread_ = !positions;
 
-  if (is_produced || setting.partition.whole().empty() || !stand_in_.empty()) {
+  holds_all_ = !is_produced && is_worth_holding_whole(setting, array);
+  is_flood_ = 2 * double(region_.size()) <= double(setting.partition.whole().size());
+
+  if (holds_all_) {
+    reach_ = array.layout().tiles() == 1 ? Reach::own : Reach::anywhere;
+  } else if (is_produced || setting.partition.whole().empty() || !stand_in_.empty()) {
     reach_ = Reach::own;
   } else if (!is_table_ && is_scattered(setting, array)) {
     reach_ = Reach::scattered;
@@ -112,6 +117,32 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   } else {
     reach_ = array.format().has_ghosts() ? reach_by_tiles(setting, array) : Reach::anywhere;
   }
+}
+
+bool BoundOperand::stays_inside(const Affine& cells, const Setting& setting) const {
+  const Box reached = grown(cells.image(setting.partition.whole()), below_, above_);
+  return !reached.empty() && region_.box().contains(reached);
+}
+
+/// Every worker decides alike, since versions change on all at once.
+bool BoundOperand::is_worth_holding_whole(const Setting& setting, const Array& array) {
+  constexpr double kMostBytes = 4 << 20, kBytesLikeOneMove = 4096;
+  moves_ = std::exchange(version_, array.version()) == array.version() ? moves_ + 1 : 0;
+  if (!setting.passing || writes_ || is_table_ || spread_ || !stays_inside(cells_, setting))
+    return false;
+  const double bytes = double(region_.size()) * array.element_bytes();
+  const int tiles = array.layout().tiles();
+  return tiles == 1 || (version_ != 0 && moves_ > 1 + bytes / kBytesLikeOneMove &&
+                        bytes * dense::divide_up(tiles, setting.team.size()) <= kMostBytes);
+}
+
+bool BoundOperand::slide(const Setting& setting, const Affine& indices, const Array& array) {
+  if (!holds_all_ || (reach_ != Reach::own && array.version() != version_)) return false;
+  const std::optional<Affine> cells = to_positions(indices, region_);
+  if (!cells || cells->slope != cells_.slope || !stays_inside(*cells, setting)) return false;
+  cells_.base = cells->base;
+  for (Share& share : shares_) share.offset = std::uintptr_t(share.storage.at(cells_.base));
+  return true;
 }
 
 /// Whether the box around some share's cells would dwarf both the share and a tile of the array, as
@@ -139,7 +170,8 @@ bool BoundOperand::is_scattered(const Setting& setting, const Array& array) cons
 bool BoundOperand::share_copies_with(BoundOperand& other) {
   constexpr std::int64_t kFurthest = 8;
   const auto copies = [](const BoundOperand& one) {
-    return one.reach_ == Reach::anywhere && !one.writes_ && !one.lender_ && !one.is_packed_;
+    return one.reach_ == Reach::anywhere && !one.writes_ && !one.lender_ && !one.is_packed_ &&
+           !one.holds_all_;
   };
   if (!copies(*this) || !copies(other) || spread_ != other.spread_ ||
       cells_.slope != other.cells_.slope)
@@ -190,6 +222,7 @@ void BoundOperand::bind_scattered(const Setting& setting, const Array& array) {
 }
 
 Box BoundOperand::cells_for(const Box& share) const {
+  if (holds_all_ && !share.empty()) return region_.box();
   Box cells = grown(cells_.image(share), below_, above_);
   for (int a = 0; spread_ && dense::echoes(border_) && a < cells.rank; ++a)
     cells.low[a] = round_down(cells.low[a], region_.ranges[a]);
@@ -299,8 +332,11 @@ void BoundOperand::plan_fetch(const Setting& setting, const Array& array) {
 void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
   const double most_kept = is_table_ ? 64 << 20 : 256 << 10;
   // Every worker must decide alike, so this goes by the size of the array and not of its copies.
-  const bool keeps = !writes_ && array.version() != 0 &&
-                     double(region_.size()) * array.element_bytes() <= most_kept;
+  // A flood, such as one model for many shots, would otherwise be sent to each of them on each
+  // trip.
+  const bool keeps =
+      !writes_ && array.version() != 0 &&
+      (holds_all_ || is_flood_ || double(region_.size()) * array.element_bytes() <= most_kept);
   const Values values{keeps ? array.version() : 0, array.format().border_value};
   is_fetching_ = !keeps || values != fetched_;
   fetched_ = values;

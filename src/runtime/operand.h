@@ -38,6 +38,11 @@ class BoundOperand {
   /// Works out each tile's view, and the messages if there are any.
   void bind(const Setting& setting, const dense::Array& array);
 
+  /// An operand such as `wavelet[t]` moves on every trip. Once that has cost about what the whole
+  /// array would, each tile keeps it all, and a move only changes the view. Returns whether this
+  /// one did; if not, the operand must be aimed and bound again.
+  bool slide(const Setting& setting, const dense::Affine& indices, const dense::Array& array);
+
   bool needs_ghosts() const { return reach_ == Reach::ghosts; }
   bool fetches() const { return transfer_ || reach_ == Reach::scattered; }
 
@@ -78,6 +83,8 @@ class BoundOperand {
     dense::Buffer copy;
   };
 
+  bool stays_inside(const dense::Affine& cells, const Setting& setting) const;
+  bool is_worth_holding_whole(const Setting& setting, const dense::Array& array);
   dense::Box cells_for(const dense::Box& share) const;
   dense::Box needed_for(const dense::Box& share) const;
   std::optional<Reach> reach_by_shift(const Setting& setting, const dense::Affine& indices,
@@ -100,6 +107,10 @@ class BoundOperand {
   bool writes_ = false, is_table_ = false, is_packed_ = false;
   Bytes stand_in_;                        // For the elements of a table that has none.
   const BoundOperand* lender_ = nullptr;  // Whose copies it uses, if not its own.
+
+  bool holds_all_ = false, is_flood_ = false;
+  std::uint64_t version_ = 0;  // Of the array, when this was last aimed,
+  std::int64_t moves_ = 0;     // and how often it has been since that changed.
 
   Reach reach_ = Reach::own;
   PickedCells picked_;  // If it is scattered.

@@ -90,7 +90,9 @@ void Stages::run(const Binding& binding) {
   const bool is_shared = binding.slabs() > 1 && binding.elements() >= kLeastForThreads;
   workspaces_used_ = is_shared ? worker_.workspaces.size() : 1;
   for (std::size_t i = 0; i < workspaces_used_; ++i) lay_out(worker_.workspaces[i], binding);
-  if (workspaces_used_ == 1) {
+  if (sweep_.recurrence) {
+    run_recurrence(binding);
+  } else if (workspaces_used_ == 1) {
     run_alone(binding, stages_);
   } else if (binding.shares().size() >= workspaces_used_) {
     run_together(binding, stages_);
@@ -192,6 +194,28 @@ void Stages::run_together(const Binding& binding, Pass pass) {
   }
 }
 
+/// Blocks would cut the rows, so each thread takes some rows of each tile, whole.
+void Stages::run_recurrence(const Binding& binding) {
+  const auto parts = std::int64_t(workspaces_used_);
+  worker_.threads.run(parts, [&](int thread, std::int64_t part) {
+    for (const Binding::Share& share : binding.shares()) {
+      Box box = share.blocks.box();
+      box.high[0] = box.low[0] + box.extent(0) * (part + 1) / parts;
+      box.low[0] += share.blocks.box().extent(0) * part / parts;
+      if (!box.empty())
+        run_on(box, worker_.workspaces[parts > 1 ? thread : 0], binding, stages_[0], share);
+    }
+  });
+}
+
+void Stages::run_on(const Box& box, Workspace& workspace, const Binding& binding,
+                    const Stage& stage, const Binding::Share& share) const {
+  kernel::Block block{.operands = share.views, .lanes = workspace.lanes.data()};
+  std::ranges::copy(box.low, block.low);
+  std::ranges::copy(box.high, block.high);
+  run_actions(workspace, binding, stage, share.tile, 0, block);
+}
+
 Box Stages::box_for(const Stage& stage, const Binding& binding, const Binding::Share& share) {
   Box box = share.blocks.box();
   if (stage.skew.on_ghosts)
@@ -236,12 +260,8 @@ void Stages::finish_seams(const Binding& binding, std::uint32_t number) {
     const Box done = box_for(stage, binding, share);
     if (done == share.blocks.box()) continue;
     open_lanes(workspace, {&stage, 1});
-    for_each_outside(share.blocks.box(), done, [&](const Box& seam) {
-      kernel::Block block{.operands = share.views, .lanes = workspace.lanes.data()};
-      std::ranges::copy(seam.low, block.low);
-      std::ranges::copy(seam.high, block.high);
-      run_actions(workspace, binding, stage, share.tile, 0, block);
-    });
+    for_each_outside(share.blocks.box(), done,
+                     [&](const Box& seam) { run_on(seam, workspace, binding, stage, share); });
     close_lanes(workspace, {&stage, 1}, slab_states_.data());
     append_states({&stage, 1}, share.tile, slab_states_.data());
   }

@@ -51,6 +51,10 @@ class Stages {
   void lay_out(Workspace& workspace, const Binding& binding) const;
   void run_alone(const Binding& binding, Pass pass);
   void run_together(const Binding& binding, Pass pass);
+  void run_recurrence(const Binding& binding);
+  /// For a stage without columns, which needs no blocks.
+  void run_on(const dense::Box& box, Workspace& workspace, const Binding& binding,
+              const Stage& stage, const Binding::Share& share) const;
   void run_slab(Workspace& workspace, const Binding& binding, Pass pass,
                 const Binding::Share& share, std::int64_t slab) const;
   void open_lanes(Workspace& workspace, Pass pass) const;

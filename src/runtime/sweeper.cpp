@@ -38,6 +38,8 @@ void Sweeper::run(const std::function<void(const Binding&)>& work) {
     values_[i] = worker_.frame.get<std::int64_t>(slots_[i]);
 
   Binding& binding = current_binding();
+  if (sweep_.recurrence) worker_.frame.set(sweep_.recurrence->done, !binding.splits_rows());
+  if (binding.splits_rows()) return;
   binding.update(arrays_, values_);
   binding.open(arrays_);
   work(binding);

@@ -62,7 +62,7 @@ def test_the_textbook_form_never_stores_q(tessel):
         ("a = a@(1, 0) + a@(-1, 0)", 0, 1),
         ("a = a@(1, 0) + a@(-1, 0); total += sum(a * a)", 1, 1),
         ("c = a@(1, 0) - b; b = a; a = c; c = 0", 0, 2),
-        ("total += a[1, 2] + b[3, 4] + sum(c)", 1, 3),
+        ("total += a[1, k] + b[k, 4] + sum(c)", 1, 3),
         ("let s = sum(a * a@(1, 0)); a = b + s * a", 1, 1),
     ],
     ids=[
@@ -178,7 +178,7 @@ def test_a_program_is_compiled_for_the_formats_of_its_inputs(tessel, ending, ver
 
 def test_the_ir_is_printed_after_each_pass(tessel):
     text = tessel("explain", tessel.write(in_loop("let d = a + b; c = 2 * d; total += sum(c)")), "--dump-ir").stdout
-    sections = dict(part.split("\n", 1) for part in text.split("== ")[1:])
+    sections = dict(part.split("\n", 1) for part in ("\n" + text).split("\n== ")[1:])
     assert "2 * d#" in sections["after lowering"] and "2 * (a#" in sections["after substitute_arrays"]
     assert "load a#" in sections["loop nests"] and "accumulate sum" in sections["loop nests"]
 
@@ -191,7 +191,7 @@ def test_the_profile_lists_every_line_of_a_fused_loop(tessel):
 
 def last_ir(tessel, text):
     """The IR after the last pass that changed it, and the loop nests."""
-    sections = tessel("explain", tessel.write(text), "--dump-ir").stdout.split("== ")
+    sections = tessel("explain", tessel.write(text), "--dump-ir").stdout.split("\n== ")
     return [part for part in sections[:-1] if "no change" not in part][-1], sections[-1]
 
 
@@ -212,3 +212,17 @@ def test_a_loop_is_split_around_what_cannot_be_vectorised(tessel):
     extern = 'extern fn j0(x: f64) -> f64 from "libm.so.6"'
     nests = last_ir(tessel, in_loop("b = exp(a) * cos(a + k); c = j0(a)", GRID + extern))[1].split("nest of")
     assert not any("j0" in nest and "exp" in nest for nest in nests)
+
+
+def test_a_recurrence_along_rows_takes_one_pass(tessel):
+    body = "for t in 0..n { [r in 0..n] a[r, t] = b[r, t] + 0.9 * a[r, t - 1] }"
+    assert trip(tessel, tessel.write(in_loop(body))) == (0, 1)
+
+
+def test_an_array_that_is_read_at_a_stride_is_computed_only_there(tessel):
+    body = "let d = a + a@(1, 0); [(i, j) in [0..n div 2, 0..n div 2]] b[i, j] += d[2 * i, 2 * j]"
+    assert trip(tessel, tessel.write(in_loop(body))) == (0, 1)
+
+
+def test_an_element_that_a_loop_does_not_change_costs_it_no_round(tessel):
+    assert trip(tessel, tessel.write(in_loop("let s = a[1, 2]; b += s * k"))) == (0, 1)

@@ -153,8 +153,12 @@ class PlanWriter {
                      settle.prefer_order, settle.layer_rank});
   }
 
-  void write(const Sweep& sweep) {
-    auto& spans = plan_.steps[add(write_sweep(writer_, sweep))].spans;
+  void write(const Recurrence& recurrence) {
+    write(recurrence.sweep, plan::Recurrence{recurrence.downward, writer_.slot(recurrence.done)});
+  }
+
+  void write(const Sweep& sweep, std::optional<plan::Recurrence> recurrence = {}) {
+    auto& spans = plan_.steps[add(write_sweep(writer_, sweep, recurrence))].spans;
     spans.clear();
     for (const Task& task : sweep.tasks) {
       if (!std::ranges::count(spans, task.span)) spans.push_back(task.span);

@@ -29,16 +29,33 @@ class NestWriter {
   enum class Checks { as_they_come, by_row, outside_rows };
 
   std::string write(Checks checks) const {
-    std::string code = writer_.load(nest_.variables) + set_up();
-    for (int d = 0; d <= last_; ++d) code += fmt::format("k.move_to({0}, low{0});\n", d);
-    code += nest_.per_call;
-    for (int d = 0; d < last_; ++d)
-      code += fmt::format("for (int64_t p{0} = low{0}; p{0} < high{0}; ++p{0}) {{\n{1}", d,
-                          index(d, fmt::format("p{}", d)));
+    std::string code = open_loops(last_);
     code += "{\n" + start_row() + nest_.per_row + row(checks);
     for (std::uint32_t i : nest_.columns) code += fmt::format("c{} += length;\n", i);
     for (int d = 0; d <= last_; ++d) code += "}\n";
     return code;
+  }
+
+  /// A few rows go side by side: each step of one waits for the step before, but not for the
+  /// others.
+  std::string write_recurrence(bool downward, bool checks) const {
+    const std::string step = fmt::format(
+        "const int64_t p{0} = first + l;\n{1}{{\nconst int64_t x = {2};\n{3}{4}}}\n", last_ - 1,
+        index(last_ - 1, "first + l") + start_row() + nest_.per_row,
+        downward ? "length - 1 - trip" : "trip", checks ? "" : "tk::Hopeful k{context};\n",
+        index(last_, fmt::format("low{} + x", last_)) + nest_.per_index);
+    const auto rows = [&](const std::string& count) {
+      return fmt::format(
+          "for (int64_t trip = 0; trip < length; ++trip)\n#pragma GCC ivdep\n#pragma GCC unroll 1\n"
+          "for (int64_t l = 0; l < {}; ++l) {{\n{}}}\n",
+          count, step);
+    };
+    return fmt::format(
+        "{0}int64_t first = low{1};\nfor (; first + tk::kLanes <= high{1}; first += "
+        "tk::kLanes)\n{2}"
+        "if (first < high{1})\n{3}{4}",
+        open_loops(last_ - 1), last_ - 1, rows("tk::kLanes"),
+        rows(fmt::format("high{} - first", last_ - 1)), std::string(last_ - 1, '}'));
   }
 
   /// Followers keep their distance only if they have their leader's steps, which copies may not.
@@ -59,6 +76,16 @@ class NestWriter {
   }
 
  private:
+  std::string open_loops(int count) const {
+    std::string code = writer_.load(nest_.variables) + set_up();
+    for (int d = 0; d <= last_; ++d) code += fmt::format("k.move_to({0}, low{0});\n", d);
+    code += nest_.per_call;
+    for (int d = 0; d < count; ++d)
+      code += fmt::format("for (int64_t p{0} = low{0}; p{0} < high{0}; ++p{0}) {{\n{1}", d,
+                          index(d, fmt::format("p{}", d)));
+    return code;
+  }
+
   /// The points of a wide stencil follow one pointer at fixed distances. Pointers of their own
   /// would not fit in registers, and moving them all to each row costs as much as a short row.
   void find_leaders() {
@@ -257,12 +284,18 @@ bool can_fail(Writer& writer, const loops::Nest& nest) {
 }
 
 plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Operands& operands,
-                               const loops::Pipeline& pipeline, const loops::Nest& nest) {
+                               const loops::Pipeline& pipeline, const loops::Nest& nest,
+                               const std::optional<plan::Recurrence>& recurrence) {
   const std::string parameters = "const tk::Context* context, const tk::Block* block";
   const NestWriter nest_writer(writer, region, operands, pipeline, nest);
   const std::string store = nest_writer.store_lanes();
   const std::string guard = nest_writer.fall_back_to_rows();
-  if (!can_fail(writer, {.per_index = nest.per_index}))
+  const bool checks = can_fail(writer, {.per_index = nest.per_index});
+  if (recurrence)
+    return writer.add_kernel(parameters,
+                             guard + "tk::Careful k{context};\n" +
+                                 nest_writer.write_recurrence(recurrence->downward, checks));
+  if (!checks)
     return writer.add_kernel(parameters, guard + "tk::Careful k{context};\n" +
                                              nest_writer.write(NestWriter::Checks::outside_rows) +
                                              store);

@@ -12,7 +12,8 @@ namespace {
 
 void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
   const loops::Pipeline pipeline =
-      loops::pipeline_for(writer.program, sweep, std::bind_front(&Writer::slot, &writer));
+      loops::pipeline_for(writer.program, sweep, std::bind_front(&Writer::slot, &writer),
+                          out.recurrence ? loops::Order::along_rows : loops::Order::any);
   for (const Type& column : pipeline.columns) out.columns.add(size_of(column));
 
   auto stage = pipeline.stages.begin();
@@ -20,8 +21,8 @@ void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
     const Operands operands(writer, sweep.region, tasks, out);
     plan::Stage written{skew_of(sweep, tasks.front()), stage->before, stage->in_lanes};
     for (const loops::Nest& nest : stage->nests) {
-      written.actions.push_back(
-          plan::Compute{write_loop_nest(writer, sweep.region, operands, pipeline, nest)});
+      written.actions.push_back(plan::Compute{
+          write_loop_nest(writer, sweep.region, operands, pipeline, nest, out.recurrence)});
       out.can_fail |= can_fail(writer, nest);
     }
     std::ranges::copy(stage++->after, std::back_inserter(written.actions));
@@ -31,17 +32,19 @@ void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
 
 }  // namespace
 
-plan::Sweep write_sweep(Writer& writer, const Sweep& sweep) {
+plan::Sweep write_sweep(Writer& writer, const Sweep& sweep,
+                        std::optional<plan::Recurrence> recurrence) {
   plan::Sweep out{.region = writer.slot(sweep.region.variable),
                   .rank = sweep.region.rank(),
-                  .ordered = sweep.ordered && sweep.region.rank() > 1};
+                  .ordered = sweep.ordered && sweep.region.rank() > 1,
+                  .recurrence = recurrence};
   if (std::holds_alternative<Lines>(sweep.tasks[0].work))
     write_lines(writer, sweep, out);
   else
     write_stages(writer, sweep, out);
 
   const auto written = std::ranges::find(out.operands, true, &plan::Operand::writes);
-  if (written != out.operands.end())
+  if (written != out.operands.end() && !recurrence)
     out.anchor = written->access;
   else if (sweep.anchor)
     out.anchor = access_of(writer, *sweep.anchor, out.rank);

@@ -384,6 +384,11 @@ Effects EffectAnalysis::of(const Statement& statement) {
           effects.arrays.read.insert(listed->indices.begin(), listed->indices.end());
         for (VariableId index : program_.indices) forget(effects, index);
       },
+      [&](const Recurrence& s) {
+        effects = of(Statement{s.sweep});
+        effects.variables.written.insert(s.done);
+        effects.arrays.read.insert(effects.arrays.written.begin(), effects.arrays.written.end());
+      },
       [&](const StartHalo& s) { reads(s.array); },
       [&](const Round& s) {
         for (ReductionId id : s.reductions) {

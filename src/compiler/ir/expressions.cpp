@@ -91,6 +91,15 @@ Expr select(Expr condition, Expr if_true, Expr if_false) {
   return apply(Op::select, if_true.type, {condition, if_true, if_false});
 }
 
+Expr at_indices(const Program& program, Expr expr, std::span<const Expr> indices) {
+  rewrite(expr, [&](Expr& part) {
+    const auto index = std::ranges::find(program.indices, VariableId(part.id));
+    if (part.op == Op::variable && index != program.indices.end())
+      part = indices[index - program.indices.begin()];
+  });
+  return expr;
+}
+
 Expr after(Expr check, Expr value) {
   if (check.op == Op::literal) return value;
   return builtin("after", value.type, {check, value});

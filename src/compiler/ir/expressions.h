@@ -28,6 +28,9 @@ Expr either(Expr left, Expr right);
 Expr negation(Expr condition);
 Expr select(Expr condition, Expr if_true, Expr if_false);
 
+/// The expression with these in place of the sweep's indices.
+Expr at_indices(const Program& program, Expr expr, std::span<const Expr> indices);
+
 /// Evaluates `check` for its failure alone, and gives `value`.
 Expr after(Expr check, Expr value);
 

@@ -116,6 +116,7 @@ class Printer {
   void add(const Statement& statement) {
     match(
         statement.node, [&](const Scalar& s) { add(s.code); }, [&](const Sweep& s) { add(s); },
+        [&](const Recurrence& s) { nested("in order along rows", std::vector{s.sweep}); },
         [&](const If& s) {
           nested("if " + name(s.condition), s.then);
           if (!s.otherwise.empty()) nested("else", s.otherwise);

@@ -71,6 +71,7 @@ struct Reduction {
   ArrayId target;     // Otherwise.
   std::vector<plan::Strand> strands;
   Span span;
+  bool picks_element = false;  // It only tells every process the value of one.
 
   bool is_scan() const { return form == Form::scan || form == Form::exclusive_scan; }
 };
@@ -138,6 +139,14 @@ struct Sweep {
   std::vector<Task> tasks;        // By rising stages.
 };
 
+/// A sweep that takes its last dimension in order, as plan::Recurrence says. A task sees what all
+/// tasks stored at earlier indices of its row, so the passes leave it as it is.
+struct Recurrence {
+  Sweep sweep;
+  bool downward = false;
+  VariableId done;
+};
+
 struct Statement;
 using Block = std::vector<Statement>;
 
@@ -154,7 +163,9 @@ struct If {
     if_listable,
     if_table_fits,
     if_updates_are_few,
-    if_inside,  // Has only an `otherwise`, which reports a read outside an array.
+    if_rows_are_whole,  // Has only an `otherwise`, which does what a Recurrence could not.
+    if_first_trip,      // Has only a `then`, whose results a loop keeps.
+    if_inside,          // Has only an `otherwise`, which reports a read outside an array.
   };
   Asks asks = Asks::the_program;
 };
@@ -269,9 +280,9 @@ using plan::Swap;
 
 struct Statement {
   std::variant<Scalar, If, Repeat, Scope, Exit, Call, Return, Iteration, Declare, Release, Alias,
-               Swap, Settle, Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Gather, Scatter,
-               Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Assemble,
-               Clear, Traversal, MultiplyMatrices>
+               Swap, Settle, Prepare, Sweep, Recurrence, StartHalo, Round, Deliver, Fourier, Gather,
+               Scatter, Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern,
+               Assemble, Clear, Traversal, MultiplyMatrices>
       node;
   Span span;
   std::string remark;  // Why a pass left it so, for `tessel explain`.

@@ -10,8 +10,11 @@ namespace tessel::loops {
 /// Where a variable lies in the frame.
 using SlotOf = std::function<plan::Slot(ir::VariableId)>;
 
+enum class Order { any, along_rows };
+
 /// Translates the sweep and runs the passes.
-Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, const SlotOf& slot_of);
+Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, const SlotOf& slot_of,
+                      Order order = Order::any);
 
 /// Gives each stage one nest, with everything done at each index. An element is loaded once, and
 /// one that the stage has stored is taken from the local that was stored.

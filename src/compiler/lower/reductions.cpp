@@ -337,8 +337,11 @@ Expr lower_single_element(Builder& builder, Expr element) {
                    builder.region(apply(Op::range, Type::region(1), {integer(0), integer(1)}))}};
   normalise_subscripts(builder, element, site);
   const VariableId result = builder.new_variable("element", element.type);
-  const ReductionId id = builder.program.reductions.add(
-      {.declaration = declare_pick(builder, element.type), .result = result, .span = element.span});
+  const ReductionId id =
+      builder.program.reductions.add({.declaration = declare_pick(builder, element.type),
+                                      .result = result,
+                                      .span = element.span,
+                                      .picks_element = true});
   builder.emit_sweep(site.space, {Fold{id, {element}}}, element);
   builder.emit(Round{{id}});
   return builder.read(result);

@@ -276,11 +276,20 @@ std::optional<Iteration::Marks> StatementLowering::marks_of(const tree::Stmt& st
 }
 
 void StatementLowering::lower_loop(const tree::Stmt& stmt, const tree::Loop& loop) {
+  const Expr range =
+      loop.counter ? builder_.read(builder_.hold(value(loop.counter->range))) : Expr();
+  const auto trips = [&] { lower_trips(stmt, loop, range); };
+  if (const std::optional<VariableId> done = lower_recurrence(loop, range))
+    return builder_.emit(If{*done, {}, builder_.collect(trips), If::Asks::if_rows_are_whole});
+  trips();
+}
+
+void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& loop,
+                                    const Expr& range) {
   const LoopLabels labels{builder_.new_label(), builder_.new_label(), marks_of(stmt, loop)};
   const bool counted = labels.marks == Iteration::Marks::counted_trip;
-  Expr range, trips;
+  Expr trips;
   if (loop.counter) {
-    range = builder_.read(builder_.hold(value(loop.counter->range)));
     trips = builder_.read(builder_.new_local("", Type::integer()));
     builder_.declare(VariableId(trips.id), integer(0), false);
   }

@@ -18,8 +18,7 @@ class StatementLowering {
  private:
   /// Where a recursive function's caller leaves its arguments and finds its results. An array
   /// travels with four values: its region, its kind of border, the border's constant and whether it
-  /// was
-  /// declared `sparse`.
+  /// was declared `sparse`.
   struct Linkage {
     ProcedureId procedure;
     std::vector<VariableId> arguments, results;
@@ -63,8 +62,14 @@ class StatementLowering {
   void lower(const tree::Parallel& parallel);
   std::optional<Iteration::Marks> marks_of(const tree::Stmt& stmt, const tree::Loop& loop) const;
   void lower_loop(const tree::Stmt& stmt, const tree::Loop& loop);
+  void lower_trips(const tree::Stmt& stmt, const tree::Loop& loop, const Expr& range);
   void exit_unless(Expr condition, Label label);
   void scope(Label label, const std::function<void()>& build);
+
+  // recurrences.cpp
+  /// If the loop can move inside its sweeps, emits that, and gives the bool that says whether it
+  /// ran.
+  std::optional<VariableId> lower_recurrence(const tree::Loop& loop, const Expr& range);
 
   // guesses.cpp
   bool starts_a_residual(const tree::Block& block, std::size_t at) const;

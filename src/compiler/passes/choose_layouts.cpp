@@ -65,6 +65,17 @@ std::set<Axes> regions_of_keys(const Program& program) {
   return keyed;
 }
 
+/// Cut in row-major order, the arrays of a recurrence keep their rows whole, and on the same tiles.
+std::set<Axes> regions_of_recurrences(const Program& program) {
+  std::set<Axes> regions;
+  for_each_statement(program, [&](const Statement& statement) {
+    if (!statement.as<Recurrence>()) return;
+    for (ArrayId array : EffectAnalysis(program).of(statement).arrays.read)
+      regions.insert(program.arrays[array].region.axes);
+  });
+  return regions;
+}
+
 /// Whether the element is like `history[t, i, j]` in a sweep over (i, j), with a `t` that changes.
 bool is_in_moving_layer(const Program& program, const Expr& element, int rank,
                         const std::set<VariableId>& changing) {
@@ -120,6 +131,7 @@ class Settler {
         effects_(program),
         in_order_(regions_of_keys(program)),
         layer_ranks_(regions_used_in_layers(program)) {
+    in_order_.merge(regions_of_recurrences(program));
     for (const Axes& axes : regions_under_stencils(program)) {
       in_order_.erase(axes);
       layer_ranks_.erase(axes);

@@ -1,6 +1,7 @@
 // loop { positions = f(place); gather }   becomes
 // fresh = true; loop { if fresh { positions = f(place); fresh = false }; gather }
 //
+// The reading of a single element, which costs a round, is treated likewise.
 // The sweep stays where it was, so it fails only if it would have, and then at the same time.
 #include <algorithm>
 
@@ -14,10 +15,11 @@ namespace {
 
 using namespace ir;
 
-/// Inner blocks first.
+/// Inner blocks first, but not those that an outer loop already runs only once.
 void for_each_block(Block& block, const std::function<void(Block&)>& visit) {
   for (Statement& statement : block)
-    for (Block* inner : blocks_of(statement)) for_each_block(*inner, visit);
+    if (!statement.as<If>() || statement.as<If>()->asks != If::Asks::if_first_trip)
+      for (Block* inner : blocks_of(statement)) for_each_block(*inner, visit);
   visit(block);
 }
 
@@ -34,7 +36,14 @@ class LoopAnalysis {
     if (has_other_names_) return {};
     for_each_block(body, [&](Block& block) {
       for (std::size_t i = 0; i + 1 < block.size(); ++i)
-        if (stores_invariant_subscripts(block[i], block[i + 1])) keep(block[i], block[i + 1]);
+        if (stores_invariant_subscripts(block[i], block[i + 1])) {
+          subscripts_.erase(block[i].as<Declare>()->array);
+          move_out(block[i]);
+          block[i + 1] = once({block[i + 1]});
+        } else if (picks_invariant_element(block[i], block[i + 1])) {
+          moved_.insert(&block[i]);
+          block[i + 1] = once({block[i], block[i + 1]});
+        }
     });
     for_each_block(body, [&](Block& block) {
       for (std::size_t i = block.size(); i-- > 0;)
@@ -90,16 +99,21 @@ class LoopAnalysis {
     before_.push_back(statement);
   }
 
-  void keep(const Statement& declaration, Statement& sweep) {
-    subscripts_.erase(declaration.as<Declare>()->array);
-    move_out(declaration);
+  bool picks_invariant_element(const Statement& first, const Statement& second) {
+    const auto* round = second.as<Round>();
+    return round && program_.reductions[round->reductions[0]].picks_element && first.as<Sweep>() &&
+           reads_invariants(analysis_.of(first));
+  }
+
+  /// Runs the statements only on the first trip that reaches them.
+  Statement once(Block statements) {
     const VariableId fresh = program_.source.variables.add({"", Type::boolean()});
     program_.procedures[kMain].variables.push_back(fresh);
-    const Span span = sweep.span;
+    const Span span = statements[0].span;
     before_.push_back({Scalar{{tree::Declare{fresh, boolean(true)}, span}}, span});
-    Block once{sweep,
-               {Scalar{{tree::Assign{variable(program_, fresh), boolean(false)}, span}}, span}};
-    sweep = {If{fresh, std::move(once), {}}, span};
+    statements.push_back(
+        {Scalar{{tree::Assign{variable(program_, fresh), boolean(false)}, span}}, span});
+    return {If{fresh, std::move(statements), {}, If::Asks::if_first_trip}, span};
   }
 
   Program& program_;

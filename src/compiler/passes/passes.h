@@ -25,7 +25,8 @@ void keep_subscripts(ir::Program& program);
 void choose_layouts(ir::Program& program);
 
 /// Computes an array's elements where they are used, if it is used once, or if recomputing it
-/// costs less than a trip to memory. Leaves the original store for `drop_dead_stores`.
+/// costs less than a trip to memory; and only those that are used, if that is at a stride. Leaves
+/// the original store for `drop_dead_stores`.
 void substitute_arrays(ir::Program& program);
 
 /// Removes stores whose values nothing reads, keeps in registers those that only their own sweep

@@ -48,8 +48,12 @@ std::optional<ArrayId> dying_input(const Program& program, const Sweep& sweep, s
 /// Returns the swaps that must follow the sweep.
 Block overwrite_inputs(const Program& program, Statement& statement, ArraySet spoken_for) {
   Sweep& sweep = *statement.as<Sweep>();
-  for (const Task& task : sweep.tasks)
+  for (const Task& task : sweep.tasks) {
     if (target_of(task)) spoken_for.insert(array_of(*target_of(task)));
+    // A product reads some arrays by their names, which no task shows.
+    for (ArrayId array : EffectAnalysis(program).of(task, sweep.region).arrays.read)
+      if (!std::ranges::count(elements_read(task), array.value, &Expr::id)) return {};
+  }
   Block swaps;
   for (std::size_t i = 0; i < sweep.tasks.size(); ++i) {
     const auto input = dying_input(program, sweep, i, spoken_for);

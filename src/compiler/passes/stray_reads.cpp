@@ -1,5 +1,6 @@
 #include "compiler/passes/stray_reads.h"
 
+#include <algorithm>
 #include <span>
 
 #include "compiler/ir/expressions.h"
@@ -11,34 +12,41 @@ using namespace ir;
 
 namespace {
 
-const Expr* read_outside_branches(const Expr& expr, ArrayId array) {
-  if (expr.op == Op::element) return array_of(expr) == array ? &expr : nullptr;
+void add_reads_outside_branches(const Expr& expr, ArrayId array, std::vector<Expr>& reads) {
+  if (expr.op == Op::element && array_of(expr) == array &&
+      std::ranges::none_of(reads, [&](const Expr& read) { return same(read, expr); }))
+    reads.push_back(expr);
   for (const Expr& operand :
        std::span(expr.operands).first(is_lazy(expr) ? 1 : expr.operands.size()))
-    if (const Expr* read = read_outside_branches(operand, array)) return read;
-  return nullptr;
+    add_reads_outside_branches(operand, array, reads);
 }
 
 }  // namespace
 
-std::optional<Expr> sure_read(const Task& task, ArrayId array) {
+std::vector<Expr> sure_reads(const Task& task, ArrayId array) {
+  std::vector<Expr> reads;
   for (const Expr* value : task.mask ? std::vector{&*task.mask} : values_of(task))
-    if (const Expr* read = read_outside_branches(*value, array)) return *read;
-  return std::nullopt;
+    add_reads_outside_branches(*value, array, reads);
+  return reads;
 }
 
 Block fail_if_outside(Program& program, Procedure& procedure, const Region& region,
                       const Expr& read) {
   Expr inside = boolean(true);
   Expr has_indices = boolean(true);
+  std::array<std::vector<Expr>, 2> corners;
   for (int d = 0; d < region.rank(); ++d) {
     const Expr range = axis(program, region, d);
-    const Expr last = add(builtin("range_count", Type::integer(), {range}), integer(-1));
-    has_indices = both(has_indices, negation(equal(last, integer(-1))));
-    for (const Expr& position : {integer(0), last}) {
-      const Expr index = builtin("range_index", Type::integer(), {range, position});
-      const Expr whole = axis(program, program.arrays[array_of(read)].region, d);
-      inside = both(inside, builtin("range_contains", Type::boolean(), {whole, index}));
+    has_indices = both(
+        has_indices, negation(equal(builtin("range_count", Type::integer(), {range}), integer(0))));
+    corners[0].push_back(builtin("range_first", Type::integer(), {range}));
+    corners[1].push_back(builtin("range_last", Type::integer(), {range}));
+  }
+  for (const std::vector<Expr>& corner : corners) {
+    for (int d = 0; const Expr& subscript : read.operands) {
+      const Expr whole = axis(program, program.arrays[array_of(read)].region, d++);
+      inside = both(inside, builtin("range_contains", Type::boolean(),
+                                    {whole, at_indices(program, subscript, corner)}));
     }
   }
   inside = select(has_indices, inside, boolean(true));

@@ -68,8 +68,9 @@ class Substitution {
  private:
   struct User {
     Statement* statement;
-    bool clashes;                     // It now reads other elements of the array that it stores.
-    std::optional<Expr> might_stray;  // A read that it no longer makes, and that could have failed.
+    bool clashes;                   // It now reads other elements of the array that it stores.
+    std::vector<Expr> might_stray;  // Reads that it no longer makes, and that could have failed.
+    double work;                    // How much of the array it would compute: 1 is all of it.
   };
 
   /// Adds the statements that the users now need. Returns whether there were any.
@@ -79,10 +80,12 @@ class Substitution {
     for (auto user = users.rbegin(); user != users.rend(); ++user) {
       const std::size_t at = user->statement - first;
       if (user->clashes) block.insert(block.begin() + at + 1, store_aside(block[at], element));
-      if (!user->might_stray) continue;
-      const Block check =
-          fail_if_outside(program_, procedure_, block[at].as<Sweep>()->region, *user->might_stray);
-      block.insert(block.begin() + at, check.begin(), check.end());
+      Block checks;
+      for (const Expr& read : user->might_stray)
+        std::ranges::move(
+            fail_if_outside(program_, procedure_, block[at].as<Sweep>()->region, read),
+            std::back_inserter(checks));
+      block.insert(block.begin() + at, checks.begin(), checks.end());
     }
     return block.size() != before;
   }
@@ -110,16 +113,17 @@ class Substitution {
       if (!still_needed || effects.barrier) break;
       if (effects.arrays.read.contains(array)) {
         auto* user = statement.as<Sweep>();
-        if (!user || !can_take(*user, store)) break;
+        const std::optional<double> work = user ? work_for(*user, store) : std::nullopt;
+        if (!work) break;
         if (takes_product && std::holds_alternative<Lines>(user->tasks[0].work)) break;
         const bool needed_later = liveness_.after(statement).contains(array) &&
                                   overwritten_by(program_, user->tasks[0], user->region) != array;
-        const bool clash = clashes(*user, store.value);
+        const bool clash = clashes(*user, store.value, *work < 1);
         if (clash && (needed_later || !can_store_aside(*user, store.target))) break;
-        const bool is_part = !same_placement(program_, *user, source);
+        const bool is_part = *work < 1 || !same_placement(program_, *user, source);
         if (is_part && (clash || takes_product || !can_take_part(*user, source, array))) break;
-        users.push_back(
-            {&statement, clash, is_part ? sure_read(user->tasks[0], array) : std::nullopt});
+        users.push_back({&statement, clash,
+                         is_part ? sure_reads(user->tasks[0], array) : std::vector<Expr>(), *work});
         still_needed = needed_later;
       }
       if (effects.arrays.written.contains(array) || conflict(inputs, effects)) break;
@@ -127,13 +131,15 @@ class Substitution {
 
     // A product's result is free to emit, even if the array must be stored as well.
     const bool is_product = takes_product && store.value.op == Op::element;
-    if (!is_product && (still_needed || (users.size() > 1 && !is_cheap(program_, store.value))))
-      return {};
+    double work = 0;
+    for (const User& user : users) work += user.work;
+    if (!is_product && (still_needed || (work > 1 && !is_cheap(program_, store.value)))) return {};
     for (const User& user : users) {
       Task& task = user.statement->as<Sweep>()->tasks[0];
       for (Expr* value : values_of(task))
         rewrite(*value, [&](Expr& part) {
-          if (same(part, store.target)) part = store.value;
+          if (part.op == Op::element && part.id == array.value)
+            part = *value_at(store.value, part, user.statement->as<Sweep>()->region.rank());
         });
       task.absorbed.push_back(definition.span);
       for (const Span span : source.tasks[0].absorbed)
@@ -142,30 +148,83 @@ class Substitution {
     return users;
   }
 
-  /// For a function of the whole grid that is used on its interior.
+  /// For a function of the whole grid that is used on its interior, on a slice or at a stride.
   bool can_take_part(const Sweep& user, const Sweep& source, ArrayId array) const {
-    return user.region.rank() == source.region.rank() && user.region.axes != source.region.axes &&
+    return user.region.axes != source.region.axes &&
            std::ranges::all_of(source.region.axes, &Axis::unit_stride) &&
            constant_of(program_.arrays[array].border) == int(Border::none) &&
            program_.arrays[array].is_swappable() && !user.ordered &&
            !(user.anchor && array_of(*user.anchor) == array);
   }
 
-  bool can_take(const Sweep& user, const Store& store) const {
-    std::size_t copies = 0;
-    for (const Expr* read : elements_read(user.tasks[0]))
-      if (read->id == store.target.id) {
-        if (!same(*read, store.target)) return false;
-        ++copies;
+  /// The value at the element's subscripts, unless its own would leave the normal form.
+  std::optional<Expr> value_at(const Expr& value, const Expr& element, int rank) const {
+    const auto indices = std::span(program_.indices).first(rank);
+    const auto is_plain = [](const Term& term) {
+      return !term.rest || term.rest->op == Op::variable;
+    };
+    bool is_normal = true;
+    Expr moved = at_indices(program_, value, element.operands);
+    rewrite(moved, [&](Expr& part) {
+      for (Expr& subscript :
+           part.op == Op::element ? std::span(part.operands) : std::span<Expr>()) {
+        const Affine affine = affine_in(subscript, indices).value();
+        is_normal &= is_plain(affine.offset) && std::ranges::all_of(affine.factors, is_plain);
+        subscript = affine.expr(program_, indices);
       }
-    return copies * node_count(store.value) <= kMostNodes;
+    });
+    return is_normal ? std::optional(std::move(moved)) : std::nullopt;
   }
 
-  static bool clashes(const Sweep& user, const Expr& value) {
+  /// The share of its array that a read at a stride, or of a slice, evidently takes at most.
+  std::optional<double> share_read(const Expr& read, int rank) const {
+    constexpr double kSlice = 1.0 / 16;
+    constexpr std::int64_t kLongest = plan::Operand::kLongestKnownStep;
+    double share = 1;
+    std::set<int> followed;
+    for (const Affine& subscript : subscripts_of(program_, read, rank)) {
+      const std::vector<int> dimensions = subscript.dimensions();
+      if (dimensions.empty()) {
+        share *= kSlice;
+        continue;
+      }
+      const Term& factor = subscript.factors[dimensions[0]];
+      if (dimensions.size() > 1 || factor.rest || factor.constant < -kLongest ||
+          factor.constant > kLongest)
+        return std::nullopt;
+      share /= std::abs(factor.constant);
+      followed.insert(dimensions[0]);
+    }
+    return std::ssize(followed) == rank && share < 1 ? std::optional(share) : std::nullopt;
+  }
+
+  /// How much of the array the user would compute: all, if it reads at its own index, or else less.
+  std::optional<double> work_for(const Sweep& user, const Store& store) const {
+    const int rank = user.region.rank();
+    std::size_t copies = 0, in_place = 0;
+    double work = 0;
+    for (const Expr* read : elements_read(user.tasks[0])) {
+      if (read->id != store.target.id) continue;
+      ++copies;
+      if (same(*read, store.target) && rank == std::ssize(read->operands)) {
+        ++in_place;
+        continue;
+      }
+      const auto share = is_table(*read) ? std::nullopt : share_read(*read, rank);
+      if (!share || contains(store.value, is_table) || !value_at(store.value, *read, rank))
+        return std::nullopt;
+      work += *share;
+    }
+    if (copies * node_count(store.value) > kMostNodes) return std::nullopt;
+    if (in_place == copies) return 1;
+    return in_place == 0 && work < 1 ? std::optional(work) : std::nullopt;
+  }
+
+  static bool clashes(const Sweep& user, const Expr& value, bool is_moved) {
     const auto* written = std::get_if<Store>(&user.tasks[0].work);
     return written && contains(value, [&](const Expr& part) {
              return part.op == Op::element && part.id == written->target.id &&
-                    !same(part, written->target);
+                    (is_moved || !same(part, written->target));
            });
   }
 

@@ -167,6 +167,14 @@ struct Listed {
   std::vector<ArrayId> indices;
 };
 
+/// The kernel takes each row from end to end, and reads in place what it has just stored there. It
+/// may also write arrays over the other dimensions alone. So each row must lie in one tile, the
+/// same in all that is written. If they do not, nothing runs. The bool `done` says which.
+struct Recurrence {
+  bool downward = false;
+  Slot done;
+};
+
 struct Sweep {
   Slot region;
   int rank = 0;
@@ -182,6 +190,7 @@ struct Sweep {
   std::vector<Stage> stages;
   bool can_fail = false;  // Whether a kernel may record a trap.
   std::optional<Listed> listed;
+  std::optional<Recurrence> recurrence;
 };
 
 }  // namespace tessel::plan
