@@ -112,7 +112,11 @@ class StoreQuery {
 
   Query query(std::function<void()> otherwise) const {
     Query query{.space = space_, .pattern = pattern(), .otherwise = std::move(otherwise)};
-    if (!has_leaves(query.pattern) && storage_ != Storage::sparse && !replaces_all())
+    // A scan at each entry of a list would be a whole line for each entry.
+    const bool scans = contains(value_, [](const Expr& part) {
+      return part.op == Op::reduce && part.reduce[0].form > tree::Reduce::Form::keyed;
+    });
+    if (scans || (!has_leaves(query.pattern) && storage_ != Storage::sparse && !replaces_all()))
       query.pattern.reset();
     auto is_target = [&](const Expr* leaf) { return leaf->id == target_.id; };
     if (query.pattern &&

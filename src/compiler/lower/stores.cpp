@@ -100,7 +100,9 @@ void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr targ
   };
   const auto by_key = [&] {
     Expr sum = value;
-    if (sum.op == Op::add && !type.is_integer() && !is_sparse(target))  // So that -0 stays.
+    const bool keeps_signs =
+        !is_sparse(target) || builder.program.arrays[array_of(target)].info.keeps_zero_signs;
+    if (sum.op == Op::add && !type.is_integer() && keeps_signs)  // So that -0 stays.
       sum = apply(Op::subtract, type,
                   {sum.operands[0], apply(Op::subtract, type, {zero(type), sum.operands[1]})});
     lower_parallel(builder, domain, target, as_stored(builder, array_of(target), sum));
