@@ -263,8 +263,8 @@ class Expressions:
         operator, function = self.pick(("div", "divide_integers"), ("%", "remainder"))
         left, texts = self.number(type, scope, depth - 1), (f"({{}} {operator} {{}})", f"{function}({{}}, {{}})")
         if self.chance(0.6):
-            divisor = self.pick(2, 3, 4, 7, -3, -1)
-            return combine(*texts, type, left, Expression(str(divisor), f"{CONVERT[type]}({divisor})", type))
+            divisor = self.pick(2, 3, 4, 7, -3, -1, 1000000007, "ny", "(-nx)", "(nx * 65537)" if type == "int" else 5)
+            return combine(*texts, type, left, Expression(f"{type}({divisor})", f"{CONVERT[type]}({divisor})", type))
         right = self.leaf(type, scope, 0)
         return self.choice(combine("{} != 0", "({} != 0)", "bool", right), combine(*texts, type, left, right), left)
 

@@ -108,6 +108,13 @@ class Iterations:
         self.stored_last = target.name
         return [self.store(target, region, None, self.tamed(value), inner)], scope
 
+    def declare_temporary(self, scope):
+        """It is filled by a stencil, is read by the next statements, and dies with the trip."""
+        array = self.new_array(type=self.number_type())
+        made, after = [self.declaration(array)], scope.adding(arrays=array)
+        others = tuple(replace(other, writable=False) for other in scope.arrays)
+        return made + self.stencil(replace(scope, arrays=(*others, array)))[0], after
+
     def copy(self, scope):
         """As between the time levels of a leapfrog."""
         target = self.pick(*[a for a in scope.arrays if a.writable and not a.mostly_zero])

@@ -11,9 +11,10 @@ from dataclasses import dataclass
 from .cases import Case, draw_sizes
 from .control import Control
 from .expressions import Expressions, NothingToPick
+from .grids import Grids
 from .iterations import Iterations
 from .model import Unspecified
-from .reductions import FINGERPRINT, Reductions
+from .reductions import DECLARED, Reductions
 from .scope import Axis, Expression, Scope, Statement, as_numpy, as_tessel
 from .statements import Statements
 
@@ -32,13 +33,13 @@ class Program:
         records = [
             f"record Pair_{t} {{ first, second: {t} }}\n" for t in ("i32", "int", "f32", "f64") if f"Pair_{t}" in text
         ]
-        return "".join(records) + f"{FINGERPRINT}\n" * ("fingerprint" in text) + text
+        return "".join(records + [DECLARED[name] for name in DECLARED if name in text]) + text
 
     def numpy(self):
         return as_numpy(self.statements)
 
 
-class Maker(Expressions, Reductions, Statements, Control):
+class Maker(Expressions, Reductions, Statements, Control, Grids):
     """Draws from the whole language."""
 
     trip_lengths = (2, 5)  # The fewest and the most statements in a loop.
@@ -83,6 +84,8 @@ class Maker(Expressions, Reductions, Statements, Control):
             (None, 2, self.assign_whole),
             (None, 0.5, self.assign_element),
             ("shifts", 6, self.stencil),
+            ("shifts", 1, self.change_grid),
+            ("control", 2 * shallow, self.layer_by_layer),
             ("folds", 2, self.show),
             ("folds", 6 if "matrices" in self.features else 3, self.reduce_along),
             ("keyed", 2.5, self.reduce_by_key),
@@ -189,6 +192,9 @@ class PipelineMaker(Maker, Iterations):
             (None, 3, self.add_multiple),
             (None, 2, self.inner_product),
             (None, 1.5, self.copy),
+            ("parts", 3, self.change_grid),
+            ("parts", 1, self.layer_by_layer),
+            (None, 1, self.declare_temporary),
             (None, 0.5, self.assign_element),
             ("scatters", 0.5, self.scatter),
             (None, 0.5 * (scope.nesting < 2), self.loop),

@@ -5,14 +5,45 @@ from dataclasses import dataclass, replace
 from .expressions import cast, combine, plain
 from .scope import CONVERT, FLOATS, Expression
 
-FINGERPRINT = """\
+# Declared reductions, by name. A program holds those that it uses.
+DECLARED = {
+    "fingerprint": """\
 reduction fingerprint(x: int) noncommutative {
   state { hash, scale: int }
   identity { scale = 1 }
   accumulate { hash = 31 * hash + x; scale *= 31 }
   combine(right) { hash = hash * right.scale + right.hash; scale *= right.scale }
   finalize { return hash }
-}"""
+}
+""",
+    "by_matrices": """\
+fn times(a, b: int[2, 2]) -> int[2, 2] {
+  var c: int[2, 2]
+  for i in 0..2 { for j in 0..2 { for k in 0..2 { c[i, j] += a[i, k] * b[k, j] } } }
+  return c
+}
+reduction by_matrices(x: int) {
+  state { m: int[2, 2] }
+  identity { m = [[1, 0], [0, 1]] }
+  accumulate { m = times(m, [[31, 0], [x, 1]]) }
+  combine(right) { m = times(m, right.m) }
+  finalize { return m[1, 0] }
+}
+""",
+    "residues": """\
+fn counted<N>(counts: int[N], x: int) -> int[N] {
+  var more = counts
+  more[x % N] += 1
+  return more
+}
+reduction residues(modulus: int)(x: int) commutative {
+  state { counts: int[modulus]; seen: int }
+  accumulate { counts = counted(counts, x); seen += 1 }
+  combine(right) { counts += right.counts; seen += right.seen }
+  finalize { return counts }
+}
+""",
+}
 
 
 @dataclass
@@ -65,7 +96,7 @@ class Reductions:
         if kind == "ranked":
             return self.ranking(x, scanning)
         bins, low, high = self.pick((4, -2, 2), (3, 0, 3), (5, -1, 1.5), (3, 0, 147), (7, -3, 4))
-        which = self.random.randrange(bins)
+        which, modulus = self.random.randrange(bins), self.pick(3, 3, 7, 40)
         floating = cast(x, type if type in FLOATS else "f64")
         return self.pick(
             Reduction("mean", "mean", [x], "f64"),
@@ -77,7 +108,18 @@ class Reductions:
             Reduction("max_abs", "max_abs", [floating], "f64"),
             Reduction("dot", "dot", [floating, self.dense_leaf(floating.type, scope)], floating.type),
             Reduction("product", "product", [x], wide),
-            Reduction("fingerprint", "fingerprint", [cast(x, "int")], "int"),
+            Reduction("by_matrices", "fingerprint", [cast(x, "int")], "int"),
+            Reduction(
+                f"residues({modulus})", f"residue({modulus}, {which % 3})", [cast(x, "int")], "int", f"[{which % 3}]"
+            ),
+            Reduction("sum", "total", [replace(floating, tessel=f"({floating.tessel}, 1)")], floating.type, ".0"),
+            Reduction(
+                "sum",
+                "total",
+                [replace(floating, tessel=f"[{floating.type}(1), {floating.tessel}]")],
+                floating.type,
+                "[1]",
+            ),
             Reduction("fingerprint", "fingerprint", [cast(x, "int")], "int"),
             Reduction(
                 f"histogram({bins}, {low}, {high})",
@@ -95,8 +137,8 @@ class Reductions:
         larger, field = self.chance(0.5), self.pick("index", "index", "value")
         name, place, suffix = "max_at" if larger else "min_at", 0, ""
         if not scanning and self.chance(0.4):
-            k = self.pick(1, 2, 5)
-            place = self.random.randrange(k)
+            k = self.pick(1, 2, 5, 5, 40)
+            place = self.random.randrange(min(k, 12))
             name, suffix = f"{'top_k' if larger else 'bottom_k'}({k})", f"[{place}]"
         type = "int" if field == "index" else x.type
         return Reduction(name, f"ranked({larger}, {place}, '{field}')", [x], type, f"{suffix}.{field}", True)

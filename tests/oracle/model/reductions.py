@@ -267,6 +267,10 @@ def histogram(bins, low, high, which):
     return lambda groups, x: groups.count((np.searchsorted(inner_edges, x, "right") == which) & (x == x))
 
 
+def residue(modulus, which):
+    return lambda groups, x: groups.count(x % modulus == which)
+
+
 def fingerprint(groups, x):
     """`hash = 31 * hash + x`, which tells any change of order. 31 has an inverse modulo 2^64."""
     inverse = np.uint64(pow(31, -1, 2**64))
