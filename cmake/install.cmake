@@ -1,9 +1,10 @@
 # `cmake --install build --prefix DIR` installs Tessel for use with this system's libraries.
-# The component `bundle` adds those libraries; scripts/package makes a tarball of both.
+# The component `bundle` then adds those libraries; scripts/package makes a tarball and a wheel of both.
 # Nothing refers to the prefix, so the installed tree can be moved.
 
-# An RPATH, unlike a RUNPATH, also holds for the libraries' own dependencies.
-set_target_properties(tessel PROPERTIES INSTALL_RPATH "$ORIGIN/../lib/tessel")
+# An RPATH, unlike a RUNPATH, also holds for the libraries' own dependencies. In a bundle the program
+# lies among them.
+set_target_properties(tessel PROPERTIES INSTALL_RPATH "$ORIGIN")
 target_link_options(tessel PRIVATE LINKER:--disable-new-dtags)
 install(TARGETS tessel DESTINATION bin)
 install(DIRECTORY docs editors examples python stdlib DESTINATION share/tessel OPTIONAL
@@ -11,11 +12,13 @@ install(DIRECTORY docs editors examples python stdlib DESTINATION share/tessel O
 install(FILES README.md DESTINATION share/tessel OPTIONAL)
 
 find_library(HDF5_RUNTIME ${HDF5_SONAME})
+find_library(C_LIBRARY libc.so.6)
 find_library(SLEEF_LIBRARY sleef)
 pkg_get_variable(UCX_DIRECTORY ucx libdir)
 install(CODE "
   set(program \"$<TARGET_FILE:tessel>\")
   set(loaded_later \"${HDF5_RUNTIME};${SLEEF_LIBRARY}\")
+  set(c_library \"${C_LIBRARY}\")
   set(ucx_directory \"${UCX_DIRECTORY}\")
   set(CMAKE_OBJDUMP \"${CMAKE_OBJDUMP}\")
   include(\"${CMAKE_CURRENT_LIST_DIR}/bundle.cmake\")"

@@ -2,6 +2,7 @@
 import ast
 import ctypes
 import functools
+import math
 from ctypes import POINTER, c_char_p, c_int, c_int64, c_void_p
 from pathlib import Path
 
@@ -91,7 +92,7 @@ def dtype_of(result):
 def from_result(result, as_sparse):
     """A copy, as an array or a CSR matrix."""
     shape, dtype = shape_of(result), dtype_of(result)
-    size = int(np.prod(shape, dtype=object))
+    size = math.prod(shape)
     as_matrix = (result.row_count, size // max(result.row_count, 1))
     values = _view(result.array.data, size if result.entries < 0 else result.entries, dtype)
     places = tuple(_view(address, max(result.entries, 0), np.dtype("i8")) for address in (result.rows, result.columns))

@@ -175,7 +175,10 @@ std::optional<std::string> find_program(const std::string& name) {
   return std::nullopt;
 }
 
-std::string own_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
+std::string own_program() {
+  const char* launcher = std::getenv(kLauncherVariable);
+  return launcher ? launcher : std::filesystem::read_symlink("/proc/self/exe");
+}
 
 void exit_when_interrupted() {
   const auto leave = [](int) {

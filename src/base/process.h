@@ -75,6 +75,9 @@ std::optional<std::string> find_program(const std::string& name);
 
 /// The full path of the running program.
 std::string own_program();
+/// Names the script that started this program, if it came in a tarball or a wheel. Then
+/// /proc/self/exe may be a loader, and only that script can start the program again.
+constexpr char kLauncherVariable[] = "TESSEL_COMMAND";
 
 /// From now on, until some other handler is set, SIGINT and SIGUSR1 end the process with a word and
 /// `ExitStatus::try_later`.

@@ -29,9 +29,12 @@ namespace fs = std::filesystem;
 using Words = std::vector<std::string>;
 
 /// None of these lets the compiler round differently. Those about traps and errno let it vectorise.
-const Words kFlags = {"-std=c++20",         "-O3",     "-ffp-contract=off", "-fno-math-errno",
+const Words kFlags = {"-std=c++2a",         "-O3",     "-ffp-contract=off", "-fno-math-errno",
                       "-fno-trapping-math", "-fwrapv", "-fopenmp-simd",     "-fno-exceptions",
                       "-fno-rtti",          "-fPIC",   "-fno-plt",          "-w"};
+
+/// Flags that change only speed, and that not every compiler has.
+const Words kOptionalFlags = {"-fno-loop-unroll-and-jam", "-mmove-max=512", "-mstore-max=512"};
 
 Words levels_for([[maybe_unused]] Processors processors) {
 #ifdef __x86_64__
@@ -44,7 +47,11 @@ Words flags_for(const emit::Source& source, const std::string& level) {
   Words flags = kFlags;
   // Otherwise the compiler would work out 1e-300 * 1e-10 itself, and keep the subnormal result.
   if (source.subnormals == Subnormals::flushed) flags.push_back("-frounding-math");
-  if (level != "generic") flags.push_back("-march=" + level);
+  // The first processor of each level, since GCC knows the levels' own names only from version 11.
+  static const std::map<std::string, std::string> kProcessors = {
+      {"x86-64-v2", "nehalem"}, {"x86-64-v3", "haswell"}, {"x86-64-v4", "skylake-avx512"}};
+  if (level != "generic")
+    flags.push_back("-march=" + (kProcessors.contains(level) ? kProcessors.at(level) : level));
   // Jamming two trips of an outer loop together keeps a reduction's lanes out of registers.
   flags.push_back("-fno-loop-unroll-and-jam");
   // A vector that is loaded just after it was copied in halves waits for them to reach the cache.
@@ -129,16 +136,20 @@ fs::path make_private_folder() {
       "there is no safe place to build the kernels: {}. Set TMPDIR to a private folder", trouble));
 }
 
+[[noreturn]] void refuse_compiler(const std::string& why) {
+  throw UserError(
+      fmt::format("error: {}\n  = help: install g++ 10 or later, or clang++ 14 or later, and name "
+                  "it in TESSEL_CXX\n",
+                  why));
+}
+
 /// A folder that holds the kernel headers, and is removed with all that is built in it.
 class BuildFolder {
  public:
   BuildFolder() {
     const char* named = std::getenv("TESSEL_CXX");
     const auto found = find_program(named ? named : "g++");
-    if (!found)
-      throw UserError(
-          "error: no C++ compiler was found to build the program's kernels\n"
-          "  = help: install g++ 12 or later, or name one in TESSEL_CXX\n");
+    if (!found) refuse_compiler("no C++ compiler was found to build the program's kernels");
     compiler_ = *found;
     folder_ = make_private_folder();
     fs::create_directories(folder_ / "base/kernel");
@@ -177,10 +188,23 @@ class BuildFolder {
     const CommandResult result = run_command({.words = words});
     if (result.end.succeeded()) return;
     if (result.end.signal != 0) throw WorldError("the C++ compiler " + result.end.describe());
+    const auto is_unknown = [&](const std::string& word) {
+      return std::ranges::count(kOptionalFlags, word) &&
+             result.output.find(word) != std::string::npos;
+    };
+    if (std::erase_if(words, is_unknown) > 0) return run({words.begin() + 1, words.end()});
+    if (!knows_concepts())
+      refuse_compiler(compiler_ + " cannot compile C++20, which the program's kernels are");
     const std::string log = folder_.string() + ".log";
     write_file_atomically(log, result.output, Durability::cached);
     throw std::logic_error(
         fmt::format("{} could not build the kernels; its report is in {}", compiler_, log));
+  }
+
+  bool knows_concepts() const {
+    const std::string source = folder_ / (unique_suffix() + ".cpp");
+    write_file_atomically(source, "template <class> concept Any = true;", Durability::cached);
+    return run_command({.words = {compiler_, kFlags[0], "-fsyntax-only", source}}).end.succeeded();
   }
 
   fs::path folder_;

@@ -226,3 +226,8 @@ def test_an_array_that_is_read_at_a_stride_is_computed_only_there(tessel):
 
 def test_an_element_that_a_loop_does_not_change_costs_it_no_round(tessel):
     assert trip(tessel, tessel.write(in_loop("let s = a[1, 2]; b += s * k"))) == (0, 1)
+def test_a_compiler_that_is_too_old_is_no_bug_in_tessel(tessel, tmp_path):
+    compiler = tessel.write('#!/bin/sh\nexec g++ "$@" -std=c++17\n', "old-g++")
+    compiler.chmod(0o755)
+    result = tessel("run", tessel.write("print 1"), env={"TESSEL_CXX": str(compiler), "TESSEL_CACHE": str(tmp_path / "cache")}, status=1)
+    assert "cannot compile C++20" in result.stderr

@@ -1,4 +1,4 @@
-"""The tarball, unpacked in a home directory by a user who is not root."""
+"""The tarball and the wheel, installed in a home directory by a user who is not root."""
 import os
 import re
 import subprocess
@@ -13,12 +13,20 @@ import pytest
 from support import ROOT, Tessel, wait_until
 
 AS_USER = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"] if os.geteuid() == 0 else []
-FROM_THE_SYSTEM = r"/memfd:|ld-linux|lib(c|m|dl|rt|pthread|resolv|nss_\w+)\.so|lib(ibverbs|mlx|rdmacm|nl-)|-rdmav"
+GLIBC = r"ld-linux|lib(c|m|dl|rt|pthread|resolv)\.so"
+NOT_BUNDLED = r"/memfd:|libnss_|lib(ibverbs|mlx|rdmacm|nl-)|-rdmav"
 
 
 def mapped_code(pids):
     maps = "".join(Path(f"/proc/{pid}/maps").read_text() for pid in pids)
     return set(re.findall(r" r-xp .*? (/\S+)", maps))
+
+
+@pytest.fixture(scope="module")
+def packages():
+    with tempfile.TemporaryDirectory(prefix="tessel-packages-") as directory:
+        os.chmod(directory, 0o755)
+        yield subprocess.check_output([ROOT / "scripts/package", "--no-build", directory], text=True).split()
 
 
 @pytest.fixture
@@ -28,13 +36,30 @@ def home():
         yield Path(directory)
 
 
-def test_it_runs_from_a_home_directory_with_its_own_libraries(home):
-    tarball = subprocess.check_output([ROOT / "scripts/package", "--no-build", home], text=True).strip()
+def unpack_tarball(shell, packages):
+    shell.start_other(*AS_USER, "tar", "xzf", packages[0]).wait()
+    prefix = next(shell.directory.glob("tessel-*/bin")).parent.rename(shell.directory / "moved")
+    shell.environment["PYTHONPATH"] = f"{prefix}/share/tessel/python"
+    return prefix, sys.executable
+
+
+def install_wheel_beside_an_old_glibc(shell, packages):
+    """The system only claims to be old, but Tessel must then load nothing of its C library."""
+    prefix = shell.directory / "environment"
+    shell.start_other(*AS_USER, sys.executable, "-m", "venv", "--system-site-packages", prefix).wait()  # For NumPy.
+    shell.start_other(*AS_USER, prefix / "bin/pip", "install", "--no-index", packages[1]).wait()
+    shell.write("#!/bin/sh\necho glibc 2.28\n", "getconf").chmod(0o755)
+    shell.environment["PATH"] = f"{shell.directory}:/usr/bin:/bin"
+    return prefix, prefix / "bin/python"
+
+
+@pytest.mark.parametrize("install, from_the_system", [(unpack_tarball, f"{NOT_BUNDLED}|{GLIBC}"), (install_wheel_beside_an_old_glibc, NOT_BUNDLED)],
+                         ids=["tarball", "wheel"])
+def test_it_runs_from_a_home_directory_with_its_own_libraries(home, packages, install, from_the_system):
     with Tessel(home) as shell:
         shell.environment = {"HOME": str(home), "PATH": "/usr/bin:/bin", "TESSEL_PIN": "0",
                              "TESSEL_TEST_MARK": shell.environment["TESSEL_TEST_MARK"]}
-        shell.start_other(*AS_USER, "tar", "xzf", tarball).wait()
-        prefix = next(home.glob("tessel-*/bin")).parent.rename(home / "moved")
+        prefix, python = install(shell, packages)
         tessel = [*AS_USER, prefix / "bin/tessel"]
         program = shell.write("""var x: [0..100] f64
             for k in 0..200 { [0..100] x = exp(-x) }
@@ -50,11 +75,20 @@ def test_it_runs_from_a_home_directory_with_its_own_libraries(home):
             np.testing.assert_allclose(file["x"][:], 0.5671432904097838)
         own = " ".join(path for path in loaded if path.startswith(str(prefix)))
         assert all(name in own for name in ["libhdf5", "libucp", "libsleef"])
-        assert not [path for path in loaded if path not in own and not re.search(FROM_THE_SYSTEM, path)]
+        assert not [path for path in loaded if path not in own and not re.search(from_the_system, path)]
 
-        script = "import tessel; print(tessel.run('var x: [0..3] int = 7; output x', interpret=True)['x'])"
-        done = shell.start_other(*AS_USER, sys.executable, "-c", script, env={"PYTHONPATH": f"{prefix}/share/tessel/python"})
-        assert done.wait().stdout == "[7 7 7]\n"
+        script = "import tessel; print(tessel.Job('var x: [0..3] int = 7; fn get() = x').get())"
+        assert shell.start_other(*AS_USER, python, "-c", script).wait().stdout == "[7 7 7]\n"
+        flags = shell.start_other("pkg-config", "--cflags", "--libs", "tessel", env={"PKG_CONFIG_PATH": f"{prefix}/lib/pkgconfig"}).wait().stdout
+        source = shell.write("#include <tessel.h>\nint main() { return tessel_start(tessel_new(), \"empty.tsl\", 0); }", "caller.c")
+        shell.write("", "empty.tsl")
+        shell.start_other(*AS_USER, "gcc", source, *flags.split()).wait()
+        shell.start_other(*AS_USER, "./a.out").wait()
+
+
+def test_the_library_needs_no_glibc_after_2_28():
+    symbols = subprocess.check_output(["objdump", "-T", ROOT / "build/lib/libtessel.so"], text=True)
+    assert max(int(minor) for minor in re.findall(r"GLIBC_2\.(\d+)", symbols)) <= 28
 
 
 def test_installing_into_a_prefix(tessel):

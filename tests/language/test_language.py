@@ -2,6 +2,7 @@
 
 import json
 import platform
+import shutil
 from pathlib import Path
 
 import numpy as np
@@ -90,3 +91,13 @@ def test_an_older_processor_gives_the_same_bits(tessel, expected):
     compiler.chmod(0o755)
     tessel.environment |= {"TESSEL_CXX": str(compiler), "TESSEL_CACHE": f"{compiler}.cache"}
     assert bits(run(tessel, expected, "-n", 2)) == bits(native)
+
+
+@pytest.mark.parametrize("compiler", ["g++-11", "clang++"])
+@each([path for path in PROGRAMS if path.stem in FLOAT_PROGRAMS])
+def test_another_compiler_gives_the_same_bits(tessel, expected, compiler):
+    if not shutil.which(compiler):
+        pytest.skip(f"{compiler} is not installed")
+    usual = run(tessel, expected, "-n", 2)
+    tessel.environment |= {"TESSEL_CXX": compiler, "TESSEL_CACHE": str(tessel.directory / "cache")}
+    assert bits(run(tessel, expected, "-n", 2)) == bits(usual)

@@ -89,14 +89,15 @@ inline bool drifts(const Block& block, int one, int other) {
   }
 }
 
-using LaneWords = int64_t __attribute__((vector_size(8 * kLanes), aligned(8), may_alias));
+// These are typedefs because Clang ignores an alignment that is lowered in a `using`.
+typedef int64_t LaneWords __attribute__((vector_size(8 * kLanes), aligned(8), may_alias));
 
 inline bool any_lane(const int64_t (&flags)[kLanes]) {
-#ifdef __AVX512F__
-  using Native = long long __attribute__((vector_size(64), aligned(8), may_alias));
+#if defined(__AVX512F__) && __has_builtin(__builtin_ia32_ptestmq512)
+  typedef long long Native __attribute__((vector_size(64), aligned(8), may_alias));
   return __builtin_ia32_ptestmq512(*(const Native*)flags, *(const Native*)flags, 0xff);
 #elif defined(__AVX2__)
-  using Native = long long __attribute__((vector_size(32), aligned(8), may_alias));
+  typedef long long Native __attribute__((vector_size(32), aligned(8), may_alias));
   const Native any = *(const Native*)flags | *(const Native*)(flags + 4);
   return !__builtin_ia32_ptestz256(any, any);
 #else
@@ -109,7 +110,9 @@ inline bool any_lane(const int64_t (&flags)[kLanes]) {
 /// tile[j][l] = from[l * share + j]: the next few elements of each lane's share of a column.
 template <class T>
 [[gnu::always_inline]] inline void deal(T (&tile)[kLanes][kLanes], const T* from, int64_t share) {
-#ifdef __AVX512F__
+#if !__has_builtin(__builtin_shufflevector)
+  // GCC before 12 gets only the plain loop.
+#elif defined(__AVX512F__)
   if constexpr (sizeof(T) == 8) {
     static_assert(kLanes == 8);
     LaneWords rows[kLanes], next[kLanes];
@@ -127,10 +130,10 @@ template <class T>
   }
 #elif defined(__AVX2__)
   if constexpr (sizeof(T) == 8) {
-    using Four = int64_t __attribute__((vector_size(32), aligned(8), may_alias));
+    typedef int64_t Four __attribute__((vector_size(32), aligned(8), may_alias));
     for (int l = 0; l < kLanes; l += 4) {
       for (int j = 0; j < kLanes; j += 2) {
-        using Two = int64_t __attribute__((vector_size(16), aligned(8), may_alias));
+        typedef int64_t Two __attribute__((vector_size(16), aligned(8), may_alias));
         const auto pair = [&](int lane) { return *(const Two*)(from + (l + lane) * share + j); };
         const Four even = __builtin_shufflevector(pair(0), pair(2), 0, 1, 2, 3);
         const Four odd = __builtin_shufflevector(pair(1), pair(3), 0, 1, 2, 3);

@@ -30,6 +30,17 @@ struct Region {
   Range axes[N];
 };
 
+template <class To, class From>
+inline To bit_cast(From from) {
+#if __has_builtin(__builtin_bit_cast)
+  return __builtin_bit_cast(To, from);
+#else
+  To to;
+  __builtin_memcpy(&to, &from, sizeof to);
+  return to;
+#endif
+}
+
 template <class T>
 concept Integer = __is_same(T, int32_t) || __is_same(T, int64_t);
 template <class T>

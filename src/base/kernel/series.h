@@ -29,11 +29,11 @@ struct Format<double> {
 
 template <Float T>
 inline auto bits_of(T x) {
-  return __builtin_bit_cast(typename Format<T>::Bits, x);
+  return bit_cast<typename Format<T>::Bits>(x);
 }
 template <Float T>
 inline T from_bits(typename Format<T>::Bits bits) {
-  return __builtin_bit_cast(T, bits);
+  return bit_cast<T>(bits);
 }
 
 /// Adding this to a small number rounds it to a whole one, and leaves that in the sum's low bits.

@@ -17,7 +17,7 @@ template <class Real, class Bits>
 std::string real(std::span<const std::byte> bytes, const char* type) {
   const Real value = from_bytes<Real>(bytes.data());
   if (std::isfinite(value)) return fmt::format("{}({:a})", type, double(value));
-  return fmt::format("__builtin_bit_cast({}, uint{}_t({}u))", type, 8 * sizeof(Bits),
+  return fmt::format("tk::bit_cast<{}>(uint{}_t({}u))", type, 8 * sizeof(Bits),
                      from_bytes<Bits>(bytes.data()));
 }
 

@@ -25,8 +25,9 @@ constexpr int kControl = 3, kEnds = 4;
   die_with(parent);
   control = ::fcntl(control, F_DUPFD, kEnds + 1);
   ends = ::fcntl(ends, F_DUPFD, kEnds + 1);
+  const char* launcher = std::getenv(kLauncherVariable);
   if (::dup2(control, kControl) >= 0 && ::dup2(ends, kEnds) >= 0)
-    ::execl("/proc/self/exe", "tessel", word, nullptr);
+    ::execl(launcher ? launcher : "/proc/self/exe", "tessel", word, nullptr);
   ::_exit(1);
 }
 
