@@ -9,7 +9,7 @@ import numpy as np
 from . import model
 from .scope import as_numpy
 
-DTYPES = {"bool": np.bool_, "i32": np.int32, "int": np.int64, "f32": np.float32, "f64": np.float64}
+DTYPES = {"bool": np.bool_, "i32": np.int32, "int": np.int64, "f32": np.float32, "f64": np.float64, "c128": complex}
 
 # Shares of nonzeros: on both sides of each threshold at which Tessel has chosen a storage format.
 SHARES = [0, 0.004, 0.025, 0.04, 0.1, 0.2, 0.31, 0.36, 0.6]
@@ -76,10 +76,12 @@ class Case:
             values = values > 0
         elif array.type[0] == "f":
             values = values / 4 if random.random() < 0.92 else 0.1 + random.random(shape) * random.integers(2)
-        elif random.random() < 0.2:
+        elif array.type[0] == "i" and random.random() < 0.2:
             values = values * 190_000_000 + 1  # Two of them overflow 32 bits.
         values = values.astype(dtype)
-        if array.type[0] == "f" and random.random() < self.oddities:
+        if array.type == "c128":
+            values.imag = random.integers(-3, 4, shape) / 2
+        if array.type[0] in "fc" and random.random() < self.oddities:
             for odd in random.choice([np.nan, np.inf, -np.inf, -0.0], random.integers(1, 4)):
                 values.reshape(-1)[random.integers(values.size, size=random.choice([1, 1, 3]))] = odd
         share = random.choice(SHARES) if array.mostly_zero else random.choice([0.8, 1])

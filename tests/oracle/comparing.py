@@ -54,7 +54,7 @@ def write_inputs(case, directory):
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir()
     for name, values in case.inputs.items():
-        negative_zeros = np.signbit(values[values == 0]).any()
+        negative_zeros = any(np.signbit(part[values == 0]).any() for part in (values.real, values.imag))
         if values.ndim == 2 and not negative_zeros and np.count_nonzero(values) % 2:
             matrix = scipy.sparse.coo_matrix(values).asformat(["csr", "csc", "coo"][case.seed % 3])
             scipy.sparse.save_npz(directory / name, matrix, compressed=False)
@@ -168,6 +168,8 @@ def differs(case, outcome):
 
 
 def wrong(found, wanted, slack):
+    if wanted.dtype.kind == "c":
+        return wrong(found.real, wanted.real, slack) | wrong(found.imag, wanted.imag, slack)
     if wanted.dtype.kind != "f":
         return found != wanted
     equal = (found == wanted) | (np.isnan(found) & np.isnan(wanted))

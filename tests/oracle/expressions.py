@@ -4,7 +4,7 @@ from dataclasses import replace
 
 from .scope import CONVERT, FLOATS, INTEGERS, Expression, Index, Region
 
-NARROWER = {"f64": ["f32", "int", "i32"], "f32": ["i32", "int"], "int": ["i32"], "i32": []}
+NARROWER = {"c128": ["f64", "int"], "f64": ["f32", "int", "i32"], "f32": ["i32", "int"], "int": ["i32"], "i32": []}
 
 
 class NothingToPick(Exception):
@@ -19,6 +19,8 @@ def converted(value, type):
 def cast(value, type):
     if value.type == type:
         return value
+    if value.type == "c128":
+        return cast(combine("(real({0}) - imag({0}))", "real_minus_imag({})", "f64", value), type)
     return Expression(f"{type}({value.tessel})", converted(value, type), type, value.names_sparse)
 
 
@@ -56,6 +58,9 @@ class Expressions:
 
     def number_type(self):
         return self.random.choice(self.types)
+
+    def element_type(self):
+        return "c128" if self.chance(0.8, "complex") else self.number_type()
 
     # Regions
 
@@ -213,6 +218,8 @@ class Expressions:
     def number(self, type, scope, depth):
         if depth <= 0:
             return self.leaf(type, scope, depth)
+        if type == "c128":
+            return self.pick(self.arithmetic, self.arithmetic, self.conditional, self.complex)(type, scope, depth)
         maker = self.weighted(
             [
                 (None, 2, self.leaf),
@@ -227,6 +234,12 @@ class Expressions:
             ]
         )
         return maker(type, scope, depth)
+
+    def complex(self, type, scope, depth):
+        if self.chance(0.5):
+            return combine("conj({})", "np.conj({})", type, self.number(type, scope, depth - 1))
+        parts = [self.number("f64", scope, depth - 1) for _ in range(2)]
+        return combine("complex({}, {})", "make_complex({}, {})", type, *parts)
 
     def operands(self, type, scope, depth):
         """Two that meet as `type`."""
@@ -246,6 +259,8 @@ class Expressions:
         if operator == "*" and (left.names_sparse or right.names_sparse):
             numpy = f"sparse_times({{}}, {{}}, {left.names_sparse}, {right.names_sparse})"
             return combine("({} * {})", numpy, type, left, right)
+        if operator == "*" and type == "c128":
+            return combine("({} * {})", "times({}, {})", type, left, right)
         return combine(f"({{}} {operator} {{}})", f"({{}} {operator} {{}})", type, left, right)
 
     def division(self, type, scope, depth):

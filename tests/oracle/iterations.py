@@ -20,7 +20,7 @@ class Iterations:
     def tamed(self, value):
         """Small again, so that the sums of the next trip are still exact."""
         convert = CONVERT[value.type]
-        if self.chance(0.4):
+        if value.type == "c128" or self.chance(0.4):
             return value
         if value.type[0] == "f" and self.chance(0.5):
             return combine("round({} / 8)", f"np.rint({{}} / {convert}(8))", value.type, value)
@@ -29,7 +29,9 @@ class Iterations:
     def matrix_term(self, matrix, kept, summed, batch, type, scope):
         names = {index.axis: index.name for index in scope.indices}
         entry = cast(self.read_at(matrix, [plain(names[axis]) for axis in matrix.axes], scope), type)
-        if self.chance(0.12):
+        if type == "c128" and self.chance(0.4):
+            entry = combine("conj({})", "np.conj({})", type, entry)
+        elif type != "c128" and self.chance(0.12):
             entry = combine(*self.pick(("abs({})", "abs({})"), ("({}^2)", "np.square({})")), type, entry)
         factors = [self.plain_read(summed + batch, type, scope)] * self.chance(0.9)
         factors += [self.plain_read(summed, type, scope)] * self.chance(0.25)
@@ -55,7 +57,9 @@ class Iterations:
                 self.matrix_term(matrix, kept, summed, (), matrix.type, inner),
                 self.plain_read(summed, target.type, inner),
             )
-            region = replace(region, mask=combine(*[self.pick("({} > 0)", "({} != 0)")] * 2, "bool", tested))
+            region = replace(
+                region, mask=combine(*[self.pick("({} > 0)", "({} != 0)")] * 2, "bool", cast(tested, "f64"))
+            )
         term = self.matrix_term(matrix, kept, summed, batch, target.type, inner)
         wide = "int" if target.type == "i32" else target.type
         others = [
@@ -64,7 +68,9 @@ class Iterations:
             Reduction("count", "count", [combine("({} > 0)", "({} > 0)", "bool", term)], "int"),
             Reduction("max_abs", "max_abs", [cast(term, "f64")], "f64"),
         ]
-        reduction = Reduction("sum", "total", [term], wide) if self.chance(0.8) else self.pick(*others)
+        reduction = (
+            Reduction("sum", "total", [term], wide) if term.type == "c128" or self.chance(0.8) else self.pick(*others)
+        )
         tessel = f"{reduction.name}{region.brackets()}({reduction.arguments()})"
         value = cast(reduction.result(tessel, f"along({reduction.functions(region)})"), target.type)
         if self.chance(0.4):

@@ -48,6 +48,7 @@ class Maker(Expressions, Reductions, Statements, Control, Grids):
         random = self.random = randomness.Random(seed)
         share = random.choice([0.3, 0.6, 0.9])
         self.features = ({f for f in FEATURES if random.random() < share} | has) - lacks
+        self.features |= {"complex"} if self.chance(0.12) else set()
         self.types = self.pick(
             ["f64"], ["f64", "f64", "int"], ["f32", "f32", "f64"], ["i32", "int"], ["f64", "f32", "int", "i32"]
         )
@@ -157,7 +158,7 @@ class Maker(Expressions, Reductions, Statements, Control, Grids):
 
     def inputs_over(self, shapes):
         return [
-            lambda scope, axes=axes: self.declare_input(scope, axes=axes, type=self.number_type()) for axes in shapes
+            lambda scope, axes=axes: self.declare_input(scope, axes=axes, type=self.element_type()) for axes in shapes
         ]
 
     def outline(self):

@@ -3,7 +3,7 @@
 import textwrap
 from dataclasses import dataclass, replace
 
-CONVERT = {"bool": "boolean", "i32": "i32", "int": "i64", "f32": "f32", "f64": "f64"}
+CONVERT = {"bool": "boolean", "i32": "i32", "int": "i64", "f32": "f32", "f64": "f64", "c128": "c128"}
 FLOATS, INTEGERS = ("f32", "f64"), ("i32", "int")
 
 

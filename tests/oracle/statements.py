@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from .expressions import cast, combine, plain
-from .scope import CONVERT, FLOATS, Array, Expression, Scalar, Statement
+from .scope import CONVERT, FLOATS, INTEGERS, Array, Expression, Scalar, Statement
 
 BORDERS = ["0", "0", "1", "clamp", "wrap", "reflect"]
 ELEMENTARY = "exp log sin cos tan tanh log1p expm1 cbrt asinh atan".split()
@@ -22,7 +22,7 @@ class Statements:
 
     def new_array(self, axes=None, type=None, **properties):
         axes = axes or self.pick(*self.shapes)
-        type = type or ("bool" if self.chance(0.06) else self.number_type())
+        type = type or ("bool" if self.chance(0.06) else self.element_type())
         names = "".join(axis.name for axis in axes)
         spellings = [", ".join(names)] + [names] * (names in self.products) + ["X, YZ"] * 2 * (names == "XYZ")
         array = Array(self.fresh("a"), type, axes, self.pick(*spellings), **properties)
@@ -48,7 +48,7 @@ class Statements:
         axes = self.pick(*([axes for axes in self.shapes if len(axes) > 1] or self.shapes), *self.shapes[:1])
         return {
             "axes": axes,
-            "type": self.number_type(),
+            "type": self.element_type(),
             "mostly_zero": True,
             "sparse": self.chance(0.6, "annotations"),
         }
@@ -103,9 +103,9 @@ class Statements:
 
     def show(self, scope):
         if self.chance(0.15, "folds"):
-            array, q = self.pick(*[a for a in scope.arrays if a.type != "bool" and not a.components]), self.pick(
-                0.5, 0.5, 0.1, 1
-            )
+            array, q = self.pick(
+                *[a for a in scope.arrays if a.type in FLOATS + INTEGERS and not a.components]
+            ), self.pick(0.5, 0.5, 0.1, 1)
             skipping = self.chance(0.5)
             call = f"median({array.name})" if q == 0.5 else f"quantile({array.name}, {q})"
             return [
@@ -200,7 +200,7 @@ class Statements:
         return self.into_some_array(scope, make)
 
     def fourier(self, scope):
-        source = self.pick(*[a for a in scope.arrays if a.type != "bool" and not a.components])
+        source = self.pick(*[a for a in scope.arrays if a.type in FLOATS + INTEGERS and not a.components])
         array = replace(source, name=self.fresh("a"), type="f32" if source.type == "f32" else "f64", sparse=False)
         name, part = self.pick("fft", "ifft"), self.pick("real", "imag")
         dimension = self.random.randrange(len(source.axes))

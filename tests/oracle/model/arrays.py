@@ -57,8 +57,8 @@ class Array:
         groups = Keyed(self._targets(subscripts), Space.active, None, self.values.shape)
         touched = groups.count() > 0
         sums = self.convert(np.asarray(total(groups, self.convert(value))))
-        if self.values.dtype.kind == "f":
-            if (touched & (sums == 0) & (self.values == 0) & np.signbit(self.values)).any():
+        for part in np.real, np.imag:
+            if (touched & (part(sums) == 0) & (part(self.values) == 0) & np.signbit(part(self.values))).any():
                 raise Unspecified("the sign of a zero depends on grouping")
         self._hold(np.where(touched, self.values + sums, self.values))
 

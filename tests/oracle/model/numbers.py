@@ -21,7 +21,7 @@ def _to_float(dtype):
     def convert(x):
         if isinstance(x, Rounded):
             value = convert(x.value)
-            return Rounded(value, x.slack + np.abs(np.spacing(np.nan_to_num(value))))
+            return Rounded(value, x.slack + np.spacing(np.abs(np.nan_to_num(value))))
         return np.asarray(x).astype(dtype)
 
     return convert
@@ -40,7 +40,7 @@ def _to_integer(dtype):
     return convert
 
 
-f32, f64 = _to_float(np.float32), _to_float(np.float64)
+f32, f64, c128 = _to_float(np.float32), _to_float(np.float64), _to_float(complex)
 i32, i64 = _to_integer(np.int32), _to_integer(np.int64)
 
 
@@ -67,9 +67,16 @@ def maximum(x, y):
     return np.where((y > x) | (y != y), y, x)
 
 
+def times(x, y):
+    """NumPy's own complex product fuses multiply-adds, but only for some strides."""
+    if not np.iscomplexobj(x):
+        return x * y
+    return make_complex(x.real * y.real - x.imag * y.imag, x.real * y.imag + x.imag * y.real)
+
+
 def sparse_times(x, y, x_is_sparse, y_is_sparse):
     """The one departure from IEEE: a zero of an array that is declared `sparse` wins a product."""
-    product = np.asarray(x * y)
+    product = np.asarray(times(x, y))
     return np.where((x_is_sparse & (x == 0)) | (y_is_sparse & (y == 0)), np.zeros_like(product), product)
 
 
@@ -98,3 +105,12 @@ def fourier(function, array, dimension, part):
     if not (np.abs(x.astype(np.float64)) < 1e25).all():
         raise Unspecified("what an overflow spoils depends on the algorithm")
     return Rounded(part(spectrum).astype(dtype), 20 * np.finfo(dtype).eps * size + np.finfo(dtype).tiny)
+
+
+def make_complex(re, im):
+    return np.stack(np.broadcast_arrays(re, im), -1).view(complex)[..., 0]
+
+
+def real_minus_imag(z):
+    z = np.asarray(z)
+    return z.real - z.imag

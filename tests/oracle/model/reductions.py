@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from .numbers import Rounded, f32, f64
+from .numbers import Rounded, f32, f64, make_complex
 from .space import Space, Unspecified, each, once, only, require
 
 
@@ -138,6 +138,8 @@ def _lowest_bit(x):
 
 def total(groups, x):
     x = np.asarray(x)
+    if x.dtype.kind == "c":
+        return make_complex(np.asarray(total(groups, x.real)), np.asarray(total(groups, x.imag)))
     if x.dtype.kind != "f":
         return groups.reduce(np.add, x.astype(np.int64), 0)
     value = (groups.reduce(np.add, x.astype(np.longdouble), 0) + 0).astype(x.dtype)
