@@ -62,11 +62,15 @@ def write_inputs(case, directory):
             np.save(directory / name, values)
 
 
+def current_core():
+    return Path("/proc/self/stat").read_text().rpartition(")")[2].split()[36]
+
+
 @dataclass
 class Runner:
     tessel: Path
     directory: Path
-    optimised: bool  # Whether kernels are built as a user's are, which takes several times as long.
+    optimised: bool  # Whether it builds and runs as for a user, which takes several times as long.
 
     def run(self, options):
         output = self.directory / "out"
@@ -77,7 +81,9 @@ class Runner:
             "TESSEL_LOCKSTEP": "1",
             "TESSEL_CACHE": str(self.directory / "cache"),
         }
-        environment |= {} if self.optimised else {"TESSEL_CXX": QUICK_COMPILER}
+        if not self.optimised:
+            environment["TESSEL_CXX"] = QUICK_COMPILER
+            command = ["taskset", "-c", current_core(), *command]  # Given more, it starts more compilers.
         try:
             done = subprocess.run(
                 command, cwd=self.directory, env=environment, capture_output=True, text=True, timeout=900
