@@ -185,7 +185,9 @@ class Explainer {
                                  ", with a ROUND and a pass more if tiles cut its lines"
                            : names({s.reduction}) + " along dimensions";
         },
-        [&](const KeepNonzeros& s) {
+        [&](const Append& s) {
+          if (s.position)
+            return "list stores to " + name(s.array) + ", which are sorted in when it is read";
           return "keep only the nonzeros of " + name(s.array) +
                  (s.if_few ? ", if they are few" : "");
         },

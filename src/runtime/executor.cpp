@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
+#include "runtime/appender.h"
 #include "runtime/file_steps.h"
 #include "runtime/snapshot.h"
 #include "runtime/survey.h"

@@ -131,10 +131,25 @@ void Instances::make_sparse(Instance& instance, sparse::Sorted entries, bool can
   finish_halo(instance);
   instance.dense.reset();
   instance.windows.clear();
-  instance.sparse = std::make_shared<sparse::Array>(std::move(entries));
+  instance.sparse = std::make_shared<sparse::Array>(
+      std::move(entries), unstored_zeros(plan_.arrays[instance.declared_as]));
   instance.sparse_version = next_sparse_version_++;
   if ((saves_ && !can_be_read_again) || is_traversed_[instance.declared_as.value])
     instance.sparse->keep_sorted(team_);
+}
+
+void Instances::update_sparse(Instance& instance, sparse::Updates updates) {
+  if (instance.region.box().empty()) return;  // Any position is the stand-in for a failed check.
+  const plan::Array& array = plan_.arrays[instance.declared_as];
+  if (!instance.is_sparse())
+    make_sparse(instance, sparse::entries_of(team_, dense(instance), row_rank_of(array),
+                                             array.element, unstored_zeros(array)));
+  finish_halo(instance);
+  instance.dense.reset();
+  instance.windows.clear();
+  if (saves_ && !instance.sparse->waiting()) instance.sparse->keep_sorted(team_);
+  instance.sparse->update(team_, std::move(updates));
+  instance.sparse_version = next_sparse_version_++;
 }
 
 SharedInstance Instances::window(Instance& instance, const dense::Region& part) {

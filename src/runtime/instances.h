@@ -91,6 +91,8 @@ class Instances {
 
   /// Gives it these values. A snapshot will store them unless they `can_be_read_again`.
   void make_sparse(Instance& instance, sparse::Sorted entries, bool can_be_read_again = false);
+  /// Stores it sparsely from now on, if it is not already.
+  void update_sparse(Instance& instance, sparse::Updates updates);
   /// A dense copy of a box of a sparse instance, for reading. It has no name and no snapshot.
   SharedInstance window(Instance& instance, const dense::Region& part);
 

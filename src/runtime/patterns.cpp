@@ -19,7 +19,7 @@ const char* obstacle(Worker& worker, const plan::Access& leaf, const dense::Regi
   if (!instance.is_sparse()) return "is stored densely";
   const double size = instance.sparse->shape().size();
   if (worker.plan.arrays[instance.declared_as].storage != Storage::sparse && size < kLargeCopy &&
-      kElementsPerEntry * instance.sparse->nonzeros() > size)
+      kElementsPerEntry * instance.sparse->nonzeros(worker.team) > size)
     return "is over a third full";
   const dense::Format& format = instance.format;
   const bool zero_outside =
@@ -69,10 +69,12 @@ SharedArray own_array(Worker& worker, const plan::Pattern& pattern, const dense:
   for (const plan::Pattern& part : pattern.parts) {
     const SharedArray next = own_array(worker, part, region, row_rank);
     if (pattern.kind == Kind::both) {
-      if (next && (!found || next->nonzeros() < found->nonzeros())) found = next;
-    } else if (next && (!found || found->nonzeros() == 0)) {
+      if (next && (!found || next->nonzeros(worker.team) < found->nonzeros(worker.team)))
+        found = next;
+    } else if (next && (!found || found->nonzeros(worker.team) == 0)) {
       found = next;
-    } else if (!next || (next->nonzeros() > 0 && !next->has_keys_of(worker.team, *found))) {
+    } else if (!next ||
+               (next->nonzeros(worker.team) > 0 && !next->has_keys_of(worker.team, *found))) {
       return nullptr;
     }
   }

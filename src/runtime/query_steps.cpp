@@ -146,16 +146,4 @@ void gather_sparse(Worker& worker, const plan::Gather& gather) {
                  instances.for_reading(gather.positions), instances.for_writing(gather.target));
 }
 
-void scatter_sparse(Worker& worker, const plan::Scatter& scatter) {
-  Instances& instances = worker.instances;
-  Instance& target = instances[scatter.target];
-  const dense::Array& values = instances.for_reading(scatter.values);
-  const dense::Array& positions = instances.for_reading(scatter.positions);
-  instances.make_sparse(
-      target,
-      sparse::scatter(worker.team, target.sparse->sorted(worker.team), values, positions,
-                      scatter.adds ? sparse::Collisions::add : sparse::Collisions::last_wins,
-                      unstored_zeros(worker.plan.arrays[target.declared_as])));
-}
-
 }  // namespace tessel::runtime

@@ -1,4 +1,4 @@
-// The steps of queries, and gathers and scatters of arrays that are stored sparsely.
+// The steps of queries, and gathers from arrays that are stored sparsely.
 #pragma once
 
 #include "data/dense/affine.h"
@@ -32,6 +32,5 @@ void run_step(Worker& worker, const plan::Clear& clear);
 void check_listed_sweep(Worker& worker, const plan::Listed& listed);
 
 void gather_sparse(Worker& worker, const plan::Gather& gather);
-void scatter_sparse(Worker& worker, const plan::Scatter& scatter);
 
 }  // namespace tessel::runtime

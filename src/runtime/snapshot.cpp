@@ -134,11 +134,21 @@ std::string encode_layouts(const dense::Registry& registry) {
   return encoding::encode(layouts);
 }
 
+/// Stores that are waiting are saved as they are, since when they are sorted in decides how they
+/// round.
 void add_entries(job::Snapshot& snapshot, const Instance& instance) {
-  for (std::size_t i = 0; const sparse::EntryList& list : instance.sparse->kept().tiles)
-    snapshot.images[i++].pieces.push_back(
-        {first_key_of(instance), instance.version(), list.image_bytes(),
-         [&list](std::span<std::byte> into) { list.write_image(into); }});
+  constexpr std::uint64_t kWaiting = std::uint64_t{1} << 62;  // Sorting them in changes the bytes.
+  const std::optional<sparse::Updates>& waiting = instance.sparse->waiting();
+  for (int tile = 0; const sparse::EntryList& list : instance.sparse->kept().tiles) {
+    snapshot.images[tile].pieces.push_back(
+        {first_key_of(instance), waiting ? instance.version() | kWaiting : instance.version(),
+         list.image_bytes() + (waiting ? waiting->image_bytes(tile) : 0),
+         [&list, &waiting, tile](std::span<std::byte> into) {
+           list.write_image(into);
+           if (waiting) waiting->write_image(tile, into.subspan(list.image_bytes()));
+         }});
+    ++tile;
+  }
 }
 
 std::span<const std::byte> find_piece(const job::SavedImage& image, std::uint64_t key) {
@@ -172,15 +182,20 @@ void restore_layouts(dense::Registry& registry, const std::vector<SavedLayout>& 
 void restore_entries(Worker& worker, Instance& instance, std::span<const job::SavedImage> images) {
   const plan::Array& array = worker.plan.arrays[instance.declared_as];
   sparse::EntryList entries(size_of(array.element));
+  sparse::Updates waiting;
   for (int tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile) {
     const job::SavedImage& image = *std::ranges::find(images, tile, &job::SavedImage::tile);
-    entries.append(sparse::EntryList::from_image(find_piece(image, first_key_of(instance)),
-                                                 entries.element_bytes()));
+    const std::span<const std::byte> bytes = find_piece(image, first_key_of(instance));
+    const auto list = sparse::EntryList::from_image(bytes, entries.element_bytes());
+    entries.append(list);
+    if (bytes.size() > list.image_bytes())
+      waiting.add_tile_from(bytes.subspan(list.image_bytes()), entries.element_bytes());
   }
   worker.instances.make_sparse(
       instance,
       sort_entries(worker.team, {instance.region, row_rank_of(array)}, array.element,
                    std::move(entries), sparse::adding(array.element), sparse::Zeros::keep));
+  if (!waiting.tiles.empty()) worker.instances.update_sparse(instance, std::move(waiting));
 }
 
 void restore_names(Worker& worker, const Control& control) {

@@ -80,8 +80,8 @@ void Stages::add(const plan::Action& planned, Stage& stage) {
     action.whole = &worker_.whole(accumulate->reduction);
   if (const auto* group = std::get_if<plan::Group>(&planned))
     action.keyed = &worker_.keyed(group->reduction);
-  if (const auto* keep = std::get_if<plan::KeepNonzeros>(&planned))
-    nonzeros_ = std::make_unique<Nonzeros>(worker_, *keep);
+  if (const auto* append = std::get_if<plan::Append>(&planned))
+    appender_ = std::make_unique<Appender>(worker_, *append);
   if (!action.kernel && !std::holds_alternative<plan::Emit>(planned)) stage.in_any_order = false;
 }
 
@@ -119,7 +119,7 @@ void Stages::begin(const Binding& binding) {
                           {binding.boxes(), replicated});
     }
   }
-  if (nonzeros_) nonzeros_->begin(binding);
+  if (appender_) appender_->begin(binding);
   begin_products(binding);
   worker_.note_trap();
 }
@@ -312,8 +312,8 @@ void Stages::run_action(Workspace& workspace, const Action& action, int tile, st
                           elements_of(group.inputs, workspace, box_of(block, sweep_.rank)),
                           reinterpret_cast<const std::int64_t*>(keys));
       },
-      [&](const plan::KeepNonzeros& keep) {
-        nonzeros_->add(own_tile, box_of(block, sweep_.rank), workspace.columns[keep.column.value]);
+      [&](const plan::Append&) {
+        appender_->add(own_tile, box_of(block, sweep_.rank), workspace.columns.data());
       },
       [&](const plan::Feed& feed) {
         action.product->feed(own_tile, number, workspace.columns[feed.column.value]);
@@ -338,7 +338,7 @@ void Stages::end() {
   for (const InLanes& reduction : in_lanes_) reduction.whole->end();
   for (const Action& action : actions_)
     if (action.whole) action.whole->end();
-  if (nonzeros_) nonzeros_->end();
+  if (appender_) appender_->end();
 
   for (std::size_t i = 0; i < workspaces_used_; ++i) {
     Workspace& workspace = worker_.workspaces[i];

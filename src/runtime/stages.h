@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "runtime/appender.h"
 #include "runtime/binding.h"
-#include "runtime/nonzeros.h"
 
 namespace tessel::runtime {
 
@@ -76,7 +76,7 @@ class Stages {
   std::vector<Stage> stages_;
   std::vector<Action> actions_;
   std::vector<InLanes> in_lanes_;
-  std::unique_ptr<Nonzeros> nonzeros_;
+  std::unique_ptr<Appender> appender_;
   std::size_t slab_state_bytes_ = 0;
   dense::Buffer slab_states_;
   std::size_t workspaces_used_ = 1;

@@ -25,7 +25,7 @@ void note_storage(Worker& worker) {
           fmt::format("sparse, {}: {} of {:.0f} elements are nonzero",
                       array.storage == Storage::automatic ? "since it is computed from few entries"
                                                           : "as annotated",
-                      instance->sparse->nonzeros(), instance->sparse->shape().size());
+                      instance->sparse->nonzeros(worker.team), instance->sparse->shape().size());
     else if (was_noted || array.is_queried)
       worker.storage_reasons[instance->declared_as] =
           "dense, since its latest statement visited every index";

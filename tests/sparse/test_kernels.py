@@ -112,7 +112,7 @@ var A: sparse [Rows, Columns] f32
 var x: [Columns] f32 = 1
 var y: [Rows] f32
 [j in Columns] A[1, j] = 0.1
-A[0, 0] = 400000
+[j in Columns] A[0, 0] += 0.1
 [i in Rows] y = sum[j in Columns](A[i, j] * x[j])
 print y
 """)

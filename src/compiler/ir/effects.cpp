@@ -314,9 +314,10 @@ Effects EffectAnalysis::of(const Task& task, const Region& region) {
         add_use(effects, lines.reduction);
         effects.arrays.written.insert(program_.reductions[lines.reduction].target);
       },
-      [&](const KeepNonzeros& keep) {
-        effects.arrays.written.insert(keep.array);
-        if (keep.if_few) effects.variables.written.insert(*keep.if_few);
+      [&](const Append& append) {
+        effects.arrays.written.insert(append.array);
+        if (!append.replaces) effects.arrays.read.insert(append.array);
+        if (append.if_few) effects.variables.written.insert(*append.if_few);
       },
       [&](const Feed& feed) {
         add_product(effects, feed.product);

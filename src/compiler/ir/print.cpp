@@ -91,7 +91,10 @@ class Printer {
         [&](const Feed& s) {
           return fmt::format("product {} takes {}", s.product.value, show(s.value));
         },
-        [&](const KeepNonzeros& s) { return name(s.array) + " = nonzeros of " + show(s.value); });
+        [&](const Append& s) {
+          return name(s.array) + (s.adds ? " += " : " = ") + show(s.value) +
+                 (s.position ? " at " + show(*s.position) : ", if not zero");
+        });
     line(work + (task.mask ? " where " + show(*task.mask) : ""));
   }
 

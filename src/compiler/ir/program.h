@@ -113,16 +113,18 @@ struct Feed {
   ProductId product;
   Expr value;
 };
-/// As plan::KeepNonzeros. It is its sweep's only task.
-struct KeepNonzeros {
+/// As plan::Append. It is its sweep's only task.
+struct Append {
   ArrayId array;
   Expr value;
+  std::optional<Expr> position;
+  bool adds = false, replaces = false;
   std::optional<VariableId> if_few;
 };
 
 /// One thing that a sweep does at each of its indices.
 struct Task {
-  std::variant<Store, Fold, Group, Lines, Feed, KeepNonzeros> work;
+  std::variant<Store, Fold, Group, Lines, Feed, Append> work;
   std::optional<Expr> mask;  // Only of a store, or of a fold that runs in lanes.
   Span span;
   std::uint32_t stage = 0;

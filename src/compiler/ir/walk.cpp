@@ -52,7 +52,10 @@ std::vector<Expr*> values_of(Task& task) {
   };
   match(
       task.work, [&](Store& store) { values.push_back(&store.value); },
-      [&](KeepNonzeros& keep) { values.push_back(&keep.value); },
+      [&](Append& append) {
+        if (append.position) values.push_back(&*append.position);
+        values.push_back(&append.value);
+      },
       [&](Feed& feed) { values.push_back(&feed.value); }, [&](Fold& fold) { add_all(fold.inputs); },
       [&](Group& group) {
         add_all(group.inputs);
@@ -109,8 +112,7 @@ const Expr* target_of(const Task& task) {
 }
 
 bool runs_alone(const Task& task) {
-  return std::holds_alternative<Lines>(task.work) ||
-         std::holds_alternative<KeepNonzeros>(task.work);
+  return std::holds_alternative<Lines>(task.work) || std::holds_alternative<Append>(task.work);
 }
 
 bool same_placement(const Program& program, const Sweep& left, const Sweep& right) {

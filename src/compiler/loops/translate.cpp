@@ -112,9 +112,10 @@ class StageTranslator {
     append(std::move(accumulate));
   }
 
-  void add(const ir::KeepNonzeros& keep) {
-    plan::KeepNonzeros action{keep.array, column(keep.value)};
-    if (keep.if_few) action.if_few = slot_of_(*keep.if_few);
+  void add(const ir::Append& stored) {
+    plan::Append action{stored.array, column(stored.value), {}, stored.adds, stored.replaces};
+    if (stored.position) action.positions = column(*stored.position);
+    if (stored.if_few) action.if_few = slot_of_(*stored.if_few);
     stage_.after.push_back(action);
   }
 

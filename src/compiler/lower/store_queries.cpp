@@ -182,8 +182,10 @@ class StoreQuery {
   void keep_nonzeros(std::optional<VariableId> if_few) const {
     const Site site = masked(builder_, {space_}, domain_);
     const Expr value = lower_value(builder_, value_, site);
-    builder_.emit_sweep(
-        space_, {KeepNonzeros{array_, select(site.guard, value, zero(value.type)), if_few}});
+    builder_.emit_sweep(space_, {Append{.array = array_,
+                                        .value = select(site.guard, value, zero(value.type)),
+                                        .replaces = true,
+                                        .if_few = if_few}});
   }
 
   Builder& builder_;

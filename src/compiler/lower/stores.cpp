@@ -36,15 +36,19 @@ Expr position_stored(const Builder& builder, const Expr& target) {
 
 void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& site,
                   Scattering how) {
-  const std::string name = builder.program.arrays[array_of(target)].info.name;
-  const ArrayId positions =
-      builder.materialise("the subscripts of " + name, site.space,
-                          select(site.guard, position_stored(builder, target), integer(-1)));
-  const ArrayId values =
-      builder.materialise("the values stored in " + name, site.space, std::move(value), site.guard);
-  if (how == Scattering::store_in_zeros || how == Scattering::add_to_zeros)
-    builder.emit(Clear{array_of(target)});
+  const Array array = builder.program.arrays[array_of(target)];
   const bool adds = how == Scattering::add || how == Scattering::add_to_zeros;
+  const bool replaces = how == Scattering::store_in_zeros || how == Scattering::add_to_zeros;
+  const Expr position = select(site.guard, position_stored(builder, target), integer(-1));
+  builder.program.arrays[array_of(target)].info.is_queried |= replaces;
+  if (replaces || array.starts_sparse)
+    return builder.emit_sweep(
+        site.space, {Append{array_of(target), select(site.guard, value, zero(value.type)), position,
+                            adds, replaces}});
+  const ArrayId positions =
+      builder.materialise("the subscripts of " + array.info.name, site.space, position);
+  const ArrayId values = builder.materialise("the values stored in " + array.info.name, site.space,
+                                             std::move(value), site.guard);
   builder.emit(Scatter{values, positions, array_of(target), adds});
 }
 

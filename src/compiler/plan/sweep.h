@@ -126,16 +126,21 @@ struct Emit {
   ColumnId column;
 };
 
-/// Makes the column's nonzeros all of an array's values, and stores it sparsely. The sweep covers
-/// the array's region.
-struct KeepNonzeros {
+/// Stores a column in an array, which is stored sparsely from then on. Of colliding stores the last
+/// in row-major order wins, unless they add up.
+struct Append {
   ArrayId array;
-  ColumnId column;
-  /// If there is one, this is done only if they are few, and the bool here says whether it was.
+  ColumnId values;
+  /// Row-major, or negative to store nothing. Without them, the sweep covers the array's region.
+  std::optional<ColumnId> positions;
+  bool adds = false;
+  bool replaces = false;  // Once all has been read, the array is cleared first.
+  /// If there is one, this is done only if the nonzeros are few, and the bool here says whether it
+  /// was.
   std::optional<Slot> if_few;
 };
 
-using Action = std::variant<Compute, Accumulate, Group, Lines, Feed, Emit, KeepNonzeros>;
+using Action = std::variant<Compute, Accumulate, Group, Lines, Feed, Emit, Append>;
 
 using Offsets = std::array<std::int64_t, kernel::kMaxRank>;
 

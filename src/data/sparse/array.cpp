@@ -6,17 +6,35 @@
 
 namespace tessel::sparse {
 
-Array::Array(Sorted sorted)
+Array::Array(Sorted sorted, Zeros zeros)
     : shape_(sorted.shape),
       element_(sorted.element),
       nonzeros_(sorted.count),
+      zeros_(zeros),
       sorted_(std::move(sorted)) {}
 
 const Sorted& Array::sorted(collectives::Team& team) {
   if (!sorted_)
     sorted_ = sort_entries(team, shape_, element_, operator_->entries(team), adding(element_),
                            Zeros::keep);
+  if (waiting_) {
+    sorted_ = apply_updates(team, std::move(*sorted_), *std::exchange(waiting_, {}), zeros_);
+    nonzeros_ = sorted_->count;
+  }
   return *sorted_;
+}
+
+void Array::update(collectives::Team& team, Updates updates) {
+  constexpr std::int64_t kMostPerEntry = 4, kAlwaysWaiting = 1 << 22;
+  if (!waiting_ || waiting_->collisions != updates.collisions ||
+      waiting_->turns > std::max(kMostPerEntry * nonzeros_, kAlwaysWaiting * team.tiles()))
+    sorted(team);
+  if (waiting_)
+    waiting_->append(std::move(updates));
+  else
+    waiting_ = std::move(updates);
+  operator_.reset();
+  skeleton_ = std::make_shared<Skeleton>();
 }
 
 Sorted Array::take_sorted(collectives::Team& team) && {
@@ -26,7 +44,7 @@ Sorted Array::take_sorted(collectives::Team& team) && {
 
 bool Array::has_keys_of(collectives::Team& team, Array& other) {
   if (skeleton_ == other.skeleton_) return true;
-  if (nonzeros_ != other.nonzeros_ || shape_ != other.shape_) return false;
+  if (nonzeros(team) != other.nonzeros(team) || shape_ != other.shape_) return false;
   const Sorted &own = sorted(team), &others = other.sorted(team);
   const bool alike = std::ranges::equal(own.tiles, others.tiles, &EntryList::has_keys_of);
   if (collectives::max_of_all(team, !alike)) return false;

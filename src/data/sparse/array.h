@@ -7,23 +7,32 @@
 #include "data/sparse/products/operator.h"
 #include "data/sparse/queries/skeleton.h"
 #include "data/sparse/sorted.h"
+#include "data/sparse/updates.h"
 
 namespace tessel::sparse {
 
-/// A distributed array that stores only its nonzero elements, which never change.
+/// A distributed array that stores only its nonzero elements.
 ///
 /// It has two forms, and makes either from the other when asked: sorted, for queries, and an
 /// operator, for products. Each depends only on the values and on T (and the operator on its sides'
 /// layouts), so no result depends on which came first. Functions that take a team are collective.
 class Array {
  public:
-  explicit Array(Sorted sorted);
+  /// Updates leave out `zeros`.
+  explicit Array(Sorted sorted, Zeros zeros = Zeros::drop);
 
   const Shape& shape() const { return shape_; }
   const Type& element() const { return element_; }
-  std::int64_t nonzeros() const { return nonzeros_; }
+  std::int64_t nonzeros(collectives::Team& team) {
+    return waiting_ ? sorted(team).count : nonzeros_;
+  }
 
-  /// Valid until the next `as_operator`.
+  /// The updates wait until its entries are next wanted, or until they outnumber those by far.
+  void update(collectives::Team& team, Updates updates);
+  /// They come after the entries that are `kept`.
+  const std::optional<Updates>& waiting() const { return waiting_; }
+
+  /// Valid until the next `as_operator` or `update`.
   const Sorted& sorted(collectives::Team& team);
   /// From now on the sorted form is never dropped, so `kept` needs no team. For checkpoints.
   void keep_sorted(collectives::Team& team);
@@ -42,14 +51,14 @@ class Array {
   /// it only if it is asked for again.
   const std::shared_ptr<const Operator>& as_operator(collectives::Team& team,
                                                      dense::Registry& registry);
-  /// Null before `as_operator`.
-  const Operator* prepared() const { return operator_.get(); }
 
  private:
   Shape shape_;
   Type element_;
   std::int64_t nonzeros_;
+  Zeros zeros_;
   std::optional<Sorted> sorted_;
+  std::optional<Updates> waiting_;
   std::shared_ptr<Skeleton> skeleton_ = std::make_shared<Skeleton>();
   bool keeps_sorted_ = false;
   std::shared_ptr<const Operator> operator_;

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/copying.h"
 #include "base/types/type.h"
 #include "data/dense/box.h"
 #include "data/sparse/large_vector.h"
@@ -79,7 +80,13 @@ class EntryList {
 
   void reserve(std::size_t entries, std::size_t runs = 0);
   void append(std::int64_t row, std::span<const std::int64_t> columns, const void* values);
-  void append(Key key, const void* value) { append(key.row, {&key.column, 1}, value); }
+  void append(Key key, const void* value) {
+    if (runs_.empty() || runs_.back().row != key.row) runs_.push_back({key.row, size(), size()});
+    columns_.push_back(key.column);
+    values_.resize(values_.size() + element_bytes_);
+    with_size(element_bytes_,
+              [&](auto bytes) { std::memcpy(this->value(runs_.back().end++), value, bytes); });
+  }
   /// `part` is a run of `from`, or a piece of one.
   void append(const EntryList& from, const Run& part) {
     append(part.row, from.columns(part), from.value(part.begin));

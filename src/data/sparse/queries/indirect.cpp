@@ -142,41 +142,4 @@ void gather(Team& team, const Sorted& source, const dense::Array& positions, den
   target.mark_written();
 }
 
-Sorted scatter(Team& team, const Sorted& old, const dense::Array& values,
-               const dense::Array& positions, Collisions collisions, Zeros zeros) {
-  // Each value travels behind its turn, so that it does not matter who held it.
-  using Turn = std::int64_t;
-  const std::size_t bytes = size_of(old.element);
-  Bytes record(sizeof(Turn) + bytes);
-  EntryList stores(record.size());
-  auto add = [&](Key key, Turn turn, const void* value) {
-    std::memcpy(record.data(), &turn, sizeof turn);
-    std::memcpy(record.data() + sizeof turn, value, bytes);
-    stores.append(key, record.data());
-  };
-  for (const EntryList& tile : old.tiles)
-    tile.for_each([&](Key key, const std::byte* value) { add(key, -1, value); });
-  const dense::Box all = positions.region().box();
-  if (!positions.layout().is_replicated() || team.rank() == 0)
-    for_each_key(positions, old.shape, [&](std::size_t t, const Point& at, Key key) {
-      add(key, all.offset_of(at), values.tiles()[t].patch.at(at));
-    });
-
-  const Merge sum = adding(old.element);
-  const Merge merge = [&](std::byte* earlier, const std::byte* later) {
-    if (collisions == Collisions::add) return sum(earlier + sizeof(Turn), later + sizeof(Turn));
-    Turn first, second;
-    std::memcpy(&first, earlier, sizeof first);
-    std::memcpy(&second, later, sizeof second);
-    if (second > first) std::memcpy(earlier, later, record.size());
-  };
-  const Sorted merged = sort_entries(team, old.shape, Type::small(Type::boolean(), record.size()),
-                                     std::move(stores), merge, Zeros::keep);
-  EntryList entries(bytes);
-  for (const EntryList& tile : merged.tiles)
-    tile.for_each(
-        [&](Key key, const std::byte* value) { entries.append(key, value + sizeof(Turn)); });
-  return sort_entries(team, old.shape, old.element, std::move(entries), sum, zeros);
-}
-
 }  // namespace tessel::sparse

@@ -1,4 +1,4 @@
-// Gathers from, and scatters to, a sparse array. Positions are as in data/dense/indirect.h.
+// Gathers from a sparse array. Positions are as in data/dense/indirect.h.
 #pragma once
 
 #include "data/dense/array.h"
@@ -20,14 +20,5 @@ std::vector<EntryList> fetch_rows(collectives::Team& team, const Sorted& source,
 /// target[i] = source at positions[i].
 void gather(collectives::Team& team, const Sorted& source, const dense::Array& positions,
             dense::Array& target);
-
-enum class Collisions {
-  last_wins,  // In row-major order of i.
-  add,        // In an order that depends only on the layout of `values`.
-};
-
-/// The entries of `old` after values[i] is stored at positions[i].
-Sorted scatter(collectives::Team& team, const Sorted& old, const dense::Array& values,
-               const dense::Array& positions, Collisions collisions, Zeros zeros = Zeros::drop);
 
 }  // namespace tessel::sparse

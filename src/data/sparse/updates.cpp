@@ -1,0 +1,246 @@
+#include "data/sparse/updates.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <numeric>
+
+#include "base/copying.h"
+#include "comm/transport/message_reader.h"
+
+namespace tessel::sparse {
+namespace {
+
+using Turn = std::int64_t;
+using Values = LargeVector<std::byte>;
+
+template <class Value>
+void extend(LargeVector<Value>& vector, std::span<const Value> more) {
+  vector.resize(vector.size() + more.size());
+  std::ranges::copy(more, vector.end() - more.size());
+}
+
+template <class From, class To>
+Values converted(const Values& values) {
+  Values result(values.size() / sizeof(From) * sizeof(To));
+  std::copy_n(reinterpret_cast<const From*>(values.data()), values.size() / sizeof(From),
+              reinterpret_cast<To*>(result.data()));
+  return result;
+}
+
+/// Puts a tile's old entries before its stores.
+void put_first(EntryList old, std::int64_t columns, UpdateList& list) {
+  if (old.empty()) return;
+  UpdateList all{LargeVector<std::int64_t>(old.size()), {}, {{-1, -1, old.size()}}};
+  auto position = all.positions.begin();
+  old.for_each([&](Key key, const std::byte*) { *position++ = key.row * columns + key.column; });
+  all.values = old.take_values();
+  for (const UpdateList::Run& run : list.runs)
+    all.runs.push_back({run.first_turn, run.end_turn, run.end + old.size()});
+  extend<std::int64_t>(all.positions, list.positions);
+  extend<std::byte>(all.values, list.values);
+  list = std::move(all);
+}
+
+/// All the tiles' stores in one list. With `turn_bytes`, each value follows its run's turn.
+UpdateList joined(std::vector<UpdateList> tiles, Collisions collisions, std::size_t bytes,
+                  std::size_t turn_bytes) {
+  struct Part {
+    Turn turn;
+    const UpdateList* list;
+    std::size_t begin, end;
+  };
+  std::vector<Part> parts;
+  std::size_t count = 0;
+  for (const UpdateList& list : tiles) {
+    for (std::size_t begin = 0; const UpdateList::Run& run : list.runs)
+      parts.push_back({run.first_turn, &list, std::exchange(begin, run.end), run.end});
+    count += list.positions.size();
+  }
+  const bool is_in_order =
+      collisions == Collisions::add || std::ranges::is_sorted(parts, {}, &Part::turn);
+  if (is_in_order && tiles.size() == 1 && turn_bytes == 0) return std::move(tiles.front());
+  if (!is_in_order) std::ranges::stable_sort(parts, {}, &Part::turn);
+  UpdateList all{{}, Values(count * (turn_bytes + bytes))};
+  all.positions.reserve(count);
+  std::byte* next = all.values.data();
+  for (const auto& [turn, list, begin, end] : parts) {
+    extend(all.positions, std::span(list->positions).subspan(begin, end - begin));
+    with_size(bytes,
+              [&, turn = turn, from = list->values.data(), begin = begin, end = end](auto size) {
+                for (std::size_t i = begin; i < end; ++i, next += turn_bytes + size) {
+                  if (turn_bytes > 0) std::memcpy(next, &turn, sizeof turn);
+                  std::memcpy(next + turn_bytes, from + i * size, size);
+                }
+              });
+  }
+  return all;
+}
+
+/// A stable sort by position: one pass deals the stores into ranges, each small enough to sort in
+/// cache.
+void sort_by_position(UpdateList& list, auto bytes) {
+  constexpr std::size_t kMostRanges = 1 << 16, kMeanSize = 16;
+  if (std::ranges::is_sorted(list.positions)) return;
+  const std::size_t count = list.positions.size();
+  const auto [low, high] = std::ranges::minmax(list.positions);
+  const int shift =
+      std::bit_width(std::uint64_t(high - low) / std::min(kMostRanges, count / kMeanSize + 1));
+  std::vector<std::size_t> ends(((high - low) >> shift) + 1);
+  for (const std::int64_t position : list.positions) ++ends[(position - low) >> shift];
+  std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), std::size_t{0});
+  UpdateList dealt{LargeVector<std::int64_t>(count), Values(count * bytes)};
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::size_t place = ends[(list.positions[i] - low) >> shift]++;
+    dealt.positions[place] = list.positions[i];
+    std::memcpy(&dealt.values[place * bytes], &list.values[i * bytes], bytes);
+  }
+  std::vector<std::pair<std::int64_t, std::size_t>> order;
+  for (std::size_t begin = 0; const std::size_t end : ends) {
+    order.clear();
+    for (std::size_t i = begin; i < end; ++i) order.emplace_back(dealt.positions[i], i);
+    if (order.size() > 1 && order.back() < order.front()) std::ranges::reverse(order);
+    if (!std::ranges::is_sorted(order)) std::ranges::sort(order);
+    for (const auto& [position, from] : order) {
+      list.positions[begin] = position;
+      std::memcpy(&list.values[begin++ * bytes], &dealt.values[from * bytes], bytes);
+    }
+  }
+}
+
+/// The list becomes the entries, in its own memory. Equal positions are merged if there is a
+/// `merge`.
+EntryList as_entries(UpdateList list, std::int64_t columns, auto bytes, const Merge* merge) {
+  LargeVector<EntryList::Run> runs;
+  std::size_t kept = 0;
+  std::int64_t last = -1, row_start = 0;
+  for (std::size_t i = 0; i < list.positions.size(); ++i) {
+    const std::int64_t position = list.positions[i];
+    if (std::exchange(last, position) == position && merge) {
+      (*merge)(&list.values[(kept - 1) * bytes], &list.values[i * bytes]);
+      continue;
+    }
+    if (runs.empty() || position - row_start >= columns) {
+      runs.push_back({position / columns, kept, kept});
+      row_start = runs.back().row * columns;
+    }
+    list.positions[kept] = position - row_start;
+    if (kept < i) std::memcpy(&list.values[kept * bytes], &list.values[i * bytes], bytes);
+    runs.back().end = ++kept;
+  }
+  list.positions.resize(kept);
+  list.values.resize(kept * bytes);
+  return {bytes, std::move(runs), std::move(list.positions), std::move(list.values)};
+}
+
+/// Of two values that each follow `turn_bytes` of their turn, keeps the later.
+Merge keeping_last(std::size_t turn_bytes, std::size_t bytes) {
+  return [=](std::byte* earlier, const std::byte* later) {
+    Turn first = 0, second = 0;
+    std::memcpy(&first, earlier, turn_bytes);
+    std::memcpy(&second, later, turn_bytes);
+    if (second >= first) std::memcpy(earlier, later, turn_bytes + bytes);
+  };
+}
+
+}  // namespace
+
+void UpdateList::add(Turn turn, std::span<const std::int64_t> more, const char* their_values,
+                     std::size_t bytes) {
+  std::size_t count = positions.size();
+  positions.resize(count + more.size());
+  values.resize(positions.size() * bytes);
+  with_size(bytes, [&](auto size) {
+    for (std::size_t i = 0; i < more.size(); count += more[i++] >= 0) {
+      positions[count] = more[i];
+      std::memcpy(&values[count * size], their_values + i * size, size);
+    }
+  });
+  positions.resize(count);
+  values.resize(count * bytes);
+  const Turn end = turn + std::ssize(more);
+  if (!runs.empty() && runs.back().end_turn == turn)
+    runs.back() = {runs.back().first_turn, end, count};
+  else if (count > (runs.empty() ? 0 : runs.back().end))
+    runs.push_back({turn, end, count});
+}
+
+void Updates::append(Updates later) {
+  for (std::size_t t = 0; t < tiles.size(); ++t) {
+    for (const auto& [first, end_turn, end] : later.tiles[t].runs)
+      tiles[t].runs.push_back({turns + first, turns + end_turn, tiles[t].positions.size() + end});
+    extend<std::int64_t>(tiles[t].positions, later.tiles[t].positions);
+    extend<std::byte>(tiles[t].values, later.tiles[t].values);
+  }
+  turns += later.turns;
+}
+
+std::size_t Updates::image_bytes(int tile) const {
+  const auto& [positions, values, runs] = tiles[tile];
+  return 3 * sizeof(Turn) + std::span(runs).size_bytes() + std::span(positions).size_bytes() +
+         values.size();
+}
+
+void Updates::write_image(int tile, std::span<std::byte> image) const {
+  const auto& [positions, values, runs] = tiles[tile];
+  const std::int64_t head[] = {std::int64_t(collisions), turns, std::ssize(runs)};
+  auto next = image.begin();
+  for (const std::span<const std::byte> part :
+       {std::span<const std::byte>(std::as_bytes(std::span(head))), std::as_bytes(std::span(runs)),
+        std::as_bytes(std::span(positions)), std::span(values)})
+    next = std::ranges::copy(part, next).out;
+}
+
+void Updates::add_tile_from(std::span<const std::byte> image, std::size_t element_bytes) {
+  transport::MessageReader reader(image, "a list of stores");
+  const auto take = [&](auto& vector, std::size_t count, std::size_t bytes_each) {
+    const auto bytes = reader.take_bytes(count, bytes_each);
+    vector.resize(bytes.size() / sizeof vector[0]);
+    std::ranges::copy(bytes, reinterpret_cast<std::byte*>(vector.data()));
+  };
+  collisions = reader.take<Collisions>();
+  turns = reader.take<Turn>();
+  auto& [positions, values, runs] = tiles.emplace_back();
+  take(runs, reader.take<std::size_t>(), sizeof(UpdateList::Run));
+  take(positions, runs.empty() ? 0 : runs.back().end, sizeof(std::int64_t));
+  take(values, positions.size(), element_bytes);
+}
+
+Sorted apply_updates(collectives::Team& team, Sorted old, Updates updates, Zeros zeros) {
+  const Type element = old.element;
+  const std::int64_t columns = old.shape.column_region().size();
+  for (std::size_t t = 0; t < old.tiles.size(); ++t)
+    put_first(std::move(old.tiles[t]), columns, updates.tiles[t]);
+  // Between workers, values travel behind their turns. Sums travel in double precision.
+  const bool adds = updates.collisions == Collisions::add, is_alone = team.size() == 1;
+  const bool widens = adds && (element.kind == Type::Kind::f32 || element.kind == Type::Kind::c64);
+  const std::size_t bytes = size_of(element), turn_bytes = adds || is_alone ? 0 : sizeof(Turn);
+  UpdateList list = joined(std::move(updates.tiles), updates.collisions, bytes, turn_bytes);
+  Type record = turn_bytes > 0 ? Type::small(Type::boolean(), turn_bytes + bytes) : element;
+  if (widens) {
+    list.values = converted<float, double>(list.values);
+    record = {element.is_complex() ? Type::Kind::c128 : Type::Kind::f64};
+  }
+  const Merge merge = adds ? adding(record) : keeping_last(turn_bytes, bytes);
+  // A worker's own sums must wait for the others', or their order would depend on the workers.
+  EntryList entries = with_size(size_of(record), [&](auto size) {
+    sort_by_position(list, size);
+    return as_entries(std::move(list), columns, size, adds && !is_alone ? nullptr : &merge);
+  });
+  const bool is_plain = record == element;
+  Sorted sorted = sort_entries(team, old.shape, record, std::move(entries), merge,
+                               is_plain ? zeros : Zeros::keep);
+  if (is_plain) return sorted;
+  for (EntryList& tile : sorted.tiles) {
+    Values values = tile.take_values();
+    if (widens) values = converted<double, float>(values);
+    for (std::size_t i = 0; turn_bytes > 0 && i < tile.size(); ++i)
+      std::memmove(&values[i * bytes], &values[i * (turn_bytes + bytes) + turn_bytes], bytes);
+    values.resize(tile.size() * bytes);
+    tile.swap_values(values, bytes);
+  }
+  sorted.element = element;
+  return without_zeros(team, std::move(sorted), zeros);
+}
+
+}  // namespace tessel::sparse
