@@ -54,7 +54,7 @@ void KeptList::run(Worker& worker, const plan::ListPattern& list) {
   }
   worker.frame.set(list.entries, arrays_.front()->region.ranges[0]);
   for (std::size_t i = 0; i < names.size(); ++i) worker.instances.name(names[i]) = arrays_[i];
-  if (!is_unchanged) arrays_.clear();
+  if (!list.repeats) arrays_.clear();
 }
 
 void run_step(Worker& worker, const plan::MultiplyMatrices& multiply) {

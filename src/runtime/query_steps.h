@@ -6,7 +6,7 @@
 
 namespace tessel::runtime {
 
-/// Runs a ListPattern. Once it has been asked for the same list twice running, it keeps that.
+/// Runs a ListPattern. In a loop it keeps the list for as long as its arrays stay the same.
 class KeptList {
  public:
   void run(Worker& worker, const plan::ListPattern& list);

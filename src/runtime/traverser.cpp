@@ -178,6 +178,12 @@ void Traverser::fill_indices(const Table& table, KeptTable& kept) const {
 void Traverser::fill_from_sparse(const Table& table, KeptTable& kept, sparse::Array& source) const {
   const std::size_t bytes = size_of(source.element());
   const sparse::Coordinates coordinates(source.shape());
+  const dense::Box inside = source.shape().region.box();
+  const bool is_by_entry =
+      table.dimensions == step_.bound_dimensions() && source.shape() == entries_->shape;
+  const auto shift =
+      is_by_entry ? sparse::KeyShift::of(source.shape(), kept.positions, 1) : std::nullopt;
+  constexpr sparse::Key kOutside{-1, 0};  // Which reads as zero, as the border does.
   kept.buffers.resize(tiles());
   kept.addresses.clear();
   sparse::look_up(worker_.team, source.sorted(worker_.team), [&](const auto& want) {
@@ -185,9 +191,15 @@ void Traverser::fill_from_sparse(const Table& table, KeptTable& kept, sparse::Ar
       kept.buffers[tile].reserve(size_of_table(table, tile) * bytes);
       char* place = kept.buffers[tile].data();
       kept.addresses.push_back(place);
-      for_each_position(table, tile, [&](const Point& position) {
-        want(coordinates.key_of(kept.positions(position)), std::exchange(place, place + bytes));
-      });
+      const auto take = [&](sparse::Key key) { want(key, std::exchange(place, place + bytes)); };
+      if (shift)
+        entries_->tiles[tile].for_each(
+            [&](sparse::Key key, auto) { take((*shift)(key).value_or(kOutside)); });
+      else
+        for_each_position(table, tile, [&](const Point& position) {
+          const Point at = kept.positions(position);
+          take(inside.contains(at) ? coordinates.key_of(at) : kOutside);
+        });
     }
   });
 }

@@ -96,7 +96,8 @@ template <class Sweep, class Array>
 inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, const Array& array,
                         int64_t anywhere) {
   constexpr int kRank = sizeof sweep / sizeof(Range);
-  constexpr double kAlwaysAffordable = 16384, kMostWaste = 2, kLastIsCutLate = 8;
+  constexpr double kAlwaysAffordable = 16384, kMostWaste = 2, kLastIsCutLate = 8,
+                   kLargestShare = 1 << 20;
   double extents[kRank];
   for (int d = 0; d < kRank; ++d) extents[d] = axis(sweep, d).count;
   for (int64_t cut = 1; cut < tiles; cut *= 2) {
@@ -117,7 +118,8 @@ inline bool can_look_up(int64_t tiles, const Sweep& sweep, int64_t followed, con
     all *= axis(array, d).count;
     held *= anywhere >> d & 1 ? axis(array, d).count : 1;
   }
-  const double affordable = max(kAlwaysAffordable, kMostWaste * tile);
+  const double own_share = min(all / tiles, kLargestShare);  // That much is there already.
+  const double affordable = max(kAlwaysAffordable, kMostWaste * max(tile, own_share));
   // A sparse array becomes dense for this, so the whole of it must be affordable too.
   return all > 0 && held <= affordable && all <= affordable * tiles;
 }

@@ -188,7 +188,7 @@ class PlanWriter {
   void write(const ListPattern& list) {
     const int rank = list.region.rank();
     add(plan::ListPattern{writer_.slot(list.region.variable), rank, pattern(list.pattern, rank),
-                          writer_.slot(list.entries), list.indices, list.values});
+                          writer_.slot(list.entries), list.indices, list.values, list.repeats});
   }
   void write(const Traversal& traversal) {
     plan::Traversal step = write_traversal(writer_, traversal);

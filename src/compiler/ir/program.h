@@ -230,6 +230,7 @@ struct ListPattern {
   VariableId entries;
   std::vector<ArrayId> indices;
   std::optional<ArrayId> values;
+  bool repeats = false;
 };
 /// See plan/traversal.h. Its expressions are as in a sweep over the region, but cannot fail.
 struct Traversal {

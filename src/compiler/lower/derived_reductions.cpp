@@ -59,26 +59,6 @@ void unify_in(tree::Program& program, tree::Block& block) {
   });
 }
 
-/// The same use of a reduction, which gives its state; and a call of `finalize` that lacks its
-/// first operand, that state.
-std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr) {
-  tree::Program& source = builder.program.source;
-  tree::Reduce& use = expr.reduce[0];
-  tree::Reduction steps = source.reductions[use.reduction];
-  for (Expr& parameter : use.parameters)
-    parameter = builder.read(builder.hold(lower_value(builder, parameter)));
-
-  tree::Function finalize{steps.name, steps.span, true, steps.parameters, {}, steps.result};
-  finalize.parameters.insert(finalize.parameters.begin(), steps.state);
-  finalize.body = std::exchange(steps.finalize, {{tree::Return{builder.read(steps.state)}}});
-  Expr call = apply(Op::call, expr.type, use.parameters);
-  call.id = source.functions.add(std::move(finalize)).value;
-
-  expr.type = steps.result = source.variables[steps.state].type;
-  use.reduction = source.reductions.add(std::move(steps));
-  return {std::move(expr), std::move(call)};
-}
-
 /// Replaces parts of `accumulate` by new inputs.
 class InputFinder {
  public:
@@ -190,6 +170,24 @@ void make_mask_an_input(Builder& builder, Reduction& use, std::vector<Expr>& inp
 void unify_integer_sums(tree::Program& program) {
   unify_in(program, program.main);
   for (tree::Function& function : program.functions) unify_in(program, function.body);
+}
+
+std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr) {
+  tree::Program& source = builder.program.source;
+  tree::Reduce& use = expr.reduce[0];
+  tree::Reduction steps = source.reductions[use.reduction];
+  for (Expr& parameter : use.parameters)
+    parameter = builder.read(builder.hold(lower_value(builder, parameter)));
+
+  tree::Function finalize{steps.name, steps.span, true, steps.parameters, {}, steps.result};
+  finalize.parameters.insert(finalize.parameters.begin(), steps.state);
+  finalize.body = std::exchange(steps.finalize, {{tree::Return{builder.read(steps.state)}}});
+  Expr call = apply(Op::call, expr.type, use.parameters);
+  call.id = source.functions.add(std::move(finalize)).value;
+
+  expr.type = steps.result = source.variables[steps.state].type;
+  use.reduction = source.reductions.add(std::move(steps));
+  return {std::move(expr), std::move(call)};
 }
 
 std::optional<Expr> lower_with_guarded_finalize(Builder& builder, const Expr& expr,

@@ -22,6 +22,10 @@ void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& 
 void make_mask_an_input(Builder& builder, Reduction& use, std::vector<Expr>& inputs,
                         const Expr& mask);
 
+/// The same use of a reduction, which gives its state; and a call of `finalize` that lacks its
+/// first operand, that state.
+std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr);
+
 /// A `finalize` that can fail must not run where the site's guard leaves its result unwanted. If
 /// that is a danger, reduces only as far as the states, and finalizes them under the guard.
 std::optional<Expr> lower_with_guarded_finalize(Builder& builder, const Expr& expr,

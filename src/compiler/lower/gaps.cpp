@@ -95,6 +95,21 @@ class GapWriter {
                 : "gaps of zeros are taken by doubling"};
   }
 
+  tree::FunctionId write_finalize_after_gap() {
+    tree::Function out{original_.name, original_.span, true, {}, {}, original_.result};
+    const auto declare = [&](const Type& type) {
+      return builder_.read(out.parameters.emplace_back(builder_.new_local("", type)));
+    };
+    const Expr total = local(out.body, declare(inner_)), count = declare(Type::integer());
+    for (VariableId input : original_.inputs)
+      background_.push_back(declare(builder_.read(input).type));
+    for (VariableId parameter : original_.parameters)
+      parameters_.push_back(declare(builder_.read(parameter).type));
+    out.body.push_back(when(boolean(true), gap(total, integer(0), count)));
+    out.body.push_back({tree::Return{call(finalize_, {total})}});
+    return builder_.program.source.functions.add(std::move(out));
+  }
+
  private:
   tree::FunctionId as_function(std::vector<VariableId> parameters, tree::Block body,
                                const Type& result) {
@@ -171,6 +186,10 @@ class GapWriter {
 };
 
 }  // namespace
+
+tree::FunctionId finalize_after_gap(Builder& builder, tree::ReductionId original) {
+  return GapWriter(builder, original).write_finalize_after_gap();
+}
 
 GapFilling fill_gaps(Builder& builder, tree::ReductionId original) {
   return GapWriter(builder, original).write();

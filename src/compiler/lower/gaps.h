@@ -15,4 +15,9 @@ struct GapFilling {
 };
 GapFilling fill_gaps(Builder& builder, tree::ReductionId original);
 
+/// For a reduction to which order means nothing, a function that takes all the gaps as one and then
+/// finalizes. It is given the state, how many elements are missing, their inputs, and the
+/// parameters.
+tree::FunctionId finalize_after_gap(Builder& builder, tree::ReductionId original);
+
 }  // namespace tessel::lower

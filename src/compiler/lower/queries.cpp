@@ -24,6 +24,7 @@ void emit_list(Builder& builder, const Query& query, const Pattern& pattern) {
   for (VariableId index : query.space.indices)
     step.indices.push_back(column(builder.read(index), listing.indices));
   if (pattern.kind == Pattern::Kind::nonzero) step.values = column(pattern.leaf, listing.values);
+  step.repeats = builder.loop_depth > 0;
   builder.program.lists[entries.region.axes[0].number] = step.indices;
   builder.emit(std::move(step), query.remark);
   query.over_list(listing);

@@ -4,6 +4,7 @@
 
 #include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
+#include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/gaps.h"
 #include "compiler/lower/joins.h"
 #include "compiler/lower/patterns.h"
@@ -125,7 +126,8 @@ class ReduceQuery {
   Query query(bool sparse_result) {
     Query query{.space = space_};
     if (has_pattern()) query.pattern = pattern_;
-    const Expr listed = has_pattern() && !background_.empty() ? with_gaps(query.remark) : expr_;
+    const bool has_gaps = has_pattern() && !background_.empty();
+    const Expr listed = has_gaps && reduce_.form == Form::fold ? with_gaps(query.remark) : expr_;
     query.work = [=, this](const Pattern& pattern) -> std::optional<EntryWork> {
       if (reduce_.form == Form::keyed || (sparse_result && binds_results(pattern)))
         return std::nullopt;
@@ -161,7 +163,10 @@ class ReduceQuery {
         store_dense(reduce);
       }
     };
-    query.over_list = [=, this](const Listing& listing) { store(over(listed, listing)); };
+    query.over_list = [=, this](const Listing& listing) {
+      if (has_gaps && kept_ == 0 && ignores_order()) return store_with_one_gap(listing);
+      store(over(listed, listing));
+    };
     query.otherwise = [=, this] {
       if (sparse_result && reduce_.form == Form::keyed) return add_up_unless_crowded();
       store_dense(expr_);
@@ -169,8 +174,15 @@ class ReduceQuery {
     return query;
   }
 
-  Shortcut as_product(const Expr& over_entries) {
+  Shortcut as_product(Expr over_entries) {
     if (pattern_->kind != Pattern::Kind::nonzero || reduce_.form != Form::fold) return {};
+    // Every entry is nonzero, unless it may be a -0.
+    const Expr& leaf = pattern_->leaf;
+    if (!builder_.program.arrays[array_of(leaf)].info.keeps_zero_signs)
+      std::erase_if(over_entries.reduce[0].domain.mask, [&](const Expr& mask) {
+        return mask.op == Op::not_equal && same(mask.operands[0], leaf) &&
+               real_constant(mask.operands[1]) == 0.0;
+      });
     const auto product = match_product(builder_, over_entries, pattern_->leaf, {results_});
     if (!product) return {};
     return {[=, this] { store_value(product()); }};
@@ -209,7 +221,9 @@ class ReduceQuery {
         of_terms = only_if(builder_, mask, std::move(of_terms), indices_);
       pattern_ = in_both(pattern_, of_terms);
     }
-    if (pattern_ || !reduce_.domain.mask.empty() || reduce_.form == Form::keyed) return;
+    if (pattern_ || !reduce_.domain.mask.empty() ||
+        (reduce_.form == Form::keyed && !ignores_order()))
+      return;
     pattern_ = Pattern{};
     for (std::size_t i = 0; pattern_ && i < reduce_.inputs.size() - sees_index_; ++i) {
       const VariableId input = builder_.program.source.reductions[reduce_.reduction].inputs[i];
@@ -218,7 +232,46 @@ class ReduceQuery {
       pattern_ = background ? in_either(pattern_, background->pattern) : std::nullopt;
       if (background) background_.push_back(background->value);
     }
+    for (std::size_t k = 0; pattern_ && k < reduce_.keys.size(); ++k) {
+      const auto background = background_of(builder_, reduce_.keys[k], indices_, Signs::ignored);
+      pattern_ = background ? in_either(pattern_, background->pattern) : std::nullopt;
+      if (background) key_of_gaps_.push_back(background->value);
+    }
+    if (!has_pattern()) background_.clear();
     if (!pattern_ && is_sum_) pattern_ = pattern_by_trial(builder_, reduce_.inputs[0], indices_);
+  }
+
+  bool ignores_order() const {
+    return builder_.program.source.reductions[reduce_.reduction].commutative && !sees_index_;
+  }
+
+  Expr size_of_domain() const {
+    Expr size = integer(1);
+    for (int d = 0; d < own_.rank(); ++d)
+      size = multiply(size,
+                      builtin("range_count", Type::integer(), {axis(builder_.program, own_, d)}));
+    return size;
+  }
+
+  /// Reduces the entries alone, as fast as any array's elements. All the others then go at once
+  /// into the one state that they belong to.
+  void store_with_one_gap(const Listing& listing) {
+    const auto held = [&](Expr value) { return builder_.read(builder_.hold(std::move(value))); };
+    const Expr entries = builtin("range_count", Type::integer(), {listing.domain.region});
+    Expr missing = held(apply(Op::subtract, Type::integer(), {size_of_domain(), entries}));
+    if (!key_of_gaps_.empty()) {
+      const Expr position = checked_position(builder_, results_.region, key_of_gaps_,
+                                             "the region of keys", reduce_.keys[0].span);
+      held(select(equal(missing, integer(0)), integer(0), position));
+    }
+    for (std::size_t k = 0; k < key_of_gaps_.size(); ++k)
+      missing = select(equal(reduce_.at[k], held(key_of_gaps_[k])), missing, integer(0));
+    auto [states, call] = split_off_finalize(builder_, over(expr_, listing));
+    std::vector<Expr> first{lower_dense_reduce(builder_, states, {results_}), missing};
+    std::ranges::transform(background_, std::back_inserter(first), held);
+    call.operands.insert(call.operands.begin(), first.begin(), first.end());
+    call.id = finalize_after_gap(builder_, reduce_.reduction).value;
+    store_value(call);
   }
 
   /// The same reduction, for when it is given only the pattern's entries.
@@ -229,9 +282,8 @@ class ReduceQuery {
       more.insert(more.begin(), axis(builder_.program, own_, d));
       return builtin(name, Type::integer(), std::move(more));
     };
-    Expr size = integer(1), position = integer(0);
+    Expr position = integer(0);
     for (int d = 0; d < own_.rank(); ++d) {
-      size = multiply(size, of_axis("range_count", d));
       position = add(multiply(position, of_axis("range_count", d)),
                      of_axis("range_position", d, {builder_.read(reduce.domain.indices[d])}));
     }
@@ -241,7 +293,7 @@ class ReduceQuery {
     reduce.reduction = gaps.reduction;
     reduce.parameters.insert(reduce.parameters.end(), background_.begin(), background_.end());
     reduce.parameters.insert(reduce.parameters.end(),
-                             {size, line ? of_axis("range_first", 0) : integer(0),
+                             {size_of_domain(), line ? of_axis("range_first", 0) : integer(0),
                               line ? of_axis("range_stride", 0) : integer(1)});
     reduce.inputs.resize(background_.size());
     const bool is_ordered = !builder_.program.source.reductions[gaps.reduction].commutative;
@@ -309,6 +361,7 @@ class ReduceQuery {
   std::vector<std::pair<Region, int>> dimensions_;  // Of the enclosing ones.
   std::optional<Pattern> pattern_;
   std::vector<Expr> background_;  // The inputs outside the pattern, if they count.
+  std::vector<Expr> key_of_gaps_;
   Region own_;
   Space space_, results_;  // Their regions are known only in `emit`.
   Expr result_;

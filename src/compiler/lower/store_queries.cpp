@@ -4,6 +4,7 @@
 
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/queries.h"
+#include "compiler/lower/sparse_zeros.h"
 
 namespace tessel::lower {
 namespace {
@@ -29,6 +30,8 @@ class StoreQuery {
   /// A sum inside is a plain loop at each entry if its own arrays are dense, and otherwise a
   /// statement of its own.
   void emit() const {
+    if (const auto term = added_term())
+      return lower_scatter(builder_, domain_, target_, *term, Scattering::add);
     if (const auto banded = with_diagonal()) return banded->emit();
     StoreQuery rest = *this;
     SparseSums sums(builder_);
@@ -55,6 +58,22 @@ class StoreQuery {
     whole.value_ = select(domain_.mask[0], value_, target_);
     whole.domain_.mask.clear();
     return has_leaves(whole.pattern()) ? whole : *this;
+  }
+
+  /// For A[r, cell[r]] += term, where no two indices meet. It need not read the array.
+  std::optional<Expr> added_term() const {
+    const Expr& sum =
+        value_.op == Op::builtin && value_.name == kWithoutZeroSign ? value_.operands[0] : value_;
+    const auto is_subscript = [&](VariableId index) {
+      return std::ranges::any_of(target_.operands,
+                                 [&](const Expr& e) { return is_variable(e, index); });
+    };
+    if (!builder_.program.arrays[array_].starts_sparse ||
+        space_.indices.size() >= target_.operands.size() ||
+        !std::ranges::all_of(space_.indices, is_subscript) ||
+        (sum.op != Op::add && sum.op != Op::subtract) || !same(sum.operands[0], target_))
+      return std::nullopt;
+    return sum.op == Op::add ? sum.operands[1] : apply(Op::negate, sum.type, {sum.operands[1]});
   }
 
   /// Makes `i == j` an array, if that gives the statement a pattern, as for A + f64(i == j).

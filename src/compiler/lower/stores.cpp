@@ -40,6 +40,9 @@ void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& 
   const bool adds = how == Scattering::add || how == Scattering::add_to_zeros;
   const bool replaces = how == Scattering::store_in_zeros || how == Scattering::add_to_zeros;
   const Expr position = select(site.guard, position_stored(builder, target), integer(-1));
+  // An element that is not stored is +0, and stays so if -0 is added to it.
+  if (adds && array.info.keeps_zero_signs && builder.may_be_sparse.contains(array_of(target)))
+    value = apply(Op::add, value.type, {zero(value.type), value});
   builder.program.arrays[array_of(target)].info.is_queried |= replaces;
   if (replaces || array.starts_sparse)
     return builder.emit_sweep(

@@ -19,6 +19,13 @@ Expr with_index(Expr subscript, VariableId index, const Expr& value) {
   return subscript;
 }
 
+bool is_needed_leaf(const Pattern& pattern, const Expr& element) {
+  if (pattern.kind == Pattern::Kind::nonzero) return same(pattern.leaf, element);
+  return pattern.kind == Pattern::Kind::either &&
+         std::ranges::any_of(pattern.parts,
+                             [&](const Pattern& part) { return is_needed_leaf(part, element); });
+}
+
 /// Whether an affine subscript is in `range` for each index of `indices`, which has some.
 Expr stays_in(const Expr& range, const Expr& subscript, VariableId index, const Expr& indices) {
   auto of = [&](const char* name, std::vector<Expr> operands) {
@@ -104,6 +111,10 @@ bool TraversalLowering::accept(const Expr& expr, bool guarded, bool is_inner) {
 
 bool TraversalLowering::accept_element(const Expr& element, bool guarded) {
   const Array& array = builder_.program.arrays[array_of(element)];
+  // The pattern serves only if such a leaf is stored sparsely, and is zero wherever it strays.
+  if (is_needed_leaf(pattern_, element) &&
+      std::ranges::all_of(array.region.axes, &Axis::unit_stride))
+    return true;
   for (int d = 0; d < array.region.rank(); ++d) {
     const Expr& subscript = element.operands[d];
     const auto affine = affine_in(subscript, indices_);

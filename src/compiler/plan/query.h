@@ -50,6 +50,7 @@ struct ListPattern {
   Slot entries;
   std::vector<ArrayId> indices;   // One for each dimension.
   std::optional<ArrayId> values;  // If the pattern is one leaf.
+  bool repeats = false;           // Whether it may run again, so that the list is worth keeping.
 };
 
 /// result = left right, for two sparse matrices of real numbers or integers. If

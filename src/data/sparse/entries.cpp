@@ -35,6 +35,23 @@ Key Coordinates::key_of(const dense::Point& position) const {
   return {rows_.offset_of(position), columns_.offset_of(rest)};
 }
 
+std::optional<KeyShift> KeyShift::of(const Shape& shape, const dense::Affine& positions,
+                                     int direction) {
+  KeyShift shift;
+  const int rank = shape.region.rank;
+  for (std::int64_t d = rank - 1, stride = 1; d >= 0; --d) {
+    const std::int64_t extent = shape.region.ranges[d].count;
+    for (int along = 0; along < positions.sweep_rank; ++along)
+      if (positions.slope[d][along] != (along == d && extent > 1)) return std::nullopt;
+    const bool is_first = d == 0 || d == shape.row_rank;
+    if (positions.base[d] != 0)
+      shift.moves_.push_back({d < shape.row_rank, is_first, stride, extent,
+                              direction * std::clamp(positions.base[d], -extent, extent)});
+    stride = is_first ? 1 : stride * extent;
+  }
+  return shift;
+}
+
 EntryList::EntryList(std::size_t element_bytes, LargeVector<Run> runs,
                      LargeVector<std::int64_t> columns, LargeVector<std::byte> values)
     : element_bytes_(element_bytes),

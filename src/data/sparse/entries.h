@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
 
 #include "base/copying.h"
 #include "base/types/type.h"
+#include "data/dense/affine.h"
 #include "data/dense/box.h"
 #include "data/sparse/large_vector.h"
 
@@ -45,6 +47,33 @@ class Coordinates {
 
  private:
   dense::Box rows_, columns_;
+};
+
+/// Moves keys by a constant distance, which keeps their order.
+class KeyShift {
+ public:
+  /// Nothing unless the map, from positions of the shape to positions of the shape, is a shift.
+  static std::optional<KeyShift> of(const Shape& shape, const dense::Affine& positions,
+                                    int direction);
+
+  /// Nothing if it leaves the shape.
+  std::optional<Key> operator()(Key key) const {
+    for (const auto& [of_rows, is_first, stride, extent, distance] : moves_) {
+      std::int64_t& side = of_rows ? key.row : key.column;
+      const std::int64_t whole = stride == 1 ? side : side / stride;
+      if (std::uint64_t((is_first ? whole : whole % extent) + distance) >= std::uint64_t(extent))
+        return std::nullopt;
+      side += distance * stride;
+    }
+    return key;
+  }
+
+ private:
+  struct Move {
+    bool of_rows, is_first;  // Of that side's dimensions.
+    std::int64_t stride, extent, distance;
+  };
+  std::vector<Move> moves_;
 };
 
 /// Which zeros are left out: both +0 and -0, only +0, or none.

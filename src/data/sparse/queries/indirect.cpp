@@ -32,15 +32,45 @@ void for_each_key(const dense::Array& positions, const Shape& shape, auto visit)
   }
 }
 
-const std::byte* find(const EntryList& list, Key key) {
-  const auto run = std::ranges::lower_bound(list.runs(), key, {}, [&](const EntryList::Run& r) {
-    return Key{r.row, list.columns()[r.end - 1]};
-  });
-  if (run == list.runs().end() || run->row != key.row) return nullptr;
-  const auto columns = list.columns(*run);
-  const auto found = std::ranges::lower_bound(columns, key.column);
-  return *found == key.column ? list.value(run->begin + (found - columns.begin())) : nullptr;
-}
+/// Finds keys in a sorted list. It looks first just after the last, so keys in order cost a merge.
+class Finder {
+ public:
+  explicit Finder(const EntryList& list) : list_(list) {}
+
+  /// Whether no other tile could hold the key.
+  bool spans(Key key) const {
+    return !list_.empty() && list_.front() <= key && key <= list_.back();
+  }
+
+  const std::byte* operator()(Key key) {
+    if (!spans(key)) return nullptr;
+    const std::span<const EntryList::Run> runs = list_.runs();
+    const std::span<const std::int64_t> columns = list_.columns();
+    if (key.row != last_.row)
+      run_ =
+          search(runs, key.row > last_.row ? run_ : 0, runs.size(), key.row, &EntryList::Run::row);
+    const EntryList::Run& run = runs[run_];
+    const Key last = std::exchange(last_, key);
+    const bool goes_on = last.row == key.row && last.column <= key.column;
+    if (run.row != key.row) return nullptr;
+    entry_ = search(columns, goes_on ? entry_ : run.begin, run.end, key.column, std::identity());
+    return entry_ < run.end && columns[entry_] == key.column ? list_.value(entry_) : nullptr;
+  }
+
+ private:
+  /// The first from `begin` on that is not below `wanted`.
+  static std::size_t search(auto items, std::size_t begin, std::size_t end, std::int64_t wanted,
+                            auto key) {
+    for (int near = 0; near < 2; ++near, ++begin)
+      if (begin == end || std::invoke(key, items[begin]) >= wanted) return begin;
+    return std::ranges::lower_bound(items.begin() + begin, items.begin() + end, wanted, {}, key) -
+           items.begin();
+  }
+
+  const EntryList& list_;
+  Key last_{-1, 0};
+  std::size_t run_ = 0, entry_ = 0;
+};
 
 struct Front {
   Key key;
@@ -68,10 +98,17 @@ void look_up(Team& team, const Sorted& source, const std::function<void(const Wa
     std::vector<void*> places;
   };
   std::map<int, Wanted> by_holder;
+  std::vector<Finder> finders(source.tiles.begin(), source.tiles.end());
+  Finder* recent = finders.data();  // One of this worker's own tiles, which needs no message.
   ask([&](Key key, void* place) {
-    std::memset(place, 0, bytes);
+    const std::byte* const found = (*recent)(key);
+    with_size(bytes, [&](auto size) {
+      return found ? std::memcpy(place, found, size) : std::memset(place, 0, size);
+    });
+    if (recent->spans(key)) return;
     const auto after = std::ranges::upper_bound(fronts, key, {}, &Front::key);
     if (after == fronts.begin()) return;
+    if (team.own_tiles().contains(after[-1].tile)) recent = &finders[after[-1].tile - first_tile];
     Wanted& wanted = by_holder[after[-1].tile];
     wanted.keys.push_back(key);
     wanted.places.push_back(place);
@@ -84,7 +121,7 @@ void look_up(Team& team, const Sorted& source, const std::function<void(const Wa
     const auto keys = request.as<Key>();
     Letter& reply = replies.emplace_back(request.to, request.from, Bytes(keys.size() * bytes));
     for (std::size_t i = 0; i < keys.size(); ++i)
-      if (const std::byte* value = find(source.tiles[request.to - first_tile], keys[i]))
+      if (const std::byte* value = finders[request.to - first_tile](keys[i]))
         std::memcpy(&reply.bytes[i * bytes], value, bytes);
   }
   for (const Letter& reply : deliver(team, std::move(replies))) {

@@ -110,17 +110,22 @@ Relation select(Team& team, const Shape& shape, const Sorted& source, const dens
         shape.region.ranges[d].count <= 1 ||
         std::ranges::any_of(indices.slope, [&](const Point& row) { return row[d] != 0; });
   const Coordinates from(source.shape), to(shape);
+  const auto positions = shape == source.shape ? to_positions(indices, shape.region) : std::nullopt;
+  const auto back = positions ? KeyShift::of(shape, *positions, -1) : std::nullopt;
+  const auto key_for = [&, box = shape.region.box()](Key key) -> std::optional<Key> {
+    if (back) return (*back)(key);
+    const auto position =
+        preimage(indices, box, source.shape.region.index_at(from.position_of(key)));
+    return position ? std::optional(to.key_of(*position)) : std::nullopt;
+  };
   const dense::Box box = shape.region.box();
   const auto [first_row, last_row] = rows_reached(source.shape, indices, box);
   for (const EntryList& tile : source.tiles)
     for (auto run = std::ranges::lower_bound(tile.runs(), first_row, {}, &EntryList::Run::row);
          run != tile.runs().end() && run->row <= last_row; ++run)
-      for (std::size_t i = run->begin; i < run->end; ++i) {
-        const Point index =
-            source.shape.region.index_at(from.position_of({run->row, tile.columns()[i]}));
-        if (const auto position = preimage(indices, box, index))
-          relation.entries.append(to.key_of(*position), with_values ? tile.value(i) : &kNoValue);
-      }
+      for (std::size_t i = run->begin; i < run->end; ++i)
+        if (const auto key = key_for({run->row, tile.columns()[i]}))
+          relation.entries.append(*key, with_values ? tile.value(i) : &kNoValue);
   relation.count = collectives::sum_of_all(team, relation.entries.size());
   return relation;
 }
