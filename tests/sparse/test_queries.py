@@ -164,6 +164,7 @@ CASES = {
 # What `explain` says of those that are not plain queries.
 WAYS = {
     "gathered": "gather from `A`",
+    "divided sums": "the product with the transpose of `A`",
     "matrices": "multiply two sparse matrices",
     "triangles": "multiply two sparse matrices",
     "masked matrices": "row by row, only where `A` is nonzero",

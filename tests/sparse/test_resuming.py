@@ -24,7 +24,7 @@ var D: [Rows, 0..3] f64
 var x: [Columns] f64 = 1
 var u: [Rows] f64
 var v: [0..3] f64
-var E: [Rows, Columns] f64
+var E, F: [Rows, Columns] f64
 iterate k in 0..4000 {
   [i in Rows] u = sum[j in Columns](A[i, j] * x[j]) + sum[j in Columns](C[i, j] * x[j])
   [j in 0..3] v = sum[i in Rows](D[i, j] * u[i])
@@ -32,8 +32,11 @@ iterate k in 0..4000 {
   [(i, j) in nonzero(B)] E = if (i + j + k div 7) % 5 == 0 then 0 else sin(E + B * u[i])
   [0..3] v = v + sum[(i, j) in nonzero(B) per (i + j) % 3](B * u[i])
   [j in Columns] x = sin(1 + v[1] + mean[i in Rows](E[i, j] * u[i]) + 5 * sum[i in Rows](A[i, j] * u[i]))
+  // These stores are still waiting to be sorted in when the job is saved.
+  [i in Rows] F[i, (i + k) % 7] += u[i]
 }
-output x
+[i in Rows] u = sum[j in Columns](F[i, j] * (j + 1))
+output x, u
 """
 
 

@@ -205,6 +205,9 @@ bool join(const Program& program, EffectAnalysis& effects, Sweep& sweep, const S
   const Task& task = next.tasks[0];
   if (!same_placement(program, sweep, next) || sweep.tasks.size() >= kMostTasks) return false;
   if (runs_alone(task) || runs_alone(sweep.tasks[0])) return false;
+  // A product takes all its scales before the sweep that feeds it starts.
+  const auto* feed = std::get_if<Feed>(&task.work);
+  if (feed && program.products[feed->product].info.scales) return false;
   Sweep joined = sweep;
   joined.tasks.push_back(task);
   if (!Arrangement(program, effects, joined).arrange()) return false;
