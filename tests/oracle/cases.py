@@ -37,7 +37,7 @@ class Case:
 
     def __init__(self, seed, sizes, oddities):
         self.seed, self.sizes, self.oddities = seed, sizes, oddities
-        self.inputs, self.printed, self.outputs = {}, [], {}
+        self.inputs, self.mostly_zero, self.printed, self.outputs = {}, set(), [], {}
         self.names = vars(model) | sizes
         self.names.update(load=self.inputs.__getitem__, show=self.printed.append, output=self.outputs.__setitem__)
 
@@ -46,6 +46,7 @@ class Case:
         for statement in statements:
             for array in statement.inputs:
                 self.inputs[array.name] = self.draw_input(array)
+                self.mostly_zero |= {array.name} if array.mostly_zero else set()
         with warnings.catch_warnings(), np.errstate(all="ignore"):
             warnings.simplefilter("ignore")
             exec(as_numpy(statements), self.names)

@@ -38,7 +38,7 @@ class Outcome:
 
 def draw_trials(seed, program):
     random = randomness.Random(f"trials {seed}")
-    unfused = random.randrange(len(program.cases) * 4)  # It needs kernels of its own, so is rare.
+    unfused = random.randrange(len(program.cases) * 3)  # It needs kernels of its own, so is rare.
     for number, case in enumerate(program.cases):
         tiles = random.choice([1, 2, 3, 4, 5, 6, 7, 8, 12, 16, 30])
         layouts = [["--tiles", str(tiles), "-n", str(min(tiles, random.choice([1, 2, 2, 3, 4])))] for _ in range(2)]
@@ -55,7 +55,11 @@ def write_inputs(case, directory):
     directory.mkdir()
     for name, values in case.inputs.items():
         negative_zeros = any(np.signbit(part[values == 0]).any() for part in (values.real, values.imag))
-        if values.ndim == 2 and not negative_zeros and np.count_nonzero(values) % 2:
+        if (
+            values.ndim == 2
+            and not negative_zeros
+            and np.count_nonzero(values) % (2 if name in case.mostly_zero else 16) == 0
+        ):
             matrix = scipy.sparse.coo_matrix(values).asformat(["csr", "csc", "coo"][case.seed % 3])
             scipy.sparse.save_npz(directory / name, matrix, compressed=False)
         else:

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 from .expressions import cast, plain
 from .model import Unspecified
-from .scope import Index, Region, Scalar, Statement
+from .scope import Expression, Index, Region, Scalar, Statement
 
 
 class Grids:
@@ -40,34 +40,46 @@ class Grids:
         return [self.store(target, region, where, value, explicit)], scope
 
     def layer_by_layer(self, scope):
-        """A recurrence along one dimension, or a record of what another array holds on each trip."""
-        array = self.pick(
-            *[a for a in scope.arrays if a.writable and a.type != "bool" and len(a.axes) > 1 and not a.components]
-        )
-        along = self.pick(0, len(array.axes) - 1)
-        axis, k, step = array.axes[along], self.fresh("k"), self.pick(1, 1, -1)
-        if any(case.sizes[axis.count] > 300 for case in self.cases):
+        """Recurrences along one dimension, among arrays of layers and arrays that are one layer."""
+        numeric = [a for a in scope.arrays if a.type != "bool" and not a.components]
+        axes = self.pick(*[a.axes for a in numeric if a.writable and len(a.axes) > 1])
+        along = self.pick(0, len(axes) - 1, len(axes) - 1)
+        axis, k, step, margin = axes[along], self.fresh("k"), self.pick(1, 1, -1), self.pick(0, 2)
+        if any(case.sizes[axis.count] > 600 for case in self.cases):
             raise Unspecified("too many trips")
-        region = self.region(array.axes[:along] + array.axes[along + 1 :], scope, masked=0.1)
+        region = self.region(axes[:along] + axes[along + 1 :], scope, whole=self.chance(0.8), masked=0.1)
+        arrays = [a for a in numeric if a.axes in (axes, region.axes)]
         inner = replace(scope.inside(region), implicit=(), reductions=0).adding(scalars=Scalar(k, "int"))
 
-        def element(source, back, shifted=False):
+        def place(array, reading):
+            bordered = reading and bool(array.border)
             where = [
-                self.subscript(i.axis, inner, 0, bool(source.border), True) if shifted else plain(i.name)
+                self.subscript(i.axis, inner, 0, bordered, True) if reading and self.chance(0.08) else plain(i.name)
                 for i in region.indices
             ]
-            where.insert(along, plain(f"{k} - {back * step * axis.stride}" if back else k))
+            if array.axes == axes:
+                lag = self.pick(0, 0, -1, -1, -2, 1) * (bordered or margin > 0) * (reading or self.chance(0.2))
+                where.insert(along, plain(f"{k} + {lag * step * axis.stride}"))
             return where
 
-        twin = self.pick(*[a for a in scope.arrays if a.axes == array.axes and a.type != "bool" and not a.components])
-        value = cast(self.read_at(twin, element(twin, self.pick(0, 0, -1)), inner), array.type)
-        for back in self.pick([], [1], [1], [1, 2]):
-            earlier = self.read_at(array, element(array, back, self.chance(0.25)), inner)
-            value = self.apply(
-                self.pick("+", "-"), value, self.apply("*", self.literal(array.type), earlier, array.type), array.type
-            )
-        if self.chance(0.4):
-            value = self.apply("+", value, self.leaf(array.type, inner, 0), array.type)
-        body = [self.store(array, region, element(array, 0), value, inner)]
-        tessel = f"for {k} in {'reverse ' * (step < 0)}shrink({axis.name}, 2)"
-        return [Statement(tessel, f"for {k} in {axis.name}[2:-2][::{step}]:", body)], scope
+        def combination(type):
+            value = self.leaf(type, inner, 0) if self.chance(0.3) else self.constant(type)
+            for source in [self.pick(*arrays) for _ in range(self.pick(1, 2, 3))]:
+                term = cast(self.read_at(source, place(source, True), inner), type)
+                term = self.apply("*", self.literal(type), term, type) if self.chance(0.4) else term
+                value = self.apply(self.pick("+", "-"), value, term, type)
+            return value
+
+        body = []
+        for target in [self.pick(*[a for a in arrays if a.writable]) for _ in range(self.pick(1, 1, 2, 3))]:
+            value = combination(target.type)
+            if self.chance(0.3):
+                local = Scalar(self.fresh("t"), target.type, per_index=True)
+                body.append(Statement(f"let {local.name} = {value.tessel}", f"{local.name} = {value.numpy}"))
+                value = self.apply(
+                    "-", Expression(local.name, local.name, local.type), combination(local.type), local.type
+                )
+            body.append(self.assignment(target, place(target, False), value, inner))
+        tessel = f"for {k} in {'reverse ' * (step < 0)}{f'shrink({axis.name}, 2)' if margin else axis.name}"
+        numpy = f"for {k} in {axis.name}{'[2:-2]' * bool(margin)}[::{step}]:"
+        return [Statement(tessel, numpy, [Statement(region.brackets(), region.opening(), body)])], scope

@@ -12,7 +12,7 @@ class Iterations:
         """Of a vector over exactly these axes, at the indices that are open."""
         arrays = [a for a in scope.arrays if a.axes == axes and a.type != "bool" and not a.mostly_zero]
         array = self.pick(*arrays, *[a for a in arrays if a.name == self.stored_last] * len(arrays))
-        if self.chance(0.15):
+        if self.chance(0.25):
             return cast(self.read(array, scope, 0, regular=True), type)
         names = {index.axis: index.name for index in scope.indices}
         return cast(self.read_at(array, [plain(names[axis]) for axis in axes], scope), type)
@@ -101,6 +101,16 @@ class Iterations:
         ]
         shown = [self.printing(Expression(name, name, value.type))] * self.chance(0.3)
         return statements + shown, scope.adding(scalars=scalar)
+
+    def show_rounded_sum(self, scope):
+        """Its last bits show the grouping, which neither fusion nor the number of processes may change."""
+        axes = self.pick(*self.shapes)
+        region = self.region(axes, scope, whole=self.chance(0.8), masked=0.1)
+        x, y = (self.plain_read(axes, "f64", scope.inside(region)) for _ in range(2))
+        term = self.apply("*", self.apply("+", x, Expression("0.1", "f64(0.1)", "f64"), "f64"), y, "f64")
+        reduction = Reduction("sum", "total", [term], "f64")
+        value = reduction.result(f"sum{region.brackets()}({term.tessel})", f"whole({reduction.functions(region)})")
+        return [self.printing(value)], scope
 
     def add_multiple(self, scope):
         target = self.pick(*[a for a in scope.arrays if a.writable and a.type != "bool" and not a.mostly_zero])

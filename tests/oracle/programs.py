@@ -16,7 +16,7 @@ from .iterations import Iterations
 from .model import Unspecified
 from .reductions import DECLARED, Reductions
 from .scope import Axis, Expression, Scope, Statement, as_numpy, as_tessel
-from .statements import Statements
+from .statements import BORDERS, Statements
 
 # Each program uses some of these, since a bug often hides behind the features that a program lacks.
 FEATURES = """annotations blocks branches builtins components control folds functions gathers keyed masks
@@ -56,6 +56,7 @@ class Maker(Expressions, Reductions, Statements, Control, Grids):
             Axis(name, self.pick(0, 0, 0, 1, -3), self.pick(1, 1, 2, 3) if "strides" in self.features else 1)
             for name in "XYZ"
         ]
+        self.borders = self.pick(BORDERS, ["0", "1"])  # Only constant ones let stencils join in a pipeline.
         self.products = {"XY", "YZ", "XYZ"}
         self.shapes, large = self.draw_shapes(*self.axes)
         if large in ("wide", "long") and self.chance(0.1, "matrices"):
@@ -184,7 +185,8 @@ class PipelineMaker(Maker, Iterations):
     trip_lengths = (3, 8)
 
     def draw_shapes(self, x, y, z):
-        return self.pick(([(x,)], "long"), ([(x, y)], "wide"), ([(x, y)], "wide"), ([(x, y, z)], "cube"))
+        plane = [(x, y)] + [(x,)] * ("control" in self.features)
+        return self.pick(([(x,)], "long"), (plane, "wide"), (plane, "wide"), ([(x, y, z)], "cube"))
 
     def makers(self, scope):
         return [
@@ -192,9 +194,10 @@ class PipelineMaker(Maker, Iterations):
             (None, 2, self.assign_whole),
             (None, 3, self.add_multiple),
             (None, 2, self.inner_product),
+            (None, 1.5, self.show_rounded_sum),
             (None, 1.5, self.copy),
             ("parts", 3, self.change_grid),
-            ("parts", 1, self.layer_by_layer),
+            ("control", 3, self.layer_by_layer),
             (None, 1, self.declare_temporary),
             (None, 0.5, self.assign_element),
             ("scatters", 0.5, self.scatter),

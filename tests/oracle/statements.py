@@ -26,8 +26,8 @@ class Statements:
         names = "".join(axis.name for axis in axes)
         spellings = [", ".join(names)] + [names] * (names in self.products) + ["X, YZ"] * 2 * (names == "XYZ")
         array = Array(self.fresh("a"), type, axes, self.pick(*spellings), **properties)
-        if type != "bool" and not array.mostly_zero and not array.components and self.chance(0.7, "shifts"):
-            return replace(array, border=self.pick(*BORDERS))
+        if type != "bool" and not array.mostly_zero and not array.components and self.chance(0.8, "shifts"):
+            return replace(array, border=self.pick(*self.borders))
         return array
 
     def declaration(self, array, word="var", values="0"):
@@ -160,6 +160,8 @@ class Statements:
         region = self.region(array.axes, scope, masked=0.08)
         inner = scope.inside(region)
         sources = [a for a in scope.arrays if a.axes == array.axes and a.type != "bool"]
+        if self.chance(0.8):  # A stencil of its own target needs a second buffer, and joins no pipeline.
+            sources = [a for a in sources if a is not array] or sources
         sources += [a for a in sources if a.name == self.stored_last] * len(sources)
         value = None
         for _ in range(self.random.randint(2, 4)):

@@ -64,7 +64,7 @@ class Array:
 
     def _hold(self, values):
         """Values are replaced, but never changed. An array that is declared `sparse` holds no -0."""
-        self.values = values + values.dtype.type(0) if self.sparse else values
+        self.values = np.where(values == 0, np.zeros_like(values), values) if self.sparse else values
 
     def _targets(self, subscripts):
         positions, inside = self._locate(subscripts)
