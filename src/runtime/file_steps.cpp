@@ -8,6 +8,8 @@
 #include "base/encoding.h"
 #include "base/errors.h"
 #include "base/files/reader.h"
+#include "comm/collectives/setup.h"
+#include "data/dense/pieces.h"
 #include "data/sparse/array_files.h"
 #include "runtime/survey.h"
 
@@ -16,8 +18,11 @@ namespace {
 
 files::Location output_location(const Worker& worker, const plan::File& file) {
   const job::Job& job = worker.job;
-  return file.name.empty() ? files::locate(worker.frame.format(file.path), job.output_directory)
-                           : files::place_output(file.name, job.output_directory, job.bindings);
+  if (file.name.empty()) return files::locate(worker.frame.format(file.path), job.output_directory);
+  files::Location location = files::place_output(file.name, job.output_directory, job.bindings);
+  if (job.pieces && !job.bindings.contains(file.name))
+    location.path = std::filesystem::path(location.path).replace_extension(".h5");
+  return location;
 }
 
 struct FileToRead {
@@ -96,6 +101,37 @@ bool may_be_read(const Worker& worker, const files::Location& location) {
     const auto* read = std::get_if<plan::Read>(&step.action);
     return read && may_name(worker, read->file, location);
   });
+}
+
+/// Whether a checkpoint might be taken after this step.
+bool may_iterate_again(const Worker& worker) {
+  if (!worker.stack.empty()) return true;
+  std::set<std::uint32_t> seen;
+  for (std::vector<std::uint32_t> next{worker.progress.next.value}; !next.empty();) {
+    const std::uint32_t at = next.back();
+    next.pop_back();
+    if (at >= worker.plan.steps.size() || !seen.insert(at).second) continue;
+    const auto& action = worker.plan.steps[plan::StepId(at)].action;
+    if (std::holds_alternative<plan::Iteration>(action) || std::holds_alternative<plan::Call>(action)) return true;
+    const auto* jump = std::get_if<plan::Jump>(&action);
+    if (const auto* branch = std::get_if<plan::JumpUnless>(&action)) next.push_back(branch->target.value);
+    if (!std::holds_alternative<plan::Return>(action)) next.push_back(jump ? jump->target.value : at + 1);
+  }
+  return false;
+}
+
+/// A piece is on one machine only, and a recovery must never need what is there. So a job that saves
+/// writes pieces only if every recovery would write them again, or if they outlast their machine.
+bool goes_in_pieces(Worker& worker, const files::Location& location, const Instance& instance, const files::Declared& declared) {
+  constexpr std::int64_t kLeastBytes = 1 << 20;
+  if (!worker.job.pieces || files::format_of(location) != files::Format::hdf5 || files::is_netcdf(location) || instance.is_sparse() ||
+      instance.region.size() < kLeastBytes / std::max<std::int64_t>(1, size_of(declared.element)) || instance.region.size() == 0)
+    return false;
+  const bool is_shared = worker.host.shares_output_directory();
+  // Reading back needs every piece on every machine, and after a recovery their old values too.
+  const bool is_unsafe = (may_be_read(worker, location) && (worker.host.saves() || !is_shared)) ||
+                         (worker.host.saves() && (worker.written.was_input(location.path) || (!is_shared && may_iterate_again(worker))));
+  return collectives::max_of_all(worker.team, is_unsafe) == 0;
 }
 
 void on_rank_0(Worker& worker, const std::function<void()>& action) {
@@ -188,12 +224,20 @@ void run_step(Worker& worker, const plan::Write& write) {
     options = worker.written.begin_write(location.path, may_be_read(worker, location),
                                          worker.progress.iterations);
   });
-  if (instance.is_sparse())
+  std::optional<std::vector<std::filesystem::path>> old_pieces;
+  if (goes_in_pieces(worker, location, instance, declared))
+    old_pieces = dense::write_in_pieces(worker.team, location, declared, worker.instances.dense(instance),
+                           worker.host.saves() ? Durability::synced : Durability::cached, options);
+  else if (instance.is_sparse())
     sparse::write_entries(worker.files, location, declared, instance.sparse->sorted(worker.team),
                           options);
   else
     worker.files.write(location, declared, worker.instances.dense(instance), options);
   if (worker.team.rank() == 0) worker.written.end_write(location.path);
+  if (!old_pieces) return;
+  collectives::barrier(worker.team);
+  for (const std::filesystem::path& path : *old_pieces) unlink(path.c_str());
+  collectives::barrier(worker.team);  // The next write may bring one of them back.
 }
 
 }  // namespace tessel::runtime

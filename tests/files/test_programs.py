@@ -5,6 +5,7 @@ import signal
 import h5py
 import numpy as np
 import pytest
+import segyio
 import scipy.io
 import scipy.sparse as sp
 import segyio
@@ -159,3 +160,13 @@ def test_a_virtual_dataset_without_its_source_is_not_read_as_zeros(tessel, tmp_p
     with h5py.File(tmp_path / "a.h5", "w") as file:
         file.create_virtual_dataset("a", layout)
     assert "expected part.h5:x" in tessel("run", tessel.write("input a: [0..3] f64\nprint a"), status=1).stderr
+
+
+@pytest.mark.parametrize("how", [["-n", 3], ["--interpret"]], ids=str)
+def test_trace_headers_fill_records_and_cubes(tessel, tmp_path, how):
+    segyio.tools.from_array(str(tmp_path / "a.sgy"), np.ones((2, 3, 5), "f4"), dt=2000)
+    program = tessel.write("""record Header { iline: int, CROSSLINE_3D: i32, dt: f64 }
+        input headers: [0..?] Header from "a.sgy:headers"
+        input lines: [0..?, 0..?] int from "a.sgy:xline"
+        print headers[5], shape(lines), lines[1, 1]""")
+    assert tessel("run", program, *how).stdout == "Header{iline = 2, CROSSLINE_3D = 3, dt = 2000} (2, 3) 2\n"

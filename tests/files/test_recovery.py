@@ -290,11 +290,11 @@ class Apart:
         for name in "abc":
             shutil.copytree(self.job.data, self.job.directory / name)
 
-    def start(self, at, spares=1):
+    def start(self, at, *options, spares=1):
         (self.job.directory / "hold").touch()
         self.job.run = self.tessel.start(
             "run", self.job.program, "-n", 2 + 1 - spares, "--tiles", 3, "--machines", 3 - spares, "--spares", spares, "--interface", "lo",
-            "--job", "job", "--events", "events", "--input", "data", "--output", "data", "--set", f"at={at}")
+            "--job", "job", "--events", "events", "--input", "data", "--output", "data", "--set", f"at={at}", *options)
         wait_until(lambda: "tessel node --join" in self.job.run.stderr, "the invitation")
         for name in "abc":
             own_copy = ["unshare", "-rm", "sh", "-c", f'mount --bind {name} data && exec "$@"', "sh"]

@@ -61,3 +61,24 @@ def test_ibm_floats_need_not_be_normalised_nor_fit_float32(tmp_path):
     assert_reads_as(make(0x7F100000, 0x00100000), np.array([16.0**62, 16.0**-65]))
     assert "float32 holds exactly" in refusal(tmp_path / "x.sgy", [2], "f32")
     assert_reads_as(make(0x00100000, 0x41100000), np.array([0, 1]), "f32")
+
+
+@pytest.mark.parametrize("endian", ["big", "little"])
+def test_every_trace_header_by_both_its_names(tmp_path, endian):
+    fields = {str(field): int(field) for field in segyio.TraceField.enums()}
+    sizes = dict(zip(fields, np.diff([*fields.values(), 241])))
+    spec = segyio.spec()
+    spec.samples, spec.tracecount, spec.format, spec.endian = range(1100), 3, 5, endian
+    with segyio.create(tmp_path / "x.sgy", spec) as file:
+        file.trace = np.zeros((3, 1100), "f4")
+    values = {name: (np.array([1, 2, 3]) + 100 * byte) * (1 if "SAMPLE" in name else -1 if sizes[name] == 2 else -1000) for name, byte in fields.items()}
+    with open(tmp_path / "x.sgy", "r+b") as file:
+        for trace in range(3):
+            file.seek(3600 + trace * (240 + 4400))
+            file.write(b"".join(int(values[name][trace]).to_bytes(sizes[name], endian, signed=True) for name in fields))
+    for name, byte in fields.items():
+        short = next(word for word, place in vars(segyio.su.words).items() if place == byte)
+        short = "stas" if short == "stat" else short  # segyio misspells it.
+        for spelling in name, short:
+            np.testing.assert_array_equal(read(f"{tmp_path}/x.sgy:{spelling}", [None], "int"), values[name], spelling)
+    assert "such as sx or SourceX, but found `source_x`" in refusal(f"{tmp_path}/x.sgy:source_x", [3])

@@ -132,8 +132,13 @@ auto fast_loop(Number from, Number to) -> decltype(&widen<float, float>) {
 
 std::string describe(const Element& element) {
   if (!element.is_record()) return to_string(element.fields[0].number) + " values";
+  constexpr std::size_t kMostShown = 40;
   std::vector<std::string> names;
   for (const auto& field : element.fields) names.push_back(field.name);
+  if (names.size() > kMostShown) {
+    names.resize(kMostShown);
+    names.back() = "...";
+  }
   return fmt::format("records with the fields ({})", fmt::join(names, ", "));
 }
 

@@ -18,6 +18,12 @@ std::uint64_t hash_hdf5_values(const Location& location, Share share);
 /// Makes the empty file `draft` a copy of the output, if that exists, and gives it a dataset of
 /// zeros for the array. Returns the offset at which its packed elements lie, in row-major order.
 /// So the serial library is enough for any number of processes to write at once.
-std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array);
+/// With `pieces`, the dataset is a virtual one of those instead.
+std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array, const std::vector<Piece>& pieces);
+
+/// The one dataset of a Piece's file.
+constexpr char kPieceDataset[] = "data";
+
+std::string dataset_to_write(const Location& output, const Declared& array);
 
 }  // namespace tessel::files

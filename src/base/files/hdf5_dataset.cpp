@@ -122,19 +122,28 @@ bool source_exists(const fs::path& virtual_file, const fs::path& file, const std
   return false;
 }
 
-/// The library would read a missing source as the fill value, without a word.
-void expect_sources(hid_t dataset, hid_t creation) {
+std::vector<Piece> sources_of(hid_t creation, int rank) {
   const auto& h5 = hdf5();
   std::size_t count = 0;
   h5.H5Pget_virtual_count(creation, &count);
+  std::vector<Piece> sources(count);
   for (std::size_t i = 0; i < count; ++i) {
-    const std::string file = name_from(h5.H5Pget_virtual_filename, creation, i);
-    const std::string name = name_from(h5.H5Pget_virtual_dsetname, creation, i);
-    const bool is_pattern = (file + name).find('%') != std::string::npos;
-    if (!is_pattern && !source_exists(name_from(h5.H5Fget_name, dataset), file, name))
-      throw Malformed(fmt::format("expected {}:{}, a part of this virtual dataset, but found none",
-                                  file, name));
+    hsize_t first[H5S_MAX_RANK], last[H5S_MAX_RANK];
+    const bool is_bounded = h5.H5Sget_select_bounds(Hdf5Id(h5.H5Pget_virtual_vspace(creation, i)), first, last) >= 0;
+    for (int d = 0; d < rank; ++d) {
+      const bool is_known = is_bounded && last[d] < INT64_MAX;
+      sources[i].box.begin.push_back(is_known ? first[d] : 0);
+      sources[i].box.count.push_back(is_known ? last[d] - first[d] + 1 : INT64_MAX);
+    }
+    sources[i].path = name_from(h5.H5Pget_virtual_filename, creation, i);
   }
+  return sources;
+}
+
+bool overlap(const Box& a, const Box& b) {
+  for (std::size_t d = 0; d < a.begin.size(); ++d)
+    if (a.begin[d] - b.begin[d] >= b.count[d] || b.begin[d] - a.begin[d] >= a.count[d]) return false;
+  return true;
 }
 
 }  // namespace
@@ -143,6 +152,7 @@ Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack)
     : file_(hdf5().H5Fopen(location.path.c_str(), kHdf5ReadOnly, hdf5_file_access()),
             "a whole HDF5 or NetCDF-4 file"),
       dataset_(open_dataset(file_, location, &reaches_other_files_)),
+      creation_(hdf5().H5Dget_create_plist(dataset_)),
       space_(hdf5().H5Dget_space(dataset_)),
       type_(hdf5().H5Tget_native_type(Hdf5Id(hdf5().H5Dget_type(dataset_)), H5T_DIR_ASCEND)) {
   if (hdf5().H5Sget_simple_extent_type(space_) == H5S_NULL)
@@ -152,10 +162,9 @@ Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack)
   shape_.assign(extents, extents + hdf5_check(rank, "a shape"));
   if (std::ranges::any_of(shape_, [](std::int64_t extent) { return extent < 0; }))
     throw Malformed("expected a shape, but found an extent of 2^63 or more");
-  const Hdf5Id creation(hdf5().H5Dget_create_plist(dataset_));
-  const bool is_virtual = hdf5().H5Pget_layout(creation) == H5D_VIRTUAL;
-  if (is_virtual) expect_sources(dataset_, creation);
-  reaches_other_files_ |= is_virtual || hdf5().H5Pget_external_count(creation) > 0;
+  const bool is_virtual = hdf5().H5Pget_layout(creation_) == H5D_VIRTUAL;
+  if (is_virtual) unseen_sources_ = sources_of(creation_, rank);
+  reaches_other_files_ |= is_virtual || hdf5().H5Pget_external_count(creation_) > 0;
   element_ = element_of_native(type_);
   if (unpack && !element_.is_record()) packing_ = packing_of(dataset_, element_.fields[0].number);
   if (is_bare_dimension(dataset_))
@@ -166,7 +175,20 @@ Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack)
   if (packing_) element_ = Element::of({Kind::real, sizeof(double)});
 }
 
-std::string Hdf5Dataset::read(const Box& box) const {
+/// The library would read a missing source as the fill value, without a word.
+void Hdf5Dataset::expect_sources(const Box& box) {
+  for (std::size_t i = 0; i < unseen_sources_.size(); ++i) {
+    if (unseen_sources_[i].path.empty() || !overlap(unseen_sources_[i].box, box)) continue;
+    const std::string file = std::exchange(unseen_sources_[i].path, "");
+    const std::string name = name_from(hdf5().H5Pget_virtual_dsetname, hid_t{creation_}, i);
+    const bool is_pattern = (file + name).find('%') != std::string::npos;
+    if (!is_pattern && !source_exists(name_from(hdf5().H5Fget_name, hid_t{dataset_}), file, name))
+      throw Malformed(fmt::format("expected {}:{}, a part of this virtual dataset, but found none", file, name));
+  }
+}
+
+std::string Hdf5Dataset::read(const Box& box) {
+  expect_sources(box);
   const auto& h5 = hdf5();
   const std::vector<hsize_t> begin(box.begin.begin(), box.begin.end());
   const std::vector<hsize_t> count(box.count.begin(), box.count.end());

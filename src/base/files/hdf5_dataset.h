@@ -22,11 +22,14 @@ class Hdf5Dataset {
   bool reaches_other_files() const { return reaches_other_files_; }
 
   /// The elements of a box, packed in row-major order.
-  std::string read(const Box& box) const;
+  std::string read(const Box& box);
 
  private:
+  void expect_sources(const Box& box);
+
   bool reaches_other_files_ = false;  // Set while `dataset_` is opened.
-  Hdf5Id file_, dataset_, space_, type_;
+  Hdf5Id file_, dataset_, creation_, space_, type_;
+  std::vector<Piece> unseen_sources_;  // Of a virtual dataset. One that was seen loses its path.
   Shape shape_;
   Element element_;
   std::optional<Packing> packing_;

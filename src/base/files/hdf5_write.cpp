@@ -102,21 +102,43 @@ std::optional<haddr_t> reusable(hid_t file, const std::string& name, hid_t type,
   return offset;
 }
 
-haddr_t place_dataset(hid_t file, const std::string& name, const Declared& array) {
+void map_pieces(hid_t creation, const std::vector<hsize_t>& shape, const std::vector<Piece>& pieces) {
+  const auto& h5 = hdf5();
+  for (const auto& [path, box] : pieces) {
+    std::vector<hsize_t> begin(shape.size(), 0), count = shape;  // Small arrays' dimensions are whole.
+    std::ranges::copy(box.begin, begin.begin());
+    std::ranges::copy(box.count, count.begin());
+    const Hdf5Id whole(h5.H5Screate_simple(int(shape.size()), shape.data(), nullptr));
+    const Hdf5Id part(h5.H5Screate_simple(int(count.size()), count.data(), nullptr));
+    h5.H5Sselect_hyperslab(whole, H5S_SELECT_SET, begin.data(), nullptr, count.data(), nullptr);
+    std::string pattern;
+    for (const char letter : path) pattern.append(letter == '%' ? 2 : 1, letter);
+    hdf5_check(h5.H5Pset_virtual(creation, whole, pattern.c_str(), kPieceDataset, part), "to name a piece");
+  }
+}
+
+haddr_t place_dataset(hid_t file, const std::string& name, const Declared& array, const std::vector<Piece>& pieces) {
   const auto& h5 = hdf5();
   std::vector<hsize_t> shape(array.shape.begin(), array.shape.end());
   const Type* item = &array.element;
   for (; item->kind == Type::Kind::small; item = &item->fields[0]) shape.push_back(item->length);
   const Hdf5Id type = packed_type(*item);
   if (h5.H5Lexists(file, name.c_str(), H5P_DEFAULT) > 0) {
-    if (const auto offset = reusable(file, name, type, shape)) return *offset;
+    if (const auto offset = reusable(file, name, type, shape); offset && pieces.empty()) return *offset;
     hdf5_check(h5.H5Ldelete(file, name.c_str(), H5P_DEFAULT), "to replace " + name);
   }
   const Hdf5Id links(h5.H5Pcreate(*h5.H5P_CLS_LINK_CREATE_ID_g));
   h5.H5Pset_create_intermediate_group(links, true);
   const Hdf5Id creation = undated(*h5.H5P_CLS_DATASET_CREATE_ID_g);
-  h5.H5Pset_alloc_time(creation, H5D_ALLOC_TIME_EARLY);
-  h5.H5Pset_fill_time(creation, H5D_FILL_TIME_NEVER);
+  if (pieces.empty()) {
+    h5.H5Pset_alloc_time(creation, H5D_ALLOC_TIME_EARLY);
+    h5.H5Pset_fill_time(creation, H5D_FILL_TIME_NEVER);
+  } else {
+    // Other programs read a missing piece as the fill value, so that should not look like a result.
+    const Bytes all_ones(h5.H5Tget_size(type), std::byte{0xff});  // NaN, or -1.
+    if (item->kind != Type::Kind::boolean) h5.H5Pset_fill_value(creation, type, all_ones.data());
+    map_pieces(creation, shape, pieces);
+  }
   const Hdf5Id space(h5.H5Screate_simple(int(shape.size()), shape.data(), nullptr));
   return h5.H5Dget_offset(
       Hdf5Id(h5.H5Dcreate2(file, name.c_str(), type, space, links, creation, H5P_DEFAULT),
@@ -125,20 +147,23 @@ haddr_t place_dataset(hid_t file, const std::string& name, const Declared& array
 
 }  // namespace
 
-std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array) {
-  const std::string& name = !output.dataset.empty() ? output.dataset
-                            : !output.name.empty()  ? output.name
-                                                    : array.name;
+std::string dataset_to_write(const Location& output, const Declared& array) {
+  for (const std::string* name : {&output.dataset, &output.name, &array.name})
+    if (!name->empty()) return *name;
+  return "data";
+}
+
+std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array, const std::vector<Piece>& pieces) {
   const std::int64_t bytes = volume(array.shape) * packed_bytes(element_of(array.element));
   hdf5();  // Loaded once, and not by each child.
   Quarantine library(kHdf5Name, [&](std::string_view) {
     const Hdf5Id file = open_draft(draft, output.path);
-    const auto offset = std::int64_t(place_dataset(file, name.empty() ? "data" : name, array));
+    const auto offset = std::int64_t(place_dataset(file, dataset_to_write(output, array), array, pieces));
     if (hdf5().H5Fflush(file, H5F_SCOPE_LOCAL) < 0) throw_errno("cannot write " + draft);
     return std::to_string(offset);
   });
   const std::int64_t offset = std::stoll(std::string(library.ask("")));
-  if (bytes == 0) return 0;
+  if (bytes == 0 || !pieces.empty()) return 0;
   fill_with_zeros(FileDescriptor::open(draft, O_WRONLY), offset, bytes);
   return offset;
 }

@@ -17,7 +17,8 @@ namespace fs = std::filesystem;
 constexpr std::pair<std::string_view, Format> kEndings[] = {
     {".npy", Format::npy},  {".npz", Format::npz},   {".mtx", Format::matrix_market},
     {".h5", Format::hdf5},  {".hdf5", Format::hdf5}, {".nc", Format::hdf5},
-    {".nc4", Format::hdf5}, {".sgy", Format::segy},  {".segy", Format::segy}};
+    {".nc4", Format::hdf5}, {".sgy", Format::segy},  {".segy", Format::segy},
+ {".bin", Format::raw}, {".raw", Format::raw}, {".dat", Format::raw}};
 
 std::string known_endings() {
   std::vector<std::string_view> endings;
@@ -41,6 +42,7 @@ std::optional<Format> format_by_ending(const std::string& path) {
 std::vector<std::string> files_named(const fs::path& stem) {
   std::vector<std::string> found;
   for (const auto& [ending, format] : kEndings) {
+    if (format == Format::raw) continue;  // It cannot be read without being told its type.
     for (const auto change : {::tolower, ::toupper}) {
       const std::string path = stem.string() + with_case(std::string(ending), change);
       std::error_code ignored;

@@ -9,11 +9,12 @@
 
 namespace tessel::files {
 
-enum class Format { npy, npz, matrix_market, hdf5, segy, memory };
+enum class Format { npy, npz, matrix_market, hdf5, segy, raw, memory };
 
 struct Location {
   std::string path;
-  /// Inside an HDF5 file or an archive of dense arrays. If empty, it is the one called `name`.
+  /// Inside an HDF5 file or an archive of dense arrays; if empty, it is the one called `name`. For
+  /// SEG-Y it is a trace header, and for raw binary the RawLayout.
   std::string dataset;
   std::string name;  // What the program calls the input or output, if anything.
   /// The file is meant for this array alone, so its only dataset will do, whatever its name.

@@ -15,6 +15,7 @@
 #include "base/files/members.h"
 #include "base/files/npy.h"
 #include "base/files/npz.h"
+#include "base/files/raw.h"
 #include "base/files/segy.h"
 #include "base/files/zip_archive.h"
 #include "base/types/subnormals.h"
@@ -58,8 +59,8 @@ bool is_netcdf_3(const FileDescriptor& file) {
 
 std::unique_ptr<Source> open_source(const Location& location, const Declared& array) {
   const Format format = format_of(location);
-  if (!location.dataset.empty() && format != Format::npz && format != Format::hdf5)
-    throw Malformed("only HDF5 and .npz files hold arrays by name");
+  if (!location.dataset.empty() && (format == Format::npy || format == Format::matrix_market))
+    throw Malformed("a file of this format holds only one array, which has no name");
   FileDescriptor file = format == Format::memory ? FileDescriptor() : open_input(location.path);
   switch (format) {
     case Format::memory:
@@ -75,7 +76,9 @@ std::unique_ptr<Source> open_source(const Location& location, const Declared& ar
         throw Malformed("expected NetCDF-4, but found NetCDF-3. `nccopy -k nc4` converts it");
       return open_hdf5(location, array.element);
     case Format::segy:
-      return open_segy(std::move(file), array.shape.size());
+      return open_segy(std::move(file), array.shape.size(), location.dataset);
+ case Format::raw:
+ return open_raw(std::move(file), RawLayout(location.dataset), array);
   }
   TESSEL_UNREACHABLE("unknown format");
 }
@@ -249,7 +252,10 @@ void Reader::read_entries(Share share, const EntryVisitor& visit) {
 
 std::int64_t measure(const Location& location, const Declared& array, int dimension) {
   return naming(location, array,
-                [&] { return measure_source(*open_source(location, array), array, dimension); });
+                [&] {
+    if (format_of(location) == Format::raw && array.shape.size() > 1)
+      throw Malformed("a raw file has no shape, so it can give a `?` only to an array of one dimension. Make that size a parameter");
+    return measure_source(*open_source(location, array), array, dimension); });
 }
 
 Description describe(const Location& location) {

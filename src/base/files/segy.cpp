@@ -9,6 +9,7 @@
 #include <map>
 
 #include "base/errors.h"
+#include "base/files/segy_headers.h"
 #include "base/files/strided.h"
 
 namespace tessel::files {
@@ -55,7 +56,8 @@ Shape geometry(segy_file* segy, int traces, long start, int trace_bytes) {
 
 }  // namespace
 
-std::unique_ptr<DenseSource> open_segy(FileDescriptor file, std::size_t rank) {
+std::unique_ptr<DenseSource> open_segy(FileDescriptor file, std::size_t rank, const std::string& trace_field) {
+  rank += !trace_field.empty();  // As if it had samples.
   const Segy segy = open_with_segyio(file.name(), "rb");
   char header[SEGY_BINARY_HEADER_SIZE];
   if (file.size() < kHeaderBytes || segy_binheader(segy.get(), header))
@@ -83,11 +85,16 @@ std::unique_ptr<DenseSource> open_segy(FileDescriptor file, std::size_t rank) {
   if (array->shape.empty() && (rank != 1 || traces != 1)) array->shape = {traces};
   for (const std::int64_t step : row_major_strides(array->shape))
     array->strides.push_back(step * stride);
+  array->contents = contents_of(std::move(file));
+  if (!trace_field.empty()) {
+    array->element = trace_header(trace_field, big_endian);
+    array->offset = start;
+    return array;
+  }
   array->shape.push_back(samples);
   array->strides.push_back(sample.bytes);
   array->element = Element::of(sample);
   array->offset = start + SEGY_TRACE_HEADER_SIZE;
-  array->contents = contents_of(std::move(file));
   return array;
 }
 

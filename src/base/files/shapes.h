@@ -40,6 +40,12 @@ struct Box {
   TESSEL_FIELDS(begin, count)
 };
 
+/// A box of a virtual dataset that another file holds. Its path starts from the dataset's own folder.
+struct Piece {
+  std::string path;
+  Box box;
+};
+
 /// Part `index` of `count` nearly equal parts.
 struct Share {
   std::int64_t index = 0, count = 1;

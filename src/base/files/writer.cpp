@@ -10,6 +10,7 @@
 #include "base/files/entry_list.h"
 #include "base/files/hdf5.h"
 #include "base/files/npy.h"
+#include "base/files/raw.h"
 #include "base/files/segy.h"
 #include "base/files/temporary.h"
 
@@ -41,7 +42,12 @@ std::int64_t start_file(const Temporary& draft, const Location& location, const 
   if (format == Format::hdf5) {
     Location earlier = location;
     earlier.path = options.earlier_contents.value_or(location.path);
-    return start_hdf5(draft.path(), earlier, array);
+    return start_hdf5(draft.path(), earlier, array, options.pieces);
+  }
+  if (format == Format::raw) {
+    expect_writable(RawLayout(location.dataset), array);
+    draft.file().resize(bytes);
+    return 0;
   }
   if (format == Format::segy) {
     SegyWriter(array).start(draft.path());
@@ -67,7 +73,7 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
       fence_(options.fence) {
   naming(location_, [&] {
     const bool is_hdf5 = format_of(location_) == Format::hdf5;
-    if (!location_.dataset.empty() && !is_hdf5)
+    if (!location_.dataset.empty() && !is_hdf5 && format_of(location_) != Format::raw)
       throw Malformed("only an HDF5 file can be given a dataset's name");
     Temporary::remove_earlier(location_.path);
     // The HDF5 library opens only files that have names.
@@ -103,7 +109,10 @@ Writer::Writer(const Location& location, Declared array, const DraftAddress& dra
       file_(FileDescriptor::open(draft.path, O_WRONLY).release(), location.path),
       data_offset_(draft.data_offset),
       entries_(draft.entries),
-      element_(element_of(array_.element)) {}
+      element_(element_of(array_.element)) {
+  if (format_ != Format::raw) return;
+  if (const Number number = RawLayout(location.dataset).number; number.big_endian) reversed_ = number;
+}
 
 void Writer::write_run(std::int64_t first, std::int64_t count, const std::byte* elements) {
   TESSEL_CHECK(!lists_entries(format_), "a run was written to a list of entries");
@@ -113,6 +122,11 @@ void Writer::write_run(std::int64_t first, std::int64_t count, const std::byte* 
   for (std::int64_t done = 0; done < count; done += step) {
     const std::int64_t length = std::min(step, count - done), position = first + done;
     const std::byte* packed = pack(element_, elements + done * element_.bytes, length, buffer_);
+    if (reversed_) {
+      reversed_buffer_.assign(packed, packed + length * item_bytes);
+      reverse_bytes(*reversed_, reversed_buffer_);
+      packed = reversed_buffer_.data();
+    }
     if (format_ == Format::segy)
       naming(location_, [&] { SegyWriter(array_).write_run(file_, position, length, packed); });
     else

@@ -40,6 +40,8 @@ struct DraftOptions {
   std::optional<std::string> earlier_contents;
   /// If given, the draft is published only while this file exists.
   std::string fence;
+  /// If there are any, an HDF5 output is a virtual dataset made of them, and needs no Writer.
+  std::vector<Piece> pieces;
 };
 
 /// Throws a WorldError if `fence` is given, and gone.
@@ -94,7 +96,8 @@ class Writer {
   FileDescriptor file_;
   std::int64_t data_offset_, entries_;
   Element element_;
-  Bytes buffer_;
+  std::optional<Number> reversed_;  // If the file is raw and big-endian.
+  Bytes buffer_, reversed_buffer_;
 };
 
 /// Does all of that for an array that one process holds, packed in row-major order.

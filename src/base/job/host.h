@@ -100,6 +100,9 @@ class Host {
   /// file that it replaces.
   virtual void wrote(const std::string& /*path*/, bool /*keep_original*/) {}
 
+  /// Whether this machine's output directory is the submitter's, and so outlasts the machine.
+  virtual bool shares_output_directory() const { return true; }
+
   /// Replaces this machine's file by the submitter's, if that is another file. Says whether it did.
   virtual bool fetch_output(const std::string& /*path*/) { return false; }
 

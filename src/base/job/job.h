@@ -56,6 +56,7 @@ struct Job {
   std::map<std::string, std::string> bindings;  // Paths that overrule those of named files.
   int processes = 1, tiles = 1, threads = 1;
   bool profile = false;
+  bool pieces = false;  // Large HDF5 outputs may be left in pieces on the machines.
   /// For `tessel explain`: stop after one iteration, having written and printed nothing but how the
   /// arrays are stored.
   bool survey = false;
@@ -63,7 +64,7 @@ struct Job {
   std::string name;  // No other job has it. Empty for a run on one machine.
   Inputs inputs;     // What the submitter knows that earlier runs of the job have read.
   TESSEL_FIELDS(executable, parameters, input_directory, output_directory, bindings, processes,
-                tiles, threads, profile, survey, submitter, name, inputs)
+                tiles, threads, profile, pieces, survey, submitter, name, inputs)
 };
 
 /// The cost of one step of the plan.

@@ -96,11 +96,6 @@ Attempt get(Call& call, const FileDescriptor& file, std::int64_t& size) {
   return call.run(take, [] {});
 }
 
-bool shares_directory(const job::Submitter& submitter) {
-  std::error_code ignored;
-  return submitter.addresses.empty() || fs::exists(submitter.sign, ignored);
-}
-
 void keep_trying(const Sender& sender, const Heading& heading,
                  const std::function<Attempt(Call&)>& exchange) {
   const net::Security security = sender.keys();
@@ -124,6 +119,11 @@ void keep_trying(const Sender& sender, const Heading& heading,
 }
 
 }  // namespace
+
+bool shares_directory(const job::Submitter& submitter) {
+  std::error_code ignored;
+  return submitter.addresses.empty() || fs::exists(submitter.sign, ignored);
+}
 
 void Sender::deliver(const std::string& path, WriteNumber number, bool keep_original) const {
   if (shares_directory(submitter)) return;

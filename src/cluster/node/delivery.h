@@ -30,6 +30,8 @@ struct Heading {
   TESSEL_FIELDS(verb, path, number, bytes, keep_original)
 };
 
+bool shares_directory(const job::Submitter& submitter);
+
 /// Rank 0's end. It does nothing if this machine shares the submitter's directory, and throws a
 /// WorldError if the submitter stays out of reach, or cannot write the file.
 struct Sender {

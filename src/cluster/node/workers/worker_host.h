@@ -34,6 +34,7 @@ class WorkerHost final : public job::Host {
                      const std::function<void()>& progress) override;
   void print(std::int64_t number, const std::string& line) override;
   void wrote(const std::string& path, bool keep_original) override;
+  bool shares_output_directory() const override { return shares_directory(job_.submitter); }
   bool fetch_output(const std::string& path) override;
   void finished(const job::Summary& summary) override;
 

@@ -1,0 +1,120 @@
+#include "data/dense/pieces.h"
+
+#include <fmt/core.h>
+
+#include <filesystem>
+#include <set>
+
+#include "base/files/hdf5.h"
+#include "base/hash.h"
+#include "comm/collectives/setup.h"
+#include "data/dense/array_files.h"
+
+namespace tessel::dense {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct WrittenTile {
+  int number = 0;
+  Box box;
+  std::uint64_t hash = 0;
+
+  std::string file_name() const { return fmt::format("{}-{:016x}.h5", number, hash); }
+  files::Box place() const {
+    files::Box place{{box.low.begin(), box.low.begin() + box.rank}};
+    for (int d = 0; d < box.rank; ++d) place.count.push_back(box.extent(d));
+    return place;
+  }
+};
+
+/// From the output's directory. A dataset's slashes must not make one folder hold another's.
+fs::path folder_of(const files::Location& location, const files::Declared& declared) {
+  std::string dataset;
+  for (const char letter : files::dataset_to_write(location, declared))
+    dataset += std::isalnum(static_cast<unsigned char>(letter)) || letter == '_' ? std::string(1, letter)
+                                                                                 : fmt::format("-{:02x}", std::uint8_t(letter));
+  return fs::path(location.path + ".pieces").filename() / dataset;
+}
+
+/// Shows `visit` the box's elements in row-major order, about a megabyte at a time.
+void for_each_run(const Tile& tile, const Box& box, const std::function<void(std::span<const std::byte>)>& visit) {
+  constexpr std::size_t kRunBytes = 1 << 20;
+  Bytes waiting;
+  for_each_row(tile.patch, box, [&](std::span<const std::byte> row) {
+    if (row.size() >= kRunBytes / 4) return visit(row);  // Then all rows are that long.
+    waiting.insert(waiting.end(), row.begin(), row.end());
+    if (waiting.size() < kRunBytes) return;
+    visit(waiting);
+    waiting.clear();
+  });
+  if (!waiting.empty()) visit(waiting);
+}
+
+WrittenTile write_tile(const fs::path& folder, const Tile& tile, const Box& box, const Type& type, Durability durability) {
+  const files::Element element = files::element_of(type);
+  WrittenTile written{tile.number, box};
+  const files::Declared declared{files::kPieceDataset, type, written.place().count};
+  Hasher hasher(hash_text(to_string(type) + files::to_string(declared.shape)));
+  Bytes buffer;
+  for_each_run(tile, box, [&](std::span<const std::byte> run) {
+    const std::int64_t count = run.size() / element.bytes;
+    for (std::int64_t done = 0, step = 1 + (256 << 10) / element.bytes; done < count; done += step) {
+      const std::int64_t length = std::min(step, count - done);
+      hasher.add({files::pack(element, &run[done * element.bytes], length, buffer), length * files::packed_bytes(element)});
+    }
+  });
+  written.hash = hasher.value();
+
+  const files::Location location{folder / written.file_name()};
+  files::Draft draft(location, declared, {.dense = true, .earlier_contents = ""});
+  files::Writer writer(location, declared, draft.address());
+  std::int64_t done = 0;
+  for_each_run(tile, box, [&](std::span<const std::byte> run) {
+    writer.write_run(done, run.size() / element.bytes, run.data());
+    done += run.size() / element.bytes;
+  });
+  writer.finish(Durability::cached);
+  draft.publish(durability);
+  return written;
+}
+
+std::vector<fs::path> others_in(const fs::path& folder, const std::vector<WrittenTile>& tiles) {
+  std::set<std::string> wanted;
+  for (const WrittenTile& tile : tiles) wanted.insert(tile.file_name());
+  std::vector<fs::path> others;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error))
+    if (!wanted.contains(entry->path().filename())) others.push_back(entry->path());
+  return others;
+}
+
+}  // namespace
+
+std::vector<fs::path> write_in_pieces(collectives::Team& team, const files::Location& location, const files::Declared& declared,
+                     const Array& array, Durability durability, files::DraftOptions options) {
+  const fs::path relative = folder_of(location, declared), folder = directory_of(location.path) / relative;
+  const bool is_first_here = team.endpoint().placement().seat_of(team.rank()) == 0;
+  std::vector<WrittenTile> own;
+  together(team, [&] {
+    for (const Tile& tile : array.tiles())
+      if (const Box box = array.layout().box(tile.number); !box.empty())
+        own.push_back(write_tile(folder, tile, box, declared.element, durability));
+    if (durability != Durability::synced || own.empty()) return;
+    sync_directory(folder.parent_path());
+    sync_directory(directory_of(location.path));
+  });
+  const std::vector<WrittenTile> all = collectives::concatenate(team, own);
+  // Listed now, so that a worker which freezes and wakes much later removes nothing newer.
+  const std::vector<fs::path> stale = is_first_here ? others_in(folder, all) : std::vector<fs::path>();
+  collectives::barrier(team);
+
+  together(team, [&] {
+    if (team.rank() != 0) return;
+    for (const WrittenTile& tile : all) options.pieces.push_back({relative / tile.file_name(), tile.place()});
+    files::Draft(location, declared, options).publish(durability);
+  });
+  return stale;
+}
+
+}  // namespace tessel::dense

@@ -1,0 +1,90 @@
+"""--pieces: outputs that stay on the machines, as HDF5 virtual datasets."""
+
+import os
+import shutil
+import signal
+
+import h5py
+import numpy as np
+import pytest
+from test_recovery import Apart, job, kill_first_machine  # noqa: F401
+
+from support import wait_until
+
+SHAPES = """
+param shift = 0
+record Pick { used: bool, time: f64 }
+var cube: [0..70, 0..60, 0..70] f32 border 0
+var vectors: [0..300, 0..600 by 2] f64[3]
+var picks: [0..200000] Pick
+[(i, j, k) in region_of(cube)] cube = i + 100 * j + 10000 * k + shift
+cube = cube + cube@(0, 0, 1)
+[(i, j) in region_of(vectors)] vectors = [i, j, shift]
+[i in 0..200000] picks = Pick(i % 3 == 0, i)
+output cube, vectors, picks, small = [1, 2, 3]
+write cube to "100%.h5:a/b"
+write vectors to "100%.h5:a/c"
+"""
+
+
+def tree(folder):
+    return {str(path.relative_to(folder)): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def test_h5py_and_tessel_read_the_pieces_as_one_array(tessel, tmp_path):
+    program = tessel.write(SHAPES)
+    tessel("run", program, "--output", "whole")
+    tessel("run", program, "-n", 2, "--tiles", 12, "--pieces", "--output", "out", "--set", "shift=1")
+    for processes, folder in (3, "out"), (1, "other"):
+        tessel("run", program, "-n", processes, "--tiles", 12, "--pieces", "--output", folder)
+    assert tree(tmp_path / "out").keys() == tree(tmp_path / "other").keys()  # The first run's pieces are gone.
+    assert tree(tmp_path / "out/cube.h5.pieces") == tree(tmp_path / "other/cube.h5.pieces")
+    moved = (tmp_path / "out").rename(tmp_path / "moved")
+    for name in "cube", "vectors", "picks", "small":
+        with h5py.File(moved / f"{name}.h5") as file:
+            assert file[name].is_virtual == (name != "small") and (moved / f"{name}.h5").stat().st_size < 20000
+            np.testing.assert_array_equal(file[name][:], np.load(tmp_path / f"whole/{name}.npy"))
+    with h5py.File(moved / "100%.h5") as file, h5py.File(tmp_path / "whole/100%.h5") as whole:
+        for name in "a/b", "a/c":
+            np.testing.assert_array_equal(file[name][:], whole[name][:])
+
+    reader = ["run", tessel.write("input cube: [0..?, 0..?, 0..?] f32\nprint sum(f64(cube))", "reader.tsl"), "-n", 2, "--input"]
+    assert tessel(*reader, "moved").stdout == tessel(*reader, "whole").stdout
+    next((moved / "cube.h5.pieces/cube").glob("7-*")).unlink()
+    assert "a part of this virtual dataset" in tessel(*reader, "moved", status=1).stderr
+    with h5py.File(moved / "cube.h5") as file:
+        assert np.isnan(file["cube"][:]).any()
+
+
+STEPS = """var m: [0..600, 0..600] f64
+    iterate k in 0..120 {
+      [(i, j) in region_of(m)] m += i + 0.001 * j + held(k, at)
+      if k == 3 { write m to "early.h5" }
+    }
+    output m"""
+
+
+def test_no_recovery_depends_on_a_piece_that_only_one_machine_has(job):  # noqa: F811
+    machines = Apart(job)
+    machines.copy()
+    job.expect(STEPS)
+    machines.start(79, "--pieces")
+    wait_until((job.directory / "reached").exists, "the iteration")
+    lost = job.first_machine()["name"][-1]
+    kill_first_machine(job)
+    assert sorted(os.listdir(job.data)) == ["early.h5", "m.h5"] and (job.data / "m.h5").stat().st_size < 20000
+    assert (job.data / "early.h5").read_bytes() == (job.directory / "expected/early.h5").read_bytes()
+    for name in set("abc") - {lost}:
+        shutil.copytree(job.directory / name / "m.h5.pieces", job.data / "m.h5.pieces", dirs_exist_ok=True)
+    with h5py.File(job.data / "m.h5") as file:
+        np.testing.assert_array_equal(file["m"][:], np.load(job.directory / "expected/m.npy"))
+
+
+def test_in_a_shared_directory_a_recovery_leaves_the_same_pieces(job):  # noqa: F811
+    job.expect(STEPS.replace("k == 3", "k % 20 == 3"))
+    job.tessel("run", job.program, "-n", 2, "--pieces", "--output", "undisturbed")
+    job.start(85, "--pieces")
+    os.kill(job.first_machine()["workers"][0]["pid"], signal.SIGKILL)
+    job.release()
+    job.run.wait()
+    assert (job.data / "early.h5.pieces").exists() and tree(job.data) == tree(job.directory / "undisturbed")

@@ -1,0 +1,35 @@
+"""Raw binary files, against NumPy's `tofile` and `fromfile`."""
+
+import numpy as np
+import pytest
+from copying import DTYPES, assert_reads_as, copy, random_array, read, refusal
+
+
+@pytest.mark.parametrize("dtype", ["float16", "float32", "float64", "int8", "int16", "uint32", "int64", "complex64"])
+@pytest.mark.parametrize("words", ["", ",big", ",fortran", ",big,fortran,skip=5,trailing=3"])
+def test_any_type_and_order(tmp_path, dtype, words):
+    array = random_array((4, 3, 5), dtype) + (1j if dtype == "complex64" else 0)
+    stored = array.astype(np.dtype(dtype).newbyteorder(">" if "big" in words else "<")).tobytes("F" if "fortran" in words else "C")
+    (tmp_path / "x.bin").write_bytes(b"start" + stored + b"end" if "skip" in words else stored)
+    assert_reads_as(f"{tmp_path}/x.bin:{dtype}{words}", array, "c128")
+
+
+@pytest.mark.parametrize("element", ["f32", "int", "c64"])
+@pytest.mark.parametrize("order", ["big", "little"])
+def test_numpy_reads_what_is_written(tmp_path, element, order):
+    array = random_array((7, 9), DTYPES[element]) * (1 + 2j if element == "c64" else 1)
+    np.save(tmp_path / "x.npy", array)
+    copy(tmp_path / "x.npy", f"{tmp_path}/x.raw:{array.dtype},{order}", array.shape, element)
+    assert (tmp_path / "x.raw").read_bytes() == array.astype(array.dtype.newbyteorder(order[0])).tobytes()
+
+
+def test_nothing_is_guessed(tmp_path):
+    path = tmp_path / "x.dat"
+    np.arange(6, dtype="f4").tofile(path)
+    assert read(f"{path}:float32", [None]).tolist() == list(range(6))
+    assert "as in vp.bin:float32" in refusal(path, [6]) and "found `huge`" in refusal(f"{path}:float32,huge", [6])
+    assert "expected 48 bytes of float64 for the shape (2, 3), but found 24" in refusal(f"{path}:float64", [2, 3])
+    assert "expected the shape (6,), but found (3,)" in refusal(f"{path}:float64", [6])
+    assert "Make that size a parameter" in refusal(f"{path}:float32", [None, 3])
+    for words, said in ("float32", "Convert it in the program"), ("float64,fortran", "transpose"):
+        assert said in refusal(f"{path}:float32", [2, 3], target=f"{tmp_path}/y.bin:{words}")
