@@ -112,25 +112,34 @@ bool may_iterate_again(const Worker& worker) {
     next.pop_back();
     if (at >= worker.plan.steps.size() || !seen.insert(at).second) continue;
     const auto& action = worker.plan.steps[plan::StepId(at)].action;
-    if (std::holds_alternative<plan::Iteration>(action) || std::holds_alternative<plan::Call>(action)) return true;
+    if (std::holds_alternative<plan::Iteration>(action) ||
+        std::holds_alternative<plan::Call>(action))
+      return true;
     const auto* jump = std::get_if<plan::Jump>(&action);
-    if (const auto* branch = std::get_if<plan::JumpUnless>(&action)) next.push_back(branch->target.value);
-    if (!std::holds_alternative<plan::Return>(action)) next.push_back(jump ? jump->target.value : at + 1);
+    if (const auto* branch = std::get_if<plan::JumpUnless>(&action))
+      next.push_back(branch->target.value);
+    if (!std::holds_alternative<plan::Return>(action))
+      next.push_back(jump ? jump->target.value : at + 1);
   }
   return false;
 }
 
-/// A piece is on one machine only, and a recovery must never need what is there. So a job that saves
-/// writes pieces only if every recovery would write them again, or if they outlast their machine.
-bool goes_in_pieces(Worker& worker, const files::Location& location, const Instance& instance, const files::Declared& declared) {
+/// A piece is on one machine only, and a recovery must never need what is there. So a job that
+/// saves writes pieces only if every recovery would write them again, or if they outlast their
+/// machine.
+bool goes_in_pieces(Worker& worker, const files::Location& location, const Instance& instance,
+                    const files::Declared& declared) {
   constexpr std::int64_t kLeastBytes = 1 << 20;
-  if (!worker.job.pieces || files::format_of(location) != files::Format::hdf5 || files::is_netcdf(location) || instance.is_sparse() ||
-      instance.region.size() < kLeastBytes / std::max<std::int64_t>(1, size_of(declared.element)) || instance.region.size() == 0)
+  if (!worker.job.pieces || files::format_of(location) != files::Format::hdf5 ||
+      files::is_netcdf(location) || instance.is_sparse() ||
+      instance.region.size() < kLeastBytes / std::max<std::int64_t>(1, size_of(declared.element)) ||
+      instance.region.size() == 0)
     return false;
   const bool is_shared = worker.host.shares_output_directory();
   // Reading back needs every piece on every machine, and after a recovery their old values too.
   const bool is_unsafe = (may_be_read(worker, location) && (worker.host.saves() || !is_shared)) ||
-                         (worker.host.saves() && (worker.written.was_input(location.path) || (!is_shared && may_iterate_again(worker))));
+                         (worker.host.saves() && (worker.written.was_input(location.path) ||
+                                                  (!is_shared && may_iterate_again(worker))));
   return collectives::max_of_all(worker.team, is_unsafe) == 0;
 }
 
@@ -226,8 +235,9 @@ void run_step(Worker& worker, const plan::Write& write) {
   });
   std::optional<std::vector<std::filesystem::path>> old_pieces;
   if (goes_in_pieces(worker, location, instance, declared))
-    old_pieces = dense::write_in_pieces(worker.team, location, declared, worker.instances.dense(instance),
-                           worker.host.saves() ? Durability::synced : Durability::cached, options);
+    old_pieces = dense::write_in_pieces(
+        worker.team, location, declared, worker.instances.dense(instance),
+        worker.host.saves() ? Durability::synced : Durability::cached, options);
   else if (instance.is_sparse())
     sparse::write_entries(worker.files, location, declared, instance.sparse->sorted(worker.team),
                           options);

@@ -19,7 +19,8 @@ std::uint64_t hash_hdf5_values(const Location& location, Share share);
 /// zeros for the array. Returns the offset at which its packed elements lie, in row-major order.
 /// So the serial library is enough for any number of processes to write at once.
 /// With `pieces`, the dataset is a virtual one of those instead.
-std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array, const std::vector<Piece>& pieces);
+std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array,
+                        const std::vector<Piece>& pieces);
 
 /// The one dataset of a Piece's file.
 constexpr char kPieceDataset[] = "data";

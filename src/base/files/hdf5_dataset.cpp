@@ -129,7 +129,8 @@ std::vector<Piece> sources_of(hid_t creation, int rank) {
   std::vector<Piece> sources(count);
   for (std::size_t i = 0; i < count; ++i) {
     hsize_t first[H5S_MAX_RANK], last[H5S_MAX_RANK];
-    const bool is_bounded = h5.H5Sget_select_bounds(Hdf5Id(h5.H5Pget_virtual_vspace(creation, i)), first, last) >= 0;
+    const bool is_bounded =
+        h5.H5Sget_select_bounds(Hdf5Id(h5.H5Pget_virtual_vspace(creation, i)), first, last) >= 0;
     for (int d = 0; d < rank; ++d) {
       const bool is_known = is_bounded && last[d] < INT64_MAX;
       sources[i].box.begin.push_back(is_known ? first[d] : 0);
@@ -142,7 +143,8 @@ std::vector<Piece> sources_of(hid_t creation, int rank) {
 
 bool overlap(const Box& a, const Box& b) {
   for (std::size_t d = 0; d < a.begin.size(); ++d)
-    if (a.begin[d] - b.begin[d] >= b.count[d] || b.begin[d] - a.begin[d] >= a.count[d]) return false;
+    if (a.begin[d] - b.begin[d] >= b.count[d] || b.begin[d] - a.begin[d] >= a.count[d])
+      return false;
   return true;
 }
 
@@ -183,7 +185,8 @@ void Hdf5Dataset::expect_sources(const Box& box) {
     const std::string name = name_from(hdf5().H5Pget_virtual_dsetname, hid_t{creation_}, i);
     const bool is_pattern = (file + name).find('%') != std::string::npos;
     if (!is_pattern && !source_exists(name_from(hdf5().H5Fget_name, hid_t{dataset_}), file, name))
-      throw Malformed(fmt::format("expected {}:{}, a part of this virtual dataset, but found none", file, name));
+      throw Malformed(fmt::format("expected {}:{}, a part of this virtual dataset, but found none",
+                                  file, name));
   }
 }
 

@@ -102,10 +102,12 @@ std::optional<haddr_t> reusable(hid_t file, const std::string& name, hid_t type,
   return offset;
 }
 
-void map_pieces(hid_t creation, const std::vector<hsize_t>& shape, const std::vector<Piece>& pieces) {
+void map_pieces(hid_t creation, const std::vector<hsize_t>& shape,
+                const std::vector<Piece>& pieces) {
   const auto& h5 = hdf5();
   for (const auto& [path, box] : pieces) {
-    std::vector<hsize_t> begin(shape.size(), 0), count = shape;  // Small arrays' dimensions are whole.
+    std::vector<hsize_t> begin(shape.size(), 0),
+        count = shape;  // Small arrays' dimensions are whole.
     std::ranges::copy(box.begin, begin.begin());
     std::ranges::copy(box.count, count.begin());
     const Hdf5Id whole(h5.H5Screate_simple(int(shape.size()), shape.data(), nullptr));
@@ -113,18 +115,21 @@ void map_pieces(hid_t creation, const std::vector<hsize_t>& shape, const std::ve
     h5.H5Sselect_hyperslab(whole, H5S_SELECT_SET, begin.data(), nullptr, count.data(), nullptr);
     std::string pattern;
     for (const char letter : path) pattern.append(letter == '%' ? 2 : 1, letter);
-    hdf5_check(h5.H5Pset_virtual(creation, whole, pattern.c_str(), kPieceDataset, part), "to name a piece");
+    hdf5_check(h5.H5Pset_virtual(creation, whole, pattern.c_str(), kPieceDataset, part),
+               "to name a piece");
   }
 }
 
-haddr_t place_dataset(hid_t file, const std::string& name, const Declared& array, const std::vector<Piece>& pieces) {
+haddr_t place_dataset(hid_t file, const std::string& name, const Declared& array,
+                      const std::vector<Piece>& pieces) {
   const auto& h5 = hdf5();
   std::vector<hsize_t> shape(array.shape.begin(), array.shape.end());
   const Type* item = &array.element;
   for (; item->kind == Type::Kind::small; item = &item->fields[0]) shape.push_back(item->length);
   const Hdf5Id type = packed_type(*item);
   if (h5.H5Lexists(file, name.c_str(), H5P_DEFAULT) > 0) {
-    if (const auto offset = reusable(file, name, type, shape); offset && pieces.empty()) return *offset;
+    if (const auto offset = reusable(file, name, type, shape); offset && pieces.empty())
+      return *offset;
     hdf5_check(h5.H5Ldelete(file, name.c_str(), H5P_DEFAULT), "to replace " + name);
   }
   const Hdf5Id links(h5.H5Pcreate(*h5.H5P_CLS_LINK_CREATE_ID_g));
@@ -153,12 +158,14 @@ std::string dataset_to_write(const Location& output, const Declared& array) {
   return "data";
 }
 
-std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array, const std::vector<Piece>& pieces) {
+std::int64_t start_hdf5(const std::string& draft, const Location& output, const Declared& array,
+                        const std::vector<Piece>& pieces) {
   const std::int64_t bytes = volume(array.shape) * packed_bytes(element_of(array.element));
   hdf5();  // Loaded once, and not by each child.
   Quarantine library(kHdf5Name, [&](std::string_view) {
     const Hdf5Id file = open_draft(draft, output.path);
-    const auto offset = std::int64_t(place_dataset(file, dataset_to_write(output, array), array, pieces));
+    const auto offset =
+        std::int64_t(place_dataset(file, dataset_to_write(output, array), array, pieces));
     if (hdf5().H5Fflush(file, H5F_SCOPE_LOCAL) < 0) throw_errno("cannot write " + draft);
     return std::to_string(offset);
   });

@@ -18,7 +18,7 @@ constexpr std::pair<std::string_view, Format> kEndings[] = {
     {".npy", Format::npy},  {".npz", Format::npz},   {".mtx", Format::matrix_market},
     {".h5", Format::hdf5},  {".hdf5", Format::hdf5}, {".nc", Format::hdf5},
     {".nc4", Format::hdf5}, {".sgy", Format::segy},  {".segy", Format::segy},
- {".bin", Format::raw}, {".raw", Format::raw}, {".dat", Format::raw}};
+    {".bin", Format::raw},  {".raw", Format::raw},   {".dat", Format::raw}};
 
 std::string known_endings() {
   std::vector<std::string_view> endings;

@@ -16,11 +16,14 @@ using Kind = Number::Kind;
 
 // NumPy's short names are left out, since its i8 is our i64.
 const std::map<std::string, Number> kTypes = {
-    {"float16", {Kind::real, 2}},      {"float32", {Kind::real, 4}},        {"float64", {Kind::real, 8}},
-    {"int8", {Kind::integer, 1}},      {"int16", {Kind::integer, 2}},       {"int32", {Kind::integer, 4}},
-    {"int64", {Kind::integer, 8}},     {"uint8", {Kind::natural, 1}},       {"uint16", {Kind::natural, 2}},
-    {"uint32", {Kind::natural, 4}},    {"uint64", {Kind::natural, 8}},      {"complex64", {Kind::complex, 8}},
-    {"complex128", {Kind::complex, 16}}, {"bool", {Kind::boolean, 1}},      {"ibm32", {Kind::ibm_real, 4}}};
+    {"float16", {Kind::real, 2}},        {"float32", {Kind::real, 4}},
+    {"float64", {Kind::real, 8}},        {"int8", {Kind::integer, 1}},
+    {"int16", {Kind::integer, 2}},       {"int32", {Kind::integer, 4}},
+    {"int64", {Kind::integer, 8}},       {"uint8", {Kind::natural, 1}},
+    {"uint16", {Kind::natural, 2}},      {"uint32", {Kind::natural, 4}},
+    {"uint64", {Kind::natural, 8}},      {"complex64", {Kind::complex, 8}},
+    {"complex128", {Kind::complex, 16}}, {"bool", {Kind::boolean, 1}},
+    {"ibm32", {Kind::ibm_real, 4}}};
 
 /// Whether `word` is `key` and then a count.
 bool read_count(std::string_view word, std::string_view key, std::int64_t& count) {
@@ -41,7 +44,9 @@ RawLayout::RawLayout(const std::string& words) {
   std::istringstream list(words);
   std::string word;
   if (!std::getline(list, word, ',') || !kTypes.contains(word))
-    throw Malformed("expected NumPy's name for its type after the path, as in vp.bin:float32 or vp.bin:int16,big,fortran");
+    throw Malformed(
+        "expected NumPy's name for its type after the path, as in vp.bin:float32 or "
+        "vp.bin:int16,big,fortran");
   number = kTypes.at(word);
   while (std::getline(list, word, ',')) {
     if (word == "big" || word == "little")
@@ -49,16 +54,19 @@ RawLayout::RawLayout(const std::string& words) {
     else if (word == "fortran" || word == "c")
       is_column_major = word == "fortran";
     else if (!read_count(word, "skip=", skipped) && !read_count(word, "trailing=", trailing))
-      throw Malformed(fmt::format("expected big, little, fortran, c, skip=BYTES or trailing=BYTES, but found `{}`", word));
+      throw Malformed(fmt::format(
+          "expected big, little, fortran, c, skip=BYTES or trailing=BYTES, but found `{}`", word));
   }
 }
 
-std::unique_ptr<DenseSource> open_raw(FileDescriptor file, const RawLayout& layout, const Declared& array) {
+std::unique_ptr<DenseSource> open_raw(FileDescriptor file, const RawLayout& layout,
+                                      const Declared& array) {
   Shape inner, outer = array.shape;
   innermost(array.element, inner);
   const std::int64_t item = volume(Shape{volume(inner), layout.number.bytes});
   const std::int64_t bytes = file.size() - layout.skipped - layout.trailing;
-  if (outer.size() == 1 && item > 0) outer[0] = std::max<std::int64_t>(bytes, 0) / item;  // It may be a `?`.
+  if (outer.size() == 1 && item > 0)
+    outer[0] = std::max<std::int64_t>(bytes, 0) / item;  // It may be a `?`.
   if (const std::int64_t needed = volume(Shape{volume(outer), item}); needed != bytes)
     throw Malformed(fmt::format("expected {} bytes of {} for the shape {}, but found {}", needed,
                                 to_string(layout.number), to_string(outer), bytes));
@@ -66,8 +74,12 @@ std::unique_ptr<DenseSource> open_raw(FileDescriptor file, const RawLayout& layo
   auto source = std::make_unique<StridedSource>();
   const std::span<const std::int64_t> extents = outer;
   for (std::size_t d = 0; d < outer.size(); ++d)
-    source->strides.push_back(bytes == 0 ? 0 : item * volume(layout.is_column_major ? extents.first(d) : extents.subspan(d + 1)));
-  for (const std::int64_t step : row_major_strides(inner)) source->strides.push_back(step * layout.number.bytes);
+    source->strides.push_back(
+        bytes == 0
+            ? 0
+            : item * volume(layout.is_column_major ? extents.first(d) : extents.subspan(d + 1)));
+  for (const std::int64_t step : row_major_strides(inner))
+    source->strides.push_back(step * layout.number.bytes);
   source->shape = outer;
   source->shape.insert(source->shape.end(), inner.begin(), inner.end());
   source->element = Element::of(layout.number);
@@ -79,16 +91,21 @@ std::unique_ptr<DenseSource> open_raw(FileDescriptor file, const RawLayout& layo
 void expect_writable(const RawLayout& layout, const Declared& array) {
   Shape inner;
   const Element element = element_of(innermost(array.element, inner));
-  if (element.is_record() || element.fields[0].number != Number{layout.number.kind, layout.number.bytes})
-    throw Malformed(fmt::format("expected an array of {}, but found one of {}. Convert it in the program",
-                                to_string(layout.number), to_string(array.element)));
+  if (element.is_record() ||
+      element.fields[0].number != Number{layout.number.kind, layout.number.bytes})
+    throw Malformed(
+        fmt::format("expected an array of {}, but found one of {}. Convert it in the program",
+                    to_string(layout.number), to_string(array.element)));
   if ((layout.is_column_major && array.shape.size() > 1) || layout.skipped || layout.trailing)
-    throw Malformed("a raw output is row-major, with nothing before or after. For Fortran's order, write the array's transpose");
+    throw Malformed(
+        "a raw output is row-major, with nothing before or after. For Fortran's order, write the "
+        "array's transpose");
 }
 
 void reverse_bytes(Number number, std::span<std::byte> elements) {
   const int width = number.kind == Kind::complex ? number.bytes / 2 : number.bytes;
-  for (auto part = elements.begin(); part != elements.end(); part += width) std::reverse(part, part + width);
+  for (auto part = elements.begin(); part != elements.end(); part += width)
+    std::reverse(part, part + width);
 }
 
 }  // namespace tessel::files

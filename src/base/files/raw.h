@@ -1,5 +1,5 @@
-// Raw binary: elements and nothing else. What a header would say follows the path's colon instead, as
-// in vp.bin:float32,big,fortran,skip=4. The shape is the one that the program declares.
+// Raw binary: elements and nothing else. What a header would say follows the path's colon instead,
+// as in vp.bin:float32,big,fortran,skip=4. The shape is the one that the program declares.
 #pragma once
 
 #include "base/files/source.h"
@@ -15,7 +15,8 @@ struct RawLayout {
   std::int64_t skipped = 0, trailing = 0;  // Bytes.
 };
 
-std::unique_ptr<DenseSource> open_raw(FileDescriptor file, const RawLayout& layout, const Declared& array);
+std::unique_ptr<DenseSource> open_raw(FileDescriptor file, const RawLayout& layout,
+                                      const Declared& array);
 
 /// Throws Malformed unless the array can be written so: as it is, but for the order of its bytes.
 void expect_writable(const RawLayout& layout, const Declared& array);

@@ -77,8 +77,8 @@ std::unique_ptr<Source> open_source(const Location& location, const Declared& ar
       return open_hdf5(location, array.element);
     case Format::segy:
       return open_segy(std::move(file), array.shape.size(), location.dataset);
- case Format::raw:
- return open_raw(std::move(file), RawLayout(location.dataset), array);
+    case Format::raw:
+      return open_raw(std::move(file), RawLayout(location.dataset), array);
   }
   TESSEL_UNREACHABLE("unknown format");
 }
@@ -251,11 +251,13 @@ void Reader::read_entries(Share share, const EntryVisitor& visit) {
 }
 
 std::int64_t measure(const Location& location, const Declared& array, int dimension) {
-  return naming(location, array,
-                [&] {
+  return naming(location, array, [&] {
     if (format_of(location) == Format::raw && array.shape.size() > 1)
-      throw Malformed("a raw file has no shape, so it can give a `?` only to an array of one dimension. Make that size a parameter");
-    return measure_source(*open_source(location, array), array, dimension); });
+      throw Malformed(
+          "a raw file has no shape, so it can give a `?` only to an array of one dimension. Make "
+          "that size a parameter");
+    return measure_source(*open_source(location, array), array, dimension);
+  });
 }
 
 Description describe(const Location& location) {

@@ -56,7 +56,8 @@ Shape geometry(segy_file* segy, int traces, long start, int trace_bytes) {
 
 }  // namespace
 
-std::unique_ptr<DenseSource> open_segy(FileDescriptor file, std::size_t rank, const std::string& trace_field) {
+std::unique_ptr<DenseSource> open_segy(FileDescriptor file, std::size_t rank,
+                                       const std::string& trace_field) {
   rank += !trace_field.empty();  // As if it had samples.
   const Segy segy = open_with_segyio(file.name(), "rb");
   char header[SEGY_BINARY_HEADER_SIZE];

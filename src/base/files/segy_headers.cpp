@@ -68,15 +68,18 @@ Element trace_header(const std::string& name, bool big_endian) {
     const int end = field + 1 == std::end(kFields) ? kHeaderBytes + 1 : field[1].byte;
     const std::string_view short_name = field->in_seismic_unix;
     const bool is_unsigned = short_name == "ns" || short_name == "dt";
-    const Number number{is_unsigned ? Number::Kind::natural : Number::Kind::integer, end - field->byte, big_endian};
+    const Number number{is_unsigned ? Number::Kind::natural : Number::Kind::integer,
+                        end - field->byte, big_endian};
     for (const char* spelling : {field->in_seismic_unix, field->in_segyio}) {
       if (spelling == name) return {{{number, std::size_t(field->byte - 1)}}, kHeaderBytes};
       all.add(spelling, Element::of(number), field->byte - 1);
     }
   }
   if (name == "headers") return all;
-  throw Malformed(fmt::format(
-      "expected `headers`, or a trace header's name in Seismic Unix or segyio, such as sx or SourceX, but found `{}`", name));
+  throw Malformed(
+      fmt::format("expected `headers`, or a trace header's name in Seismic Unix or segyio, such as "
+                  "sx or SourceX, but found `{}`",
+                  name));
 }
 
 }  // namespace tessel::files

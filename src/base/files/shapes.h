@@ -40,7 +40,8 @@ struct Box {
   TESSEL_FIELDS(begin, count)
 };
 
-/// A box of a virtual dataset that another file holds. Its path starts from the dataset's own folder.
+/// A box of a virtual dataset that another file holds. Its path starts from the dataset's own
+/// folder.
 struct Piece {
   std::string path;
   Box box;

@@ -111,7 +111,8 @@ Writer::Writer(const Location& location, Declared array, const DraftAddress& dra
       entries_(draft.entries),
       element_(element_of(array_.element)) {
   if (format_ != Format::raw) return;
-  if (const Number number = RawLayout(location.dataset).number; number.big_endian) reversed_ = number;
+  if (const Number number = RawLayout(location.dataset).number; number.big_endian)
+    reversed_ = number;
 }
 
 void Writer::write_run(std::int64_t first, std::int64_t count, const std::byte* elements) {

@@ -30,6 +30,7 @@ struct Region {
   Range axes[N];
 };
 
+/// Use this and not the builtin, which GCC 10 lacks.
 template <class To, class From>
 inline To bit_cast(From from) {
 #if __has_builtin(__builtin_bit_cast)

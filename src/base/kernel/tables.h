@@ -50,13 +50,13 @@ constexpr int32_t kLongestTable = 1 << 30;
 template <class T, Float Real, Integer Bits>
 inline T look_up_at_bits(Table<T> table, T otherwise, Bits bits, int64_t count) {
   constexpr Bits kSign = Bits(1) << (8 * sizeof(Bits) - 1);
-  constexpr Bits kFar = __builtin_bit_cast(Bits, Real(kLongestTable)),
-                 kInfinity = __builtin_bit_cast(Bits, Real(__builtin_inf()));
+  const Bits kFar = bit_cast<Bits>(Real(kLongestTable)),
+             kInfinity = bit_cast<Bits>(Real(__builtin_inf()));
   // On the bits, since GCC turns comparisons of floats into branches, and those into a mess of
   // masks.
   const Bits size = bits & ~kSign;
   const Bits near = ((bits & kSign) | min(size, kFar)) & -Bits(size <= kInfinity);
-  const int32_t position = int32_t(__builtin_bit_cast(Real, near));
+  const int32_t position = int32_t(bit_cast<Real>(near));
   const bool is_inside = uint32_t(position) < uint32_t(count);
   const T found = table.first[position & -int32_t(is_inside)];
   return is_inside ? found : otherwise;
@@ -64,11 +64,11 @@ inline T look_up_at_bits(Table<T> table, T otherwise, Bits bits, int64_t count) 
 
 template <class T>
 inline T look_up_at_float(Table<T> table, T otherwise, float x, int64_t count) {
-  return look_up_at_bits<T, float>(table, otherwise, __builtin_bit_cast(int32_t, x), count);
+  return look_up_at_bits<T, float>(table, otherwise, bit_cast<int32_t>(x), count);
 }
 template <class T>
 inline T look_up_at_float(Table<T> table, T otherwise, double x, int64_t count) {
-  return look_up_at_bits<T, double>(table, otherwise, __builtin_bit_cast(int64_t, x), count);
+  return look_up_at_bits<T, double>(table, otherwise, bit_cast<int64_t>(x), count);
 }
 
 // Each takes any position to one of the first `count`, or to 0 if there are none. Most are inside.

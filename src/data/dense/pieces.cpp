@@ -32,13 +32,15 @@ struct WrittenTile {
 fs::path folder_of(const files::Location& location, const files::Declared& declared) {
   std::string dataset;
   for (const char letter : files::dataset_to_write(location, declared))
-    dataset += std::isalnum(static_cast<unsigned char>(letter)) || letter == '_' ? std::string(1, letter)
-                                                                                 : fmt::format("-{:02x}", std::uint8_t(letter));
+    dataset += std::isalnum(static_cast<unsigned char>(letter)) || letter == '_'
+                   ? std::string(1, letter)
+                   : fmt::format("-{:02x}", std::uint8_t(letter));
   return fs::path(location.path + ".pieces").filename() / dataset;
 }
 
 /// Shows `visit` the box's elements in row-major order, about a megabyte at a time.
-void for_each_run(const Tile& tile, const Box& box, const std::function<void(std::span<const std::byte>)>& visit) {
+void for_each_run(const Tile& tile, const Box& box,
+                  const std::function<void(std::span<const std::byte>)>& visit) {
   constexpr std::size_t kRunBytes = 1 << 20;
   Bytes waiting;
   for_each_row(tile.patch, box, [&](std::span<const std::byte> row) {
@@ -51,7 +53,8 @@ void for_each_run(const Tile& tile, const Box& box, const std::function<void(std
   if (!waiting.empty()) visit(waiting);
 }
 
-WrittenTile write_tile(const fs::path& folder, const Tile& tile, const Box& box, const Type& type, Durability durability) {
+WrittenTile write_tile(const fs::path& folder, const Tile& tile, const Box& box, const Type& type,
+                       Durability durability) {
   const files::Element element = files::element_of(type);
   WrittenTile written{tile.number, box};
   const files::Declared declared{files::kPieceDataset, type, written.place().count};
@@ -59,9 +62,11 @@ WrittenTile write_tile(const fs::path& folder, const Tile& tile, const Box& box,
   Bytes buffer;
   for_each_run(tile, box, [&](std::span<const std::byte> run) {
     const std::int64_t count = run.size() / element.bytes;
-    for (std::int64_t done = 0, step = 1 + (256 << 10) / element.bytes; done < count; done += step) {
+    for (std::int64_t done = 0, step = 1 + (256 << 10) / element.bytes; done < count;
+         done += step) {
       const std::int64_t length = std::min(step, count - done);
-      hasher.add({files::pack(element, &run[done * element.bytes], length, buffer), length * files::packed_bytes(element)});
+      hasher.add({files::pack(element, &run[done * element.bytes], length, buffer),
+                  length * files::packed_bytes(element)});
     }
   });
   written.hash = hasher.value();
@@ -91,9 +96,11 @@ std::vector<fs::path> others_in(const fs::path& folder, const std::vector<Writte
 
 }  // namespace
 
-std::vector<fs::path> write_in_pieces(collectives::Team& team, const files::Location& location, const files::Declared& declared,
-                     const Array& array, Durability durability, files::DraftOptions options) {
-  const fs::path relative = folder_of(location, declared), folder = directory_of(location.path) / relative;
+std::vector<fs::path> write_in_pieces(collectives::Team& team, const files::Location& location,
+                                      const files::Declared& declared, const Array& array,
+                                      Durability durability, files::DraftOptions options) {
+  const fs::path relative = folder_of(location, declared),
+                 folder = directory_of(location.path) / relative;
   const bool is_first_here = team.endpoint().placement().seat_of(team.rank()) == 0;
   std::vector<WrittenTile> own;
   together(team, [&] {
@@ -106,12 +113,14 @@ std::vector<fs::path> write_in_pieces(collectives::Team& team, const files::Loca
   });
   const std::vector<WrittenTile> all = collectives::concatenate(team, own);
   // Listed now, so that a worker which freezes and wakes much later removes nothing newer.
-  const std::vector<fs::path> stale = is_first_here ? others_in(folder, all) : std::vector<fs::path>();
+  const std::vector<fs::path> stale =
+      is_first_here ? others_in(folder, all) : std::vector<fs::path>();
   collectives::barrier(team);
 
   together(team, [&] {
     if (team.rank() != 0) return;
-    for (const WrittenTile& tile : all) options.pieces.push_back({relative / tile.file_name(), tile.place()});
+    for (const WrittenTile& tile : all)
+      options.pieces.push_back({relative / tile.file_name(), tile.place()});
     files::Draft(location, declared, options).publish(durability);
   });
   return stale;

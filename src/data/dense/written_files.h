@@ -54,7 +54,9 @@ class WrittenFiles {
   /// Whether the file is there only because lost iterations wrote it.
   bool is_from_lost_iterations(const std::string& path) const;
   void note_input(const std::string& path);
-  bool was_input(const std::string& path) const { return state_.read.contains(files::entry_of(path)); }
+  bool was_input(const std::string& path) const {
+    return state_.read.contains(files::entry_of(path));
+  }
 
   /// These go round each write. `may_be_read` says whether any step might read that path.
   files::DraftOptions begin_write(const std::string& path, bool may_be_read,

@@ -132,7 +132,10 @@ void add_options(CLI::App& command, RunOptions& run) {
   option(command, "--events", "FILE", request.events, "Append what happens, as JSON lines");
   command.add_flag("-q,--quiet", request.quiet, "Show no progress");
   command.add_flag("--interpret", run.interpret, "Use the slow reference interpreter");
-  command.add_flag("--pieces", request.job.pieces, "`output m` is m.h5, whose values stay on the machines in pieces")->excludes("--interpret");
+  command
+      .add_flag("--pieces", request.job.pieces,
+                "`output m` is m.h5, whose values stay on the machines in pieces")
+      ->excludes("--interpret");
   add_machines(command, run);
   add_checkpoints(command, run);
   command.footer(kRunExamples);
