@@ -1,5 +1,8 @@
 # The language's spelling, and a checker that keeps the tree small
 
+*Later: [numpy-rules.md](numpy-rules.md) overturns integer `/` and tightens the rule for arrays without subscripts, and [tables.md](tables.md) lets any
+function read arrays for each element.*
+
 **Problem.** The design gave the language's meaning and a spelling that no parser had seen. Two back ends, the interpreter and
 the compiler, must agree on all of it, and a user must never see the C++ compiler's errors. Every construct that reaches them is
 written twice and can be wrong twice.
