@@ -283,7 +283,7 @@ def test_a_vast_matrix_is_built_and_its_diagonal_used_without_an_annotation(tess
     assert tessel("run", program, "-n", 3).stdout == "1249999.75\n"
     explained = tessel("explain", program, "--input", ".", "-n", 2).stdout
     assert "`A` is sparse, since it is computed from few entries: 1999999 of" in explained
-    assert "visits 1999999 entries where they lie" in explained
+    assert "nonzeros live" in explained
 
 
 VAST = {

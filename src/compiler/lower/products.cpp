@@ -55,6 +55,9 @@ bool may_read_border(const Builder& builder, const Match& match, const Space& sp
   return false;
 }
 
+/// So many vectors fill a cache line. They cost about as much as three would one by one.
+constexpr int kMostLanes = 8, kLeastForLanes = 3;
+
 /// One reduction on its way to being a Product.
 class ProductLowering {
  public:
@@ -122,11 +125,9 @@ class ProductLowering {
     describe_kernels();
     if (batch_.empty())
       return lower_value(builder_, result_at(emit_lanes({}), match_.result_subscripts), site_);
-    constexpr std::int64_t kMostLanes = 8;
-    const std::int64_t count =
-        builder_.known_count(site_.space.region.axes[batch_[0]]).value_or(INT64_MAX);
-    product_.info.lanes = int(std::clamp<std::int64_t>(count, 1, kMostLanes));
+    const std::int64_t count = builder_.known_count(site_.space.region.axes[batch_[0]]).value_or(0);
     if (count < 1 || count > kMostLanes) return emit_in_turns();
+    product_.info.lanes = int(count);
     return lower_value(
         builder_, lane_of(result_at(emit_lanes(integer(0)), match_.result_subscripts), integer(0)),
         site_);
@@ -273,14 +274,12 @@ class ProductLowering {
     const ArrayId results = builder_.temporary("the results of a product", expr_.type, all.region);
     const VariableId next = builder_.new_local("", Type::integer());
     builder_.declare(next, integer(0), false);
-    const Label done = builder_.new_label();
-    const auto turn = [&] {
+    const auto turn = [&](Label done, int least) {
       const Expr first = builder_.read(builder_.hold(builder_.read(next))),
                  end = add(first, integer(product_.info.lanes));
-      builder_.emit(
-          If{builder_.hold(apply(Op::less, Type::boolean(), {first, of_batch("range_count")})),
-             {},
-             {{Exit{done}, builder_.span}}});
+      const Expr has_enough = apply(Op::less_equal, Type::boolean(),
+                                    {add(first, integer(least)), of_batch("range_count")});
+      builder_.emit(If{builder_.hold(has_enough), {}, {{Exit{done}, builder_.span}}});
       const Expr lanes = builder_.at_index(emit_lanes(first), side_);
       const Expr these =
           builtin("range_meet", Type::region(1),
@@ -293,8 +292,12 @@ class ProductLowering {
                            builder_.at_index(results, all), lane_of(lanes, first));
       builder_.assign(next, end);
     };
-    builder_.emit(
-        Scope{done, builder_.collect([&] { builder_.emit(Repeat{builder_.collect(turn)}); })});
+    for (const int lanes : {kMostLanes, 1}) {
+      product_.info.lanes = lanes;
+      const Label done = builder_.new_label();
+      Block turns = builder_.collect([&] { turn(done, std::min(lanes, kLeastForLanes)); });
+      builder_.emit(Scope{done, {{Repeat{std::move(turns)}, builder_.span}}});
+    }
     std::vector<Expr> subscripts = match_.result_subscripts;
     subscripts.push_back(builder_.read(batch_index()));
     return lower_value(builder_, result_at(results, std::move(subscripts)), site_);
