@@ -117,3 +117,22 @@ var y: [Rows] f32
 print y
 """)
     assert tessel("run", program, "-n", 2).stdout == "[400000 400000]\n"
+
+
+def test_two_products_share_a_reading_and_keep_their_bits(tessel):
+    program = tessel.write(DECLARATIONS + """
+var v: [Rows] f64
+z = 1
+for trip in 0..3 {
+  [i in Rows] y = sum[j in Columns](A[i, j] * sin(x[j]))
+  [i in Rows] v = sum[j in Columns](A[i, j] * z[j])
+  z = cos(z + x * sum(y * v))
+}
+output y, v""")
+    assert tessel("explain", program).stdout.count("start the exchange for the product") == 1
+    for shape in "few", "many":
+        values = make_inputs(tessel.directory, shape)
+        tessel("run", program, "-n", 3, "--output", "paired")
+        tessel("run", program, "-n", 3, "--output", "apart", "--no-fusion")
+        assert files_in(tessel.directory / "paired") == files_in(tessel.directory / "apart")
+        np.testing.assert_allclose(np.load(tessel.directory / "paired/y.npy"), values["A"] @ np.sin(values["x"]), atol=1e-9)

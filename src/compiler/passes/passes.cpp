@@ -27,6 +27,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
     run(delay_swaps, "delay_swaps");
     run(rotate_loops, "rotate_loops");
     run(find_round_trips, "find_round_trips");
+    run(pair_products, "pair_products");
     run(schedule, "schedule");
     run(drop_dead_stores, "drop_dead_stores");
     run(overwrite_dying_arrays, "overwrite_dying_arrays");

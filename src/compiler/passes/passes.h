@@ -47,6 +47,10 @@ void rotate_loops(ir::Program& program);
 /// Finds A^T (w (A x)), so that the operator can be read once for both products.
 void find_round_trips(ir::Program& program);
 
+/// Lets two neighbouring products with one matrix, such as A r and A p, share a reading of it and
+/// an exchange.
+void pair_products(ir::Program& program);
+
 /// Reorders each block into as few rounds as its dependences allow, and then into few sweeps.
 ///
 /// A round is about ten hops at 1,000 processes however few bytes it carries, and a sweep is a trip
