@@ -8,16 +8,29 @@
 
 namespace tessel::kernel {
 
+namespace detail {
+/// The barriers keep this one instruction and a blend. Without them GCC follows a NaN from each call
+/// into the next, and the vectorised loop has a mask for every path.
+template <Real T>
+inline T unless_nan(T y, T otherwise) {
+#if __has_builtin(__builtin_assoc_barrier)
+  if constexpr (Float<T>) {
+    const T kept = __builtin_assoc_barrier(otherwise);
+    return __builtin_assoc_barrier(y == y ? kept : y);
+  }
+#endif
+  return y == y ? otherwise : y;
+}
+}  // namespace detail
+
 /// NaN if either is, as in NumPy. On a tie these give `x`.
 template <Real T>
 inline T min(T x, T y) {
-  const T unless_y_is_nan = y < x ? y : x;
-  return y == y ? unless_y_is_nan : y;
+  return detail::unless_nan(y, y < x ? y : x);
 }
 template <Real T>
 inline T max(T x, T y) {
-  const T unless_y_is_nan = x < y ? y : x;
-  return y == y ? unless_y_is_nan : y;
+  return detail::unless_nan(y, x < y ? y : x);
 }
 template <Real T>
 inline T clamp(T x, T low, T high) {
