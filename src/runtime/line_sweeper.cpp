@@ -1,6 +1,7 @@
 #include "runtime/line_sweeper.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "data/reductions/carries.h"
@@ -167,9 +168,12 @@ bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
     return total;
   };
   const double with_elements = slowest({all, layout, situation.anchor}, [&](int, const Box& share) {
+    const double tiles_per_line =
+        double(projection(all, lines_.reduced).size()) / projection(share, lines_.reduced).size();
+    const double state_bytes =
+        double(projection(share, lines_.kept).size()) * operation_.state_bytes();
     return share.size() +
-           kMoved * (projection(share, lines_.kept).size() * operation_.state_bytes() +
-                     table_bytes(share));
+           kMoved * (std::bit_width(std::uint64_t(tiles_per_line)) * state_bytes + table_bytes(share));
   });
 
   const auto positions = to_positions(situation.anchor, layout.region());

@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from support import events_in
+
 # `flat` and `bulky` hash their elements in order, so one that is lost, doubled or moved shows.
 PROGRAM = """
 region I = [0..?]
@@ -83,3 +85,27 @@ def test_agree_with_numpy_in_order(tessel, step, masked):
             tessel("run", program, *how)
             for name, values in expected.items():
                 np.testing.assert_array_equal(np.load(tessel.directory / f"{name}.npy"), values, f"{name} {shape} {how}")
+
+
+WHOLE = """
+param n: int
+region Grid = [0..20, 0..n, 0..n]
+reduction ordered(v: int) noncommutative {
+  state { hash, power: int }
+  identity { power = 1 }
+  accumulate { hash = 31 * hash + v + index; power *= 31 }
+  combine(right) { hash = hash * right.power + right.hash; power *= right.power }
+}
+var x: [Grid] int
+[c in Grid] x = random_int(1, c, 1000)
+iterate pass in 0..20 { print STATEMENT }
+"""
+
+
+@pytest.mark.parametrize("statement, n", [("ordered[Grid where x > 99](x).hash", 150), ("quantile_of(50000, 0.3)(x)", 50)])
+def test_a_whole_reduction_moves_the_fewer_of_its_elements_and_its_states(tessel, statement, n):
+    program = tessel.write(WHOLE.replace("STATEMENT", statement))
+    alone = tessel("run", program, "--set", f"n={n}", "-n", 1, "--tiles", 1).stdout
+    assert tessel("run", program, "--set", f"n={n}", "-n", 8, "--events", "events").stdout == alone
+    sent = events_in(tessel.directory / "events", "finished")[-1]["sent_bytes"]
+    assert sent / 20 < (0.1 if "ordered" in statement else 1.2) * 8 * 20 * n * n

@@ -16,7 +16,7 @@ inline T unless_nan(T y, T otherwise) {
 #if __has_builtin(__builtin_assoc_barrier)
   if constexpr (Float<T>) {
     const T kept = __builtin_assoc_barrier(otherwise);
-    return __builtin_assoc_barrier(y == y ? kept : y);
+    return __builtin_assoc_barrier(__builtin_expect(y == y, true) ? kept : y);
   }
 #endif
   return y == y ? otherwise : y;

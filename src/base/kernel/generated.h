@@ -42,6 +42,15 @@ inline Range axis(const Region<N>& region, int dimension) {
   return region.axes[dimension];
 }
 
+/// Tells the C++ compiler what is already so.
+inline Range with_unit_strides(Range range) { return {range.first, range.count, 1}; }
+template <int N>
+inline Region<N> with_unit_strides(Region<N> region) {
+#pragma GCC unroll 6
+  for (Range& range : region.axes) range.stride = 1;
+  return region;
+}
+
 template <class R, class... Factors>
 inline R product(const Factors&... factors) {
   R region;

@@ -320,8 +320,11 @@ Sifter::Sifter(Writer& writer, ReductionId id, const std::string& state,
     before += fmt::format("alignas(64) {} {}[tk::kLanes];\n",
                           writer.type(column_type(writer.type_of(reduction.inputs[i]))), name);
     test += fmt::format("{}[l] = {};\n", name, inputs[i]);
+    // Only this copy is indexed as the program runs, so the first can stay in a register.
+    before_taking += fmt::format(
+        "decltype({0}) {0}_copy;\n__builtin_memcpy({0}_copy, {0}, sizeof {0});\n", name);
     arguments += ", " + inputs[i];
-    held += fmt::format(", {}[l]", name);
+    held += fmt::format(", {}_copy[l]", name);
   }
   test += fmt::format(
       "{{\ntk::Hopeful k{{context}};\nconst bool wanted = {};\n{}_wanted[l] = -int64_t(wanted) | "

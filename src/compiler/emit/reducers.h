@@ -51,7 +51,8 @@ struct Sifter {
   std::string before;  // Goes before the loop over lanes,
   std::string test;    // and this inside it.
   std::string any;     // If this is then true,
-  std::string take;    // this must run for each lane `l`.
+  std::string before_taking;  // this must run once,
+  std::string take;    // and this for each lane `l`.
 };
 
 }  // namespace tessel::emit

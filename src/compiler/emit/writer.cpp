@@ -37,6 +37,11 @@ std::string Writer::load(VariableId name, VariableId from) {
   if (const auto known = program.constants.find(from); known != program.constants.end())
     return fmt::format("const auto {} = {};\n", Writer::name(name), expression(known->second));
   const Type& held = type_of(from);
+  // Finding an index's position divides by the stride, which no vector instruction can.
+  if (const auto region = program.regions.find(from);
+      region != program.regions.end() && std::ranges::all_of(region->second, &Axis::unit_stride))
+    return fmt::format("const auto {} = tk::with_unit_strides(tk::at<{}>(context->frame, {}));\n",
+                       Writer::name(name), type(held), slot(from).value);
   return fmt::format("const auto{} {} = tk::at<{}>(context->frame, {});\n",
                      size_of(held) > kLargestCopy ? "&" : "", Writer::name(name), type(held),
                      slot(from).value);

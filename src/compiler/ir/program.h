@@ -161,9 +161,10 @@ struct If {
   Block then, otherwise;
   enum class Asks {
     the_program,
-    // In these three both branches mean the same, and `then` is the faster where it serves.
+    // In these four both branches mean the same, and `then` is the faster where it serves.
     if_listable,
     if_table_fits,
+    if_less_moves,
     if_updates_are_few,
     if_rows_are_whole,  // Has only an `otherwise`, which does what a Recurrence could not.
     if_first_trip,      // Has only a `then`, whose results a loop keeps.
@@ -326,6 +327,7 @@ struct Program {
   IdVector<ReductionId, Reduction> reductions;
   IdVector<ProductId, Product> products;
   IdVector<ProcedureId, Procedure> procedures;
+  std::map<VariableId, Axes> regions;  // What is known of each variable that holds one.
   /// For the number of each axis that counts a ListPattern's entries, the arrays of their indices.
   std::map<std::uint32_t, std::vector<ArrayId>> lists;
 };

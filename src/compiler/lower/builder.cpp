@@ -89,7 +89,7 @@ VariableId Builder::new_variable(std::string name, Type type) {
 void Builder::declare(VariableId variable, std::optional<Expr> value, bool constant) {
   program.procedures[procedure].variables.push_back(variable);
   if (constant && value && value->type.kind == Type::Kind::region) {
-    regions_[variable] = axes_of(*value);
+    program.regions[variable] = axes_of(*value);
     definitions_.insert_or_assign(variable, *value);
   }
   if (constant) constants_.insert(variable);
@@ -123,7 +123,7 @@ const Expr* Builder::definition_of(const Expr& region) const {
 /// Value numbering: equal expressions over constants give equal ranges.
 Axes Builder::axes_of(const Expr& region) {
   if (region.op == Op::variable)
-    if (const auto known = regions_.find(VariableId(region.id)); known != regions_.end())
+    if (const auto known = program.regions.find(VariableId(region.id)); known != program.regions.end())
       return known->second;
   if (region.op == Op::axis) return {axes_of(region.operands[0])[region.id]};
   Axes axes;
@@ -201,7 +201,7 @@ Region Builder::unknown_region(int rank, bool unit_strides) {
   constants_.insert(variable);
   Axes axes = axes_of(read(variable));
   for (Axis& axis : axes) axis.unit_stride |= unit_strides;
-  return {variable, regions_[variable] = axes};
+  return {variable, program.regions[variable] = axes};
 }
 
 ArrayId Builder::new_array(Array array) {

@@ -97,7 +97,6 @@ class Builder {
 
   Block* block_ = nullptr;
   std::set<VariableId> constants_;
-  std::map<VariableId, Axes> regions_;
   std::map<VariableId, Expr> definitions_;
   std::vector<std::pair<Expr, Axes>> region_values_;
   std::map<std::uint32_t, std::int64_t> firsts_, counts_;  // By the number of an axis.

@@ -59,6 +59,16 @@ void unify_in(tree::Program& program, tree::Block& block) {
   });
 }
 
+/// The same use of a reduction, which gives its state.
+Expr without_finalize(Builder& builder, Expr expr) {
+  tree::Program& source = builder.program.source;
+  tree::Reduction steps = source.reductions[expr.reduce[0].reduction];
+  steps.finalize = {{tree::Return{builder.read(steps.state)}}};
+  expr.type = steps.result = source.variables[steps.state].type;
+  expr.reduce[0].reduction = source.reductions.add(std::move(steps));
+  return expr;
+}
+
 /// Replaces parts of `accumulate` by new inputs.
 class InputFinder {
  public:
@@ -175,19 +185,39 @@ void unify_integer_sums(tree::Program& program) {
 std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr) {
   tree::Program& source = builder.program.source;
   tree::Reduce& use = expr.reduce[0];
-  tree::Reduction steps = source.reductions[use.reduction];
+  const tree::Reduction steps = source.reductions[use.reduction];
   for (Expr& parameter : use.parameters)
     parameter = builder.read(builder.hold(lower_value(builder, parameter)));
 
   tree::Function finalize{steps.name, steps.span, true, steps.parameters, {}, steps.result};
   finalize.parameters.insert(finalize.parameters.begin(), steps.state);
-  finalize.body = std::exchange(steps.finalize, {{tree::Return{builder.read(steps.state)}}});
+  finalize.body = steps.finalize;
   Expr call = apply(Op::call, expr.type, use.parameters);
   call.id = source.functions.add(std::move(finalize)).value;
 
-  expr.type = steps.result = source.variables[steps.state].type;
-  use.reduction = source.reductions.add(std::move(steps));
-  return {std::move(expr), std::move(call)};
+  return {without_finalize(builder, std::move(expr)), std::move(call)};
+}
+
+Expr by_rows(Builder& builder, Expr whole) {
+  tree::Reduce& rows = whole.reduce[0];
+  const Region region = lower_space(builder, rows.domain).region;
+  std::vector<std::pair<Region, int>> leading;
+  for (int d = 0; d + 1 < region.rank(); ++d) leading.emplace_back(region, d);
+
+  Expr row = without_finalize(builder, whole);
+  row.reduce[0].domain.indices = {rows.domain.indices.back()};
+  row.reduce[0].domain.region = axis(builder.program, region, region.rank() - 1);
+
+  tree::Reduction steps = builder.program.source.reductions[rows.reduction];
+  steps.inputs = {steps.right};
+  steps.accumulate = steps.combine;
+  steps.accumulate_run.reset();
+  steps.sees_index = false;
+  rows.reduction = builder.program.source.reductions.add(std::move(steps));
+  rows.domain.indices.pop_back();
+  rows.domain = {rows.domain.indices, builder.read(builder.product(leading).variable)};
+  rows.inputs = {std::move(row)};
+  return whole;
 }
 
 std::optional<Expr> lower_with_guarded_finalize(Builder& builder, const Expr& expr,

@@ -26,6 +26,9 @@ void make_mask_an_input(Builder& builder, Reduction& use, std::vector<Expr>& inp
 /// first operand, that state.
 std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr);
 
+/// A whole reduction over several dimensions, as a reduction of the states of its rows.
+Expr by_rows(Builder& builder, Expr whole);
+
 /// A `finalize` that can fail must not run where the site's guard leaves its result unwanted. If
 /// that is a danger, reduces only as far as the states, and finalizes them under the guard.
 std::optional<Expr> lower_with_guarded_finalize(Builder& builder, const Expr& expr,

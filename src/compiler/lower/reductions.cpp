@@ -80,6 +80,13 @@ class ReduceLowering {
     return kept_.empty() ? whole() : along_dimensions();
   }
 
+  /// A whole reduction as one line, so that it can run where its one result lies.
+  Expr as_one_line() {
+    keeps_all_ = true;
+    begin();
+    return along_dimensions();
+  }
+
   /// Takes each part of a whole reduction's result to its owner in a new array.
   ArrayId spread(const Strand& strand) {
     begin();
@@ -153,7 +160,7 @@ class ReduceLowering {
     };
     const bool guarded = reduce_.form == Form::fold && any_uses(outer_.space.indices);
     for (int d = 0; const VariableId& index : outer_.space.indices) {
-      if (any_uses({&index, 1}) || (guarded && uses(outer_.guard, {&index, 1}))) {
+      if (keeps_all_ || any_uses({&index, 1}) || (guarded && uses(outer_.guard, {&index, 1}))) {
         indices.push_back(index);
         dimensions.emplace_back(outer_.space.region, d);
       }
@@ -182,7 +189,7 @@ class ReduceLowering {
     std::vector<int> order(indices.size());
     std::iota(order.begin(), order.end(), 0);
     const auto all = values();
-    if (outer_count == 0 || std::ranges::none_of(all, names_array)) return order;
+    if (outer_count == 0 || keeps_all_ || std::ranges::none_of(all, names_array)) return order;
     std::vector<int> wanted = order;
     if (const Expr* anchor = find_anchor(all, indices, indices.size())) {
       wanted = *dimensions_followed(*anchor, indices);
@@ -281,6 +288,7 @@ class ReduceLowering {
   const Site& outer_;
   Site site_;
   std::vector<int> kept_, reduced_;  // Dimensions of the site, each in the order written.
+  bool keeps_all_ = false;  // Of the outer indices, used or not.
   ReductionId id_;
   std::vector<Expr> inputs_;
 };
@@ -302,6 +310,62 @@ tree::ReductionId declare_pick(Builder& builder, const Type& type) {
   return builder.program.source.reductions.add(std::move(pick));
 }
 
+Space space_of_one(Builder& builder) {
+  return {{builder.new_local("", Type::integer())},
+          builder.region(apply(Op::range, Type::region(1), {integer(0), integer(1)}))};
+}
+
+/// Whether the reduction's inputs, over its dimensions from `first` on, take at least `bytes`.
+Expr has_bytes(Builder& builder, const tree::Reduce& reduce, int first, double bytes) {
+  const auto real = [](Expr whole) { return apply(Op::convert, Type::real(), {std::move(whole)}); };
+  const Region region = lower_space(builder, reduce.domain).region;
+  const bool sees_index = builder.program.source.reductions[reduce.reduction].sees_index;
+  std::int64_t each = 0;
+  for (const Expr& input : std::span(reduce.inputs).first(reduce.inputs.size() - sees_index))
+    each += std::max<std::int64_t>(8, size_of(input.type));  // It comes from an array, most likely.
+  Expr total = real(integer(each));
+  for (int d = first; d < region.rank(); ++d) {
+    const Expr count = builtin("range_count", Type::integer(), {axis(builder.program, region, d)});
+    total = apply(Op::multiply, total.type, {total, real(count)});
+  }
+  return apply(Op::less_equal, Type::boolean(), {real(integer(bytes)), total});
+}
+
+/// A whole reduction gives every process every state, and one that keeps order over several
+/// dimensions first deals its elements out in that order. If another way may move fewer bytes, emits
+/// both, for the sizes to choose between.
+std::optional<Expr> lower_moving_less(Builder& builder, const Expr& expr, const Site& site) {
+  constexpr std::size_t kLargeState = 64 << 10, kLeastGain = 4;
+  const tree::Reduce& reduce = expr.reduce[0];
+  if (reduce.form != Form::fold || uses(expr, site.space.indices)) return std::nullopt;
+  const tree::Reduction& steps = builder.program.source.reductions[reduce.reduction];
+  const std::size_t state = size_of(builder.program.source.variables[steps.state].type);
+  const int rank = reduce.domain.indices.size();
+  const bool gathers =
+      state >= kLargeState && kLeastGain * size_of(expr.type) <= state && rank < kernel::kMaxRank;
+  if (!gathers && (steps.commutative || rank == 1)) return std::nullopt;
+
+  const Expr is_spread = apply(Op::less, Type::boolean(),
+                               {integer(1), builtin("tile_count", Type::integer(), {})});
+  const Expr pays = gathers ? negation(has_bytes(builder, reduce, 0, 2.0 * state))
+                            : has_bytes(builder, reduce, rank - 1, 2.0 * kLeastGain * state);
+  const auto other_way = [&] {
+    if (!gathers) return lower_reduce(builder, by_rows(builder, expr), site);
+    const Site one{space_of_one(builder), uniform_guard(site)};
+    Expr result = ReduceLowering(builder, expr, one).as_one_line();
+    result.operands = {integer(0)};
+    return lower_single_element(builder, std::move(result));
+  };
+  const VariableId result = builder.new_variable("", expr.type);
+  const auto way = [&](const auto& lower) {
+    return builder.collect([&] { builder.assign(result, lower()); });
+  };
+  builder.emit(If{builder.hold(both(is_spread, pays)), way(other_way),
+                  way([&] { return ReduceLowering(builder, expr, site).run(); }),
+                  If::Asks::if_less_moves});
+  return builder.read(result);
+}
+
 }  // namespace
 
 Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site) {
@@ -313,6 +377,7 @@ Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site) {
 }
 
 Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site) {
+  if (auto result = lower_moving_less(builder, expr, site)) return std::move(*result);
   return ReduceLowering(builder, expr, site).run();
 }
 
@@ -333,8 +398,7 @@ std::optional<Expr> lower_spread_element(Builder& builder, const Expr& expr, con
 }
 
 Expr lower_single_element(Builder& builder, Expr element) {
-  const Site site{{{builder.new_local("", Type::integer())},
-                   builder.region(apply(Op::range, Type::region(1), {integer(0), integer(1)}))}};
+  const Site site{space_of_one(builder)};
   normalise_subscripts(builder, element, site);
   const VariableId result = builder.new_variable("element", element.type);
   const ReductionId id =

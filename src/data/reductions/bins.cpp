@@ -55,6 +55,7 @@ void Bins::index_segments() {
     });
   }
   if (segments_.empty()) return;
+  is_identity_ = std::ranges::count(segments_, 0, &Segment::shift) == std::ssize(segments_);
   std::ranges::sort(segments_, {}, &Segment::end);
   cell_bits_ = std::bit_width(std::uint64_t(keys()) / (kCellsPerSegment * segments_.size()));
   for (std::int64_t cell = 0, segment = 0; cell <= (keys() - 1) >> cell_bits_; ++cell) {
@@ -75,6 +76,7 @@ void Bins::locate_by_layout(std::span<std::int64_t> keys) const {
 }
 
 void Bins::locate(std::span<std::int64_t> keys) const {
+  if (is_identity_) return;
   if (segments_.empty()) return locate_by_layout(keys);
   for (std::int64_t& key : keys) {
     auto segment = segments_.begin() + cell_starts_[key >> cell_bits_];

@@ -19,6 +19,7 @@ constexpr std::int64_t kFewOwners = 16;
 std::unique_ptr<Table> make_table(Table::Kind kind) {
   if (kind == Table::Kind::box) return make_box_table();
   if (kind == Table::Kind::strand) return make_strand_table();
+  if (kind == Table::Kind::partitioned) return make_partitioned_table();
   return kind == Table::Kind::direct ? make_direct_table() : make_hashed_table();
 }
 

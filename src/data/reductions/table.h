@@ -18,7 +18,8 @@ class Table {
   enum class Kind {
     box,     // Keys are dimensions of the sweep: a state for each that the tile has.
     direct,  // Keys are computed, and few beside the tile's elements: a place for each.
-    hashed,  // Keys are computed, and many: a state for each that occurs.
+    partitioned,  // They are more than the elements, and states are small: one for each element.
+    hashed,  // They are more still, or states are large: a state for each key that occurs.
     strand,  // Keys are the parts of an array in the one state of a whole reduction.
   };
   struct Shape {
@@ -43,6 +44,7 @@ class Table {
 
 std::unique_ptr<Table> make_box_table();
 std::unique_ptr<Table> make_direct_table();
+std::unique_ptr<Table> make_partitioned_table();
 std::unique_ptr<Table> make_hashed_table();
 std::unique_ptr<Table> make_strand_table();
 
