@@ -34,7 +34,8 @@ const Words kFlags = {"-std=c++2a",         "-O3",     "-ffp-contract=off", "-fn
                       "-fno-rtti",          "-fPIC",   "-fno-plt",          "-w"};
 
 /// Flags that change only speed, and that not every compiler has.
-const Words kOptionalFlags = {"-fno-loop-unroll-and-jam", "-mmove-max=512", "-mstore-max=512"};
+const Words kOptionalFlags = {"-fno-loop-unroll-and-jam", "-fno-tree-pre", "-mmove-max=512",
+                              "-mstore-max=512"};
 
 Words levels_for([[maybe_unused]] Processors processors) {
 #ifdef __x86_64__
@@ -54,6 +55,8 @@ Words flags_for(const emit::Source& source, const std::string& level) {
     flags.push_back("-march=" + (kProcessors.contains(level) ? kProcessors.at(level) : level));
   // Jamming two trips of an outer loop together keeps a reduction's lanes out of registers.
   flags.push_back("-fno-loop-unroll-and-jam");
+  // This would move a reduction's step into the branches of a clamp, where it cannot be vectorised.
+  flags.push_back("-fno-tree-pre");
   // A vector that is loaded just after it was copied in halves waits for them to reach the cache.
   if (level == "x86-64-v4")
     flags.insert(flags.end(), {"-mprefer-vector-width=512", "-mmove-max=512", "-mstore-max=512"});

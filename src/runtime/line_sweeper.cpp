@@ -172,8 +172,8 @@ bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
         double(projection(all, lines_.reduced).size()) / projection(share, lines_.reduced).size();
     const double state_bytes =
         double(projection(share, lines_.kept).size()) * operation_.state_bytes();
-    return share.size() +
-           kMoved * (std::bit_width(std::uint64_t(tiles_per_line)) * state_bytes + table_bytes(share));
+    return share.size() + kMoved * (std::bit_width(std::uint64_t(tiles_per_line)) * state_bytes +
+                                    table_bytes(share));
   });
 
   const auto positions = to_positions(situation.anchor, layout.region());

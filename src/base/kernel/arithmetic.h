@@ -9,8 +9,8 @@
 namespace tessel::kernel {
 
 namespace detail {
-/// The barriers keep this one instruction and a blend. Without them GCC follows a NaN from each call
-/// into the next, and the vectorised loop has a mask for every path.
+/// The barriers keep this one instruction and a blend. Without them GCC follows a NaN from each
+/// call into the next, and the vectorised loop has a mask for every path.
 template <Real T>
 inline T unless_nan(T y, T otherwise) {
 #if __has_builtin(__builtin_assoc_barrier)

@@ -101,11 +101,9 @@ inline bool drifts(const Block& block, int one, int other) {
 // These are typedefs because Clang ignores an alignment that is lowered in a `using`.
 typedef int64_t LaneWords __attribute__((vector_size(8 * kLanes), aligned(8), may_alias));
 
+/// In halves, as a loop with 32-bit values stores them. A wider load would wait for the cache.
 inline bool any_lane(const int64_t (&flags)[kLanes]) {
-#if defined(__AVX512F__) && __has_builtin(__builtin_ia32_ptestmq512)
-  typedef long long Native __attribute__((vector_size(64), aligned(8), may_alias));
-  return __builtin_ia32_ptestmq512(*(const Native*)flags, *(const Native*)flags, 0xff);
-#elif defined(__AVX2__)
+#ifdef __AVX2__
   typedef long long Native __attribute__((vector_size(32), aligned(8), may_alias));
   const Native any = *(const Native*)flags | *(const Native*)(flags + 4);
   return !__builtin_ia32_ptestz256(any, any);

@@ -211,7 +211,8 @@ class NestWriter {
     std::string code;
     for (const Sifter& sifter : nest_.sifters)
       code += fmt::format(
-          "if (__builtin_expect({0}, false)) {{\n{4}#pragma GCC unroll 1\nfor (int64_t l = 0; l < {1}; "
+          "if (__builtin_expect({0}, false)) {{\n{4}#pragma GCC unroll 1\nfor (int64_t l = 0; l < "
+          "{1}; "
           "++l) {{\n"
           "k.move_to({2}, low{2} + start + l);\n{3}}}\n}}\n",
           sifter.any, count, last_, sifter.take, sifter.before_taking);

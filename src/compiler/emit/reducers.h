@@ -47,12 +47,12 @@ struct Sifter {
   Sifter(Writer& writer, ReductionId id, const std::string& state,
          const std::vector<std::string>& inputs);
 
-  Type type;           // Of the state.
-  std::string before;  // Goes before the loop over lanes,
-  std::string test;    // and this inside it.
-  std::string any;     // If this is then true,
+  Type type;                  // Of the state.
+  std::string before;         // Goes before the loop over lanes,
+  std::string test;           // and this inside it.
+  std::string any;            // If this is then true,
   std::string before_taking;  // this must run once,
-  std::string take;    // and this for each lane `l`.
+  std::string take;           // and this for each lane `l`.
 };
 
 }  // namespace tessel::emit

@@ -159,7 +159,8 @@ const tree::If* sifting_test(const tree::Reduction& reduction) {
 bool runs_in_lanes(const Program& program, ReductionId id) {
   const Reduction& use = program.reductions[id];
   const tree::Reduction& reduction = program.source.reductions[use.declaration];
-  // An element that must beat the state seldom does, and skipping it does not wait for the last one.
+  // An element that must beat the state seldom does, and skipping it does not wait for the last
+  // one.
   const tree::If* test = sifting_test(reduction);
   return use.form == Reduction::Form::whole && reduction.commutative &&
          has_flat_state(program.source, reduction) &&

@@ -123,7 +123,8 @@ const Expr* Builder::definition_of(const Expr& region) const {
 /// Value numbering: equal expressions over constants give equal ranges.
 Axes Builder::axes_of(const Expr& region) {
   if (region.op == Op::variable)
-    if (const auto known = program.regions.find(VariableId(region.id)); known != program.regions.end())
+    if (const auto known = program.regions.find(VariableId(region.id));
+        known != program.regions.end())
       return known->second;
   if (region.op == Op::axis) return {axes_of(region.operands[0])[region.id]};
   Axes axes;

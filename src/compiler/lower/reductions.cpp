@@ -288,7 +288,7 @@ class ReduceLowering {
   const Site& outer_;
   Site site_;
   std::vector<int> kept_, reduced_;  // Dimensions of the site, each in the order written.
-  bool keeps_all_ = false;  // Of the outer indices, used or not.
+  bool keeps_all_ = false;           // Of the outer indices, used or not.
   ReductionId id_;
   std::vector<Expr> inputs_;
 };
@@ -332,8 +332,8 @@ Expr has_bytes(Builder& builder, const tree::Reduce& reduce, int first, double b
 }
 
 /// A whole reduction gives every process every state, and one that keeps order over several
-/// dimensions first deals its elements out in that order. If another way may move fewer bytes, emits
-/// both, for the sizes to choose between.
+/// dimensions first deals its elements out in that order. If another way may move fewer bytes,
+/// emits both, for the sizes to choose between.
 std::optional<Expr> lower_moving_less(Builder& builder, const Expr& expr, const Site& site) {
   constexpr std::size_t kLargeState = 64 << 10, kLeastGain = 4;
   const tree::Reduce& reduce = expr.reduce[0];
@@ -345,8 +345,8 @@ std::optional<Expr> lower_moving_less(Builder& builder, const Expr& expr, const 
       state >= kLargeState && kLeastGain * size_of(expr.type) <= state && rank < kernel::kMaxRank;
   if (!gathers && (steps.commutative || rank == 1)) return std::nullopt;
 
-  const Expr is_spread = apply(Op::less, Type::boolean(),
-                               {integer(1), builtin("tile_count", Type::integer(), {})});
+  const Expr is_spread =
+      apply(Op::less, Type::boolean(), {integer(1), builtin("tile_count", Type::integer(), {})});
   const Expr pays = gathers ? negation(has_bytes(builder, reduce, 0, 2.0 * state))
                             : has_bytes(builder, reduce, rank - 1, 2.0 * kLeastGain * state);
   const auto other_way = [&] {

@@ -48,7 +48,7 @@ class Bins {
   std::vector<Segment> segments_;           // None if there would be too many.
   std::vector<std::uint32_t> cell_starts_;  // The segment of each key that is a multiple of
   int cell_bits_ = 0;                       // 2 to this power.
-  bool is_identity_ = false;  // No segment shifts.
+  bool is_identity_ = false;                // No segment shifts.
 };
 
 }  // namespace tessel::reductions

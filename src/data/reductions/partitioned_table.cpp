@@ -54,10 +54,12 @@ class PartitionedTable : public Table {
       std::size_t length = 0;
       for_each_chunk(bin, [&](std::size_t, std::size_t count) { length += count; });
       if (length == 0) continue;
-      auto* const distinct = arena.make<std::uint16_t>(std::min<std::size_t>(length, Bins::kKeys) + 1);
+      auto* const distinct =
+          arena.make<std::uint16_t>(std::min<std::size_t>(length, Bins::kKeys) + 1);
       const std::uint32_t first = numbered;
       for_each_chunk(bin, [&](std::size_t start, std::size_t count) {
-        numbered = number_keys({offsets() + start, count}, numbers.data(), first, numbered, distinct);
+        numbered =
+            number_keys({offsets() + start, count}, numbers.data(), first, numbered, distinct);
       });
       const std::int32_t keys = numbered - first;
       char* const states = arena.make<char>(keys * bytes);
@@ -87,7 +89,8 @@ class PartitionedTable : public Table {
   /// Replaces each offset by its place among the bin's `distinct` ones. Numbers run on from bin to
   /// bin, so one below `first` is stale, and nothing need be cleared. Returns the next number.
   static std::uint32_t number_keys(std::span<std::uint16_t> offsets, std::uint32_t* numbers,
-                                   std::uint32_t first, std::uint32_t next, std::uint16_t* distinct) {
+                                   std::uint32_t first, std::uint32_t next,
+                                   std::uint16_t* distinct) {
     for (std::uint16_t& offset : offsets) {
       const std::uint32_t known = numbers[offset], is_new = known < first;
       const std::uint32_t number = numbers[offset] = std::max(known, next & -is_new);

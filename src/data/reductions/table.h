@@ -16,11 +16,11 @@ namespace tessel::reductions {
 class Table {
  public:
   enum class Kind {
-    box,     // Keys are dimensions of the sweep: a state for each that the tile has.
-    direct,  // Keys are computed, and few beside the tile's elements: a place for each.
+    box,          // Keys are dimensions of the sweep: a state for each that the tile has.
+    direct,       // Keys are computed, and few beside the tile's elements: a place for each.
     partitioned,  // They are more than the elements, and states are small: one for each element.
-    hashed,  // They are more still, or states are large: a state for each key that occurs.
-    strand,  // Keys are the parts of an array in the one state of a whole reduction.
+    hashed,       // They are more still, or states are large: a state for each key that occurs.
+    strand,       // Keys are the parts of an array in the one state of a whole reduction.
   };
   struct Shape {
     const Bins* bins;
