@@ -1,5 +1,7 @@
 # Making a save cheap
 
+[fewer-bytes-a-save.md](fewer-bytes-a-save.md) overturns "Not done" below: a third of a save could be left out after all.
+
 ## The problem
 The job may not run more than 50 iterations past a save. On `latency`, 50 iterations take about 13 ms and a save is 6 MB twice over, so its latency is all that counts.
 On `grid` they take about 730 ms, a save is 400 MB twice over, and the solver already uses all the memory bandwidth. Both with 32 processes on two simulated machines.

@@ -1,5 +1,7 @@
 # A program's own errors, and what a snapshot holds
 
+Since [fewer-bytes-a-save.md](fewer-bytes-a-save.md), a snapshot with a guess does send messages, and a store saves only its box.
+
 **Problem.** A bad index is found by one worker in the middle of a sweep. It must be reported once, always
 the same one, and nothing after it may be printed or written. But a convergence test must not pay a
 round for the possibility.

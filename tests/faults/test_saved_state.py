@@ -1,6 +1,7 @@
 """What a checkpoint holds, and when one is made, for programs unlike the main job."""
 
 import os
+import shutil
 import signal
 
 import pytest
@@ -116,3 +117,24 @@ def test_long_iterations_are_saved_by_the_clock(tessel):
         values = [(3 * values[(i + 1) % 100] + values[i]) % 1009 for i in range(100)]
     assert job.wait().stdout == f"{sum(value * value for value in values)}\n"
     assert events_in(tessel.directory / "events", "resumed")[0]["iteration"] >= saved
+
+
+def test_several_disks_share_the_tiles_and_losing_one_loses_nothing(tessel):
+    program = tessel.write("""
+        extern fn usleep(microseconds: i32) -> i32 from "libc.so.6"
+        var u: [0..4000000] f64
+        [i in 0..4000000] u = random(1, i)
+        iterate k in 0..120 { let nap = usleep(i32(20000 + k)); u = u * (1 - u) * 3.7 + nap }
+        print sum(u)""")
+    command = ["run", program, *MACHINES, "--scratch", "a", "--scratch", "b", "--scratch", "c"]
+    job = tessel.start(*command)
+    job.wait_for_event(tessel.directory / "events", "saved")
+    tessel("stop", "job")
+    job.wait(75)
+    for disk in "abc":
+        sizes = [path.stat().st_size for path in tessel.directory.glob(f"{disk}/*/*/*.copy")]
+        assert len(sizes) == 4 and sum(sizes) > 12e6
+    shutil.rmtree(tessel.directory / "b" / "machine0")
+    assert tessel(*command).stdout == tessel("run", program, "-n", 3).stdout
+    assert events_in(tessel.directory / "events", "resumed")[0]["iteration"] >= 25
+    assert len(list(tessel.directory.glob("c/*/*/*.copy"))) == 4  # Those of the first epoch are gone.

@@ -5,6 +5,7 @@
 #include <limits.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -12,41 +13,55 @@
 
 #include "base/errors.h"
 #include "base/hash.h"
+#include "cluster/checkpoint/stripes.h"
 
 namespace tessel::checkpoint {
 namespace {
 
 class FileReader final : public CopyReader {
  public:
-  explicit FileReader(const std::filesystem::path& path)
-      : file_(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path) {}
+  explicit FileReader(const std::filesystem::path& path) {
+    for (const std::filesystem::path& file : files_of_copy(path))
+      files_.emplace_back(::open(file.c_str(), O_RDONLY | O_CLOEXEC), file);
+  }
 
-  bool read(std::uint64_t offset, std::span<std::byte> into) override {
-    try {
-      file_.read_at(offset, into);
-      return true;
-    } catch (const WorldError&) {
-      return false;
+  bool read(std::uint64_t offset, std::span<std::byte> into) override try {
+    while (!into.empty()) {
+      const Stripe stripe = Stripe::at(offset, into.size(), files_.size());
+      files_[stripe.disk].read_at(stripe.offset, into.first(stripe.bytes));
+      into = into.subspan(stripe.bytes);
+      offset += stripe.bytes;
     }
+    return true;
+  } catch (const WorldError&) {
+    return false;
   }
 
  private:
-  FileDescriptor file_;
+  std::vector<FileDescriptor> files_;
 };
 
-void write_run(const FileDescriptor& file, std::span<const Write> run) {
+/// The bytes of a run of writes that lie from `begin` to `end` in their copy.
+std::vector<iovec> bytes_between(std::span<const Write> run, std::uint64_t begin, std::uint64_t end) {
   std::vector<iovec> vectors;
   for (const Write& write : run) {
-    vectors.push_back({const_cast<std::byte*>(write.bytes.data()), write.bytes.size()});
+    const std::uint64_t from = std::max(begin, write.offset), to = std::min(end, write.end());
+    if (from < to)
+      vectors.push_back({const_cast<std::byte*>(&write.bytes[from - write.offset]), to - from});
   }
+  return vectors;
+}
+
+void write_vectors(const FileDescriptor& file, std::uint64_t offset, std::span<const iovec> vectors) {
   const int count = std::min<int>(vectors.size(), IOV_MAX);
   const std::uint64_t reached =
-      run[0].offset +
-      std::max<ssize_t>(0, ::pwritev(file.get(), &vectors[0], count, run[0].offset));
+      offset + std::max<ssize_t>(0, ::pwritev(file.get(), vectors.data(), count, offset));
   // Whatever is left goes piecemeal, which also finds out why it was left.
-  for (const Write& write : run) {
-    const std::uint64_t from = std::max(reached, write.offset);
-    if (from < write.end()) file.write_at(from, write.bytes.subspan(from - write.offset));
+  for (const auto [start, size] : vectors) {
+    const std::span bytes(static_cast<const std::byte*>(start), size);
+    const std::uint64_t from = std::max(reached, offset);
+    if (from < offset + size) file.write_at(from, bytes.subspan(from - offset));
+    offset += size;
   }
 }
 
@@ -111,9 +126,20 @@ bool WriteCount::add(const Write& write) {
   return true;
 }
 
+CopyWriter::CopyWriter(std::filesystem::path file, std::span<const std::filesystem::path> other_disks) {
+  files_.push_back({file});
+  for (const std::filesystem::path& directory : other_disks)
+    files_.push_back({directory / file.filename()});
+}
+
 bool CopyWriter::write(std::span<const Write> run) {
-  make_room(run.back().end());
-  write_run(file_, run);
+  for (std::uint64_t at = run.front().offset, end = run.back().end(); at < end;) {
+    const Stripe stripe = Stripe::at(at, end - at, files_.size());
+    File& file = files_[stripe.disk];
+    make_room(file, stripe.offset + stripe.bytes);
+    write_vectors(file.descriptor, stripe.offset, bytes_between(run, at, at + stripe.bytes));
+    at += stripe.bytes;
+  }
   {
     std::lock_guard lock(mutex_);
     bool whole = false;
@@ -124,30 +150,44 @@ bool CopyWriter::write(std::span<const Write> run) {
   return true;
 }
 
-void CopyWriter::make_room(std::uint64_t end) {
-  std::lock_guard lock(mutex_);
-  if (!file_) {
-    file_ = FileDescriptor::open(path_, O_WRONLY | O_CREAT, 0600);
-    ::fcntl(file_.get(), F_SETFL, O_DIRECT);  // Not every file system has it.
+void CopyWriter::open() {
+  for (std::size_t disk = 0; File& file : files_) {
+    const std::filesystem::path link = link_to_disk(files_[0].path, disk);
+    if (disk++ > 0) {
+      ::mkdir(file.path.parent_path().c_str(), 0700);  // It may have been erased.
+      if (::symlink(file.path.c_str(), link.c_str()) != 0 && errno != EEXIST)
+        throw_errno("cannot make " + link.string());
+    }
+    file.descriptor = FileDescriptor::open(file.path, O_WRONLY | O_CREAT, 0600);
+    ::fcntl(file.descriptor.get(), F_SETFL, O_DIRECT);  // Not every file system has it.
   }
-  if (end <= size_) return;
+}
+
+void CopyWriter::make_room(File& file, std::uint64_t end) {
+  std::lock_guard lock(mutex_);
+  if (!files_.back().descriptor) open();
+  if (end <= file.size) return;
   // Writes that extend a file go one at a time, and so does growing it, so grow it in strides.
   for (std::uint64_t size : {end + end / 8, end}) {
-    if (::fallocate(file_.get(), 0, size_, size - size_) == 0 || errno == EOPNOTSUPP) {
-      size_ = size;
+    if (::fallocate(file.descriptor.get(), 0, file.size, size - file.size) == 0 || errno == EOPNOTSUPP) {
+      file.size = size;
       return;
     }
   }
-  throw_errno("cannot make room in " + file_.name());
+  throw_errno("cannot make room in " + file.path.string());
 }
 
 void CopyWriter::sync() {
-  file_.sync();
-  struct stat status;
-  if (::fstat(file_.get(), &status) != 0 || status.st_nlink == 0) {
-    throw WorldError(file_.name() + " was removed while it was in use");
+  for (const File& file : files_) {
+    file.descriptor.sync();
+    struct stat status;
+    if (::fstat(file.descriptor.get(), &status) != 0 || status.st_nlink == 0)
+      throw WorldError(file.path.string() + " was removed while it was in use");
+    if (names_are_synced_) continue;
+    sync_directory(file.path.parent_path());
+    if (&file != &files_[0]) sync_directory(file.path.parent_path() / "..");
   }
-  if (!std::exchange(name_is_synced_, true)) sync_directory(path_.parent_path());
+  names_are_synced_ = true;
 }
 
 }  // namespace tessel::checkpoint

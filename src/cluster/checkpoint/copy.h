@@ -78,22 +78,28 @@ class WriteCount {
 /// Takes a copy's writes from several threads, in any order, one checkpoint after another.
 class CopyWriter {
  public:
-  explicit CopyWriter(std::filesystem::path file) : path_(std::move(file)) {}
+  /// `other_disks` are directories that share the bytes with the file's own. See stripes.h.
+  explicit CopyWriter(std::filesystem::path file, std::span<const std::filesystem::path> other_disks = {});
 
   /// The writes are adjacent, and in order. True if they were the last of a checkpoint's, and all
   /// are now synced. Throws a WorldError if the disk is full or fails.
   bool write(std::span<const Write> run);
 
  private:
-  void make_room(std::uint64_t end);
+  struct File {
+    std::filesystem::path path;
+    FileDescriptor descriptor;
+    std::uint64_t size = 0;
+  };
+
+  void open();
+  void make_room(File& file, std::uint64_t end);
   void sync();
 
-  std::filesystem::path path_;
   std::mutex mutex_;
-  FileDescriptor file_;
-  std::uint64_t size_ = 0;
+  std::vector<File> files_;  // By disk.
   WriteCount count_;
-  bool name_is_synced_ = false;
+  bool names_are_synced_ = false;
 };
 
 }  // namespace tessel::checkpoint

@@ -7,10 +7,12 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include <ranges>
 #include <thread>
 
 #include "base/encoding.h"
 #include "base/errors.h"
+#include "cluster/checkpoint/stripes.h"
 
 namespace tessel::checkpoint {
 namespace {
@@ -75,8 +77,15 @@ void Store::commit(const CheckpointId& checkpoint) { commits_.write(encoding::en
 
 void prune(const std::filesystem::path& directory, Epoch kept, Epoch current) {
   for (const CopyName& name : copies_in(directory)) {
-    if (name.epoch < current && name.epoch != kept)
-      ::unlink((directory / name.file_name()).c_str());
+    if (name.epoch >= current || name.epoch == kept) continue;
+    const std::vector<std::filesystem::path> files = files_of_copy(directory / name.file_name());
+    // Backwards, so that whatever a crash leaves can still be found.
+    for (const std::filesystem::path& file : files | std::views::reverse) {
+      std::error_code is_no_link;
+      const std::filesystem::path target = read_symlink(file, is_no_link);
+      if (!is_no_link) ::unlink(target.c_str());
+      ::unlink(file.c_str());
+    }
   }
 }
 

@@ -32,7 +32,8 @@ struct Machines {
   std::string ssh_command = "ssh";
 
   // Passed on to each node.
-  std::string scratch, interface, ports;
+  std::vector<std::string> scratch;
+  std::string interface, ports;
   bool simulated = false, allow_memory_scratch = false;
 };
 

@@ -17,8 +17,8 @@ using checkpoint::Write;
 using Kind = protocol::Fault::Kind;
 
 struct Copy {
-  Copy(const std::filesystem::path& store, checkpoint::CopyName name)
-      : name(name), writer(store / name.file_name()) {}
+  Copy(const Copier::Setting& setting, checkpoint::CopyName name)
+      : name(name), writer(setting.store / name.file_name(), setting.other_disks) {}
   checkpoint::CopyName name;
   checkpoint::WriteQueue queue;
   checkpoint::CopyWriter writer;
@@ -31,8 +31,8 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   Shared(net::Loop& loop, Setting setting, Handlers handlers)
       : setting_(std::move(setting)),
         handlers_(std::move(handlers)),
-        own_(setting_.store, setting_.own),
-        guarded_(setting_.store, setting_.guarded),
+        own_(setting_, setting_.own),
+        guarded_(setting_, setting_.guarded),
         loop_(&loop) {}
 
   void serve(std::shared_ptr<Board> board, const protocol::Dock& partner) {
@@ -104,8 +104,8 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   }
 
   void start_writers(Copy& copy) {
-    constexpr int kWriters = 3;  // So that the disk has its next request at hand.
-    for (int i = 0; i < kWriters; ++i) start_thread([this, &copy] { store(copy); }, Kind::disk);
+    constexpr std::size_t kWriters = 3;  // So that each disk has its next request at hand.
+    for (std::size_t i = 0; i < kWriters * (1 + setting_.other_disks.size()); ++i) start_thread([this, &copy] { store(copy); }, Kind::disk);
   }
 
   void store(Copy& copy) {

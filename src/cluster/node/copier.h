@@ -23,6 +23,7 @@ class Copier {
  public:
   struct Setting {
     std::filesystem::path store;
+    std::vector<std::filesystem::path> other_disks;
     checkpoint::CopyName own, guarded;
     std::shared_ptr<Activity> activity;
   };

@@ -24,14 +24,25 @@ using namespace std::chrono_literals;
 
 /// What the user must be told about this scratch directory, if it can be used at all.
 std::string judge_scratch(const NodeOptions& options) {
-  if (!checkpoint::is_only_memory(options.scratch)) return {};
+  std::vector all = options.more_scratch;
+  all.push_back(options.scratch);
+  const auto in_memory = std::ranges::find_if(all, checkpoint::is_only_memory);
+  if (in_memory == all.end()) return {};
   if (options.allow_memory_scratch) {
     return "some machines keep their checkpoints only in memory, so a power cut would lose them";
   }
   throw UserError(fmt::format(
       "the scratch directory {} is only memory, so a power cut would lose its checkpoints; give "
       "--scratch a directory on a disk, or accept that with --allow-memory-scratch",
-      options.scratch.string()));
+      in_memory->string()));
+}
+
+std::vector<FileDescriptor> occupy_stores(const NodeOptions& options, const std::string& job_name) {
+  std::vector<FileDescriptor> locks;
+  locks.push_back(checkpoint::Store::occupy(checkpoint::Store::directory_of(options.scratch, job_name)));
+  for (const std::filesystem::path& store : other_stores(options, job_name))
+    locks.push_back(checkpoint::Store::occupy(store));
+  return locks;
 }
 
 /// Joins the protocol to real sockets, disks and workers.
@@ -41,7 +52,7 @@ class Node {
       : options_(options),
         directory_(options.job_directory),
         end_mark_(directory_.end_mark()),
-        lock_(checkpoint::Store::occupy(store_path())),
+        locks_(occupy_stores(options, directory_.job_name())),
         caveat_(judge_scratch(options)),
         store_(store_path()),
         host_(net::own_host(options.interface)),
@@ -158,7 +169,7 @@ class Node {
   const NodeOptions& options_;
   JobDirectory directory_;
   std::string end_mark_;
-  FileDescriptor lock_;
+  std::vector<FileDescriptor> locks_;
   std::string caveat_;
   checkpoint::Store store_;
   std::string host_;
@@ -179,6 +190,13 @@ class Node {
 };
 
 }  // namespace
+
+std::vector<std::filesystem::path> other_stores(const NodeOptions& options, const std::string& job_name) {
+  std::vector<std::filesystem::path> stores;
+  for (const std::filesystem::path& scratch : options.more_scratch)
+    stores.push_back(checkpoint::Store::directory_of(std::filesystem::absolute(scratch), job_name));
+  return stores;
+}
 
 void run_as_zygote() { become_zygote(run_worker); }
 

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "base/address.h"
 #include "base/errors.h"
@@ -13,6 +14,7 @@ namespace tessel::node {
 struct NodeOptions {
   std::filesystem::path job_directory;  // See job_directory.h.
   std::filesystem::path scratch;        // Made if need be. Several jobs may share one.
+  std::vector<std::filesystem::path> more_scratch;  // On other disks, which share the tiles.
   std::string name;                     // For messages. By default the host's name.
   std::string domain;                   // Its rack or switch, if that is known.
   std::string interface;                // As for net::own_host.
@@ -28,6 +30,9 @@ struct NodeOptions {
   /// It gives up after so long without hearing of the job.
   std::chrono::seconds patience{600};
 };
+
+/// A job's directories in `more_scratch`.
+std::vector<std::filesystem::path> other_stores(const NodeOptions& options, const std::string& job_name);
 
 /// Runs until the job has ended, or SIGTERM or SIGINT arrives. SIGUSR1 asks the job to save and
 /// stop. Call it on the main thread before any other thread has started, because it forks.

@@ -46,7 +46,8 @@ struct ExplainOptions {
 ExitStatus explain_program(const ExplainOptions& options);
 
 struct NodeOptions {
-  std::string job_directory, scratch, name, domain, interface, ports;
+  std::vector<std::string> scratch;
+  std::string job_directory, name, domain, interface, ports;
   int slots = 0, patience_s = 600;
   bool simulated = false, allow_memory_scratch = false;
 };

@@ -50,11 +50,15 @@ void require_same_build(const std::string& job_directory, const std::string& nam
 ExitStatus run_node(const NodeOptions& options) {
   const std::string name = node_name(options);
   require_same_build(options.job_directory, name);
-  std::string scratch = options.scratch.empty() ? default_scratch() : options.scratch;
-  if (const auto mark = scratch.rfind("%n"); mark != std::string::npos)
-    scratch.replace(mark, 2, name);
+  std::vector<std::filesystem::path> scratch;
+  for (std::string path : options.scratch) {
+    if (const auto mark = path.rfind("%n"); mark != std::string::npos) path.replace(mark, 2, name);
+    if (!std::ranges::count(scratch, full_path(path))) scratch.push_back(full_path(path));
+  }
+  if (scratch.empty()) scratch.push_back(default_scratch());
   return node::run({.job_directory = full_path(options.job_directory),
-                    .scratch = full_path(scratch),
+                    .scratch = scratch.front(),
+.more_scratch = {scratch.begin() + 1, scratch.end()},
                     .name = name,
                     .domain = options.domain.empty() ? launch::slurm_switches() : options.domain,
                     .interface = options.interface,

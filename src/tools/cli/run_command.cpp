@@ -84,7 +84,7 @@ void complete_request(RunOptions& options, const LoadedProgram& program) {
   request.job_directory = full_path(request.job_directory);
   request.events = full_path(request.events);
   request.archive = full_path(request.archive);
-  request.machines.scratch = full_path(request.machines.scratch);
+  for (std::string& scratch : request.machines.scratch) scratch = full_path(scratch);
   if (!options.checkpoint.empty()) request.checkpoints = options.checkpoint == "on";
   request.pause_limit = std::chrono::seconds(std::llround(std::ceil(options.pause_limit_s)));
   request.save_period = std::chrono::seconds(options.save_period_s);
