@@ -53,7 +53,7 @@ Results with and without checkpoints were compared byte for byte.
 
 That disk is fast enough to hide a save of `grid`, and the pacer spends part of the gain on saving more often. What is left there is probably the memory traffic of the copies. `latency` waits for syncs, not for bytes.
 
-HISTORY
+
 
 ## Several disks
 `--scratch` may be repeated. A copy is then striped over the disks, with links beside its first file, so that nothing which reads a copy had to change. It is tested for what it stores and survives.

@@ -50,4 +50,4 @@ kills a worker or a machine or stops the job, and compares all that is printed a
 - **The workers strike themselves**, through an `extern` that each iteration calls. So there is no sleeping and no polling, and a job cannot outrun its faults. A run takes 0.6 core-seconds.
 - **Branches depend on a parameter**, so a program that is compiled once (1.7 core-seconds) takes another path in each run.
 
-CAMPAIGN
+

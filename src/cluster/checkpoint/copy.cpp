@@ -42,7 +42,8 @@ class FileReader final : public CopyReader {
 };
 
 /// The bytes of a run of writes that lie from `begin` to `end` in their copy.
-std::vector<iovec> bytes_between(std::span<const Write> run, std::uint64_t begin, std::uint64_t end) {
+std::vector<iovec> bytes_between(std::span<const Write> run, std::uint64_t begin,
+                                 std::uint64_t end) {
   std::vector<iovec> vectors;
   for (const Write& write : run) {
     const std::uint64_t from = std::max(begin, write.offset), to = std::min(end, write.end());
@@ -52,7 +53,8 @@ std::vector<iovec> bytes_between(std::span<const Write> run, std::uint64_t begin
   return vectors;
 }
 
-void write_vectors(const FileDescriptor& file, std::uint64_t offset, std::span<const iovec> vectors) {
+void write_vectors(const FileDescriptor& file, std::uint64_t offset,
+                   std::span<const iovec> vectors) {
   const int count = std::min<int>(vectors.size(), IOV_MAX);
   const std::uint64_t reached =
       offset + std::max<ssize_t>(0, ::pwritev(file.get(), vectors.data(), count, offset));
@@ -126,7 +128,8 @@ bool WriteCount::add(const Write& write) {
   return true;
 }
 
-CopyWriter::CopyWriter(std::filesystem::path file, std::span<const std::filesystem::path> other_disks) {
+CopyWriter::CopyWriter(std::filesystem::path file,
+                       std::span<const std::filesystem::path> other_disks) {
   files_.push_back({file});
   for (const std::filesystem::path& directory : other_disks)
     files_.push_back({directory / file.filename()});
@@ -151,7 +154,7 @@ bool CopyWriter::write(std::span<const Write> run) {
 }
 
 void CopyWriter::open() {
-  for (std::size_t disk = 0; File& file : files_) {
+  for (std::size_t disk = 0; File & file : files_) {
     const std::filesystem::path link = link_to_disk(files_[0].path, disk);
     if (disk++ > 0) {
       ::mkdir(file.path.parent_path().c_str(), 0700);  // It may have been erased.
@@ -169,7 +172,8 @@ void CopyWriter::make_room(File& file, std::uint64_t end) {
   if (end <= file.size) return;
   // Writes that extend a file go one at a time, and so does growing it, so grow it in strides.
   for (std::uint64_t size : {end + end / 8, end}) {
-    if (::fallocate(file.descriptor.get(), 0, file.size, size - file.size) == 0 || errno == EOPNOTSUPP) {
+    if (::fallocate(file.descriptor.get(), 0, file.size, size - file.size) == 0 ||
+        errno == EOPNOTSUPP) {
       file.size = size;
       return;
     }

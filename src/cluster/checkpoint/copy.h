@@ -79,7 +79,8 @@ class WriteCount {
 class CopyWriter {
  public:
   /// `other_disks` are directories that share the bytes with the file's own. See stripes.h.
-  explicit CopyWriter(std::filesystem::path file, std::span<const std::filesystem::path> other_disks = {});
+  explicit CopyWriter(std::filesystem::path file,
+                      std::span<const std::filesystem::path> other_disks = {});
 
   /// The writes are adjacent, and in order. True if they were the last of a checkpoint's, and all
   /// are now synced. Throws a WorldError if the disk is full or fails.

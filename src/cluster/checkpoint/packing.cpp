@@ -13,7 +13,7 @@ static_assert(std::endian::native == std::endian::little);
 
 using Word = std::uint64_t;
 using Exponent = std::uint16_t;  // Or one of these, at the head of a block:
-constexpr Exponent kNarrow = 0xfffd, kZeros = 0xfffe, kPlain = 0xffff;
+constexpr Exponent kSingles = 0xfffc, kNarrow = 0xfffd, kZeros = 0xfffe, kPlain = 0xffff;
 
 constexpr int kWords = kBlockBytes / sizeof(Word), kMantissaBits = 52, kCodeBytes = 7;
 constexpr Word kMantissaMask = (Word{1} << kMantissaBits) - 1, kExponentMask = 0x7ff, kTooFar = 15;
@@ -63,6 +63,40 @@ constexpr int kGroup = 8, kGroups = kWords / kGroup, kWidestNarrow = 8 * kCodeBy
   return into;
 }
 
+/// A float's code is its sign, how far its exponent is below the block's highest, and its mantissa.
+using Single = std::uint32_t;
+constexpr int kSinglesInBlock = 2 * kWords, kSingleMantissaBits = 23, kSingleCodeBits = 28;
+constexpr Single kSingleMantissaMask = (1 << kSingleMantissaBits) - 1;
+constexpr std::size_t kSinglesBytes = 1 + kWords * kCodeBytes;
+
+Single exponent_of_single(Single single) { return single >> kSingleMantissaBits & 0xff; }
+
+/// Null unless the block would take fewer than `to_beat` bytes.
+[[gnu::always_inline]] inline std::byte* pack_singles(const std::byte* block, std::byte* into,
+                                                      std::size_t to_beat) {
+  Single highest = 0, far = 0, codes[kSinglesInBlock];
+  for (int i = 0; i < kSinglesInBlock; ++i)
+    highest = std::max(highest, exponent_of_single(load<Single>(block, i)));
+  for (int i = 0; i < kSinglesInBlock; ++i) {
+    const Single single = load<Single>(block, i);
+    const Single below = std::min<Single>(highest - exponent_of_single(single), kTooFar);
+    codes[i] = (single >> 31 << 4 | below) << kSingleMantissaBits | (single & kSingleMantissaMask);
+    far += below == kTooFar;
+  }
+  if (kSinglesBytes + far >= to_beat) return nullptr;
+
+  into = store(store(into, kSingles), std::uint8_t(highest));
+  for (int i = 0; i < kWords; ++i, into += kCodeBytes)
+    store(into, codes[2 * i] | Word{codes[2 * i + 1]} << kSingleCodeBits);
+  for (int i = 0; far > 0; ++i) {
+    const bool is_far = (codes[i] >> kSingleMantissaBits & kTooFar) == kTooFar;
+    store(into, std::uint8_t(exponent_of_single(load<Single>(block, i))));
+    into += is_far;
+    far -= is_far;
+  }
+  return into;
+}
+
 /// The first two loops are vectorised. TSan cannot start a program that chooses among versions.
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
 [[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]]
@@ -88,8 +122,11 @@ pack_block(const std::byte* __restrict block, std::byte* __restrict into) {
     codes[i] = below << kMantissaBits | (word & kMantissaMask);
     far |= (below + 1) / (kTooFar + 1) << i;
   }
-  if (far != 0 && kDoublesBytes + std::popcount(far) * sizeof(Exponent) > kBlockBytes) {
-    return std::copy_n(block, kBlockBytes, store(into, kPlain));
+  // Doubles have a few exponents that are too far, and floats taken for doubles have many.
+  if (constexpr int kFew = 4; std::popcount(far) > kFew) {
+    const std::size_t bytes = kDoublesBytes + std::popcount(far) * sizeof(Exponent);
+    if (std::byte* const end = pack_singles(block, into, std::min(bytes, kBlockBytes))) return end;
+    if (bytes > kBlockBytes) return std::copy_n(block, kBlockBytes, store(into, kPlain));
   }
 
   into = store(store(into, Exponent(highest)), signs);
@@ -125,11 +162,29 @@ bool unpack_narrow(std::span<const std::byte>& packed, std::byte* into) {
   return widths;
 }
 
+bool unpack_singles(std::span<const std::byte>& packed, std::byte* into) {
+  const std::byte* body = take(packed, kSinglesBytes);
+  if (!body) return false;
+  for (int i = 0; i < kSinglesInBlock; ++i) {
+    const Word pair = load<Word>(body + i / 2 * kCodeBytes) >> 8;
+    const Single code = pair >> i % 2 * kSingleCodeBits & ((1 << kSingleCodeBits) - 1);
+    const Single below = code >> kSingleMantissaBits & kTooFar;
+    const std::byte* stored = below == kTooFar ? take(packed, 1) : body;
+    if (!stored) return false;
+    const std::uint8_t exponent = load<std::uint8_t>(stored) - (below == kTooFar ? 0 : below);
+    const Single sign = code >> (kSingleCodeBits - 1);
+    into = store(
+        into, Single((sign << 8 | exponent) << kSingleMantissaBits | (code & kSingleMantissaMask)));
+  }
+  return true;
+}
+
 bool unpack_block(std::span<const std::byte>& packed, std::byte* into) {
   const std::byte* head = take(packed, sizeof(Exponent));
   if (!head) return false;
   const Exponent highest = load<Exponent>(head);
   if (highest == kZeros) return std::fill_n(into, kBlockBytes, std::byte{});
+  if (highest == kSingles) return unpack_singles(packed, into);
   if (highest == kNarrow) return unpack_narrow(packed, into);
   const std::byte* body = take(packed, highest == kPlain ? kBlockBytes : kDoublesBytes);
   if (!body) return false;

@@ -1,16 +1,17 @@
 // Makes arrays smaller without loss, at the speed of a copy, because the disk sets a save's pace.
 //
 // The mantissas of computed numbers are noise, but neighbours have nearly the same exponent. So
-// each block of 64 words is stored in one of four ways, after two bytes that say which:
+// each block of 64 words is stored in one of five ways, after two bytes that say which:
 //
 //   zeros     nothing more
 //   doubles   the signs; seven bytes a word, with its mantissa and how far its exponent is below
 //             the block's highest; and two bytes for each exponent that is too far below
+//   singles   the same for 128 floats, in 28 bits each with their signs
 //   narrow    for each eight words a width, and then that many bits of each: small integers, such
 //             as counts, or an array's distances from a guess
 //   plain     as it is
 //
-// Doubles come to 89%. No type need be known. Bytes after the last
+// Doubles and floats come to 89%. No type need be known. Bytes after the last
 // whole block are stored as they are.
 #pragma once
 

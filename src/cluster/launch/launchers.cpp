@@ -36,7 +36,8 @@ Words node_options(const Request& request, const std::string& name,
     if (!value.empty()) words.insert(words.end(), {option, value});
   };
   // Simulated machines are on this host, where the job's directory is as good a disk as any.
-  if (machines.scratch.empty() && machines.simulated) add("--scratch", request.job_directory / "scratch/%n");
+  if (machines.scratch.empty() && machines.simulated)
+    add("--scratch", request.job_directory / "scratch/%n");
   for (const std::string& scratch : machines.scratch)
     add("--scratch", machines.simulated ? scratch + "/%n" : scratch);
   add("--name", name);

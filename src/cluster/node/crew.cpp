@@ -20,7 +20,7 @@ void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTer
   shift_->copier = std::make_unique<Copier>(
       loop_,
       Copier::Setting{.store = setting_.store,
-.other_disks = other_stores(setting_.options, setting_.job_name),
+                      .other_disks = other_stores(setting_.options, setting_.job_name),
                       .own = {roster.epoch, roster.tiles_of(seat)},
                       .guarded = {roster.epoch, roster.guarded_by(seat)},
                       .activity = setting_.activity},

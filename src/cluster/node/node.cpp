@@ -39,7 +39,8 @@ std::string judge_scratch(const NodeOptions& options) {
 
 std::vector<FileDescriptor> occupy_stores(const NodeOptions& options, const std::string& job_name) {
   std::vector<FileDescriptor> locks;
-  locks.push_back(checkpoint::Store::occupy(checkpoint::Store::directory_of(options.scratch, job_name)));
+  locks.push_back(
+      checkpoint::Store::occupy(checkpoint::Store::directory_of(options.scratch, job_name)));
   for (const std::filesystem::path& store : other_stores(options, job_name))
     locks.push_back(checkpoint::Store::occupy(store));
   return locks;
@@ -191,7 +192,8 @@ class Node {
 
 }  // namespace
 
-std::vector<std::filesystem::path> other_stores(const NodeOptions& options, const std::string& job_name) {
+std::vector<std::filesystem::path> other_stores(const NodeOptions& options,
+                                                const std::string& job_name) {
   std::vector<std::filesystem::path> stores;
   for (const std::filesystem::path& scratch : options.more_scratch)
     stores.push_back(checkpoint::Store::directory_of(std::filesystem::absolute(scratch), job_name));

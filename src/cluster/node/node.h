@@ -12,12 +12,12 @@
 namespace tessel::node {
 
 struct NodeOptions {
-  std::filesystem::path job_directory;  // See job_directory.h.
-  std::filesystem::path scratch;        // Made if need be. Several jobs may share one.
+  std::filesystem::path job_directory;              // See job_directory.h.
+  std::filesystem::path scratch;                    // Made if need be. Several jobs may share one.
   std::vector<std::filesystem::path> more_scratch;  // On other disks, which share the tiles.
-  std::string name;                     // For messages. By default the host's name.
-  std::string domain;                   // Its rack or switch, if that is known.
-  std::string interface;                // As for net::own_host.
+  std::string name;                                 // For messages. By default the host's name.
+  std::string domain;                               // Its rack or switch, if that is known.
+  std::string interface;                            // As for net::own_host.
   net::PortRange ports;
   /// How many workers it may run, if that is more than its even share of the job's.
   int slots = 0;
@@ -32,7 +32,8 @@ struct NodeOptions {
 };
 
 /// A job's directories in `more_scratch`.
-std::vector<std::filesystem::path> other_stores(const NodeOptions& options, const std::string& job_name);
+std::vector<std::filesystem::path> other_stores(const NodeOptions& options,
+                                                const std::string& job_name);
 
 /// Runs until the job has ended, or SIGTERM or SIGINT arrives. SIGUSR1 asks the job to save and
 /// stop. Call it on the main thread before any other thread has started, because it forks.

@@ -39,9 +39,12 @@ void check_guesses(const Program& program, EffectAnalysis& effects, Iteration& i
     const Procedure& procedure = program.procedures[guess.procedure];
     Effects all;
     for (const Statement& statement : procedure.body) all.merge(effects.of(statement));
-    for (ArrayId own : procedure.arrays) all.arrays.read.erase(own);
-    if (!available.contains(guess.array) || all.arrays.read.contains(guess.array) ||
-        !std::ranges::includes(available, all.arrays.read))
+    for (ArrayId own : procedure.arrays) {
+      all.arrays.read.erase(own);
+      all.arrays.written.erase(own);
+    }
+    if (!all.arrays.written.empty() || !available.contains(guess.array) ||
+        all.arrays.read.contains(guess.array) || !std::ranges::includes(available, all.arrays.read))
       continue;
     available.erase(guess.array);
     kept.insert(kept.begin(), guess);

@@ -81,7 +81,9 @@ void add_machines(CLI::App& command, RunOptions& run) {
   option(command, "--spares", "S", machines.spares, "Idle machines that replace lost ones")
       ->check(natural);
   option(command, "--ssh", "COMMAND", machines.ssh_command, "The ssh command, with its options");
-  option(command, "--scratch", "DIR", machines.scratch, "A local disk on each machine; repeat it for more")->allow_extra_args(false);
+  option(command, "--scratch", "DIR", machines.scratch,
+         "A local disk on each machine; repeat it for more")
+      ->allow_extra_args(false);
   option(command, "--interface", "NAME|SUBNET", machines.interface, "The network to use");
   option(command, "--ports", "FIRST-LAST", machines.ports, "Listen only on these ports");
   command.add_flag("--simulated", machines.simulated, "Count nodes on one host as machines");
@@ -162,7 +164,9 @@ void add_options(CLI::App& command, ExplainOptions& explain) {
 void add_options(CLI::App& command, NodeOptions& node) {
   option(command, "--join", "JOB_DIR", node.job_directory, "Or a copy of its keys and addresses")
       ->required();
-  option(command, "--scratch", "DIR", node.scratch, "On a local disk; %n is the node's name. Repeat it for more")->allow_extra_args(false);
+  option(command, "--scratch", "DIR", node.scratch,
+         "On a local disk; %n is the node's name. Repeat it for more")
+      ->allow_extra_args(false);
   option(command, "--name", "NAME", node.name, "By default the host's");
   option(command, "--interface", "NAME|SUBNET", node.interface, "The network to use");
   option(command, "--ports", "FIRST-LAST", node.ports, "Listen only on these ports");

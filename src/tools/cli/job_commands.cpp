@@ -53,12 +53,13 @@ ExitStatus run_node(const NodeOptions& options) {
   std::vector<std::filesystem::path> scratch;
   for (std::string path : options.scratch) {
     if (const auto mark = path.rfind("%n"); mark != std::string::npos) path.replace(mark, 2, name);
-    if (!std::ranges::count(scratch, full_path(path))) scratch.push_back(full_path(path));
+    const std::filesystem::path whole = full_path(path);
+    if (!std::ranges::count(scratch, whole)) scratch.push_back(whole);
   }
   if (scratch.empty()) scratch.push_back(default_scratch());
   return node::run({.job_directory = full_path(options.job_directory),
                     .scratch = scratch.front(),
-.more_scratch = {scratch.begin() + 1, scratch.end()},
+                    .more_scratch = {scratch.begin() + 1, scratch.end()},
                     .name = name,
                     .domain = options.domain.empty() ? launch::slurm_switches() : options.domain,
                     .interface = options.interface,

@@ -43,6 +43,10 @@ TEST(Packing, EveryBitSurvives) {
     }
     if (trial % 3 == 0)
       for (std::uint64_t& word : words) word >>= random() % 50 ? trial / 3 % 64 : random() % 64;
+    if (trial % 3 == 1 && trial % 4 < 2)  // Pairs of floats.
+      for (std::uint64_t& word : words)
+        word = (word & 0x807f'ffff'807f'ffff) | (least + random() % spread) % 256 << 55 |
+               (least + random() % spread) % 256 << 23;
     std::fill_n(words.begin(), trial % 5 ? 0 : words.size() / 2, 0);
     const auto bytes = std::as_bytes(std::span(words));
     round_trip(bytes.subspan(trial % 7 ? 0 : 3), 1 + random() % 5000);
@@ -56,6 +60,10 @@ TEST(Packing, DoublesAndZerosShrinkAndNoiseHardlyGrows) {
   EXPECT_LT(share(), 0.005);
   for (double& value : values) value = std::normal_distribution()(random);
   EXPECT_LT(share(), 0.9);
+  std::normal_distribution<float> normal;
+  for (double& value : values)
+    value = std::bit_cast<double>(std::array{normal(random), normal(random)});
+  EXPECT_LT(share(), 0.89);
   for (double& value : values) value = std::bit_cast<double>(random() >> 44);
   EXPECT_LT(share(), 22.0 / 64);
   for (double& value : values) value = std::bit_cast<double>(random());
