@@ -19,10 +19,17 @@ AMD EPYC with AVX-512, and the quieter of two sessions (the other was up to twic
 - **FFTW** (with `FFTW_ESTIMATE`) picks its code by processor, and its bits differ with and without SIMD. We expected `FFTW_NO_SIMD` to pin them. It does not:
   its tables come from the C library's sine, and with glibc told to ignore FMA (`GLIBC_TUNABLES`) the transform of length 4,999 gave other bits.
 - **pocketfft** is as fast as ours or faster, and its bits did not change in that trial, but its tables come from the same sine. Debian 12 has it only
-  inside Pythran, so we would have to copy 3,600 lines into the tree, patch them, and build them once for each processor level.
+  inside Pythran, so we would have to copy 3,900 lines into the tree, patch them, and build them once for each processor level.
 - **Our own** is 400 lines: Stockham passes, Bluestein's convolution for large prime factors, and real lines of even length as complex ones of half that.
   Like pocketfft it puts one line in each lane of a vector, so that a lane does exactly what a lone line does at any width. Its tables come from the
   kernels' sine. **Chosen**, for the bits; it costs up to 1.8 times the best library's time.
 
 **Distribution.** A line is transformed whole by one worker. If tiles cut it, the array is moved to a layout of pencils and back by the same
 `redistribute` that changes any layout. So no bit depends even on the number of tiles.
+
+That left an array that is one long line to a single worker, which all the others had to send it to. So from 65,536 elements on, such a line is folded into a
+matrix and done by Bailey's four steps, whatever the number of tiles. Ten transforms of 2^22 `c128`s, in four alternating runs on a busy machine, took 2.5 to
+2.9 s as one line and 1.8 to 2.3 s as a matrix on one process, and 2.9 to 3.9 s against 0.8 to 1.2 s on three. It makes five exchanges where three would do,
+since it uses only `redistribute`. A length without two factors of 16 or more, such as a prime, still goes to one worker.
+
+`trace_spectra`, respelt to call `fft`, takes 0.85 to 1.25 times its twin (medians of three batches of alternating runs, on one process).

@@ -242,7 +242,9 @@ void Executor::execute(const plan::Deliver& deliver) {
 }
 
 void Executor::execute(const plan::Fourier& transform) {
-  kept_[current_].fourier.run(worker_, transform);
+  std::unique_ptr<FourierStep>& step = kept_[current_].fourier;
+  if (!step) step = std::make_unique<FourierStep>(worker_, transform);
+  step->run();
 }
 
 void Executor::execute(const plan::Gather& gather) {

@@ -31,7 +31,7 @@ class Executor {
     std::unique_ptr<LineSweeper> line_sweeper;
     std::unique_ptr<Traverser> traverser;
     KeptList list;
-    FourierStep fourier;
+    std::unique_ptr<FourierStep> fourier;
     std::unique_ptr<dense::Gather> gather;
     std::unique_ptr<dense::Scatter> scatter;
     std::unique_ptr<dense::ScatterAdd> scatter_add;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "base/fourier/transform.h"
@@ -10,17 +11,24 @@ namespace tessel::runtime {
 /// Runs one plan::Fourier, and keeps its tables from one time to the next.
 ///
 /// Each line is transformed whole by one worker, so no bit depends on the layout. If the source's
-/// layout cuts the lines, it is first transposed into pencils, and the result back out of them.
+/// layout cuts the lines, it is first transposed into pencils, and the result back out of them. An
+/// array that is one long line is taken as a matrix, so that all workers share it.
 class FourierStep {
  public:
-  void run(Worker& worker, const plan::Fourier& step);
+  FourierStep(Worker& worker, const plan::Fourier& step) : worker_(worker), step_(step) {}
+
+  void run();
 
  private:
-  void transform_tiles(Threads& threads, const dense::Array& source, dense::Array& target,
-                       int dimension) const;
+  template <class T>
+  void run_as_matrix(const dense::Array& source, dense::Array& target, std::int64_t rows);
+  void transform_lines(fourier::Kind kind, const dense::Tile& source, const dense::Patch& target,
+                       int dimension, std::int64_t length);
 
-  std::unique_ptr<fourier::Transform> transform_;
+  Worker& worker_;
+  const plan::Fourier& step_;
   std::int64_t length_ = 0;
+  std::map<std::pair<fourier::Kind, std::int64_t>, std::unique_ptr<fourier::Transform>> transforms_;
 };
 
 }  // namespace tessel::runtime

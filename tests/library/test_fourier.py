@@ -88,18 +88,19 @@ def test_any_dimensions_give_the_same_bits_in_every_layout(tessel, shape, type):
         assert all(other[name].tobytes() == first[name].tobytes() for other in others), name
 
 
-@pytest.mark.parametrize("n", [1 << 20, 3**4 * 5**3 * 7 * 11, 100_003])
-def test_one_long_line(tessel, n):
-    x = noise(n, "f64")
+@pytest.mark.parametrize("n", [1 << 20, 3**4 * 5**3 * 7 * 11, 100_003, 17 * 4001])
+@pytest.mark.parametrize("type", ["f32", "f64"])
+def test_one_long_line(tessel, type, n):
+    x = noise(n, type)
     np.save(tessel.directory / "x.npy", x)
-    text = """
-    input x: [0..?] f64
+    text = f"""
+    input x: [0..?] {type}
     let half = rfft(x)
     output half, full = fft(x), inverse = ifft(x), back = irfft(half, size(x))
     """
-    first, *others = [outputs(tessel, text, *way) for way in WAYS[1:]]
+    first, *others = [outputs(tessel, text, *way) for way in WAYS[1:] + [("-n", 2, "--tiles", 40)]]
     for name, values in {"half": np.fft.rfft(x), "full": np.fft.fft(x), "inverse": np.fft.ifft(x), "back": x}.items():
-        assert_close(first[name], values, "f64", name)
+        assert_close(first[name], values, type, name)
         assert all(other[name].tobytes() == first[name].tobytes() for other in others), name
 
 
