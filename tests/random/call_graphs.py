@@ -15,7 +15,7 @@ extern fn beat(count: int) -> int from "STRIKE"
 param n, salt, warm_up, length: int
 let prime = 1000003
 region G = [0..n]
-region Rows = [0..16384]
+region Plane = [0..104, 0..104]
 var shared: [G] int border wrap
 var history: [0..40, G] int
 var solution, residual: [G] f64 border 0
@@ -214,10 +214,10 @@ class Maker:
         head = f"fn {function.name}(x: [G] int, depth: int{', inout y: [G] int' * function.takes_inout}){result} {{"
         return [head, *indented(lines), "}"]
 
-    def large_row_sum(self):
+    def large_sum_along(self):
         """Large results take other ways between workers than small ones."""
-        return ["var table: [Rows, 0..2] int = mark", "var rows: [Rows] int",
-                "[i in Rows] rows = sum[j in 0..2](table[i, j] + i)", "mark = chain[Rows](rows)"]  # fmt: skip
+        return ["var table: [0..210, Plane] i32 = i32(mark)", "var totals: [Plane] int",
+                "[(y, z) in Plane] totals = sum[x in 0..210](table[x, y, z] + y)", "mark = chain[Plane](totals)"]  # fmt: skip
 
     def program(self):
         lines = [line for function in self.functions for line in self.define(function)]
@@ -226,7 +226,7 @@ class Maker:
         body, inner = self.block(replace(scope, nesting=1), self.pick(0, 1, 2))
         body += self.solve(inner)[0] * self.pick(0, 1) + self.call(inner)[0] + ["iterate k in 0..1 { tick() }"]
         lines += [*made, f"{self.pick('', 'iterate ')}while beats < length {{", *indented(body), "}"]
-        lines += self.use_all(scope) + (self.large_row_sum() if self.random.random() < 0.3 else [])
+        lines += self.use_all(scope) + (self.large_sum_along() if self.random.random() < 0.3 else [])
         return PRELUDE + "\n".join([*lines, "print mark", "output shared, history, solution, residual"]) + "\n"
 
 
