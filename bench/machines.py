@@ -204,6 +204,20 @@ class Run:
         return "; ".join(line for line in lines if not line.startswith("ok"))
 
 
+def traffic(interface):
+    """The packets and bytes that this machine has sent. A short message is one packet, and so may its acknowledgement be."""
+    counts = Path("/sys/class/net", interface, "statistics")
+    return np.array([int((counts / name).read_text()) for name in ("tx_packets", "tx_bytes")])
+
+
+def traffic_of_all(meeting, own):
+    if meeting.args.index:
+        return meeting.attend(own.tobytes())
+    packets, sent = own + sum(np.frombuffer(theirs, own.dtype) for theirs in meeting.gather())
+    meeting.announce()
+    return {"packets": int(packets), "network_bytes": int(sent)}
+
+
 def end(processes):
     for process in processes:
         process.kill()
@@ -241,8 +255,11 @@ def main():
     meeting = Meeting(args)
     runs = [Run(args, number, text) for number, text in enumerate(args.runs)]
     for run in runs:
+        before = traffic(args.interface)
         figures = getattr(run, run.side)(meeting)
+        sent = traffic_of_all(meeting, traffic(args.interface) - before)
         if args.index == 0:
+            figures |= sent
             figures |= {"microseconds": {name: round(time) for name, (time, _) in run.reductions.items()}}
             about = {"run": run.text, "processes": run.processes, "machines": args.machines - args.spares}
             print(json.dumps(about | figures | {"files": run.digest()}), flush=True)

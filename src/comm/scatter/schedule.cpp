@@ -27,13 +27,13 @@ struct Request {
 /// Whether reading these elements where they lie would bring few others with them. If so, it is
 /// cheaper than having them packed.
 bool fill_their_lines(std::span<const Index> indices) {
-  constexpr std::size_t kPerLine = 8, kFew = 128, kMostWaste = 3, kMostSpread = 64;
+  constexpr std::size_t kFew = 128, kMostWaste = 3, kMostSpread = 64;
   if (indices.size() < kFew) return false;
   const auto [low, high] = std::ranges::minmax(indices);
   if (high - low > kMostSpread * indices.size()) return false;
   std::vector<bool> is_used(high / kPerLine - low / kPerLine + 1);
   for (const Index index : indices) is_used[index / kPerLine - low / kPerLine] = true;
-  return std::ranges::count(is_used, true) * kPerLine <= kMostWaste * indices.size();
+  return std::size_t(std::ranges::count(is_used, true)) * kPerLine <= kMostWaste * indices.size();
 }
 
 std::vector<Index> union_of(std::span<const Contribution> all) {

@@ -126,6 +126,19 @@ Layout Layout::in_order(const Region& region, int tiles) {
           }};
 }
 
+Layout Layout::in_order(const Region& region, int tiles, int owners) {
+  const auto owners_before = [&](int tile) {
+    return int(divide_up(std::int64_t{tile} * owners, tiles));
+  };
+  return {region, tiles, [&](const Box& box, int first, int count) {
+            if (box.empty()) return balanced_cut(box, count);
+            const int d = first_long_dimension(box), before = owners_before(first);
+            const int left = owners_before(first + count / 2) - before;
+            const int all = owners_before(first + count) - before;
+            return Cut{box.low[d] + fraction(box.extent(d), left, all), d, count / 2};
+          }};
+}
+
 Layout Layout::replicated(const Region& region, int tiles) {
   Layout layout(region, tiles, [](const Box& box, int, int count) {
     return Cut{box.high[0], 0, count / 2};

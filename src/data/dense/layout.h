@@ -38,6 +38,8 @@ class Layout {
   static Layout balanced(const Region& region, int tiles);
   /// Nearly equal tiles whose order is row-major order.
   static Layout in_order(const Region& region, int tiles);
+  /// The same, but only so many `owners`, evenly spaced among the tiles, have anything.
+  static Layout in_order(const Region& region, int tiles, int owners);
   /// Tile 0 has the whole region, and every other worker holds and computes a copy of it. Whatever
   /// stores into tile 0 alone must then call `replicate` (data/dense/transfer.h).
   static Layout replicated(const Region& region, int tiles);

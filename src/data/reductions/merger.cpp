@@ -1,11 +1,12 @@
 #include "data/reductions/merger.h"
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 #include <numeric>
 
 #include "base/copying.h"
+#include "base/overloaded.h"
+#include "comm/collectives/tree.h"
 #include "data/reductions/bins.h"
 
 namespace tessel::reductions {
@@ -115,34 +116,26 @@ Merger::~Merger() = default;
 
 Piece Merger::merge(const Operation& operation, std::span<const Piece> pieces) {
   if (pieces.size() == 1) return pieces.front();
+  const auto load = [&](Accumulator& to, const Piece& from) { to.load(operation, from); };
+  const auto append = Overloaded{
+      [&](Accumulator& left, const Piece& right) { left.append(operation, right); },
+      [&](Accumulator& left, const Accumulator& right) { left.append(operation, right.piece()); }};
   if (operation.plan->exact) {
-    at(0).load(operation, pieces.front());
-    for (const Piece& piece : pieces.subspan(1)) at(0).append(operation, piece);
-  } else {
-    fill(operation, pieces, 0);
+    load(at(0), pieces.front());
+    for (const Piece& piece : pieces.subspan(1)) append(at(0), piece);
+    return at(0).piece();
   }
+  std::vector<int> sources;
+  for (const Piece& piece : pieces) sources.push_back(piece.label.source);
+  collectives::Fold::of_some(sources).run(
+      [&](int i) -> auto& { return pieces[i]; }, [&](int i) -> auto& { return at(i); }, load,
+      append);
   return at(0).piece();
 }
 
-Merger::Accumulator& Merger::at(std::size_t depth) {
-  if (accumulators_.size() == depth) accumulators_.push_back(std::make_unique<Accumulator>());
-  return *accumulators_[depth];
-}
-
-void Merger::fill(const Operation& operation, std::span<const Piece> pieces, std::size_t depth) {
-  Accumulator& accumulator = at(depth);
-  if (pieces.size() == 1) return accumulator.load(operation, pieces.front());
-
-  // The smallest node that has them all divides them by the highest bit in which they differ.
-  const unsigned bit =
-      std::bit_floor(unsigned(pieces.front().label.source ^ pieces.back().label.source));
-  const auto middle = std::ranges::partition_point(
-      pieces, [&](const Piece& piece) { return (piece.label.source & bit) == 0; });
-  const std::span<const Piece> right(middle, pieces.end());
-  fill(operation, {pieces.begin(), middle}, depth);
-  if (right.size() == 1) return accumulator.append(operation, right.front());
-  fill(operation, right, depth + 1);
-  accumulator.append(operation, at(depth + 1).piece());
+Merger::Accumulator& Merger::at(std::size_t number) {
+  while (accumulators_.size() <= number) accumulators_.push_back(std::make_unique<Accumulator>());
+  return *accumulators_[number];
 }
 
 }  // namespace tessel::reductions

@@ -27,9 +27,7 @@ class Merger {
  private:
   class Accumulator;
 
-  Accumulator& at(std::size_t depth);
-  /// Leaves the result in the accumulator for `depth`, and uses those deeper.
-  void fill(const Operation& operation, std::span<const Piece> pieces, std::size_t depth);
+  Accumulator& at(std::size_t number);
 
   std::vector<std::unique_ptr<Accumulator>> accumulators_;
 };

@@ -42,6 +42,17 @@ TEST(Layout, EveryPositionIsInTheBoxOfItsOwnerAlone) {
   }
 }
 
+TEST(Layout, CanLieOnAFewEvenlySpacedTiles) {
+  const Layout layout = Layout::in_order(Region::of({11000}), 1000, 11);
+  for (int tile = 0, owners = 0; tile < 1000; ++tile) {
+    const bool is_owner = tile == owners * 1000 / 11;
+    EXPECT_EQ(layout.box(tile).size(), is_owner ? 1000 : 0) << tile;
+    owners += is_owner;
+  }
+  EXPECT_TRUE(layout.is_ordered());
+  EXPECT_LT(layout.departures().size(), 11 * 10);
+}
+
 TEST(Layout, LargeGridsAreBalancedAndKeepTheirRows) {
   for (int tiles : {2, 3, 7, 32, 100, 1000}) {
     const Layout layout = Layout::balanced(Region::of({512, 512, 256}), tiles);

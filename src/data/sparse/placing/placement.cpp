@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
+#include <set>
 
 #include "comm/collectives/setup.h"
 #include "data/sparse/locator.h"
@@ -19,6 +21,10 @@ using dense::SharedLayout;
 
 // Costs, in readings of one nonzero. journal/sparse-placement.md has their measurements.
 constexpr double kSlotCost = 2, kRemoteSlotCost = 3;
+/// Far more than in shared memory, and far less than on a slow network: placement fixes the order
+/// of sums, so it may not know which there is. Aggregators keep a tile's messages to about so many.
+constexpr double kMessageCost = 8000;
+constexpr std::int64_t kMostMessages = 64;
 /// The second product of a least-squares solver is this much cheaper in a round trip.
 constexpr double kRoundTripShare = 0.5;
 
@@ -41,12 +47,18 @@ bool is_far_shorter(const Shape& shape, Side side) {
 void add_slots(Team& team, const SlotSample& sample, const Layout& layout,
                const SlotSample::TileOf& tile_of, Estimate& estimate) {
   const std::vector<SlotSample::Slot> slots = sample.slots(team, tile_of);
-  std::array<std::int64_t, 2> counts{std::ssize(slots), 0};
-  for (Locator locator(layout); const auto& [position, tile] : slots)
-    counts[1] += locator.owner(position) != tile;
+  std::array<std::int64_t, 3> counts{std::ssize(slots), 0, 0};
+  std::map<int, std::set<int>> peers;
+  for (Locator locator(layout); const auto& [position, tile] : slots) {
+    if (locator.owner(position) == tile) continue;
+    ++counts[1];
+    peers[tile].insert(locator.owner(position));
+  }
+  for (const auto& [tile, owners] : peers) counts[2] += std::min(kMostMessages, std::ssize(owners));
   collectives::combine_each(team, std::span<std::int64_t>(counts), std::plus{});
   estimate.slots += double(counts[0] * sample.rate());
   estimate.remote_slots += double(counts[1] * sample.rate());
+  estimate.messages += double(counts[2]);
 }
 
 /// Ignores guests, which change the slots little. `clusters` is only for that policy.
@@ -62,7 +74,7 @@ Estimate estimate(Team& team, const Sorted& matrix, const std::array<SlotSample,
     if (sample.side() != home)
       add_slots(team, sample, *layouts[index(sample.side())], tile_of, estimate);
   estimate.cost = double(matrix.count) * (home ? 1 : kRoundTripShare) + kSlotCost * estimate.slots +
-                  kRemoteSlotCost * estimate.remote_slots;
+                  kRemoteSlotCost * estimate.remote_slots + kMessageCost * estimate.messages;
   return estimate;
 }
 
@@ -115,6 +127,31 @@ Layouts completed(Team& team, const Sorted& matrix, Policy policy, Layouts layou
   return layouts;
 }
 
+/// Every tile may have something for every owner of a short side, as it has for rays in file order.
+/// With k owners a tile sends k messages, and an owner handles a kth of the slots, so the best k is
+/// a square root. Returns null if that is not far below the number of tiles.
+SharedLayout on_few_owners(Team& team, const Sorted& matrix, Side side, const Layouts& layouts) {
+  constexpr double kElementCost = 10;  // Of a solver's sweeps and reductions over that side.
+  constexpr int kLeastTiles = 16;
+  const Layout& spread = *layouts[index(side)];
+  const int tiles = team.tiles();
+  if (tiles < kLeastTiles || spread.is_replicated() || !is_far_shorter(matrix.shape, side))
+    return nullptr;
+  const Side home = side == Side::rows ? Side::columns : Side::rows;
+  Locator homes(*layouts[index(home)]);
+  Estimate counts;
+  add_slots(
+      team, SlotSample(matrix, side, tiles), spread,
+      [&](Key key, std::size_t) { return homes.owner(position_of(key, home)); }, counts);
+  const double work =
+      (kSlotCost + kRemoteSlotCost) * counts.slots + kElementCost * double(spread.region().size());
+  const int owners = int(std::ceil(std::sqrt(work / kMessageCost)));
+  if (2 * owners > tiles ||
+      counts.messages < tiles * std::min<double>(2 * owners, kMostMessages / 2))
+    return nullptr;
+  return std::make_shared<Layout>(Layout::in_order(spread.region(), tiles, owners));
+}
+
 struct Choice {
   Policy policy;
   Layouts layouts;  // Those that would suit it, if they were worked out.
@@ -164,9 +201,13 @@ Placement place(Team& team, const Sorted& matrix, dense::Registry& registry,
                   registry.find(matrix.shape.column_region())};
   Choice choice =
       cheapest(team, matrix, forced ? std::vector{*forced} : candidates(team, matrix, layouts));
+  const Side away = home_of(choice.policy) == Side::rows ? Side::columns : Side::rows;
+  const bool chooses_away = home_of(choice.policy) && !layouts[index(away)];
   for (std::size_t i = 0; i < layouts.size(); ++i)
     if (!layouts[i]) layouts[i] = choice.layouts[i];
   layouts = completed(team, matrix, choice.policy, layouts);
+  if (const SharedLayout few = chooses_away ? on_few_owners(team, matrix, away, layouts) : nullptr)
+    layouts[index(away)] = few;
   for (SharedLayout& layout : layouts) layout = registry.offer(*layout);
 
   Placement placement{choice.policy,

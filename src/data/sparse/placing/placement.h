@@ -26,8 +26,8 @@ std::string to_string(Policy policy);
 /// What a policy is expected to cost.
 struct Estimate {
   Policy policy = Policy::with_rows;
-  double slots = 0, remote_slots = 0;  // Of all tiles.
-  double cost = 0;                     // In readings of one nonzero.
+  double slots = 0, remote_slots = 0, messages = 0;  // Of all tiles.
+  double cost = 0;                                   // In readings of one nonzero.
 };
 
 struct Placement {
