@@ -293,7 +293,7 @@ Point LineSweeper::shape_of_batch(const Box& share, const Pass& pass) const {
 /// Where lines run across rows, the kernel goes down them a few at a time. So that memory is still
 /// read nearly in order, a call has only so many rows.
 Point LineSweeper::shape_of_call(const Box& lines, const Pass& pass) const {
-  constexpr std::int64_t kRowsOfScan = 4, kRows = 16, kShortLine = 128, kLeastElements = 2048;
+  constexpr std::int64_t kRowsOfScan = 1, kRows = 16, kShortLine = 128, kLeastElements = 2048;
   Point shape = extents_of(lines);
   for (const int d : lines_.reduced)
     if (has(pass.keys, d)) shape[d] = 1;

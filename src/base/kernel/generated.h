@@ -198,6 +198,25 @@ inline int64_t word_of(const T value) {
   return word;
 }
 
+/// This many calls of a function with an open loop run side by side.
+constexpr int kLoopLanes = 16;
+
+/// `mask` is all ones or all zeros. From `?:` GCC would make a branch, and move into it the calls
+/// that compute `chosen`.
+template <class T>
+inline T blend(int64_t mask, T chosen, T otherwise) {
+  const auto mix = [&](auto word) {
+    decltype(word) other;
+    __builtin_memcpy(&word, &chosen, sizeof word);
+    __builtin_memcpy(&other, &otherwise, sizeof word);
+    word = (word & mask) | (other & ~mask);
+    __builtin_memcpy(&chosen, &word, sizeof word);
+    return chosen;
+  };
+  if constexpr (sizeof(T) == 8) return mix(int64_t());
+  if constexpr (sizeof(T) == 4) return mix(int32_t());
+}
+
 /// Makes checks, and records the first that fails. Its branches keep a loop from vectorising.
 struct Careful {
   const Context* context;

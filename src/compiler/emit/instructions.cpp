@@ -61,6 +61,13 @@ class Speller {
     return writer_.copy(address(write.column), value(write.value), write.value.type);
   }
 
+  std::string spell(const loops::CallInLanes& call) {
+    text_.variables.merge(writer_.effects.of(call.value).variables.read);
+    text_.columns.insert(call.column.value);
+    text_.call = call;
+    return "";
+  }
+
   std::string spell(const loops::Accumulate& accumulate) {
     const Reduction& use = writer_.program.reductions[accumulate.reduction];
     const auto& globals = writer_.effects.of(use.declaration).variables.read;

@@ -15,6 +15,7 @@ struct NestText {
   std::map<std::uint32_t, Type> lanes;  // Named lanesN.
   std::vector<Sifter> sifters;          // Their states are among the lanes.
   std::vector<std::string> inputs;      // Of an ir::Lines, whose loops take them into a state.
+  std::optional<loops::CallInLanes> call;  // `per_index` computes only its operands.
 };
 
 NestText spell(Writer& writer, const Operands& operands, const loops::Pipeline& pipeline,

@@ -131,12 +131,20 @@ class LineWriter {
           "get"_a = lanes.get("lanes"), "stored"_a = stored,
           "store"_a = writer_.copy(stored, "state", writer_.type_of(steps_.state)),
           "each"_a = each_lane(count),
-          "rows"_a = each_row(each_lane(count) + at("start + l", take_in_lane(lanes))));
+          "rows"_a = each_row((target_ ? prefetches(std::to_string(width)) : "") + each_lane(count) + at("start + l", take_in_lane(lanes))));
     };
     return fmt::format(
         "int64_t start = 0;\nfor (; start + {0} <= length; start += {0})\n{1}"
         "if (start < length)\n{2}",
         width, strip(std::to_string(width)), strip(fmt::format("length % {}", width)));
+  }
+
+  std::string prefetches(const std::string& count) const {
+    std::string code;
+    for (std::uint32_t i : text_.operands)
+      if (operands_.known_step(i) == 1)
+        code += fmt::format("tk::prefetch_ahead<{}>(a{} + start);\n", count, i);
+    return code;
   }
 
   static std::string each_lane(const std::string& count) {
@@ -156,15 +164,11 @@ class LineWriter {
 
   std::string along_in_lanes() const {
     const Lanes lanes(writer_, lines_.reduction);
-    std::string prefetches;
-    for (std::uint32_t i : text_.operands)
-      if (operands_.known_step(i) == 1)
-        prefetches += fmt::format("tk::prefetch_ahead<tk::kLanes>(a{} + start);\n", i);
     const std::string row = fmt::format(
         "int64_t start = 0;\nfor (; start + tk::kLanes <= length; start += tk::kLanes) "
         "{{\n{}{}{}}}\n"
         "for (; start < length; ++start)\n{}",
-        prefetches, each_lane("tk::kLanes"), at("start + l", take_in_lane(lanes)),
+        prefetches("tk::kLanes"), each_lane("tk::kLanes"), at("start + l", take_in_lane(lanes)),
         at("start", take("total")));
     return fmt::format(
         "State total = *first;\n{} lanes;\n{{\ntk::Careful k{{context}};\n{}}}\n{}"

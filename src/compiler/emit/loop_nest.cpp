@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "compiler/emit/instructions.h"
+#include "compiler/emit/loops_in_lanes.h"
 #include "compiler/ir/expressions.h"
 
 namespace tessel::emit {
@@ -167,6 +168,8 @@ class NestWriter {
   /// keeps the loop over lanes whole until the vectoriser has seen it.
   std::string row(Checks checks) const {
     const std::string body = index(last_, fmt::format("low{} + x", last_)) + nest_.per_index;
+    if (const auto& call = nest_.call)
+      return call_in_lanes(writer_, call->value, body, fmt::format("c{}", call->column.value));
     if (checks == Checks::as_they_come) return row(body);
     if (checks == Checks::outside_rows) return row("tk::Hopeful k{context};\n" + body);
     // GCC vectorises the noting of failures only if it is done once for each index.

@@ -10,6 +10,7 @@
 #include "compiler/emit/in_place.h"
 #include "compiler/emit/writer.h"
 #include "compiler/ir/expressions.h"
+#include "compiler/ir/reduction_traits.h"
 #include "front/tree/outside.h"
 
 namespace tessel::emit {
@@ -254,6 +255,36 @@ std::string Writer::assignment(const tree::Assign& assign) {
   return fmt::format("{} = {};\n", expression(target), expression(value));
 }
 
+/// A long search, as for a small array's largest element, tests many trips at once in vectors. If no
+/// test holds then none of those trips would have changed anything.
+std::string Writer::skip_idle_trips(const tree::Loop& loop) {
+  constexpr int kChunk = 32;
+  const tree::If* test = sifting_test(loop.body);
+  const Expr& range = loop.counter->range;
+  if (!test || loop.counter->downward || loop.condition ||
+      (range.op == Op::range && constant_of(range.operands[1]).value_or(2 * kChunk) < 2 * kChunk))
+    return "";
+  const tree::Block constants(loop.body.begin(), loop.body.end() - 1);
+  const auto changed = effects.of(tree::Stmt{*test}).variables.written;
+  const auto read = effects.of(test->condition).variables.read;
+  bool is_slow = std::ranges::none_of(changed, [&](VariableId id) { return read.contains(id); });
+  for (const tree::Stmt& stmt : loop.body)
+    for_each_expression(stmt, [&](const Expr& expr) {
+      is_slow |= calls_extern(program, expr) || contains(expr, [&](const Expr& part) {
+        return part.op == Op::call && has_open_loop(program.source, tree::FunctionId(part.id));
+      });
+    });
+  if (is_slow) return "";
+  return fmt::format(
+      "if ({0}_trip % {1} == 0 && {0}_trip + {1} <= {0}_range.count) {{\nint64_t any = 0;\n"
+      "const tk::Context* const context = k.context;\n#pragma GCC unroll 4\n"
+      "for (int64_t l = 0; l < {1}; ++l) {{\ntk::Hopeful k{{context}};\n"
+      "const int64_t {0} = tk::range_index({0}_range, {0}_trip + l);\n{2}"
+      "const bool holds = {3};\nany |= holds | k.failures;\n}}\n"
+      "if (!any) {{\n{0}_trip += {1} - 1;\ncontinue;\n}}\n}}\n",
+      name(loop.counter->variable), kChunk, block(constants, ""), expression(test->condition));
+}
+
 std::string Writer::loop(const tree::Loop& loop) {
   std::string head = "for (;;) {\n", body;
   if (const auto& counter = loop.counter) {
@@ -262,9 +293,9 @@ std::string Writer::loop(const tree::Loop& loop) {
         counter->downward ? fmt::format("{0}_range.count - 1 - {0}_trip", v) : v + "_trip";
     head = fmt::format(
         "const tk::Range {0}_range = {1};\n{3}"
-        "for (int64_t {0}_trip = 0; {0}_trip < {0}_range.count; ++{0}_trip) {{\n"
+        "for (int64_t {0}_trip = 0; {0}_trip < {0}_range.count; ++{0}_trip) {{\n{4}"
         "const int64_t {0} = tk::range_index({0}_range, {2});\n",
-        v, expression(counter->range), position, unrolling_of(loop));
+        v, expression(counter->range), position, unrolling_of(loop), skip_idle_trips(loop));
   }
   // The harmless values that follow a trap might never end the loop.
   if (!loop.counter && effects.of(tree::Stmt{loop}).can_fail)

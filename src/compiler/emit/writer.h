@@ -70,6 +70,7 @@ class Writer {
                    std::optional<std::size_t> in_place = {});
   std::string assignment(const tree::Assign& assign);
   std::string extern_caller(const Expr& call);
+  std::string skip_idle_trips(const tree::Loop& loop);
   std::string loop(const tree::Loop& loop);
   std::string failure(const tree::Fail& fail, Span span);
 

@@ -148,8 +148,11 @@ bool has_flat_state(const tree::Program& source, const tree::Reduction& reductio
          (!has_small_array(state) || has_fixed_subscripts(source, reduction.accumulate));
 }
 
-const tree::If* sifting_test(const tree::Reduction& reduction) {
-  const tree::Block& body = reduction.accumulate;
+bool updates_densely(const tree::Program& source, const tree::Reduction& reduction) {
+  return !sifting_test(reduction) && has_fixed_subscripts(source, reduction.accumulate);
+}
+
+const tree::If* sifting_test(const tree::Block& body) {
   auto declares = [](const tree::Stmt& s) { return std::holds_alternative<tree::Declare>(s.node); };
   if (body.empty() || !std::all_of(body.begin(), body.end() - 1, declares)) return nullptr;
   const auto* test = std::get_if<tree::If>(&body.back().node);

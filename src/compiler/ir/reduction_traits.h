@@ -20,8 +20,14 @@ bool gives_its_state(const tree::Program& source, const tree::Reduction& reducti
 /// Those of a short small array count, if `accumulate` does not choose among them as it runs.
 bool has_flat_state(const tree::Program& source, const tree::Reduction& reduction);
 
-/// If `accumulate` does nothing unless one test passes, that If. It may follow constants.
-const tree::If* sifting_test(const tree::Reduction& reduction);
+/// Whether `accumulate` goes through the state's arrays, and does not pick elements of them.
+bool updates_densely(const tree::Program& source, const tree::Reduction& reduction);
+
+/// If the block does nothing unless one test passes, that If. It may follow constants.
+const tree::If* sifting_test(const tree::Block& body);
+inline const tree::If* sifting_test(const tree::Reduction& reduction) {
+  return sifting_test(reduction.accumulate);
+}
 
 /// Whether this use accumulates in lanes, inside the loop that computes its inputs.
 bool runs_in_lanes(const Program& program, ReductionId id);

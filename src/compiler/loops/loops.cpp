@@ -12,7 +12,10 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, const 
     std::vector<Nest>& nests = stage++->nests;
     hoist_invariants(program, sweep.region.rank(), pipeline, nests.front());
     const bool has_columns = skew_of(sweep, tasks[0]) == plan::Skew{} && !runs_alone(tasks[0]);
-    if (has_columns && order == Order::any) nests = split_loop(program, pipeline, nests.front());
+    if (!has_columns || order != Order::any) continue;
+    const std::vector<Nest> ahead = take_out_open_loops(program, pipeline, nests.front());
+    nests = split_loop(program, pipeline, nests.front());
+    nests.insert(nests.begin(), ahead.begin(), ahead.end());
   }
   return pipeline;
 }

@@ -40,6 +40,12 @@ struct WriteColumn {
   ColumnId column;
   Expr value;
 };
+/// The last instruction of its nest. It fills the column with the results of a call that
+/// ir::can_loop_in_lanes, several indices at a time.
+struct CallInLanes {
+  ColumnId column;
+  Expr value;
+};
 /// Takes one element into the `lanes`-th of the states that the sweep keeps in lanes; or, in
 /// an ir::Lines, into its line's state.
 struct Accumulate {
@@ -50,7 +56,7 @@ struct Accumulate {
 
 /// Locals are variables that are numbered after all of the program's own.
 struct Instruction {
-  std::variant<Load, Store, Let, ReadColumn, WriteColumn, Accumulate> work;
+  std::variant<Load, Store, Let, ReadColumn, WriteColumn, CallInLanes, Accumulate> work;
   std::optional<Expr> result;  // A local.
   std::optional<Expr> mask;    // A local. The result may be read only under the same mask.
 

@@ -15,6 +15,9 @@ std::string print(const ir::Program& program, const Instruction& instruction) {
       [&](const Store& s) { return "store " + show(s.element) + " = " + show(s.value); },
       [&](const Let& s) { return show(s.value); },
       [&](const ReadColumn& s) { return fmt::format("column {}", s.column.value); },
+      [&](const CallInLanes& s) {
+        return fmt::format("column {} = {}, in lanes", s.column.value, show(s.value));
+      },
       [&](const WriteColumn& s) {
         return fmt::format("column {} = {}", s.column.value, show(s.value));
       },

@@ -1,0 +1,19 @@
+// A function whose loop makes as many trips as its arguments need, such as Newton's method, keeps the
+// loop over indices from vectorising. So several calls run side by side, until all have finished:
+//
+//   for each lane: what comes before the loop
+//   while any lane is active
+//     for each lane: one trip, whose results only an active lane keeps
+//   for each lane: what comes after the loop
+#pragma once
+
+#include "compiler/emit/writer.h"
+
+namespace tessel::emit {
+
+/// Calls `ir::can_loop_in_lanes` allows, for each position `x` of a row. `arguments` is code that
+/// computes the call's operands at `x`. The results go in the C++ array `results`.
+std::string call_in_lanes(Writer& writer, const Expr& call, const std::string& arguments,
+                          const std::string& results);
+
+}  // namespace tessel::emit
