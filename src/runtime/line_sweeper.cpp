@@ -45,13 +45,14 @@ void fit(Point& shape, const std::vector<int>& dimensions, std::int64_t room) {
 class Cutting {
  public:
   Cutting(const Box& box, const Point& shape) : box_(box), shape_(shape), grid_{box.rank} {
-    for (int d = 0; d < box.rank; ++d) grid_.high[d] = dense::divide_up(box.extent(d), shape[d]);
+    for (int d = 0; d < box.rank; ++d)
+      grid_.high[d] = shape[d] >= box.extent(d) ? 1 : dense::divide_up(box.extent(d), shape[d]);
   }
 
   std::int64_t count() const { return grid_.size(); }
   /// In row-major order.
   Box operator[](std::int64_t number) const {
-    const Point cell = grid_.position_at(number);
+    const Point cell = number == 0 ? Point{} : grid_.position_at(number);
     Box part{box_.rank};
     for (int d = 0; d < box_.rank; ++d) {
       part.low[d] = box_.low[d] + cell[d] * shape_[d];
@@ -280,7 +281,7 @@ void LineSweeper::run_pass(const Binding& binding, const PassFor& pass_for) {
 
 /// A batch's states fit the L1 cache if one call finishes them, and otherwise the L2 cache.
 Point LineSweeper::shape_of_batch(const Box& share, const Pass& pass) const {
-  constexpr std::int64_t kNear = 16 << 10, kFar = 256 << 10, kMost = 8 << 20, kCacheLine = 8;
+  constexpr std::int64_t kNear = 32 << 10, kFar = 256 << 10, kMost = 8 << 20, kCacheLine = 8;
   const std::int64_t bytes = std::max<std::int64_t>(1, operation_.state_bytes());
   Point shape = extents_of(share);
   const bool is_one_call = shape_of_call(share, {.keys = lines_.kept}) == shape;

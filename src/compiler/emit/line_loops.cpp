@@ -131,7 +131,8 @@ class LineWriter {
           "get"_a = lanes.get("lanes"), "stored"_a = stored,
           "store"_a = writer_.copy(stored, "state", writer_.type_of(steps_.state)),
           "each"_a = each_lane(count),
-          "rows"_a = each_row((target_ ? prefetches(std::to_string(width)) : "") + each_lane(count) + at("start + l", take_in_lane(lanes))));
+          "rows"_a = each_row((target_ ? prefetches(std::to_string(width)) : "") +
+                              each_lane(count) + at("start + l", take_in_lane(lanes))));
     };
     return fmt::format(
         "int64_t start = 0;\nfor (; start + {0} <= length; start += {0})\n{1}"

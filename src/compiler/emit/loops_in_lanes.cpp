@@ -18,7 +18,8 @@ class LaneWriter {
     for (const VariableId variable : shape_.variables)
       carried_.emplace_back(Writer::name(variable), writer.type_of(variable));
     if (shape_.loop.counter)
-      for (const std::string& name : {Writer::name(shape_.loop.counter->variable), std::string("stop")})
+      for (const std::string& name :
+           {Writer::name(shape_.loop.counter->variable), std::string("stop")})
         carried_.emplace_back(name, Type::integer());
     carried_.emplace_back("result", function.result);
     carried_.emplace_back("has_returned", Type::integer());
@@ -29,7 +30,8 @@ class LaneWriter {
   std::string write(const Expr& call, const std::string& arguments, const std::string& results) {
     std::string arrays, bound;
     for (const auto& [name, type] : carried_)
-      arrays += fmt::format("alignas(64) {} all_{}[kWidth];\n", writer_.type(column_type(type)), name);
+      arrays +=
+          fmt::format("alignas(64) {} all_{}[kWidth];\n", writer_.type(column_type(type)), name);
     for (std::size_t i = 0; i < call.operands.size(); ++i)
       bound += fmt::format("auto {} = {};\n", Writer::name(function_.parameters[i]),
                            writer_.expression(call.operands[i]));
@@ -42,13 +44,15 @@ class LaneWriter {
         "for (int64_t any = -1; any;) {{\nany = 0;\n{each}{get}int64_t active = all_active[l];\n"
         "{trip}any |= all_active[l] = active;\n}}\n}}\n"
         "for (int64_t l = 0; l < kWidth && start + l < length; ++l) {{\n{get}"
-        "{results}[start + l] = has_returned ? result : [&]() -> {type} {{\n{after}return {{}};\n}}();\n"
+        "{results}[start + l] = has_returned ? result : [&]() -> {type} {{\n{after}return "
+        "{{}};\n}}();\n"
         "}}\n}}\n",
         "arrays"_a = arrays, "arguments"_a = arguments, "bound"_a = bound, "before"_a = before(),
-        "each"_a = "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < kWidth; ++l) {\n",
-        "put"_a = each_carried("all_{0}[l] = {0};\n"), "get"_a = each_carried("{1} {0} = all_{0}[l];\n"),
-        "trip"_a = trip(), "results"_a = results, "type"_a = writer_.type(function_.result),
-        "after"_a = writer_.block(shape_.after, "{}"));
+        "each"_a =
+            "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < kWidth; ++l) {\n",
+        "put"_a = each_carried("all_{0}[l] = {0};\n"),
+        "get"_a = each_carried("{1} {0} = all_{0}[l];\n"), "trip"_a = trip(), "results"_a = results,
+        "type"_a = writer_.type(function_.result), "after"_a = writer_.block(shape_.after, "{}"));
   }
 
  private:
@@ -73,7 +77,8 @@ class LaneWriter {
   /// Every lane runs every statement, since GCC vectorises no call that is under a condition.
   std::string trip() {
     const tree::Loop& loop = shape_.loop;
-    const std::string keep = each_carried("all_{0}[l] = tk::blend<decltype(+all_{0}[l])>(active, {0}, all_{0}[l]);\n");
+    const std::string keep =
+        each_carried("all_{0}[l] = tk::blend<decltype(+all_{0}[l])>(active, {0}, all_{0}[l]);\n");
     const std::string counter = loop.counter ? Writer::name(loop.counter->variable) : "";
     std::string code;
     if (loop.counter) code += fmt::format("active &= -int64_t({} < stop);\n", counter);
@@ -87,9 +92,11 @@ class LaneWriter {
       }
       std::string last_words = writer_.block({exit->then.begin(), exit->then.end() - 1}, "");
       if (const auto* leave = std::get_if<tree::Return>(&exit->then.back().node))
-        last_words += fmt::format("result = {};\nhas_returned = 1;\n", writer_.expression(*leave->value));
-      code += fmt::format("{{\nconst bool leaves = {};\nif (leaves) {{\n{}}}\n{}active &= -int64_t(!leaves);\n}}\n",
-                          writer_.expression(exit->condition), last_words, keep);
+        last_words +=
+            fmt::format("result = {};\nhas_returned = 1;\n", writer_.expression(*leave->value));
+      code += fmt::format(
+          "{{\nconst bool leaves = {};\nif (leaves) {{\n{}}}\n{}active &= -int64_t(!leaves);\n}}\n",
+          writer_.expression(exit->condition), last_words, keep);
     }
     return code + (loop.counter ? "++" + counter + ";\n" : "") + keep;
   }

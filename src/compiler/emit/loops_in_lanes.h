@@ -1,5 +1,6 @@
-// A function whose loop makes as many trips as its arguments need, such as Newton's method, keeps the
-// loop over indices from vectorising. So several calls run side by side, until all have finished:
+// A function whose loop makes as many trips as its arguments need, such as Newton's method, keeps
+// the loop over indices from vectorising. So several calls run side by side, until all have
+// finished:
 //
 //   for each lane: what comes before the loop
 //   while any lane is active

@@ -163,7 +163,8 @@ class ReducerWriter {
   /// Declares `total` so that its largest field starts on a cache line. Otherwise every vector that
   /// is stored to it would straddle two.
   static std::string aligned_copy(const Type& state) {
-    const auto largest = std::ranges::max_element(state.fields, {}, [](const Type& t) { return size_of(t); });
+    const auto largest =
+        std::ranges::max_element(state.fields, {}, [](const Type& t) { return size_of(t); });
     return fmt::format(
         "struct alignas(64) {{\nchar padding[{}];\nState state;\n}} local;\n"
         "State& total = local.state = *(State*)states;\n",
@@ -174,14 +175,16 @@ class ReducerWriter {
     const std::string rest = "for (; i < count; ++i) " + step("accumulate", "total" + inputs("i"));
     constexpr std::size_t kLargestDealt = 128, kLargestCopied = 16 << 10;
     const Type& state = writer_.type_of(reduction_.state);
-    if (!flat_ && size_of(state) <= kLargestCopied && updates_densely(writer_.program.source, reduction_))
+    if (!flat_ && size_of(state) <= kLargestCopied &&
+        updates_densely(writer_.program.source, reduction_))
       return aligned_copy(state) + "int64_t i = 0;\n" + rest + "*(State*)states = total;\n";
     const bool updates_little = reduction_.accumulate.size() <= 2 && !sifting_test(reduction_);
     const auto is_large = [&](VariableId input) {
       return size_of(writer_.type_of(input)) > kLargestDealt;
     };
     if (!flat_ || sifting_test(reduction_) || std::ranges::any_of(reduction_.inputs, is_large))
-      return "State& total = *(State*)states;\nint64_t i = 0;\n" + sift() + (updates_little ? "#pragma GCC unroll 4\n" : "") + rest;
+      return "State& total = *(State*)states;\nint64_t i = 0;\n" + sift() +
+             (updates_little ? "#pragma GCC unroll 4\n" : "") + rest;
     const Lanes lanes(writer_, id_);
     return fmt::format(
         "State total = *(State*)states;\nint64_t i = 0;\n"

@@ -255,8 +255,8 @@ std::string Writer::assignment(const tree::Assign& assign) {
   return fmt::format("{} = {};\n", expression(target), expression(value));
 }
 
-/// A long search, as for a small array's largest element, tests many trips at once in vectors. If no
-/// test holds then none of those trips would have changed anything.
+/// A long search, as for a small array's largest element, tests many trips at once in vectors. If
+/// no test holds then none of those trips would have changed anything.
 std::string Writer::skip_idle_trips(const tree::Loop& loop) {
   constexpr int kChunk = 32;
   const tree::If* test = sifting_test(loop.body);
@@ -270,9 +270,10 @@ std::string Writer::skip_idle_trips(const tree::Loop& loop) {
   bool is_slow = std::ranges::none_of(changed, [&](VariableId id) { return read.contains(id); });
   for (const tree::Stmt& stmt : loop.body)
     for_each_expression(stmt, [&](const Expr& expr) {
-      is_slow |= calls_extern(program, expr) || contains(expr, [&](const Expr& part) {
-        return part.op == Op::call && has_open_loop(program.source, tree::FunctionId(part.id));
-      });
+      is_slow |=
+          calls_extern(program, expr) || contains(expr, [&](const Expr& part) {
+            return part.op == Op::call && has_open_loop(program.source, tree::FunctionId(part.id));
+          });
     });
   if (is_slow) return "";
   return fmt::format(

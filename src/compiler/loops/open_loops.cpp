@@ -25,7 +25,8 @@ std::optional<Code> needed_by_last(const Pipeline& pipeline, const Code& code) {
   for (const Instruction& instruction : code | std::views::reverse) {
     if (const auto* store = instruction.as<Store>(); store && loaded.contains(store->element.id))
       return std::nullopt;
-    if (!needed.empty() && !(instruction.result && wanted.contains(instruction.result->id))) continue;
+    if (!needed.empty() && !(instruction.result && wanted.contains(instruction.result->id)))
+      continue;
     if (instruction.mask) return std::nullopt;
     if (const auto* load = instruction.as<Load>()) loaded.insert(load->element.id);
     for (const Expr* value : values_of(instruction))

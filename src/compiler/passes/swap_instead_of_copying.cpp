@@ -1,5 +1,6 @@
-// Replaces a sweep that only copies a dying array by a Swap.
+// Replaces a sweep that only copies a dying array by a Swap, or by nothing.
 #include "compiler/ir/affine.h"
+#include "compiler/ir/effects.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/liveness.h"
 #include "compiler/ir/walk.h"
@@ -8,6 +9,23 @@
 namespace tessel::passes {
 
 using namespace ir;
+
+namespace {
+
+/// If what comes just before the swap reduces along lines into the dying array, and does not touch
+/// the other, has it put its results straight there.
+bool retarget(Program& program, std::span<const Statement> before, const Swap& swap) {
+  if (!before.empty() && before.back().as<Deliver>()) before = before.first(before.size() - 1);
+  const Sweep* sweep = before.empty() ? nullptr : before.back().as<Sweep>();
+  const Lines* lines = sweep ? std::get_if<Lines>(&sweep->tasks[0].work) : nullptr;
+  if (!lines || program.reductions[lines->reduction].target != swap.second ||
+      EffectAnalysis(program).of(before.back()).arrays.has(swap.first))
+    return false;
+  program.reductions[lines->reduction].target = swap.first;
+  return true;
+}
+
+}  // namespace
 
 void swap_instead_of_copying(Program& program) {
   const Liveness liveness(program);
@@ -24,6 +42,12 @@ void swap_instead_of_copying(Program& program) {
           program.arrays[*target].is_swappable() && !liveness.after(statement).contains(source))
         statement.node = Swap{*target, source};
     }
+  });
+  for_each_block(program, [&](Block& block) {
+    for (std::size_t i = block.size(); i-- > 0;)
+      if (const auto* swap = block[i].as<Swap>();
+          swap && retarget(program, std::span(block).first(i), *swap))
+        block.erase(block.begin() + i);
   });
 }
 
