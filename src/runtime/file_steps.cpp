@@ -45,8 +45,11 @@ FileToRead choose_file(Worker& worker, const plan::File& file, plan::ArrayId arr
     location = files::find_input(file.name, job.input_directory, job.bindings,
                                  [&](auto& path) { return written.is_from_lost_iterations(path); });
   }
-  if (const auto own = written.find(location)) return {*own, false};
-  written.note_input(location.path);
+  if (const auto own = written.find(location)) {
+    written.note_links(location, own->path);
+    return {*own, false};
+  }
+  written.note_input(location);
   return {location};
 }
 

@@ -1,8 +1,10 @@
 """A job that saves sees its inputs as they were when it began, and is refused if one has changed."""
 
+import fcntl
 import os
 import shutil
 import signal
+import struct
 import subprocess
 
 import h5py
@@ -344,3 +346,76 @@ def test_a_spare_whose_copy_differs_is_named(job):
     np.save(job.directory / spare[-1] / "start.npy", np.zeros(100))
     os.killpg(job.first_machine()["pid"], signal.SIGKILL)
     assert f"start.npy has changed on {spare}" in job.run.wait(75).stderr
+
+
+@pytest.mark.parametrize("link", [external_link, virtual_dataset, external_storage])
+def test_a_file_that_was_read_through_a_link_is_not_replaced(job, link):
+    target = "part.bin:float64" if link is external_storage else "part.h5:x"
+    program = job.tessel.write(linked(link)(job.data, 1.0) + f'\nstart *= 2\nwrite start to "{target}"')
+    before = files_in(job.data)
+    assert "has read it through a link" in job.tessel("run", program, *CLUSTER, "--input", "data", "--output", "data", status=1).stderr
+    assert files_in(job.data) == before
+    job.tessel("run", program, *CLUSTER, "--job", "other", "--input", "data", "--output", "out")
+
+
+def test_the_submitter_remembers_inputs_for_machines_that_have_only_the_keys(job):
+    def submit():
+        run = job.tessel.start("run", job.program, "-n", 2, "--machines", 2, "--interface", "lo", "--job", "job", "--input", "data", "--set", "at=0")
+        wait_until(lambda: "tessel node --join" in run.stderr, "the invitation")
+        for name in "ab":
+            shutil.rmtree(job.directory / name, ignore_errors=True)
+            for part in "keys", "addresses":
+                shutil.copytree(job.directory / "job" / part, job.directory / name / part)
+            job.tessel.start("node", "--join", name, "--name", name, "--scratch", "scratch/%n", "--simulated", "--interface", "lo")
+        return run
+
+    job.expect(plain_file(job.data, 1.0) + USES_START_ONCE)
+    (job.directory / "hold").touch()
+    submit()
+    wait_until((job.directory / "job" / "log.length").exists, "the first line to be kept")
+    job.tessel.kill_all()
+    job.release()
+    plain_file(job.data, 1000.0)
+    assert "start.npy has changed" in submit().wait(75).stderr
+
+
+@pytest.fixture
+def cut_power(job):
+    """Puts the job's files, directory and scratch on a disk of their own. The function loses all that it has not synced."""
+    image, disk = job.directory / "disk.img", job.directory / "disk"
+    disk.mkdir()
+    mount = ["mount", "-o", "loop,commit=600,noauto_da_alloc", image, disk]
+    if any(subprocess.run(command, capture_output=True).returncode for command in (["mkfs.ext4", "-q", image, "128M"], mount)):
+        pytest.skip("a disk image cannot be mounted here")
+    for name in "data", "job":
+        (disk / name).mkdir()
+    job.data.rmdir()
+    for name in "data", "job":
+        (job.directory / name).symlink_to(disk / name)
+
+    def cut():
+        job.tessel.kill_all()
+        root = os.open(disk, os.O_RDONLY)
+        fcntl.ioctl(root, 0x8004587D, struct.pack("I", 2))  # EXT4_IOC_SHUTDOWN, without flushing the journal.
+        os.close(root)
+        subprocess.run(["umount", "--lazy", disk], check=True)
+        # A copy, since another test's mount namespace may be keeping the dead file system alive.
+        subprocess.run(["cp", "--sparse=always", image, job.directory / "copy.img"], check=True)
+        (job.directory / "copy.img").replace(image)
+        subprocess.run(mount, check=True)
+
+    yield cut
+    job.tessel.kill_all()
+    subprocess.run(["umount", "--lazy", disk])
+
+
+@pytest.mark.parametrize("case", [shots_in_place, restart_file, datasets_added])
+def test_nor_does_a_power_cut_change_them(job, cut_power, case):
+    job.expect(case(job.data))
+    subprocess.run(["sync", "-f", job.data], check=True)
+    job.start(79)
+    cut_power()
+    job.release()
+    job.check(job.tessel(*job.command))
+    cut_power()
+    job.check(job.tessel(*job.command))

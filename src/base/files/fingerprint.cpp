@@ -46,10 +46,11 @@ std::uint64_t hash_share(const job::Input& input, const std::string& path, Share
   throw UserError(fmt::format("cannot read {}: {}", input.path, problem.what()));
 }
 
-bool is_linked(const Location& location) try {
-  return format_of(location) == Format::hdf5 && reaches_other_files(location);
+std::vector<std::string> linked_files(const Location& location) try {
+  if (format_of(location) != Format::hdf5) return {};
+  return files_linked_by(location);
 } catch (const Malformed&) {
-  return false;  // Whoever reads it will say what is wrong.
+  return {};  // Whoever reads it will say what is wrong.
 }
 
 bool has_changed(const job::Input& input) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/files/location.h"
 #include "base/files/shapes.h"
@@ -26,9 +27,9 @@ std::uint64_t hash_share(const std::string& path, Share share = {});
 /// The same for an input of any kind, which lies at `path` on this machine.
 std::uint64_t hash_share(const job::Input& input, const std::string& path, Share share = {});
 
-/// Whether some of an HDF5 dataset's values lie in other files: behind an external link, in the
-/// sources of a virtual dataset, or in external storage. False if it cannot be opened.
-bool is_linked(const Location& location);
+/// The other files in which an HDF5 dataset's values may lie: behind an external link, as the
+/// sources of a virtual dataset, or as external storage. None if it cannot be opened.
+std::vector<std::string> linked_files(const Location& location);
 
 /// For a process that checks alone. A file that is gone has not changed.
 bool has_changed(const job::Input& input);

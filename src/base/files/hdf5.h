@@ -9,8 +9,9 @@ namespace tessel::files {
 /// A NetCDF variable is unpacked (see netcdf.h), unless integers are wanted.
 std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wanted);
 
-/// Whether any of the dataset's values lie outside the file that `location` names.
-bool reaches_other_files(const Location& location);
+/// The other files in which the dataset's values may lie: the library looks for each in a few
+/// places.
+std::vector<std::string> files_linked_by(const Location& location);
 
 /// As `hash_share`, of the dataset's shape and values.
 std::uint64_t hash_hdf5_values(const Location& location, Share share);

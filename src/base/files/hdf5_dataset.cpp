@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <climits>
 #include <filesystem>
 
 #include "base/files/source.h"
@@ -79,17 +80,26 @@ bool is_scale(hid_t file, const std::string& name) {
   return hdf5().H5Aexists_by_name(file, name.c_str(), "REFERENCE_LIST", H5P_DEFAULT) > 0;
 }
 
-Hdf5Id open_dataset(hid_t file, const Location& location, bool* crossed_link) {
+/// Where the library looks for a file that another names: see its manual on H5Pset_virtual.
+std::vector<std::string> places_of(const fs::path& file, const fs::path& named_by) {
+  if (file == ".") return {named_by};
+  const fs::path directory = named_by.parent_path(),
+                 relative = file.is_absolute() ? file.filename() : file;
+  return {directory / file, directory / relative, relative};
+}
+
+Hdf5Id open_dataset(hid_t file, const Location& location, std::vector<std::string>* linked) {
   const Hdf5Id access(hdf5().H5Pcreate(*hdf5().H5P_CLS_DATASET_ACCESS_ID_g));
-  const auto note = [](const char*, const char*, const char*, const char*, unsigned*, hid_t,
-                       void* crossed) {
-    *static_cast<bool*>(crossed) = true;
+  const auto note = [](const char* parent, const char*, const char* child, const char*, unsigned*,
+                       hid_t, void* list) {
+    std::ranges::copy(places_of(child, parent),
+                      std::back_inserter(*static_cast<std::vector<std::string>*>(list)));
     return herr_t{0};
   };
-  hdf5().H5Pset_elink_cb(access, note, crossed_link);
+  hdf5().H5Pset_elink_cb(access, note, linked);
   const std::string& wanted = location.dataset.empty() ? location.name : location.dataset;
   const hid_t direct = hdf5().H5Dopen2(file, wanted.c_str(), access);
-  if (direct >= 0 || *crossed_link)
+  if (direct >= 0 || !linked->empty())
     return Hdf5Id(direct, "the link " + wanted + " to lead to a dataset");
   std::vector<std::string> names = datasets_in(file);
   if (location.dataset.empty())
@@ -105,15 +115,11 @@ std::string name_from(Getter get, Arguments... arguments) {
   return name;
 }
 
-/// Looks where the library does: see its manual on H5Pset_virtual.
 bool source_exists(const fs::path& virtual_file, const fs::path& file, const std::string& dataset) {
-  const fs::path directory = virtual_file.parent_path();
-  const fs::path relative = file.is_absolute() ? file.filename() : file;
   const char* prefix = std::getenv("HDF5_VDS_PREFIX");
   if (prefix && *prefix)
     return true;  // The library has more rules for that than are worth copying.
-  for (const fs::path& path :
-       {file == "." ? virtual_file : directory / file, directory / relative, relative}) {
+  for (const std::string& path : places_of(file, virtual_file)) {
     const hid_t opened = hdf5().H5Fopen(path.c_str(), kHdf5ReadOnly, hdf5_file_access());
     if (opened < 0) continue;
     const hid_t found = hdf5().H5Dopen2(Hdf5Id(opened), dataset.c_str(), H5P_DEFAULT);
@@ -153,7 +159,7 @@ bool overlap(const Box& a, const Box& b) {
 Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack)
     : file_(hdf5().H5Fopen(location.path.c_str(), kHdf5ReadOnly, hdf5_file_access()),
             "a whole HDF5 or NetCDF-4 file"),
-      dataset_(open_dataset(file_, location, &reaches_other_files_)),
+      dataset_(open_dataset(file_, location, &linked_files_)),
       creation_(hdf5().H5Dget_create_plist(dataset_)),
       space_(hdf5().H5Dget_space(dataset_)),
       type_(hdf5().H5Tget_native_type(Hdf5Id(hdf5().H5Dget_type(dataset_)), H5T_DIR_ASCEND)) {
@@ -164,9 +170,7 @@ Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack)
   shape_.assign(extents, extents + hdf5_check(rank, "a shape"));
   if (std::ranges::any_of(shape_, [](std::int64_t extent) { return extent < 0; }))
     throw Malformed("expected a shape, but found an extent of 2^63 or more");
-  const bool is_virtual = hdf5().H5Pget_layout(creation_) == H5D_VIRTUAL;
-  if (is_virtual) unseen_sources_ = sources_of(creation_, rank);
-  reaches_other_files_ |= is_virtual || hdf5().H5Pget_external_count(creation_) > 0;
+  note_other_files();
   element_ = element_of_native(type_);
   if (unpack && !element_.is_record()) packing_ = packing_of(dataset_, element_.fields[0].number);
   if (is_bare_dimension(dataset_))
@@ -175,6 +179,21 @@ Hdf5Dataset::Hdf5Dataset(const Location& location, bool unpack)
       is_netcdf(location) && is_unsigned(dataset_))
     element_.fields[0].number.kind = Kind::natural;
   if (packing_) element_ = Element::of({Kind::real, sizeof(double)});
+}
+
+void Hdf5Dataset::note_other_files() {
+  const auto& h5 = hdf5();
+  if (h5.H5Pget_layout(creation_) == H5D_VIRTUAL)
+    unseen_sources_ = sources_of(creation_, int(shape_.size()));
+  for (const Piece& source : unseen_sources_)
+    if (source.path != ".")
+      std::ranges::copy(places_of(source.path, name_from(h5.H5Fget_name, hid_t{dataset_})),
+                        std::back_inserter(linked_files_));
+  for (int i = 0; i < h5.H5Pget_external_count(creation_); ++i) {
+    char name[PATH_MAX] = {};
+    h5.H5Pget_external(creation_, i, sizeof name - 1, name, nullptr, nullptr);
+    linked_files_.push_back(name);
+  }
 }
 
 /// The library would read a missing source as the fill value, without a word.

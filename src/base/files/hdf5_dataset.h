@@ -19,15 +19,16 @@ class Hdf5Dataset {
 
   const Shape& shape() const { return shape_; }
   const Element& element() const { return element_; }
-  bool reaches_other_files() const { return reaches_other_files_; }
+  const std::vector<std::string>& linked_files() const { return linked_files_; }
 
   /// The elements of a box, packed in row-major order.
   std::string read(const Box& box);
 
  private:
+  void note_other_files();
   void expect_sources(const Box& box);
 
-  bool reaches_other_files_ = false;  // Set while `dataset_` is opened.
+  std::vector<std::string> linked_files_;  // Begun while `dataset_` is opened.
   Hdf5Id file_, dataset_, creation_, space_, type_;
   std::vector<Piece> unseen_sources_;  // Of a virtual dataset. One that was seen loses its path.
   Shape shape_;

@@ -26,7 +26,7 @@ namespace tessel::files {
   X(H5Dget_create_plist) X(H5Pget_layout) X(H5Pget_external_count) X(H5Pset_elink_cb)              \
   X(H5Pget_virtual_count) X(H5Pget_virtual_filename) X(H5Pget_virtual_dsetname) X(H5Fget_name) \
   X(H5Tis_variable_str) X(H5Pset_virtual) X(H5Pset_fill_value) X(H5Pget_virtual_vspace)            \
-  X(H5Sget_select_bounds)
+  X(H5Sget_select_bounds) X(H5Pget_external)
 #define TESSEL_HDF5_CONSTANTS(X)                                                                   \
   X(H5P_CLS_FILE_ACCESS_ID_g) X(H5P_CLS_FILE_CREATE_ID_g) X(H5P_CLS_DATASET_CREATE_ID_g)           \
   X(H5P_CLS_LINK_CREATE_ID_g) X(H5T_STD_I8LE_g) X(H5T_STD_I32LE_g) X(H5T_STD_I64LE_g)              \

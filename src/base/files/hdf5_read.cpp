@@ -14,8 +14,8 @@ namespace {
 struct Header {
   Shape shape;
   Element element;
-  bool reaches_other_files = false;
-  TESSEL_FIELDS(shape, element, reaches_other_files)
+  std::vector<std::string> linked_files;
+  TESSEL_FIELDS(shape, element, linked_files)
 };
 
 /// Answers the first request with a Header, and each later one, a Box, with its elements.
@@ -24,8 +24,7 @@ Quarantine::Server dataset_server(const Location& location, bool unpack) {
   return [=, dataset = std::shared_ptr<Hdf5Dataset>()](std::string_view request) mutable {
     if (dataset) return dataset->read(encoding::decode<Box>(request).value());
     dataset = std::make_shared<Hdf5Dataset>(location, unpack);
-    return encoding::encode(
-        Header{dataset->shape(), dataset->element(), dataset->reaches_other_files()});
+    return encoding::encode(Header{dataset->shape(), dataset->element(), dataset->linked_files()});
   };
 }
 
@@ -34,7 +33,7 @@ class Hdf5Source : public DenseSource {
   Hdf5Source(const Location& location, bool unpack)
       : library_(kHdf5Name, dataset_server(location, unpack)) {
     Header header = encoding::decode<Header>(library_.ask("")).value();
-    reaches_other_files = header.reaches_other_files;
+    linked_files = std::move(header.linked_files);
     shape = std::move(header.shape);
     element = std::move(header.element);
     for (const Element::Field& field : element.fields)
@@ -85,7 +84,7 @@ class Hdf5Source : public DenseSource {
     return sum;
   }
 
-  bool reaches_other_files = false;
+  std::vector<std::string> linked_files;
 
  private:
   static constexpr std::int64_t kBufferBytes = 8 << 20;
@@ -113,8 +112,8 @@ std::unique_ptr<DenseSource> open_hdf5(const Location& location, const Type& wan
   return std::make_unique<Hdf5Source>(location, is_netcdf(location) && !wants_stored);
 }
 
-bool reaches_other_files(const Location& location) {
-  return Hdf5Source(location, false).reaches_other_files;
+std::vector<std::string> files_linked_by(const Location& location) {
+  return Hdf5Source(location, false).linked_files;
 }
 
 std::uint64_t hash_hdf5_values(const Location& location, Share share) {

@@ -49,6 +49,12 @@ struct Input {
 };
 using Inputs = std::map<std::string, Input>;  // By name.
 
+/// `where` is empty, or such as " on node7".
+inline std::string refusal_of(const Input& changed, const std::string& where = "") {
+  return "the job cannot go on, because " + changed.description() + " has changed" + where +
+         " since the job read it. Put the old file back, or start afresh with another --job";
+}
+
 struct Job {
   Executable executable;
   std::map<std::string, std::string> parameters;  // Values as the user wrote them.

@@ -59,7 +59,7 @@ Reception::Reception(const Request& request) {
   const std::string host = net::own_host(request.machines.interface);
   const std::vector<std::uint16_t> ports = lasting_ports(request, "output");
   receiver_.emplace(directory.security(), host, net::PortRange{ports.front(), ports.front()},
-                    files::Originals(directory.job_name()));
+                    files::Originals(directory.job_name()), node::InputList(request.job_directory));
   for (std::uint16_t port : ports) submitter_.addresses.push_back(net::Address{host, port}.text());
   submitter_.sign = request.job.output_directory + "/.tessel-" + directory.job_name();
   std::error_code ignored;  // A program that writes nothing needs no directory to write in.

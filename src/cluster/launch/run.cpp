@@ -153,9 +153,11 @@ void prepare(Request& request, const Ledger& ledger) {
   }
   complete_consent(request.consent, ledger.state().value_or(RunState{}), live);
   ledger.take_order();
-  // A checkpoint lists its own inputs, so a user may mend one that nothing else has come of.
+  // A checkpoint lists its own inputs, so a user may mend a bad one that nothing else has come of.
   std::error_code no_log;
-  if (!live && fs::is_empty(ledger.log(), no_log)) ledger.inputs().clear();
+  if (const auto state = ledger.state();
+      state && state->state == "failed" && fs::is_empty(ledger.log(), no_log))
+    ledger.inputs().clear();
   if (request.machines.launcher != Launcher::none) make_keys(request);
   ledger.describe(describe(request));
   write_file_atomically(ledger.directory() / "program.tsl", request.program_text,

@@ -142,6 +142,23 @@ bool Sender::fetch(const std::string& path) const {
   return size >= 0;
 }
 
+std::optional<std::string> Sender::note(const job::Inputs& inputs) const {
+  const net::Security security = keys();
+  for (const std::string& address : submitter.addresses) {
+    Call call(security, address, {.verb = Heading::Verb::note, .inputs = inputs});
+    call.expect_within(1s);
+    std::optional<std::string> answer;
+    call.run(
+        [&](const std::string& frame) {
+          answer = frame;
+          call.end("");
+        },
+        [] {});
+    if (answer) return answer;
+  }
+  return std::nullopt;
+}
+
 struct Receiver::Transfer {
   std::unique_ptr<net::Connection> connection;
   std::optional<Heading> heading;
@@ -151,8 +168,9 @@ struct Receiver::Transfer {
 };
 
 Receiver::Receiver(const net::Security& security, const std::string& host, net::PortRange ports,
-                   files::Originals originals)
+                   files::Originals originals, InputList inputs)
     : originals_(std::move(originals)),
+      inputs_(std::move(inputs)),
       listener_(loop_, security, host, ports,
                 [this](auto connection) { accept(std::move(connection)); }),
       thread_([this] { loop_.run(); }) {}
@@ -183,7 +201,19 @@ void Receiver::accept(std::unique_ptr<net::Connection> connection) {
                                     }});
 }
 
+std::string Receiver::note(const job::Inputs& inputs) {
+  if (!listed_) listed_ = inputs_.read();
+  for (const auto& [name, input] : inputs) {
+    const auto [listed, is_new] = listed_->emplace(name, input);
+    if (is_new) inputs_.add(input);
+    if (listed->second.hash != input.hash) return name;
+  }
+  return "";
+}
+
 void Receiver::begin(Transfer& transfer) {
+  if (transfer.heading->verb == Heading::Verb::note)
+    return transfer.connection->send(note(transfer.heading->inputs));
   const std::string& path = transfer.heading->path;
   if (transfer.heading->verb == Heading::Verb::get) {
     if (fs::exists(path)) transfer.outgoing = FileDescriptor::open(path, O_RDONLY);

@@ -6,11 +6,13 @@
 
 #include <list>
 #include <map>
+#include <optional>
 #include <thread>
 
 #include "base/files/originals.h"
 #include "base/job/job.h"
 #include "cluster/net/listener.h"
+#include "cluster/node/input_list.h"
 
 namespace tessel::node {
 
@@ -19,15 +21,17 @@ namespace tessel::node {
 using WriteNumber = std::pair<std::int64_t, std::int64_t>;
 
 /// The first frame. After `put` the file's bytes follow, and the answer is empty or says what went
-/// wrong. `get` is answered by the file's size, or -1 if there is none, and then its bytes.
+/// wrong. `get` is answered by the file's size, or -1 if there is none, and then its bytes. `note`
+/// is answered by nothing, or by the name of an input that the submitter knows by another hash.
 struct Heading {
-  enum class Verb { put, get };
+  enum class Verb { put, get, note };
   Verb verb = Verb::put;
   std::string path;
   WriteNumber number;
   std::int64_t bytes = 0;
   bool keep_original = false;
-  TESSEL_FIELDS(verb, path, number, bytes, keep_original)
+  job::Inputs inputs;
+  TESSEL_FIELDS(verb, path, number, bytes, keep_original, inputs)
 };
 
 bool shares_directory(const job::Submitter& submitter);
@@ -39,6 +43,10 @@ struct Sender {
   /// Replaces this machine's file by the submitter's, if that has one. Says whether it did.
   bool fetch(const std::string& path) const;
 
+  /// Adds to the submitter's InputList, and gives its answer. This asks only once, briefly,
+  /// whatever is shared, since a job goes on without its submitter.
+  std::optional<std::string> note(const job::Inputs& inputs) const;
+
   const job::Submitter& submitter;
   std::function<net::Security()> keys;
 };
@@ -47,7 +55,7 @@ struct Sender {
 class Receiver {
  public:
   Receiver(const net::Security& security, const std::string& host, net::PortRange ports,
-           files::Originals originals);
+           files::Originals originals, InputList inputs);
   ~Receiver();
 
  private:
@@ -55,10 +63,13 @@ class Receiver {
   void accept(std::unique_ptr<net::Connection> connection);
   void take(Transfer& transfer, const std::string& frame);
   void begin(Transfer& transfer);
+  std::string note(const job::Inputs& inputs);
 
   files::Originals originals_;
+  InputList inputs_;
   net::Loop loop_;
   net::Listener listener_;
+  std::optional<job::Inputs> listed_;
   std::list<Transfer> transfers_;
   std::map<std::string, WriteNumber> received_;
   std::thread thread_;

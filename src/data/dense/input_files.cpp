@@ -79,7 +79,7 @@ bool InputFiles::is_linked(const files::Location& location) {
          from_rank_0(team_, [&] {
            const auto [entry, is_new] =
                linked_.try_emplace(to_string(location) + ":" + location.name);
-           if (is_new) entry->second = files::is_linked(location);
+           if (is_new) entry->second = !files::linked_files(location).empty();
            return entry->second ? "linked" : "";
          }) != "";
 }
@@ -154,11 +154,7 @@ std::uint64_t InputFiles::hash_each_copy(const job::Input& input, const std::str
 }
 
 void InputFiles::refuse(const job::Input& input, const std::string& where) {
-  const std::string message = fmt::format(
-      "the job cannot go on, because {} has changed{} since the job read it. Put the old file "
-      "back, "
-      "or start afresh with another --job",
-      input.description(), where);
+  const std::string message = job::refusal_of(input, where);
   if (team_.rank() == 0) host_.refuse(message);
   throw UserError(message);
 }

@@ -78,9 +78,21 @@ bool WrittenFiles::is_from_lost_iterations(const std::string& path) const {
   return host_.saves() && originals_.follow(path).file.empty() && !find({path});
 }
 
-void WrittenFiles::note_input(const std::string& path) {
+void WrittenFiles::note_input(const files::Location& location) {
   if (!host_.saves()) return;
-  for (const std::string& entry : originals_.follow(path).entries) state_.read.insert(entry);
+  const files::Originals::Trail trail = originals_.follow(location.path);
+  state_.read.insert(trail.entries.begin(), trail.entries.end());
+  note_links(location, trail.file);
+}
+
+void WrittenFiles::note_links(files::Location location, const std::string& file) {
+  if (!host_.saves() || !links_followed_.insert(to_string(location) + ":" + location.name).second)
+    return;
+  const std::string named_by = std::exchange(location.path, file);
+  if (!files::has_known_ending(file)) return;
+  for (const std::string& path : files::linked_files(location))
+    for (const std::string& entry : originals_.follow(path).entries)
+      state_.linked.emplace(entry, named_by);
 }
 
 files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_be_read,
@@ -88,6 +100,12 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
   files::DraftOptions options{.fence = fence_};
   files::expect_unfenced(options.fence);
   const std::string entry = files::entry_of(path);
+  // The HDF5 library follows such a link by itself, and cannot be sent to the original.
+  if (state_.linked.contains(entry))
+    throw UserError(fmt::format(
+        "cannot write {}: the job has read it through a link in {}, and could not do that again "
+        "after a recovery. Read it by its own name, or write to another file",
+        path, state_.linked.at(entry)));
   const bool is_hdf5 = files::format_of({path}) == files::Format::hdf5;
   const bool keeps = host_.saves() && (may_be_read || is_hdf5 || state_.read.contains(entry));
   const auto [place, is_first] = state_.versions.try_emplace(entry);

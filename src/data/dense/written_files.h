@@ -36,7 +36,8 @@ class WrittenFiles {
     std::map<std::string, Version> versions;
     std::multimap<std::int64_t, std::string> superseded;  // Versions, by when that happened.
     std::set<std::string> read;                           // As inputs.
-    TESSEL_FIELDS(directory, paths, versions, superseded, read)
+    std::map<std::string, std::string> linked;            // Read through a link in this HDF5 file.
+    TESSEL_FIELDS(directory, paths, versions, superseded, read, linked)
   };
 
   WrittenFiles(const job::Job& job, job::Host& host)
@@ -53,7 +54,9 @@ class WrittenFiles {
   std::optional<files::Location> find(files::Location location) const;
   /// Whether the file is there only because lost iterations wrote it.
   bool is_from_lost_iterations(const std::string& path) const;
-  void note_input(const std::string& path);
+  void note_input(const files::Location& location);
+  /// Of a dataset that is read, and lies in `file` on this machine. `note_input` includes this.
+  void note_links(files::Location location, const std::string& file);
   bool was_input(const std::string& path) const {
     return state_.read.contains(files::entry_of(path));
   }
@@ -75,6 +78,7 @@ class WrittenFiles {
   job::Host& host_;
   files::Originals originals_;
   State state_;
+  std::set<std::string> links_followed_;  // By dataset.
   std::int64_t last_snapshot_ = 0;
   std::string unsaved_version_;  // Superseded by the write in progress, and in no snapshot.
   std::string fence_;  // An empty file, which the next epoch removes, and so does the job's end.

@@ -79,7 +79,20 @@ void WorkerHost::load_checkpoint() {
 
 InputList WorkerHost::input_list() const { return InputList(directory_of(order_.keys)); }
 
-void WorkerHost::read_input(const job::Input& input) { input_list().add(input); }
+void WorkerHost::read_input(const job::Input& input) {
+  input_list().add(input);
+  if (reports_inputs_) unreported_.emplace(input.name(), input);
+}
+
+/// Before a line that may depend on them. So a job that prints nothing pays nothing.
+void WorkerHost::report_inputs() {
+  const job::Inputs inputs = std::exchange(unreported_, {});
+  const std::optional<std::string> answer = sender().note(inputs);
+  if (!answer) reports_inputs_ = false;
+  if (!answer || !inputs.contains(*answer)) return;
+  refuse(job::refusal_of(inputs.at(*answer)));
+  wait_until([] { return false; }, nullptr);  // The node ends the job.
+}
 
 job::Inputs WorkerHost::known_inputs() {
   job::Inputs inputs = input_list().read();
@@ -165,6 +178,7 @@ void WorkerHost::wait_until(const std::function<bool()>& done,
 void WorkerHost::print(std::int64_t number, const std::string& text) {
   if (number < next_line_) return;
   next_line_ = number + 1;
+  if (!unreported_.empty()) report_inputs();
   says::Line line{number, text};
   if (order_.saves) keepsakes_.note_line(line);
   tell(std::move(line));

@@ -45,6 +45,7 @@ class WorkerHost final : public job::Host {
   void wait_until(const std::function<bool()>& done, const std::function<void()>& progress);
   Sender sender() const;
   InputList input_list() const;
+  void report_inputs();
   std::vector<checkpoint::Origin> origins() const;
   void stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot);
 
@@ -59,6 +60,9 @@ class WorkerHost final : public job::Host {
   std::optional<std::vector<job::SavedImage>> images_;
   std::int64_t staged_ = 0, next_line_ = 0;
   WriteNumber next_write_;
+  /// If the job's directory here is only a copy, which lacks this file.
+  bool reports_inputs_ = !std::filesystem::exists(directory_of(order_.keys) + "/job.json");
+  job::Inputs unreported_;
   double bytes_at_pass_end_ = 0, bytes_elsewhere_ = 0;  // Of the last parcel of each kind.
   std::optional<Clock::time_point> last_snapshot_;
   Clock::time_point computing_since_;  // The last snapshot's end, moved on by each wait since.
