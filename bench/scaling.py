@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Fits the cost model of docs/scaling.md to runs on separate machines, and draws its plot.
 
-The runs are in bench/results/machines.json, from bench/machines.py. The model is fitted to the small
-ones alone, and then tried on more machines, on several processes a machine, and on another shape.
+The runs come from bench/machines.py. The model is fitted to the small ones of exchange.json alone, and
+then tried on more machines, and on several processes a machine. The plot is of machines.json.
 """
 
 import json
@@ -15,7 +15,7 @@ import numpy as np
 from scipy.optimize import nnls
 
 RESULTS = Path(__file__).resolve().parent / "results" / "machines.json"
-TERMS = ["ns a cell", "ns a nonzero", "ms a stage", "ns a byte"]
+TERMS = ["ns a cell", "ns a nonzero", "ms a stage", "ms a hop", "us a packet", "ns a byte"]
 
 
 def stages(machines):
@@ -23,10 +23,15 @@ def stages(machines):
     return 2 * math.ceil(math.log(machines, 8) - 1e-9)
 
 
+def hops(run):
+    """Over the network, of an iteration's two sparse exchanges. The rays of `latency` ride in a round instead."""
+    return 0 if run["shape"] == "latency" else 2 if run["machines"] < 48 else 4
+
+
 def terms(run):
     per_process = [run["cells"] / run["processes"], run["nonzeros"] / run["processes"]]
-    sent = run["sent_bytes"] / run["iterations"]  # By all: the machines share one network.
-    return [*(1e-6 * count for count in per_process), stages(run["machines"]), 1e-6 * sent]
+    packets, sent = (run[count] / run["iterations"] / run["machines"] for count in ("packets", "network_bytes"))
+    return [*(1e-6 * count for count in per_process), stages(run["machines"]), hops(run), 1e-3 * packets, 1e-6 * sent]
 
 
 def medians(runs, side):
@@ -34,7 +39,7 @@ def medians(runs, side):
     groups = defaultdict(list)
     for run in runs:
         if run["side"] == side and run["checkpoints"]:
-            groups[run["machines"], run["shape"]].append(run)
+            groups[run["processes"], run["shape"]].append(run)
     return [
         group[0] | {"ms": statistics.median(1e3 * run["solve_s"] / run["iterations"] for run in group)}
         for _, group in sorted(groups.items())
@@ -42,7 +47,7 @@ def medians(runs, side):
 
 
 def is_fitted(run):
-    return run["machines"] <= 16 and run["shape"] != "rays"
+    return run["machines"] <= 16
 
 
 def fit(points):
@@ -74,15 +79,14 @@ def plot(runs):
 
 
 def main():
-    runs = json.loads(RESULTS.read_text())
-    points = medians(runs, "tessel")
+    points = medians(json.loads(RESULTS.with_name("exchange.json").read_text()), "tessel")
     costs = fit([point for point in points if is_fitted(point)])
     print(", ".join(f"{cost:.1f} {term}" for cost, term in zip(costs, TERMS)))
     for point in points:
         model = costs @ terms(point)
         print("fitted  " if is_fitted(point) else "held out", end=" ")
         print(f"{point['shape']:8}{point['processes']:5} processes: {point['ms']:6.1f} ms, model {model:6.1f} ({model / point['ms']:.2f})")
-    plot(runs)
+    plot(json.loads(RESULTS.read_text()))
 
 
 if __name__ == "__main__":

@@ -40,8 +40,4 @@ class Buffer {
   std::size_t size_ = 0;
 };
 
-namespace dense {
-using tessel::Buffer;
-}
-
 }  // namespace tessel

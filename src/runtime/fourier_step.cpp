@@ -33,7 +33,7 @@ std::optional<dense::Array> pencils_for(const dense::Array& array,
                                         const std::vector<Layout::Cut>& cuts) {
   if (!array.layout().is_replicated() && array.layout().cuts() == cuts) return std::nullopt;
   return dense::Array(std::make_shared<Layout>(Layout::from_cuts(array.region(), cuts, false)),
-                      {array.element_bytes()}, array.owned(), dense::Buffer::Start::anything);
+                      {array.element_bytes()}, array.owned(), Buffer::Start::anything);
 }
 
 /// How many rows a lone line of this length is folded into, if it is long and its factors allow.
@@ -54,7 +54,7 @@ dense::Array cut_along(const collectives::Team& team, const dense::Region& regio
     return {std::min(position, box.high[dimension]), dimension, tiles / 2};
   };
   return dense::Array(std::make_shared<Layout>(region, team.tiles(), cut), {bytes},
-                      dense::own_tiles(team), dense::Buffer::Start::anything);
+                      dense::own_tiles(team), Buffer::Start::anything);
 }
 
 dense::Array moved(collectives::Team& team, const dense::Array from, dense::Array to) {

@@ -39,7 +39,7 @@ class Frame {
   std::string format(const plan::Text& text) const;
 
  private:
-  dense::Buffer memory_;
+  Buffer memory_;
 };
 
 }  // namespace tessel::runtime

@@ -116,7 +116,7 @@ void Instances::retire(Instance* instance) {
 dense::Array& Instances::allocate(Instance& instance) {
   check_memory(instance);
   if (!instance.layout) instance.layout = registry_.layout_of(instance.region);
-  using Start = dense::Buffer::Start;
+  using Start = Buffer::Start;
   dense::Array& dense = instance.dense.emplace(
       instance.layout, instance.format, dense::own_tiles(team_),
       instance.needs_zeros || instance.sparse ? Start::zeros : Start::anything);

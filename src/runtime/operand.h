@@ -80,7 +80,7 @@ class BoundOperand {
     dense::Box needed, cells;
     dense::Patch in_copy;  // By the array's positions, for a copy at address 0.
     std::size_t copy_bytes = 0;
-    dense::Buffer copy;
+    Buffer copy;
   };
 
   bool stays_inside(const dense::Affine& cells, const Setting& setting) const;

@@ -7,7 +7,8 @@ namespace {
 
 using Lookup = plan::Traversal::Lookup;
 
-/// Some microseconds of work: enough to hide a call, and little enough to keep a relay prompt.
+/// Some microseconds of work: enough to hide a call, and little enough to keep an aggregator
+/// prompt.
 constexpr std::int64_t kPieceEntries = 4096;
 
 }  // namespace

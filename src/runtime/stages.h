@@ -78,7 +78,7 @@ class Stages {
   std::vector<InLanes> in_lanes_;
   std::unique_ptr<Appender> appender_;
   std::size_t slab_state_bytes_ = 0;
-  dense::Buffer slab_states_;
+  Buffer slab_states_;
   std::size_t workspaces_used_ = 1;
 };
 

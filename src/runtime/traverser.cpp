@@ -320,7 +320,7 @@ void Traverser::reduce_along(plan::ReductionId id) {
   result_.route->finish();
   Buffer states;
   for (int t = 0; const dense::Tile& tile : target.tiles()) {
-    dense::Buffer packed;
+    Buffer packed;
     if (target.format().has_ghosts()) packed.reserve(tile.box.size() * target.element_bytes());
     char* const results = packed.data() ? packed.data() : tile.patch.at(tile.box.low);
     states.reserve(std::min<std::int64_t>(scatter::kBlock, tile.box.size()) * bytes);

@@ -27,7 +27,7 @@ class Traverser {
     dense::Affine positions;  // In the array, of the region's positions.
     dense::SharedLayout layout;
     std::unique_ptr<Route> route;
-    std::vector<dense::Buffer> buffers;  // By tile, unless the elements lie elsewhere.
+    std::vector<Buffer> buffers;  // By tile, unless the elements lie elsewhere.
   };
   struct KeptTable : Kept<sparse::RouteToTables> {
     std::optional<std::uint64_t> version;  // Of the array whose elements it holds.

@@ -26,8 +26,8 @@ struct alignas(64) Workspace {
   kernel::Context context{};
   kernel::Trap trap{};  // Where kernels write.
   std::int64_t row_room = 0;
-  Trap first_trap;       // The first that this thread has found in the current sweep.
-  dense::Buffer memory;  // Columns and lanes.
+  Trap first_trap;  // The first that this thread has found in the current sweep.
+  Buffer memory;    // Columns and lanes.
   std::vector<char*> columns, lanes;
   std::vector<const char*> inputs;
   std::vector<dense::Box> boxes;  // What each stage runs on in the tile in hand.

@@ -81,7 +81,7 @@ class BoxTable : public Table {
 
   const Bins* bins_ = nullptr;
   Box keys_;
-  dense::Buffer states_;
+  Buffer states_;
 };
 
 }  // namespace

@@ -124,7 +124,7 @@ class DirectTable : public FullTable {
   }
 
  private:
-  dense::Buffer memory_;
+  Buffer memory_;
 };
 
 class StrandTable : public FullTable {
@@ -144,7 +144,7 @@ class StrandTable : public FullTable {
 
  private:
   Operation whole_;
-  dense::Buffer state_;
+  Buffer state_;
 };
 
 }  // namespace

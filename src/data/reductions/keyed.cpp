@@ -130,7 +130,7 @@ void Keyed::finalize(std::span<const Piece> pieces, dense::Array& target) {
     const int number = replicated_ && target.layout().is_replicated() ? 0 : tile.number;
     const std::int64_t keys = bins_->keys_in(number);
     if (keys == 0) continue;
-    dense::Buffer packed;
+    Buffer packed;
     if (target.format().has_ghosts()) packed.reserve(keys * bytes);
     char* results = packed.data() ? packed.data() : tile.patch.at(tile.box.low);
     for (std::int64_t done = 0, bin = bins_->first_bin(number); done < keys;

@@ -102,7 +102,7 @@ class PartitionedTable : public Table {
   }
 
   const Bins* bins_ = nullptr;
-  dense::Buffer states_, offsets_;          // For each slot.
+  Buffer states_, offsets_;                 // For each slot.
   std::vector<std::uint32_t> next_chunks_;  // For each chunk that is full.
   std::vector<std::uint32_t> ends_;         // For each bin, its first free slot.
   std::size_t chunks_ = 0, ready_ = 0;      // How many are in use, and how many have states.

@@ -40,7 +40,7 @@ class Arena {
  private:
   char* take(std::size_t bytes);
 
-  std::vector<dense::Buffer> blocks_;
+  std::vector<Buffer> blocks_;
   char* next_ = nullptr;
   std::size_t left_ = 0;
 };

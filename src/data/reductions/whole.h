@@ -49,7 +49,7 @@ class Whole {
   std::vector<Operation> parts_;
   int first_tile_;
   std::size_t stride_;
-  dense::Buffer states_;
+  Buffer states_;
   bool replicated_ = false;
   std::optional<collectives::Team::Ticket> ticket_;
 };

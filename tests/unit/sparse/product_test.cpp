@@ -298,6 +298,41 @@ TEST(Placement, CutsARowOrColumnThatHasHalfOfAllNonzeros) {
       });
 }
 
+TEST(Placement, SendsLessThanAByteForEachTileToEachWorker) {
+  // Nearly all the nonzeros are in one row, so the layout is fitted to them and most become guests.
+  const Matrix matrix =
+      random_matrix("", {dense::Region::of({100'000, 100'000})}, 5000, [](auto& random, int i) {
+        return Key{i % 10 ? 7 : std::int64_t(random() % 100'000), std::int64_t(random() % 100'000)};
+      });
+  testing::run_workers({.workers = 24, .tiles = 64'000, .machines = 3}, [&](Team& team) {
+    dense::Registry registry(team.tiles());
+    const Sorted sorted = matrix.distribute(team);
+    const std::int64_t before = team.endpoint().counters().sent_bytes;
+    const Placement placement = place(team, sorted, registry, Policy::with_rows);
+    const std::int64_t sent = team.endpoint().counters().sent_bytes - before;
+    EXPECT_LT(collectives::sum_of_all(team, sent), team.tiles() * team.size());
+    const auto is_guest = [](std::uint32_t bin) { return bin % kBinsPerTile == kGuests; };
+    EXPECT_GT(collectives::sum_of_all(team, std::ranges::count_if(placement.bins, is_guest)), 4000);
+  });
+}
+
+TEST(Placement, PutsAShortSideOnAFewTilesIfEveryTileHasSomethingForAllOfIt) {
+  const Matrix matrix = scattered("", {dense::Region::of({3000, 40, 40, 40})}, 60'000);
+  const auto owners_of_rows = [&](int tiles) {
+    const testing::Shared<int> owners;
+    testing::run_workers({.workers = 2, .tiles = tiles}, [&](Team& team) {
+      dense::Registry registry(team.tiles());
+      check_products<double>(team, matrix, {}, registry);
+      const dense::SharedLayout rows = registry.find(matrix.shape.row_region());
+      for (int tile = 0; tile < tiles && team.rank() == 0; ++tile)
+        owners[0] += !rows->box(tile).empty();
+    });
+    return owners[0];
+  };
+  EXPECT_EQ(owners_of_rows(8), 8);
+  EXPECT_LT(owners_of_rows(100), 10);
+}
+
 TEST(Product, SendsOnlyWhatThePlacementNeeds) {
   testing::run_workers({.workers = 6}, [](Team& team) {
     for (const Matrix& matrix : assorted_matrices())
