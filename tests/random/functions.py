@@ -32,7 +32,7 @@ class Functions:
         given = [changed, *(self.pick(*scope.arrays) for _ in range(2))]
         own = [replace(array, name=self.fresh("x"), writable=False) for array in given]
         name, indices = self.fresh("h"), [self.fresh("i") for _ in changed.axes]
-        inner = Scope(arrays=tuple(own), indices=tuple(zip(indices, changed.axes)), folds=1)
+        inner = Scope(arrays=tuple(own), indices=tuple(zip(indices, changed.axes)), folds=2)
         first = self.make(changed.type, inner, 2)
         inner = inner.with_scalar(Scalar("y", changed.type)).with_scalar(Scalar("k", "int"))
         parameters = [f"{a.name}: {region_text(a.axes)} {a.type}" for a in own] + [f"{i}: int" for i in indices]
