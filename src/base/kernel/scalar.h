@@ -147,6 +147,31 @@ inline Complex<T> divide(Complex<T> x, Complex<T> y) {
   return {(wide ? x.re + im : re + x.im) / scale, (wide ? x.im - re : im - x.re) / scale};
 }
 
+namespace detail {
+
+#if defined(__AVX2__) && !defined(__AVX512DQ__)
+constexpr bool kVectorsConvertInt64 = false;  // One conversion of an index keeps a loop scalar.
+#else
+constexpr bool kVectorsConvertInt64 = true;
+#endif
+
+/// The bits of `To(x)`, from operations that any vector has. Each half of x becomes the low bits
+/// of a large double, so only their sum rounds.
+template <Float To>
+inline To from_halves(int64_t x) {
+  uint64_t bits = x;
+  if constexpr (sizeof(To) == 4) {
+    // Bits that a double has no room for become one sticky bit, lest they be rounded twice.
+    const uint64_t lost = int64_t((bits + (uint64_t(1) << 53)) >> 54) > 0 ? 0x7ff : 0;
+    bits = (bits | ((bits & lost) + lost)) & ~lost;
+  }
+  const double high = __builtin_bit_cast(double, (bits >> 32) ^ 0x4530000080000000u),
+               low = __builtin_bit_cast(double, (bits & 0xffffffffu) | 0x4330000000000000u);
+  return To((high - (0x1p84 + 0x1p63 + 0x1p52)) + low);
+}
+
+}  // namespace detail
+
 /// Between any two scalar types. A float becomes an integer by dropping its fraction, saturating
 /// at the integer's limits, and NaN gives 0. A narrower integer keeps the low bits. A complex
 /// number becomes real by dropping its imaginary part. Only zero is false.
@@ -165,6 +190,8 @@ inline To convert(From x) {
     constexpr From limit = -From(smallest);
     const To inside = To(((x > -limit) & (x < limit)) ? x : From(0));
     return x >= limit ? largest : x <= -limit ? smallest : inside;
+  } else if constexpr (Float<To> && __is_same(From, int64_t) && !detail::kVectorsConvertInt64) {
+    return detail::from_halves<To>(x);
   } else {
     return To(x);
   }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <bit>
 #include <cmath>
 #include <complex>
 #include <vector>
@@ -24,6 +25,27 @@ TEST(Integers, DivisionRoundsDownAndNeverTraps) {
   EXPECT_EQ(divide(INT64_MIN, -1L), INT64_MIN);
   EXPECT_EQ(remainder(INT64_MIN, -1L), 0);
   EXPECT_EQ(divide(5, 0), 0);
+}
+
+TEST(Integers, BecomeTheSameFloatsByHalves) {
+  const auto expect_same = [](int64_t x) {
+    EXPECT_EQ(std::bit_cast<int64_t>(detail::from_halves<double>(x)),
+              std::bit_cast<int64_t>(double(x)))
+        << x;
+    EXPECT_EQ(std::bit_cast<int32_t>(detail::from_halves<float>(x)),
+              std::bit_cast<int32_t>(float(x)))
+        << x;
+  };
+  // Every tie of either precision lies at a sum of a few powers of two.
+  for (int top = 0; top < 64; ++top)
+    for (int middle = 0; middle <= top; ++middle)
+      for (const uint64_t low : {0, 1, -1, 1024, 2047, 2048})
+        for (const uint64_t factor : {0, 1, 3}) {
+          const uint64_t size = (uint64_t(1) << top) + (factor << middle) + low;
+          expect_same(size);
+          expect_same(-size);
+        }
+  for (int64_t i = 0; i < 100000; ++i) expect_same(random_bits(1, i) >> i % 64);
 }
 
 TEST(Integers, PowersAndShiftsAreTotal) {
