@@ -11,6 +11,7 @@ FIELDS = {
     "failed": {"what", "iteration"},
     "resumed": {"iteration", "processes"},
     "paused": {"reason"},
+    "straggler": {"machine", "resource", "what"},
     "finished": {"iterations", "setup_s", "solve_s", "total_s", "rounds", "sent_bytes", "max_received_bytes",
                  "peak_memory_bytes", "nonzero_imbalance"},
 }

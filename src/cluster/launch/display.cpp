@@ -79,7 +79,7 @@ void Display::event(const Json& event) {
   const std::string name = event["event"];
   if (name == "failed" || name == "paused") is_halted_ = true;
   if (name == "started" || name == "resumed" || name == "saved") is_halted_ = false;
-  if (name == "resumed") measured_iteration_.reset();
+  if (name == "resumed") saves_ = iterations_ = {};
   if (const std::string sentence = sentence_for(event); !sentence.empty()) say(sentence);
 }
 
@@ -87,6 +87,7 @@ std::string Display::sentence_for(const Json& event) const {
   const std::string name = event["event"];
   const std::int64_t iteration = event.value("iteration", std::int64_t{0});
   if (name == "notice") return event["text"];
+  if (name == "straggler") return event["what"];
   if (name == "paused") return "paused: " + event.value("reason", "");
   if (name == "failed" && request_.saves()) {
     return fmt::format("{} near iteration {}; recovering, so there is nothing to do yet",
@@ -108,16 +109,10 @@ std::string Display::sentence_for(const Json& event) const {
 void Display::progress(std::int64_t iteration, std::int64_t saved) {
   const Clock::time_point now = Clock::now();
   if (request_.quiet || is_halted_ || iteration == 0) return;
-  const std::chrono::duration<double> elapsed = now - measured_at_;
-  if (!measured_iteration_ || iteration < *measured_iteration_) {
-    measured_iteration_ = iteration;
-    measured_at_ = now;
-  } else if (iteration > *measured_iteration_ && elapsed >= 500ms) {
-    const double rate = (iteration - *measured_iteration_) / elapsed.count();
-    rate_ = rate_ == 0 ? rate : 0.7 * rate_ + 0.3 * rate;
-    measured_iteration_ = iteration;
-    measured_at_ = now;
-  }
+  const double time_s = std::chrono::duration<double>(now - request_.start).count();
+  saves_.note(time_s, saved);
+  iterations_.note(time_s, iteration);
+  rate_ = saves_.rate(time_s) > 0 ? saves_.rate(time_s) : iterations_.rate(time_s);
   if (now < next_progress_) return;
   next_progress_ = now + (terminal_ ? kRedrawPeriod : kLogPeriod);
   if (!terminal_) return say(progress_line(iteration, saved));

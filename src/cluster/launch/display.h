@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/launch/events.h"
+#include "cluster/launch/speedometer.h"
 
 namespace tessel::launch {
 
@@ -33,9 +34,11 @@ class Display {
   bool terminal_;
   bool is_halted_ = false;  // From a failure or a pause until work goes on, there is no progress.
   std::string progress_shown_;
-  Clock::time_point next_progress_, measured_at_;
-  std::optional<std::int64_t> measured_iteration_;
-  double rate_ = 0;  // Iterations a second, smoothed.
+  Clock::time_point next_progress_;
+  // Workers may race ahead and then wait for a save, so the saves show the true rate. Until there
+  // have been two, or if there are none, the iterations must do.
+  Speedometer saves_, iterations_;
+  double rate_ = 0;
 };
 
 }  // namespace tessel::launch

@@ -28,6 +28,8 @@ Json to_event(const protocol::Event& event, int tiles) {
                         {{"iteration", event.iteration}, {"processes", event.processes}});
     case paused:
       return make_event("paused", {{"reason", event.text}});
+    case straggler:
+      return make_event("straggler", {{"machine", event.machine}, {"resource", name_of(event.resource)}, {"what", event.text}});
     default:
       return notice_event(event.text);
   }

@@ -34,6 +34,7 @@ node::Submission submission_of(const Request& request, const job::Submitter& sub
           .archive = request.archive,
           .archive_period = request.archive_period,
           .save_period = request.save_period,
+          .expected_iterations = request.expected_iterations,
           .consent = request.consent};
 }
 

@@ -37,12 +37,20 @@ protocol::Status recorded_status(const Ledger& ledger) {
   return status;
 }
 
+Json health_json(const protocol::Health& health) {
+  return {{"starved", health.starved}, {"loop_s", health.loop_s}, {"disk_busy", health.disk_busy},
+          {"held", health.held}, {"round_trip_s", health.round_trip_s}, {"resent_share", health.resent_share}};
+}
+
 Json machine_json(const protocol::Status::Machine& machine) {
   Json workers = Json::array();
   for (const auto& [rank, pid] : machine.workers) workers.push_back({{"rank", rank}, {"pid", pid}});
   return {{"name", machine.name},       {"pid", machine.pid},
           {"scratch", machine.scratch}, {"coordinator", machine.coordinator},
-          {"workers", workers},         {"address", machine.address}};
+          {"workers", workers},         {"address", machine.address},
+ {"slow", machine.slowness ? name_of(machine.slowness->resource) : ""},
+ {"evidence", machine.slowness ? machine.slowness->evidence : ""},
+ {"gauges", machine.health ? health_json(*machine.health) : Json::object()}};
 }
 
 }  // namespace
@@ -82,6 +90,7 @@ std::string status_text(const Json& status) {
         "  {:<16} pid {:<8} {:<12} {:<12} {}\n", machine.value("name", ""), machine["pid"].dump(),
         workers ? fmt::format("{} worker{}", workers, workers > 1 ? "s" : "") : "idle",
         machine["coordinator"] ? "coordinator" : "", machine.value("scratch", ""));
+    if (machine["slow"] != "") text += fmt::format("    slow: {}\n", machine.value("evidence", ""));
   }
   return text;
 }

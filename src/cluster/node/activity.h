@@ -9,6 +9,7 @@ namespace tessel::node {
 /// another machine and from a disk that hangs.
 struct Activity {
   std::atomic<std::uint64_t> begun = 0, ended = 0;
+  std::atomic<std::uint64_t> bytes = 0;  // Of checkpoints, that it has been asked to write.
 
   /// One operation, for as long as this lives.
   class Scope {

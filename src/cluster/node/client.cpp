@@ -22,7 +22,8 @@ protocol::JobTerms terms_of(const Submission& submission, const JobDirectory& di
                            .pause_limit_s = submission.pause_limit.count(),
                            .save_period_s = submission.save_period.count(),
                            .archive_period_s = submission.archive_period.count(),
-                           .payload = encoding::encode(job)};
+                           .iterations = submission.expected_iterations,
+ .payload = encoding::encode(job)};
   if (submission.archive.empty() || !terms.saves) return terms;
   terms.archive = std::filesystem::absolute(submission.archive) / ("job-" + directory.job_name());
   terms.archived = checkpoint::Archive(terms.archive, job.tiles).latest();

@@ -27,6 +27,7 @@ struct Submission {
   std::chrono::seconds archive_period{600};
   /// A save is made so long after the last, however few iterations there have been.
   std::chrono::seconds save_period{60};
+  std::int64_t expected_iterations = 0;  // At most, or 0 if that cannot be told beforehand.
   protocol::Consent consent;
 };
 

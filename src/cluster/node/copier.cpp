@@ -114,6 +114,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
       const std::vector<Write> run = copy.queue.pop();
       if (run.empty()) return;
       Activity::Scope busy(*setting_.activity);
+      for (const Write& write : run) setting_.activity->bytes += write.bytes.size();
       if (!copy.writer.write(run)) continue;
       std::lock_guard lock(planning_);
       tell([this, &copy, at = run.front().iteration, pace = pace_] {

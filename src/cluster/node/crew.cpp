@@ -15,7 +15,7 @@ namespace tessel::node {
 using Kind = protocol::Fault::Kind;
 
 void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) {
-  shift_.emplace(Shift{roster, seat, job});
+  shift_.emplace(Shift{roster, seat, job, Gauges(*setting_.activity)});
   if (!job.saves) return;
   shift_->copier = std::make_unique<Copier>(
       loop_,
@@ -102,6 +102,7 @@ void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::B
         {.on_frame = [this,
                       index](std::string frame) { hear(index, decode_worker_message(frame)); },
          .on_close = [](const std::string&) {}});
+    shift_->gauges.add_worker(workers[index].pid);
     shift_->children.push_back({workers[index].pid, std::move(channel)});
   }
 }
@@ -189,6 +190,7 @@ void Crew::fail(Kind kind, std::string text) {
 void Crew::tick() {
   if (!shift_) return;
   flush_lines();
+  shift_->gauges.tick(shift_->board && shift_->job.saves && shift_->board->gate().holds(iteration()));
   for (int index = 0; index < std::ssize(shift_->children); ++index) {
     Child& child = shift_->children[index];
     std::int64_t heartbeats = shift_->board->vitals(index).heartbeats;
@@ -199,6 +201,17 @@ void Crew::tick() {
                 fmt::format("worker {} (process {}) is frozen", rank_of(index), child.pid));
   }
   watch_disk();
+}
+
+protocol::Peer Crew::next_to_time() {
+  if (!shift_) return {};
+  const std::vector<int> seats = shift_->roster.acquaintances_of(shift_->seat);
+  const int seat = seats[round_trips_++ % seats.size()];
+  return seat == shift_->seat ? protocol::Peer() : shift_->roster.seats.at(seat).peer;
+}
+
+void Crew::note_round_trip(std::chrono::nanoseconds time) {
+  if (shift_) shift_->gauges.note_round_trip(time);
 }
 
 void Crew::watch_disk() {

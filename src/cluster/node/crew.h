@@ -4,6 +4,7 @@
 
 #include "cluster/net/connection.h"
 #include "cluster/node/copier.h"
+#include "cluster/node/gauges.h"
 #include "cluster/node/node.h"
 #include "cluster/node/spawning/cores.h"
 #include "cluster/node/spawning/zygote.h"
@@ -30,6 +31,9 @@ class Crew final : public protocol::Crew {
   void report_to(protocol::Member& member) { member_ = &member; }
   /// To be called every `protocol::kTickLength`.
   void tick();
+  /// Another machine to time a round trip to: each of a few in turn, or nobody outside an epoch.
+  protocol::Peer next_to_time();
+  void note_round_trip(std::chrono::nanoseconds time);
   void take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket);
   /// For when the job is over. Workers that were frozen may have woken and begun an output since
   /// the client cleared such files away, so this kills them and does it again.
@@ -45,6 +49,7 @@ class Crew final : public protocol::Crew {
   std::int64_t iteration() override;
   bool was_idle() override;
   std::vector<int> awaited_ranks() override;
+  std::optional<protocol::Health> health() override { return shift_->gauges.health(); }
 
  private:
   struct Child {
@@ -58,6 +63,7 @@ class Crew final : public protocol::Crew {
     const protocol::Roster& roster;
     int seat;
     const protocol::JobTerms& job;
+    Gauges gauges;
     CoreClaim cores;
     std::unique_ptr<Copier> copier;
     std::shared_ptr<Board> board;
@@ -88,6 +94,7 @@ class Crew final : public protocol::Crew {
   std::optional<Shift> shift_;
   std::uint64_t operations_at_pulse_ = 0, operations_at_tick_ = 0;
   int disk_silence_ = 0;
+  std::size_t round_trips_ = 0;
 };
 
 }  // namespace tessel::node

@@ -124,13 +124,25 @@ class Node {
     // Whoever runs the job again must not take a node of the last run for a live one.
     if (std::holds_alternative<protocol::Ask>(message)) check_end_mark(directory_.end_mark());
     if (status_) return;
+    if (const auto* echo = std::get_if<protocol::Echo>(&message)) return hear(from, *echo);
     machine_.receive(from, std::move(message));
     leave_if_ended();
+  }
+
+  void hear(const protocol::Peer& from, const protocol::Echo& echo) {
+    if (!echo.answer) return mesh_.send(from, protocol::Echo{echo.sent_ns, true});
+    crew_.note_round_trip(net::Clock::now().time_since_epoch() - std::chrono::nanoseconds(echo.sent_ns));
+  }
+
+  void time_a_round_trip() {
+    const std::chrono::nanoseconds now = net::Clock::now().time_since_epoch();
+    if (const protocol::Peer peer = crew_.next_to_time(); !peer.empty()) mesh_.send(peer, protocol::Echo{now.count()});
   }
 
   void tick() {
     if (status_) return;
     crew_.tick();
+    if (ticks_ % 2 == 0) time_a_round_trip();
     machine_.tick();
     leave_if_ended();
     if (++ticks_ % protocol::ticks::second != 0 || std::exchange(reading_mark_, true)) return;

@@ -43,6 +43,7 @@ class Conductor {
   std::vector<Status::Worker> workers_of(const Peer& peer) const;
   bool computing() const { return computing_; }
   bool awaits_spares() const { return acceptance_.has_value(); }
+  const Pace& pace() const { return pace_; }
   bool stopped() const { return stopped_; }
   /// The latest iteration that this epoch has saved, if any.
   std::optional<std::int64_t> saved() const { return saved_; }

@@ -22,12 +22,12 @@ Coordinator::Coordinator(Post& post, Mandate mandate)
       iteration_(mandate.iteration),
       furthest_saved_(mandate.saved) {
   const std::optional<Record>& record = mandate.hard_state.record;
-  occasion_ = !mandate.succession.empty()      ? Occasion::succession
+  occasion_ = mandate.succession      ? Occasion::succession
               : record && record->revision > 0 ? Occasion::restart
                                                : Occasion::first_start;
   audience_.tell_saved({mandate.saved});
-  if (occasion_ == Occasion::succession)
-    audience_.tell({Event::Kind::failed, iteration_, mandate.succession});
+  if (mandate.succession && !mandate.succession->empty())
+    audience_.tell({Event::Kind::failed, iteration_, *mandate.succession});
   prepare();
   call_contacts();
 }
@@ -86,6 +86,7 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   drop(peer, "lost touch with the coordinator");
   contacts_.insert(peer);
   if (!join.profile.caveat.empty()) audience_.tell({Event::Kind::notice, 0, join.profile.caveat});
+  if (join.profile.resigned) stragglers_.bench(peer, *join.profile.resigned, now_);
   followers_[peer] = {.profile = std::move(join.profile)};
   post_.send(peer, make_beat());
   arrivals_.last = now_;
@@ -206,7 +207,9 @@ Status Coordinator::status() const {
          .address = peer,
          .pid = profile.pid,
          .coordinator = peer == self_,
-         .workers = conductor() ? conductor()->workers_of(peer) : std::vector<Status::Worker>()});
+         .workers = conductor() ? conductor()->workers_of(peer) : std::vector<Status::Worker>(),
+ .health = follower.pulse.health});
+    if (const Slowness* slowness = stragglers_.slowness_of(peer, now_)) status.machines.back().slowness = *slowness;
   }
   std::ranges::sort(status.machines, natural_less, &Status::Machine::name);
   return status;
@@ -248,10 +251,11 @@ void Coordinator::dismiss() {
 }
 
 void Coordinator::give_way(const Peer& successor) {
+  const Elsewhere farewell{.coordinator = successor, .resigns = resignation_.has_value()};
   for (const auto& [peer, follower] : followers_) {
-    if (peer != self_) post_.send(peer, Elsewhere{successor});
+    if (peer != self_) post_.send(peer, farewell);
   }
-  audience_.broadcast(Elsewhere{successor});
+  audience_.broadcast(farewell);
 }
 
 }  // namespace tessel::protocol

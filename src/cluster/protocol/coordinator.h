@@ -8,6 +8,7 @@
 // Starting a job is the same as recovering it. A pause is a preparation that lacks something.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -16,6 +17,7 @@
 #include "cluster/protocol/audience.h"
 #include "cluster/protocol/conductor.h"
 #include "cluster/protocol/setbacks.h"
+#include "cluster/protocol/stragglers.h"
 #include "cluster/protocol/suspects.h"
 
 namespace tessel::protocol {
@@ -28,8 +30,8 @@ struct Mandate {
   checkpoint::HardState hard_state;
   std::set<Peer> contacts;
   int expected = 0;  // How many nodes should soon follow it, itself included.
-  /// If it succeeds another: what became of that one, and how far the job had come.
-  std::string succession;
+  /// If it succeeds another: how that one failed, unless it resigned, and how far the job had come.
+  std::optional<std::string> succession;
   std::int64_t iteration = 0, saved = 0;
 };
 
@@ -43,11 +45,14 @@ class Coordinator {
   /// Nothing until its followers have been told that the job is over.
   std::optional<Outcome> ended() const;
 
+  /// Set when its own machine holds the job back. Its node should then have it give way.
+  const std::optional<Benched>& resignation() const { return resignation_; }
+
   /// Ignores messages that are not meant for a coordinator.
   void receive(const Peer& from, Message message);
   void lost(const Peer& peer);
   void tick();
-  /// Sends its followers and clients to one with a better claim.
+  /// Sends its followers and clients to one with a better claim, or to nobody if it resigns.
   void give_way(const Peer& successor);
 
  private:
@@ -61,10 +66,12 @@ class Coordinator {
     bool resting = false;  // After trouble that keeps recurring, no epoch begins for a while.
   };
   struct Leading {
-    Leading(Post& post, Audience& audience, const JobTerms& job, Choice choice)
-        : conductor(post, audience, job, std::move(choice)) {}
+    Leading(Post& post, Audience& audience, const JobTerms& job, Choice choice, Ticks now)
+        : conductor(post, audience, job, std::move(choice)), since(now) {}
     Conductor conductor;
-    Ticks stalled_for = 0;
+    Ticks since, stalled_for = 0;
+    std::optional<Ticks> start_took;       // Until the first iteration was complete.
+    std::deque<std::int64_t> iterations;  // At each of the last few seconds.
     bool stopping = false;
   };
   struct Ending {
@@ -77,7 +84,7 @@ class Coordinator {
   enum class Occasion {
     first_start,
     restart,     // A client has started the job's nodes again.
-    succession,  // Another coordinator was lost.
+    succession,  // Another coordinator was lost, or has resigned.
     recovery,    // It has led an epoch itself.
   };
   struct Arrivals {
@@ -149,6 +156,12 @@ class Coordinator {
   void fail(Fault::Kind kind, const std::string& what);
   void end_epoch(const std::string& what);
 
+  // swapping.cpp
+  void watch_for_stragglers(Leading& phase);
+  std::optional<Slowness> judge(const Baseline& baseline, const Follower& follower) const;
+  bool has_good_spare() const;
+  bool swap_if_it_pays(Leading& phase, const Follower& follower, Stragglers::Case& slow, double rate);
+
   Post& post_;
   const JobTerms job_;
   const Peer self_;
@@ -168,6 +181,8 @@ class Coordinator {
   // What outlasts an epoch.
   std::int64_t iteration_ = 0, furthest_saved_ = 0;
   Setbacks setbacks_;
+  Stragglers stragglers_;
+  std::optional<Benched> resignation_;
   std::set<CheckpointId> damaged_;
   Consent consent_;
   Ticks consent_since_ = 0;

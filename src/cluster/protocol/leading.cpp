@@ -17,7 +17,7 @@ void Coordinator::lead(Choice choice) {
   furthest_saved_ = consent_.given ? from : std::max(furthest_saved_, from);
   arrivals_.expected = 0;
   term_ = epoch_.number + 2;  // Above any that a node of this epoch can stand with.
-  phase_.emplace<Leading>(post_, audience_, job_, std::move(choice));
+  phase_.emplace<Leading>(post_, audience_, job_, std::move(choice), now_);
   beat();
 }
 
@@ -44,16 +44,19 @@ void Coordinator::tick(Leading& phase) {
   phase.conductor.tick();
   note_progress(phase);
   if (leading()) watch_for_stall(phase);
+  if (leading() && now_ % ticks::second == 0) watch_for_stragglers(phase);
 }
 
 void Coordinator::note_iteration(Leading& phase, std::int64_t reached) {
   if (reached <= std::max(iteration_, phase.conductor.origin().iteration)) return;
   iteration_ = reached;
+  if (!phase.start_took) phase.start_took = now_ - phase.since;
   phase.stalled_for = 0;
 }
 
 void Coordinator::note_progress(Leading& phase) {
   if (phase.conductor.computing()) {
+    stragglers_.note_start(now_);
     occasion_ = Occasion::recovery;
     consent_ = {};
     pause_.reset();

@@ -42,7 +42,7 @@ void Machine::receive(const Peer& from, Message message) {
   if (auto* appoint = std::get_if<Appoint>(&message)) {
     if (!followed_.coordinator.empty()) return point_elsewhere(from);
     handed_job_ = appoint->job;
-    succession_.clear();
+    succession_.reset();
     coordinate(std::move(appoint->job), 0);
     return world_.post.send(from, Call{followed_});
   }
@@ -121,12 +121,15 @@ void Machine::hear(const Beat& beat) {
   followed_ = beat.claim;
   joining_ = false;
   if (beat.claim.working) last_beat_ = beat;
+  if (beat.computing) profile_.resigned.reset();
   world_.post.send(followed_.coordinator, member_.answer(beat));
   if (stopping_) world_.post.send(followed_.coordinator, Stop{});
 }
 
 void Machine::hint(const Peer& from, const Elsewhere& elsewhere) {
-  if (from == followed_.coordinator) {
+  if (from == followed_.coordinator && elsewhere.resigns) {
+    await_successor({});
+  } else if (from == followed_.coordinator) {
     lose_coordinator("gave way");
     stand_in_ += ticks::turn;
   }
@@ -147,14 +150,27 @@ void Machine::lost(const Peer& peer) {
 void Machine::lose_coordinator(const std::string& why) {
   std::optional<int> old = member_.roster().seat_of(followed_.coordinator);
   std::string name = old ? ", machine " + member_.roster().seats.at(*old).name + "," : "";
-  succession_ = fmt::format("the coordinator{} {}", name, why);
+  await_successor(fmt::format("the coordinator{} {}", name, why));
+  if (job() && !job()->saves && member_.has_begun()) {
+    ended_ = Outcome{ExitStatus::try_later, false, *succession_};
+  }
+}
+
+void Machine::await_successor(std::string failure) {
+  succession_ = std::move(failure);
+  turn_ = member_.roster().turn_of(member_.seat(), member_.roster().seat_of(followed_.coordinator));
   followed_ = {};
   member_.leave();
-  turn_ = member_.roster().turn_of(member_.seat(), old);
   stand_in_ = 1 + turn_ * ticks::turn;
-  if (job() && !job()->saves && member_.has_begun()) {
-    ended_ = Outcome{ExitStatus::try_later, false, succession_};
-  }
+}
+
+void Machine::resign() {
+  profile_.resigned = coordinator_->resignation();
+  coordinator_->give_way({});
+  coordinator_.reset();
+  await_successor({});
+  turn_ = 1;
+  stand_in_ = ticks::silence;
 }
 
 void Machine::tick() {
@@ -163,6 +179,7 @@ void Machine::tick() {
   if (coordinator_) {
     coordinator_->tick();
     ended_ = coordinator_->ended();
+    if (coordinator_->resignation()) resign();
   } else if (!followed_.coordinator.empty()) {
     if (++silence_ >= ticks::silence) lose_coordinator("stopped answering");
   } else if (alone_for_ > patience_s_ * ticks::second) {
@@ -171,7 +188,7 @@ void Machine::tick() {
   } else {
     hinted_.clear();
     // After a loss, the successor will call.
-    bool awaits_call = !succession_.empty() && alone_for_ < ticks::latecomers;
+    bool awaits_call = succession_ && !profile_.resigned && alone_for_ < ticks::latecomers;
     if (alone_for_++ % ticks::call == 0 && !awaits_call) seek();
     // The first in line outranks any others who stand.
     if (job() && --stand_in_ <= 0) coordinate(*job(), member_.roster().epoch.number + (turn_ == 0));
@@ -196,7 +213,10 @@ void Machine::coordinate(JobTerms job, std::uint32_t term) {
   mandate.iteration = std::max(mandate.iteration, mandate.saved);
   mandate.job = std::move(job);
   for (const auto& [number, seat] : member_.roster().seats) mandate.contacts.insert(seat.peer);
-  if (!mandate.contacts.empty()) mandate.expected = last_beat_.followers - 1;
+  if (!mandate.contacts.empty()) {
+    const bool one_is_lost = succession_ != "";
+    mandate.expected = std::min(last_beat_.followers, member_.roster().size()) - one_is_lost;
+  }
   mandate.contacts.merge(seekers_);
   coordinator_ = std::make_unique<Coordinator>(world_.post, std::move(mandate));
   follow(coordinator_->claim());

@@ -40,6 +40,8 @@ class Machine {
   void hint(const Peer& from, const Elsewhere& elsewhere);
   void point_elsewhere(const Peer& asker);
   void lose_coordinator(const std::string& why);
+  void await_successor(std::string failure);
+  void resign();
   void seek();
   void coordinate(JobTerms job, std::uint32_t term);
   const JobTerms* job() const;
@@ -62,7 +64,7 @@ class Machine {
   std::set<Peer> seekers_;  // Who asked lately in vain. One may outrun the client's `Appoint`.
   std::optional<JobTerms> handed_job_;  // From a client.
 
-  std::string succession_;
+  std::optional<std::string> succession_;  // As in `Mandate`.
   int turn_ = 0, stand_in_ = 0;  // Its place in the line of succession, and the ticks to wait.
   bool stopping_ = false;
 };

@@ -35,7 +35,7 @@ Pulse Member::answer(const Beat& beat) {
   world_.crew.forget_lines(beat.logged_lines);
   if (beat.probe) probe();
   return {roster_.epoch, world_.crew.iteration(), world_.crew.was_idle(),
-          world_.crew.awaited_ranks()};
+          world_.crew.awaited_ranks(), world_.crew.health()};
 }
 
 void Member::obey(const Order& order) {

@@ -35,7 +35,8 @@ struct Elsewhere {
   Peer coordinator;
   bool from_client = false;
   bool has_job = true;  // The sender has been given the job.
-  TESSEL_FIELDS(coordinator, from_client, has_job)
+  bool resigns = false;  // It is slow, so an heir is to take over, although nothing has failed.
+  TESSEL_FIELDS(coordinator, from_client, has_job, resigns)
 };
 /// A client that knows of no coordinator hands the job to a node, which becomes one.
 struct Appoint {
@@ -69,11 +70,18 @@ struct Pulse {
   std::int64_t iteration = 0;  // That all its workers have completed.
   bool idle = false;           // They have done nothing but wait since the last pulse.
   std::vector<int> awaited;    // Some of the ranks that they wait for.
-  TESSEL_FIELDS(epoch, iteration, idle, awaited)
+  std::optional<Health> health;
+  TESSEL_FIELDS(epoch, iteration, idle, awaited, health)
 };
 struct Ping {
   bool answer = false;
   TESSEL_FIELDS(answer)
+};
+/// Nodes time their round trips with these. The protocol itself has no clock, and never sees one.
+struct Echo {
+  std::int64_t sent_ns = 0;
+  bool answer = false;
+  TESSEL_FIELDS(sent_ns, answer)
 };
 
 // Preparing an epoch: the first phase of Paxos.
@@ -270,7 +278,7 @@ struct Ask {
   TESSEL_NO_FIELDS
 };
 
-using Message = std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, Prepare,
+using Message = std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, Echo, Prepare,
                              Promise, Order, Locate, Report, Fault, Lines, Finished, Halt, End,
                              Attach, Attached, Logged, Event, Farewell, Stop, Ask, Status>;
 

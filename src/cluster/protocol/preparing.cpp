@@ -46,7 +46,10 @@ bool Coordinator::has_waited_enough(const Preparing& phase) const {
                          : occasion_ == Occasion::restart   ? ticks::returns
                                                             : ticks::latecomers;
   if (std::ssize(followers_) < arrivals_.expected && quiet < patience) return false;
-  return phase.unanswered.empty() || std::min(quiet, now_ - phase.since) >= ticks::silence;
+  if (phase.unanswered.empty()) return true;
+  const auto is_slow = [&](const Peer& peer) { return stragglers_.slowness_of(peer, now_); };
+  return std::min(quiet, now_ - phase.since) >=
+         (std::ranges::all_of(phase.unanswered, is_slow) ? ticks::latecomers : ticks::silence);
 }
 
 Circumstances Coordinator::circumstances() const {
@@ -67,7 +70,7 @@ void Coordinator::try_to_lead(Preparing& phase) {
   std::vector<Candidate> candidates;
   for (const auto& [peer, promise] : phase.promises) {
     const Follower& follower = followers_.at(peer);
-    candidates.push_back({&follower.profile, &promise, follower.unfit, follower.suspicion});
+    candidates.push_back({&follower.profile, &promise, follower.unfit, follower.suspicion + stragglers_.suspicion_of(peer, now_)});
   }
   auto result = choose(job_, candidates, circumstances());
   if (auto* choice = std::get_if<Choice>(&result)) return lead(std::move(*choice));

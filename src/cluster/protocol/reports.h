@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "base/fields.h"
+#include "cluster/protocol/health.h"
 
 namespace tessel::protocol {
 
@@ -41,6 +42,7 @@ struct Event {
     failed,   // `text` failed. `iteration` is the furthest known to be complete.
     resumed,  // The workers compute again from `iteration`.
     paused,   // `text` is the reason, with what to do.
+    straggler,  // The `resource` of `machine` holds the job back. `text` is the whole story.
     notice,   // `text` is worth a line on standard error.
   };
   Kind kind = Kind::notice;
@@ -49,7 +51,9 @@ struct Event {
   int processes = 0, machines = 0;       // For `started` and `resumed`.
   Witness saved;                         // What was saved by then, in case that news was missed.
   std::optional<std::int64_t> at_stake;  // For `paused`: the iteration that is out of reach.
-  TESSEL_FIELDS(kind, iteration, text, processes, machines, saved, at_stake)
+  std::string machine;
+  Resource resource{};
+  TESSEL_FIELDS(kind, iteration, text, processes, machines, saved, at_stake, machine, resource)
 };
 
 struct Outcome {
@@ -71,7 +75,9 @@ struct Status {
     int pid = 0;
     bool coordinator = false;
     std::vector<Worker> workers;  // None on a spare.
-    TESSEL_FIELDS(name, scratch, address, pid, coordinator, workers)
+    std::optional<Health> health;
+    std::optional<Slowness> slowness;
+    TESSEL_FIELDS(name, scratch, address, pid, coordinator, workers, health, slowness)
   };
   std::string state;   // "starting", "running", "recovering", "paused" or "ending".
   std::string reason;  // Why it is paused.

@@ -15,22 +15,13 @@ bool needs_whole_roster(const Roster& roster, int seat) {
   return roster.parent_of(seat) == kRootSeat && !roster.is_spare(seat);
 }
 
-/// Whom a seat must know: those that it exchanges orders or tiles with, and the next two, so that
-/// the survivors of a loss can still find one another.
-std::vector<int> acquaintances(const Roster& roster, int seat) {
-  std::vector<int> seats{seat, (seat + 1) % roster.size(), (seat + 2) % roster.size()};
-  if (roster.seats.contains(seat)) seats.push_back(roster.partner_of(seat));
-  if (roster.parent_of(seat) != kRootSeat) seats.push_back(roster.parent_of(seat));
-  return seats;
-}
-
 /// The seats of an excerpt for `top`, some of them more than once.
 std::vector<int> seats_needed(const Roster& roster, int top) {
   std::vector<int> seats;
   std::ranges::copy(roster.heirs(), std::back_inserter(seats));
   for (Run level : roster.subtree_of(top)) {
     for (int seat = level.begin; seat < level.end; ++seat)
-      std::ranges::copy(acquaintances(roster, seat), std::back_inserter(seats));
+      std::ranges::copy(roster.acquaintances_of(seat), std::back_inserter(seats));
   }
   return seats;
 }
@@ -41,6 +32,13 @@ void Roster::add(const Profile& machine, int workers) {
   seats.emplace(size(), Seat{machine.peer, machine.name, machine.dock});
   if (rows.empty() || rows.back().workers != workers) rows.push_back({0, workers});
   ++rows.back().seats;
+}
+
+std::vector<int> Roster::acquaintances_of(int seat) const {
+  std::vector<int> known{seat, (seat + 1) % size(), (seat + 2) % size()};
+  if (!is_spare(seat) && seats.contains(seat)) known.push_back(partner_of(seat));
+  if (parent_of(seat) != kRootSeat) known.push_back(parent_of(seat));
+  return known;
 }
 
 Roster Roster::excerpt_for(int seat) const {

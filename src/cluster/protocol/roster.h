@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/checkpoint/record.h"
+#include "cluster/protocol/health.h"
 #include "comm/collectives/tiles.h"
 
 namespace tessel::protocol {
@@ -34,9 +35,17 @@ struct JobTerms {
   std::int64_t save_period_s = 60, archive_period_s = 600;
   CheckpointId archived;  // The latest that was there when the job was submitted.
   int fan_out = 32;       // Of the tree that carries an epoch's orders and reports.
+  std::int64_t iterations = 0;  // At most, or 0 if that cannot be told beforehand.
   std::string payload;
   TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive,
-                save_period_s, archive_period_s, archived, fan_out, payload)
+                save_period_s, archive_period_s, archived, fan_out, iterations, payload)
+};
+
+/// Why a machine was swapped out, and by what factor the price of the next swap has been raised.
+struct Benched {
+  Slowness slowness;
+  int markup = 1;
+  TESSEL_FIELDS(slowness, markup)
 };
 
 /// How a node introduces itself.
@@ -49,7 +58,8 @@ struct Profile {
   int pid = 0, slots = 0;
   Dock dock;
   std::string caveat;  // Something that the user should be told about this machine.
-  TESSEL_FIELDS(peer, store, name, scratch, domain, kernel, pid, slots, dock, caveat)
+  std::optional<Benched> resigned;  // It has just stopped coordinating because it is slow.
+  TESSEL_FIELDS(peer, store, name, scratch, domain, kernel, pid, slots, dock, caveat, resigned)
 };
 
 struct Seat {
@@ -84,6 +94,9 @@ struct Roster {
   int processes = 1, tiles = 1, fan_out = 32;
 
   void add(const Profile& machine, int workers);
+  /// Whom a seat must know: itself, those that it exchanges orders or tiles with, and the next two,
+  /// so that the survivors of a loss can still find one another.
+  std::vector<int> acquaintances_of(int seat) const;
   Roster excerpt_for(int seat) const;
   /// Whether `seat` can use it without further checks. It may have come over the network.
   bool serves(int seat) const;

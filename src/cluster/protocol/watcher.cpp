@@ -157,6 +157,8 @@ void Watcher::pass_on(Event event) {
       // After a power cut, neither side may know the last save until the job has started again.
       if (!awaits_start_) tell_failures();
       return;
+    case Event::Kind::straggler:
+      break;
     case Event::Kind::resumed:
       last_failure_.clear();
       break;

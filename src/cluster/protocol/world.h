@@ -65,6 +65,8 @@ class Crew {
   virtual bool was_idle() = 0;
   /// Some of the ranks that its workers are waiting for, or have lost contact with.
   virtual std::vector<int> awaited_ranks() = 0;
+  /// Nothing in the first seconds of an epoch.
+  virtual std::optional<Health> health() = 0;
 };
 
 struct World {

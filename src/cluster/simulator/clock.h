@@ -6,6 +6,8 @@
 #include <map>
 #include <random>
 
+#include "base/errors.h"
+
 namespace tessel::simulator {
 
 using Time = std::chrono::microseconds;
@@ -22,6 +24,7 @@ class Clock {
 
   /// Moves on to the next action and does it.
   void step() {
+    TESSEL_CHECK(!agenda_.empty(), "something is left to happen");
     auto next = agenda_.extract(agenda_.begin());
     now_ = next.key();
     next.mapped()();

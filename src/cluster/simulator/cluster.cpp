@@ -78,7 +78,7 @@ void Client::kill(bool power_cut) {
 }
 
 void Client::hear(const protocol::Event& event) {
-  static const char* const names[] = {"started", "saved", "failed", "resumed", "paused", "notice"};
+  static const char* const names[] = {"started", "saved", "failed", "resumed", "paused", "straggler", "notice"};
   cluster_.note(fmt::format("EVENT {} {} {}", names[int(event.kind)], event.iteration, event.text));
   ++cluster_.events[event.kind];
   cluster_.last[event.kind] = event;
@@ -130,6 +130,15 @@ void Cluster::start_client(protocol::Consent consent) {
   if (client && client->alive()) return;
   client = &clients_.emplace_back(*this, consent);
   note(client->peer() + " starts as the client");
+}
+
+void Cluster::slow_down(int host, std::optional<protocol::Resource> resource) {
+  using protocol::Resource;
+  note(fmt::format("host {} is slow in {}", host, resource ? name_of(*resource) : "nothing"));
+  workshop.crowded.erase(host);
+  if (resource == Resource::processor) workshop.crowded.insert(host);
+  hosts[host].drive.slowdown = resource == Resource::disk ? 400ms / shape.disk_latency : 1;
+  network.set_delay(host, resource != Resource::network ? 0ms : clock.one_in(2) ? 20ms : 500ms);
 }
 
 void Cluster::kill_nodes(bool power_cut) {

@@ -125,6 +125,26 @@ std::vector<int> FakeCrew::awaited_ranks() {
   return {rank_cut_off().value_or(0)};  // The others wait for the root of the reduction.
 }
 
+/// The disk is sampled as on a real node. The rest is known, and only blurred.
+std::optional<protocol::Health> FakeCrew::health() {
+  constexpr int kSamples = 10;
+  auto& samples = shift_->samples;
+  samples.emplace_back(disk_.busy(), shift_->started && shift_->gate.holds(iteration()));
+  if (samples.size() <= kSamples) return std::nullopt;
+  samples.pop_front();
+  const int host = process_.host();
+  const auto blur = [&] { return workshop_.clock.below(1000) / 1000.0f; };
+  protocol::Health health{
+      .processors = std::uint64_t(host),
+      .starved = 0.1f * blur() + (shift_->started && workshop_.crowded.contains(host) ? 0.5f : 0),
+      .round_trip_s = 1e-3f * (1 + blur()) + 1e-6f * workshop_.network.delay_of(host).count()};
+  for (auto [busy, held] : samples) {
+    health.disk_busy += float(busy) / kSamples;
+    health.held += float(held) / kSamples;
+  }
+  return health;
+}
+
 void FakeCrew::stage() {
   store(shift_->tiles, shift_->image);
   ship(shift_->image);
@@ -190,7 +210,13 @@ void FakeCrew::drive() {
     shift.image.checkpoint.iteration = done;
     if (shift.gate.next_save == done) crew->stage();
   }
-  soon(workshop_.iteration_time, [this] { drive(); });
+  Time slowest{};
+  for (FakeCrew* crew : crews) {
+    const int host = crew->process_.host();
+    slowest = std::max(slowest, workshop_.iteration_time * (1 + int(workshop_.crowded.count(host))) +
+                                    workshop_.network.delay_of(host));
+  }
+  soon(slowest, [this] { drive(); });
 }
 
 void FakeCrew::print(std::int64_t number, const std::string& line) {

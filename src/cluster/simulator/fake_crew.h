@@ -18,6 +18,7 @@ struct Workshop {
   std::map<Peer, FakeCrew*> crews;
   std::map<std::pair<Epoch, int>, FakeCrew*> seats;
   std::set<std::pair<int, int>> data_cuts;  // Hosts whose nodes can talk, but not their workers.
+  std::set<int> crowded;  // Hosts on which other programs take half of the processors.
 };
 
 /// A machine's workers as one. Every iteration has a reduction, so the crews of an epoch move in
@@ -40,6 +41,7 @@ class FakeCrew final : public protocol::Crew {
   std::int64_t iteration() override { return shift_ ? shift_->image.checkpoint.iteration : 0; }
   bool was_idle() override;
   std::vector<int> awaited_ranks() override;
+  std::optional<protocol::Health> health() override;
 
  private:
   struct Shift {
@@ -49,6 +51,7 @@ class FakeCrew final : public protocol::Crew {
     protocol::Gate gate;
     Image image;
     std::int64_t at_last_pulse = -1;
+    std::deque<std::pair<bool, bool>> samples;  // At each pulse: the disk was busy, the gate held.
     std::set<int> strangers;  // Seats that it talks to, and has not been introduced to.
     bool started = false, loaded = false, running = false;
   };

@@ -15,7 +15,7 @@ FakeDisk::FakeDisk(Clock& clock, Process& process, Drive& drive, Referee& refere
 
 void FakeDisk::in_order(Action write, OnWritten then) {
   // The write lasts a little before the node hears so, and a crash may come between.
-  Time lasts = std::max(free_at_, clock_.now()) + clock_.about(drive_.latency) - clock_.now();
+  Time lasts = std::max(free_at_, clock_.now()) + clock_.about(drive_.latency) + (drive_.slowdown - 1) * drive_.latency - clock_.now();
   Time heard = lasts + clock_.up_to(drive_.latency);
   free_at_ = clock_.now() + heard;
   // Overwriting needs no room, unless there is nothing to overwrite yet.
@@ -79,7 +79,7 @@ void FakeDisk::write_image(TileRun tiles, Image image, std::function<void(bool)>
   images[slot].intact = false;
   if (clock_.one_in(2)) images[slot].checkpoint = image.checkpoint;
   ++pending_;
-  process_.after(clock_.about(10 * drive_.latency), [=, this] {
+  process_.after(clock_.about(10 * drive_.latency) + 10 * (drive_.slowdown - 1) * drive_.latency, [=, this] {
     --pending_;
     drive_.platter.copies[name][slot] = image;
     referee_.copy_synced(process_.host(), image.checkpoint, tiles);

@@ -30,6 +30,7 @@ struct Drive {
   Platter platter;
   bool full = false;
   Time latency{};
+  int slowdown = 1;
 };
 
 /// A node's use of its host's drive. A write that is under way when the node dies may be lost or

@@ -99,6 +99,9 @@ void Network::pump(Ends ends) {
     if (clock_.now() - link.queue.front().first > kPatience) sever(ends, false);
   } else if (cut != cuts_.end() || !to.alive()) {
     sever(ends, false);
+  } else if (const Time due = link.queue.front().first + delay_of(from.host());
+             due > clock_.now() && ends.first != ends.second) {
+    pause = due - clock_.now();
   } else {
     Message message = std::move(link.queue.front().second);
     link.queue.pop_front();

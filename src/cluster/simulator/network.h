@@ -72,6 +72,9 @@ class Network {
 
   void cut(int host, int other, Cut how) { cuts_[std::minmax(host, other)] = how; }
   void mend(int host, int other) { cuts_.erase(std::minmax(host, other)); }
+  /// Added to all that the host sends to others.
+  void set_delay(int host, Time delay) { delays_[host] = delay; }
+  Time delay_of(int host) const { return delays_.contains(host) ? delays_.at(host) : Time(); }
   void mend_all() { cuts_.clear(); }
   bool connects(int host, int other) const { return !cuts_.contains(std::minmax(host, other)); }
 
@@ -94,6 +97,7 @@ class Network {
   Time latency_;
   std::vector<Process*> processes_;
   std::set<int> silent_;
+  std::map<int, Time> delays_;
   std::map<int, Peer> directory_;
   std::map<Ends, Link> links_;
   std::map<std::pair<int, int>, Cut> cuts_;

@@ -9,18 +9,19 @@ namespace tessel::simulator {
 using namespace std::chrono_literals;
 using Kind = protocol::Event::Kind;
 
-/// A simulated job that a test leads step by step. It has one process a machine, and does not end.
+/// A simulated job that a test leads step by step. It has one process a machine.
+/// With TESSEL_TRACE set, all that happens is printed.
 class Rehearsal {
  public:
   /// `domains` has a letter for each host, or is empty.
-  Rehearsal(int machines, int spares, std::string_view domains = "", std::uint64_t seed = 1)
+  Rehearsal(int machines, int spares, std::string_view domains = "", std::uint64_t seed = 1, std::int64_t iterations = 50'000)
       : clock(seed),
-        shape{{.processes = machines, .tiles = machines, .machines = machines, .spares = spares},
-              {machines, 20'000},
+        shape{{.processes = machines, .tiles = machines, .machines = machines, .spares = spares, .iterations = iterations},
+              {machines, iterations},
               1ms,
               1ms,
               20ms},
-        cluster(clock, shape, nullptr) {
+        cluster(clock, shape, std::getenv("TESSEL_TRACE") ? &std::cout : nullptr) {
     cluster.start_client();
     for (int host = 0; host < machines + spares; ++host)
       cluster.start_node(cluster.add_host(domains.empty() ? "" : std::string(1, domains[host])));
@@ -29,6 +30,7 @@ class Rehearsal {
   /// Whether an event of this kind comes within so long.
   bool await(Kind kind, Time patience = 60s) {
     const int before = cluster.events[kind];
+    clock.after(patience, [] {});
     for (const Time end = clock.now() + patience; clock.now() < end; clock.step()) {
       if (cluster.events[kind] > before) return true;
     }

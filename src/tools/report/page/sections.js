@@ -104,7 +104,7 @@ function story(event) {
     case "failed": return `${event.what}, near iteration ${counted(event.iteration)}`;
     case "resumed": return `from iteration ${counted(event.iteration)}`;
     case "finished": return plural(event.iterations, "iteration");
-    default: return event.reason ?? event.text ?? event.message ?? "";
+    default: return event.what ?? event.reason ?? event.text ?? event.message ?? "";
   }
 }
 

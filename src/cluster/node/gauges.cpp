@@ -1,0 +1,122 @@
+#include "cluster/node/gauges.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <ctime>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+
+#include "base/file.h"
+#include "base/hash.h"
+#include "cluster/protocol/timing.h"
+
+namespace tessel::node {
+namespace {
+
+double seconds_on(clockid_t clock) {
+  timespec now{};
+  ::clock_gettime(clock, &now);
+  return now.tv_sec + 1e-9 * now.tv_nsec;
+}
+
+/// The numbers of the first line that has any after `label`, padded with zeros. A kernel that does
+/// not keep some count then seems healthy.
+std::vector<double> numbers_in(const std::string& path, std::string_view label = "") {
+  constexpr std::size_t kMostNeeded = 12;
+  std::ifstream file(path);
+  std::vector<double> numbers;
+  for (std::string line; numbers.empty() && std::getline(file, line);) {
+    if (!line.starts_with(label)) continue;
+    std::istringstream words(line.substr(label.size()));
+    numbers.assign(std::istream_iterator<double>(words), {});
+  }
+  numbers.resize(kMostNeeded);
+  return numbers;
+}
+
+/// Each step needs the one before, so this times the clock, whatever shares the core or the memory.
+float time_a_loop() {
+  const double began = seconds_on(CLOCK_MONOTONIC);
+  std::uint64_t value = 1;
+  for (int i = 0; i < 20'000; ++i) {
+    value *= value + 1;
+    asm volatile("" : "+r"(value));
+  }
+  return seconds_on(CLOCK_MONOTONIC) - began;
+}
+
+std::uint64_t name_processors() {
+  static const std::uint64_t kernel = hash_text(read_file("/proc/sys/kernel/random/boot_id"));
+  cpu_set_t allowed{};
+  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  return kernel ^ hash_bytes(std::as_bytes(std::span(&allowed, 1)));
+}
+
+void keep_best(float& best, float time) {
+  if (time > 0 && (best == 0 || time < best)) best = time;
+}
+
+}  // namespace
+
+void Gauges::note_round_trip(std::chrono::duration<double> time) {
+  keep_best(running_.round_trip_s, time.count());
+}
+
+void Gauges::tick(bool held) {
+  running_.held_ticks += held;
+  running_.busy_ticks += disk_.begun > disk_.ended;
+  if (++running_.ticks % protocol::ticks::second == 0) take_sample();
+}
+
+void Gauges::take_sample() {
+  constexpr std::size_t kSeconds = 3;
+  Sample& sample = samples_.emplace_back(running_);
+  running_.round_trip_s = 0;
+  sample.time_s = seconds_on(CLOCK_MONOTONIC);
+  sample.own_processor_s = seconds_on(CLOCK_PROCESS_CPUTIME_ID);
+  for (pid_t pid : workers_)
+    sample.queued_s.push_back(1e-9 * numbers_in(fmt::format("/proc/{}/schedstat", pid))[1]);
+  const std::vector<double> times = numbers_in("/proc/stat", "cpu ");
+  sample.computed = times[0] + times[1] + times[2];  // User, nice and system.
+  sample.stolen = times[7];                          // By other virtual machines.
+  const std::vector<double> segments = numbers_in("/proc/net/snmp", "Tcp:");
+  sample.sent = segments[10];
+  sample.resent = segments[11];
+  for (int i = 0; i < 2; ++i) keep_best(sample.loop_s, time_a_loop());
+
+  // The workers may have started since the first sample.
+  std::erase_if(samples_, [&](auto& old) { return old.queued_s.size() != workers_.size(); });
+  if (samples_.size() <= kSeconds) return;
+  health_ = health_between(samples_.front(), samples_.back());
+  samples_.pop_front();
+}
+
+protocol::Health Gauges::health_between(const Sample& first, const Sample& last) const {
+  const auto gain = [&](auto total) { return double(last.*total - first.*total); };
+  const double seconds = gain(&Sample::time_s);
+  double queued_s = 0;
+  for (std::size_t i = 0; i < workers_.size(); ++i)
+    queued_s = std::max(queued_s, last.queued_s[i] - first.queued_s[i]);
+  // What the node itself takes, for saves and for coordinating, it would take on any machine.
+  const double queued = std::max(0.0, queued_s - gain(&Sample::own_processor_s)) / seconds;
+  const double stolen = gain(&Sample::stolen) / std::max(100 * seconds, gain(&Sample::stolen) + gain(&Sample::computed));
+
+  protocol::Health health{
+      .processors = name_processors(),
+      .starved = float(std::min(1.0, queued + stolen)),
+      .disk_busy = float(gain(&Sample::busy_ticks) / gain(&Sample::ticks)),
+      .held = float(gain(&Sample::held_ticks) / gain(&Sample::ticks)),
+      .written_bytes = float(disk_.bytes - bytes_before_),
+      .resent_per_s = float(gain(&Sample::resent) / seconds),
+      .resent_share = float(gain(&Sample::resent) / std::max(1.0, gain(&Sample::sent)))};
+  for (auto sample = samples_.begin() + 1; sample != samples_.end(); ++sample) {
+    keep_best(health.loop_s, sample->loop_s);
+    keep_best(health.round_trip_s, sample->round_trip_s);
+  }
+  return health;
+}
+
+}  // namespace tessel::node

@@ -1,0 +1,47 @@
+// Measures what protocol/health.h asks for. All of it costs well under a millisecond a second.
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <deque>
+#include <vector>
+
+#include "cluster/node/activity.h"
+#include "cluster/protocol/health.h"
+
+namespace tessel::node {
+
+/// For one epoch.
+class Gauges {
+ public:
+  explicit Gauges(const Activity& disk) : disk_(disk), bytes_before_(disk.bytes) {}
+
+  void add_worker(pid_t pid) { workers_.push_back(pid); }
+  /// To be called every `protocol::kTickLength`. `held` says that the workers wait for a save.
+  void tick(bool held);
+  void note_round_trip(std::chrono::duration<double> time);
+  const std::optional<protocol::Health>& health() const { return health_; }
+
+ private:
+  /// Running totals at the end of one second, and the best times within it.
+  struct Sample {
+    double time_s = 0, own_processor_s = 0;
+    std::vector<double> queued_s;  // For each worker, while it was ready to run.
+    double stolen = 0, computed = 0, sent = 0, resent = 0;
+    int ticks = 0, busy_ticks = 0, held_ticks = 0;
+    float loop_s = 0, round_trip_s = 0;  // 0 for none.
+  };
+
+  void take_sample();
+  protocol::Health health_between(const Sample& first, const Sample& last) const;
+
+  const Activity& disk_;
+  std::uint64_t bytes_before_;
+  std::vector<pid_t> workers_;
+  Sample running_;
+  std::deque<Sample> samples_;
+  std::optional<protocol::Health> health_;
+};
+
+}  // namespace tessel::node

@@ -1,0 +1,60 @@
+// Telling a slow machine from one that merely has more to do.
+//
+// How long the others wait for a machine cannot tell the two apart, and moving heavy tiles to a
+// spare would cure nothing. So each node measures its processor, disk and network in ways that do
+// not depend on its share of the work, and is compared with the median machine.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+
+#include "base/fields.h"
+
+namespace tessel::protocol {
+
+/// What a node has measured in the last few seconds. Shares are of that time.
+struct Health {
+  std::uint64_t processors = 0;  // Nodes that run on the same ones have the same number.
+  float starved = 0;  // The share in which a worker was kept from a processor by other programs.
+  float loop_s = 0;   // The best time of a fixed computation.
+  float disk_busy = 0, held = 0;  // The latter is the share in which workers waited for a save.
+  float written_bytes = 0;        // In the whole epoch.
+  float round_trip_s = 0;         // The best to any of a few other machines, or 0 if none answered.
+  float resent_per_s = 0, resent_share = 0;  // TCP segments; the share is of those sent.
+  TESSEL_FIELDS(processors, starved, loop_s, disk_busy, held, written_bytes, round_trip_s,
+                resent_per_s, resent_share)
+};
+
+enum class Resource : std::uint8_t { processor, disk, network };
+const char* name_of(Resource resource);
+
+struct Slowness {
+  Resource resource = Resource::processor;
+  double cost = 0;       // Roughly the share of the job's time that it wastes.
+  std::string evidence;  // Such as "its disk is busy 98% of the time, against 4% for the others".
+  TESSEL_FIELDS(resource, cost, evidence)
+};
+
+/// What is usual among the machines that work.
+class Baseline {
+ public:
+  Baseline(std::span<const Health> machines, double iterations_per_s);
+
+  /// The worst that ails a machine, if that would cost the job a tenth of its time or more.
+  std::optional<Slowness> judge(const Health& machine) const;
+
+ private:
+  std::optional<Slowness> judge_processor(const Health& machine) const;
+  std::optional<Slowness> judge_disk(const Health& machine) const;
+  std::optional<Slowness> judge_delay(const Health& machine) const;
+  std::optional<Slowness> judge_loss(const Health& machine) const;
+
+  Health median_;
+  std::multiset<std::uint64_t> processors_;
+  double iterations_per_s_;
+};
+
+}  // namespace tessel::protocol

@@ -1,0 +1,50 @@
+#include "cluster/protocol/health.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace tessel::protocol {
+namespace {
+
+/// The verdict on the first of five machines, once `change` has been made to it.
+std::optional<Resource> verdict(auto change, Health usual = {}, double rate = 100) {
+  usual.loop_s = 30e-6f;
+  usual.written_bytes = 1e9;
+  usual.round_trip_s += 1e-4f;
+  std::vector<Health> machines(5, usual);
+  for (std::size_t i = 0; i < machines.size(); ++i) machines[i].processors = i;
+  change(machines[0]);
+  const auto slowness = Baseline(machines, rate).judge(machines[0]);
+  return slowness ? std::optional(slowness->resource) : std::nullopt;
+}
+
+TEST(Health, AProcessorIsSlowIfItIsCrowdedOrThrottledAndTheOthersAreNot) {
+  EXPECT_EQ(verdict([](Health& one) { one.starved = 0.5; }), Resource::processor);
+  EXPECT_EQ(verdict([](Health& one) { one.loop_s *= 3; }), Resource::processor);
+  EXPECT_FALSE(verdict([](Health& one) { one.loop_s *= 1.5; }));
+  EXPECT_FALSE(verdict([](Health& one) { one.starved = 0.97; }, {.starved = 0.9}));
+  EXPECT_FALSE(verdict([](Health& one) { one = {.processors = 1, .starved = 0.9}; }));
+}
+
+TEST(Health, ADiskIsSlowOnlyForItsLoadAndOnlyIfWorkersWait) {
+  const Health waiting{.disk_busy = 0.1, .held = 0.8};
+  const auto busy = [](Health& one) { one.disk_busy = 1; };
+  EXPECT_EQ(verdict(busy, waiting), Resource::disk);
+  EXPECT_FALSE(verdict(busy, {.disk_busy = 0.1}));
+  EXPECT_FALSE(verdict(busy, {.disk_busy = 0.7, .held = 0.8}));
+  const auto loaded = [](Health& one) { one = {.disk_busy = 1, .written_bytes = 1e10}; };
+  EXPECT_FALSE(verdict(loaded, waiting));
+}
+
+TEST(Health, ADelayMattersOnlyToShortIterationsAndLossOnlyIfItIsThisMachines) {
+  const auto distant = [](Health& one) { one.round_trip_s = 0.02; };
+  EXPECT_EQ(verdict(distant), Resource::network);
+  EXPECT_FALSE(verdict(distant, {}, /*rate=*/0.5));
+  const auto lossy = [](Health& one) { one = {.resent_per_s = 20, .resent_share = 0.01}; };
+  EXPECT_EQ(verdict(lossy), Resource::network);
+  EXPECT_FALSE(verdict(lossy, {.resent_per_s = 2, .resent_share = 0.008}));
+}
+
+}  // namespace
+}  // namespace tessel::protocol

@@ -1,0 +1,100 @@
+#include "rehearsal.h"
+
+namespace tessel::simulator {
+namespace {
+
+using protocol::Resource;
+constexpr Resource kResources[] = {Resource::processor, Resource::disk, Resource::network};
+
+/// Iterations saved in the next ten seconds.
+std::int64_t speed_of(Rehearsal& job) {
+  const std::int64_t before = job.cluster.witnessed.iteration;
+  job.run_for(10s);
+  return job.cluster.witnessed.iteration - before;
+}
+
+bool works(const Rehearsal& job, int host) { return std::ranges::count(job.cluster.holders(), host); }
+
+TEST(Stragglers, AnyWorkingMachineIsNamedAndReplacedWithoutAFailure) {
+  for (Resource resource : kResources) {
+    for (int seed = 0; seed < 12; ++seed) {  // So each seat twice, the coordinator's too.
+      SCOPED_TRACE(testing::Message() << name_of(resource) << ", seed " << seed);
+      Rehearsal job(6, 3, "", seed);
+      ASSERT_TRUE(job.await(Kind::saved));
+      const std::int64_t healthy = speed_of(job);
+      const int slow = job.cluster.holders()[seed % 6];
+      job.cluster.slow_down(slow, resource);
+      job.run_for(20s);
+      EXPECT_GE(speed_of(job), healthy - 50);
+      EXPECT_FALSE(works(job, slow));
+      EXPECT_EQ(job.cluster.last[Kind::straggler].machine, "node" + std::to_string(slow));
+      EXPECT_EQ(job.cluster.last[Kind::straggler].resource, resource);
+      EXPECT_EQ(job.cluster.events[Kind::resumed], 1);
+      EXPECT_EQ(job.cluster.events[Kind::failed], 0);
+    }
+  }
+}
+
+TEST(Stragglers, ASlowOrLostSpareCostsNothing) {
+  for (Resource resource : kResources) {
+    for (int spares : {1, 2, 3}) {
+      Rehearsal job(2, spares);
+      ASSERT_TRUE(job.await(Kind::saved));
+      const std::int64_t healthy = speed_of(job);
+      int spare = 0;
+      while (works(job, spare)) ++spare;
+      job.cluster.slow_down(spare, resource);
+      EXPECT_GE(speed_of(job), healthy - 50);
+      job.kill(spare);
+      EXPECT_GE(speed_of(job), healthy - 50);
+      EXPECT_EQ(job.cluster.events[Kind::resumed] + job.cluster.events[Kind::straggler], 0);
+    }
+  }
+}
+
+TEST(Stragglers, WithoutASpareItIsSaidOnceAndOneThatJoinsIsUsed) {
+  Rehearsal job(3, 0);
+  ASSERT_TRUE(job.await(Kind::saved));
+  job.cluster.slow_down(1, Resource::disk);
+  job.run_for(100s);
+  EXPECT_EQ(job.cluster.events[Kind::straggler], 1);
+  EXPECT_NE(job.cluster.last[Kind::straggler].text.find("No spare"), std::string::npos);
+  EXPECT_EQ(job.cluster.events[Kind::resumed], 0);
+  job.cluster.start_node(job.cluster.add_host());
+  EXPECT_TRUE(job.await(Kind::resumed, 10s));
+  EXPECT_FALSE(works(job, 1));
+}
+
+TEST(Stragglers, AHiccupIsIgnored) {
+  Rehearsal job(3, 1);
+  ASSERT_TRUE(job.await(Kind::saved));
+  for (int hiccups = 0; hiccups < 10; ++hiccups) {
+    job.cluster.slow_down(job.cluster.holders()[0], Resource::processor);
+    job.run_for(3s);
+    job.cluster.slow_down(job.cluster.holders()[0], std::nullopt);
+    job.run_for(5s);
+  }
+  EXPECT_EQ(job.cluster.events[Kind::straggler], 0);
+}
+
+TEST(Stragglers, SwapsThatCureNothingBecomeRare) {
+  Rehearsal job(3, 30);
+  ASSERT_TRUE(job.await(Kind::saved));
+  for (int second = 0; second < 300; ++second) {  // The slowness follows the tiles.
+    job.cluster.workshop.crowded = {job.cluster.holders()[1]};
+    job.run_for(1s);
+  }
+  EXPECT_GE(job.cluster.events[Kind::resumed], 2);
+  EXPECT_LE(job.cluster.events[Kind::resumed], 7);
+}
+
+TEST(Stragglers, AJobThatIsNearlyDoneKeepsItsMachines) {
+  Rehearsal job(3, 1, "", 1, 240);
+  ASSERT_TRUE(job.await(Kind::started));
+  job.cluster.slow_down(job.cluster.holders()[1], Resource::processor);
+  ASSERT_TRUE(job.await(Kind::straggler));
+  EXPECT_FALSE(job.await(Kind::resumed, 3s));
+}
+
+}  // namespace
+}  // namespace tessel::simulator
