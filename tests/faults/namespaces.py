@@ -56,6 +56,11 @@ class Namespaces:
         source = f"ip saddr {self.addresses[to]}" if to else "iifname wire"
         self._run(self.machines[name], f"nft add rule ip cuts in {source} drop")
 
+    def lose_packets(self, name, percent):
+        """Of those that this machine sends to the others."""
+        for pid in self.machines.values():
+            self._run(pid, f"nft 'add rule ip cuts in ip saddr {self.addresses[name]} numgen random mod 100 < {percent} drop'")
+
     def mute_workers(self, name, nodes, how):
         """Cuts a machine off from the others, but for the ports on which `nodes` (pids by name) listen."""
         ports = set()

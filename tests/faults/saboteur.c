@@ -2,6 +2,7 @@
 // `extern fn`s and preloaded into nodes, and is steered by files in the directory $SABOTEUR:
 //
 //   slow    while it exists, iterations slow down and never reach the last
+//   drag    "PART": each sync of a file with PART in its path takes two seconds
 //   trace   each worker appends "PID ITERATION" whenever it has done an iteration
 //   trap    "DEED CALL PART": at the next such call on a file with PART in its path, do the deed,
 //           and remove the trap. The deeds are `kill` (the process), `crash` (the process, by
@@ -88,7 +89,18 @@ ssize_t pread(int file, void* bytes, size_t count, off_t offset) {
   return REAL(pread)(file, bytes, count, offset);
 }
 
+static void drag(int file) {
+  char path[PATH_MAX], link[64], target[PATH_MAX] = "", part[256] = "";
+  FILE* order = fopen(control("drag", path), "re");
+  if (!order) return;
+  int fields = fscanf(order, "%255s", part);
+  fclose(order);
+  snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+  if (fields == 1 && readlink(link, target, sizeof target - 1) > 0 && strstr(target, part)) sleep(2);
+}
+
 int fdatasync(int file) {
+  drag(file);
   spring_on_file("sync", file);
   return REAL(fdatasync)(file);
 }

@@ -60,7 +60,9 @@ bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, Stra
   const Peer& peer = follower.profile.peer;
   const Slowness slowness = slow.slowness;
   const double start_s = std::max<Ticks>(phase.start_took.value_or(0), ticks::second) / double(ticks::second);
-  const double swap_s = start_s + (iteration_ - audience_.saved()) * phase.conductor.pace().iteration_s;
+  // A slow disk only adds waits, but anything else has slowed the iterations that would be repeated.
+  const double iteration_s = phase.conductor.pace().iteration_s * (slowness.resource == Resource::disk ? 1 : 1 - slowness.cost);
+  const double swap_s = start_s + (iteration_ - audience_.saved()) * iteration_s;
   const bool ends_soon = job_.iterations >= iteration_ && job_.iterations > 0 &&
                          (job_.iterations - iteration_) * slowness.cost < start_s * rate;
   const char* obstacle =

@@ -29,11 +29,17 @@ std::string describe(const Message& message) {
   return kind;
 }
 
+protocol::JobTerms terms_to_submit(const Cluster& cluster) {
+  protocol::JobTerms job = cluster.shape.job;
+  job.archived = cluster.workshop.archive.latest(job.tiles);
+  return job;
+}
+
 }  // namespace
 
 Node::Node(Cluster& cluster, int host, Drive& drive, const std::string& domain)
     : Process(cluster.clock, cluster.network, host),
-      disk(clock_, *this, drive, cluster.referee),
+      disk(clock_, *this, drive, cluster.workshop.archive, cluster.referee),
       crew(cluster.workshop, *this, disk),
       machine({*this, disk, crew},
               {.peer = peer(),
@@ -54,7 +60,7 @@ void Node::tick() { machine.ended() ? kill(false) : machine.tick(); }
 
 Client::Client(Cluster& cluster, protocol::Consent consent)
     : Process(cluster.clock, cluster.network, Cluster::kClientHost),
-      watcher(*this, cluster.shape.job, {cluster.witnessed, std::ssize(cluster.log), consent},
+      watcher(*this, terms_to_submit(cluster), {cluster.witnessed, std::ssize(cluster.log), consent},
               {.on_event = [this](const protocol::Event& event) { hear(event); },
                .on_lines =
                    [&log = cluster.log](const std::vector<std::string>& lines) {

@@ -47,6 +47,11 @@ void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::Source
   for (int tile = shift_->tiles.begin; tile < shift_->tiles.end; ++tile) {
     own.values.push_back(workshop_.program.start()[tile]);
     bool found = from.iteration == 0, out_of_reach = false;
+    const auto take = [&](const Image& image, TileRun tiles) {
+      found = true;
+      own.values.back() = image.values[tile - tiles.begin];
+      if (tile == 0) own.lines = image.lines;
+    };
     for (const protocol::Source& source : sources) {
       if (found || !source.tiles.contains(tile)) continue;
       const FakeCrew& holder = *workshop_.crews.at(source.peer);
@@ -54,10 +59,11 @@ void FakeCrew::load(const CheckpointId& from, const std::vector<protocol::Source
           !workshop_.network.connects(process_.host(), holder.process_.host())) {
         out_of_reach = true;
       } else if (const Image* image = holder.disk_.read_image(from, source.tiles)) {
-        found = true;
-        own.values.back() = image->values[tile - source.tiles.begin];
-        if (tile == 0) own.lines = image->lines;
+        take(*image, source.tiles);
       }
+    }
+    for (const auto& [tiles, image] : workshop_.archive.shares_of(from)) {
+      if (!found && tiles.contains(tile)) take(image, tiles);
     }
     if (!found) return member_->failed(out_of_reach ? Kind::trouble : Kind::unreadable, "no tile");
   }
@@ -166,8 +172,9 @@ void FakeCrew::store(TileRun tiles, const Image& image) {
   disk_.write_image(tiles, image, [this, tiles, checkpoint = image.checkpoint](bool synced) {
     if (!serves(checkpoint.epoch)) return;
     if (!synced) return member_->failed(Kind::disk, "the disk is full");
+    const double iteration_s = 1e-6 * workshop_.iteration_time.count();
     member_->copy_synced(tiles, checkpoint.iteration,
-                         {1, double(workshop_.clock.below(60)), double(workshop_.clock.below(99))});
+                         {iteration_s, iteration_s * workshop_.clock.below(60), iteration_s * workshop_.clock.below(99)});
   });
 }
 

@@ -15,6 +15,7 @@ struct Workshop {
   Referee& referee;
   Program program;
   Time iteration_time;
+  Archive archive;
   std::map<Peer, FakeCrew*> crews;
   std::map<std::pair<Epoch, int>, FakeCrew*> seats;
   std::set<std::pair<int, int>> data_cuts;  // Hosts whose nodes can talk, but not their workers.

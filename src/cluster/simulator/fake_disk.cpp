@@ -10,8 +10,30 @@ checkpoint::HardState Platter::read_hard_state() const {
   return whole;
 }
 
-FakeDisk::FakeDisk(Clock& clock, Process& process, Drive& drive, Referee& referee)
-    : clock_(clock), process_(process), drive_(drive), referee_(referee) {}
+void Archive::add(TileRun tiles, const Image& image, int all_tiles) {
+  if (tiles.begin == 0) {
+    const CheckpointId kept = latest(all_tiles);
+    std::erase_if(checkpoints_, [&](auto& old) { return old.first < image.checkpoint && old.first != kept; });
+  }
+  checkpoints_[image.checkpoint][tiles] = image;
+}
+
+Archive::Shares Archive::shares_of(const CheckpointId& checkpoint) const {
+  return checkpoints_.contains(checkpoint) ? checkpoints_.at(checkpoint) : Shares();
+}
+
+CheckpointId Archive::latest(int all_tiles) const {
+  CheckpointId latest;
+  for (const auto& [checkpoint, shares] : checkpoints_) {
+    std::vector<TileRun> runs;
+    for (const auto& [tiles, image] : shares) runs.push_back(tiles);
+    if (checkpoint.iteration > latest.iteration && !checkpoint::first_gap(runs, all_tiles)) latest = checkpoint;
+  }
+  return latest;
+}
+
+FakeDisk::FakeDisk(Clock& clock, Process& process, Drive& drive, Archive& archive, Referee& referee)
+    : clock_(clock), process_(process), drive_(drive), archive_(archive), referee_(referee) {}
 
 void FakeDisk::in_order(Action write, OnWritten then) {
   // The write lasts a little before the node hears so, and a crash may come between.
@@ -58,8 +80,11 @@ void FakeDisk::write_commit(const CheckpointId& checkpoint, OnWritten then) {
       std::move(then));
 }
 
-void FakeDisk::archive(const protocol::JobTerms&, const CheckpointId&, TileRun, OnWritten then) {
-  in_order([] {}, std::move(then));
+void FakeDisk::archive(const protocol::JobTerms& job, const CheckpointId& checkpoint, TileRun tiles, OnWritten then) {
+  const auto copy = [=, this, all_tiles = job.tiles] {
+    if (const Image* image = read_image(checkpoint, tiles)) archive_.add(tiles, *image, all_tiles);
+  };
+  in_order(copy, std::move(then));
 }
 
 void FakeDisk::prune(Epoch kept, Epoch current) {

@@ -26,6 +26,20 @@ struct Platter {
   checkpoint::HardState read_hard_state() const;
 };
 
+/// The shared directory, as in checkpoint/archive.h.
+class Archive {
+ public:
+  using Shares = std::map<TileRun, Image>;
+
+  void add(TileRun tiles, const Image& image, int all_tiles);
+  Shares shares_of(const CheckpointId& checkpoint) const;
+  /// The latest that is whole, or the job's start.
+  CheckpointId latest(int all_tiles) const;
+
+ private:
+  std::map<CheckpointId, Shares> checkpoints_;
+};
+
 struct Drive {
   Platter platter;
   bool full = false;
@@ -37,7 +51,7 @@ struct Drive {
 /// may last, and an image may be torn.
 class FakeDisk final : public protocol::Disk {
  public:
-  FakeDisk(Clock& clock, Process& process, Drive& drive, Referee& referee);
+  FakeDisk(Clock& clock, Process& process, Drive& drive, Archive& archive, Referee& referee);
 
   void write_hard_state(const checkpoint::HardState& hard_state, OnWritten then) override;
   void write_commit(const CheckpointId& checkpoint, OnWritten then) override;
@@ -55,6 +69,7 @@ class FakeDisk final : public protocol::Disk {
   Clock& clock_;
   Process& process_;
   Drive& drive_;
+  Archive& archive_;
   Referee& referee_;
   Time free_at_{};
   int pending_ = 0;

@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 void Mischief::any_fault(bool reckless) {
   int host = pick_host();
   Node& node = *cluster_.hosts[host].node;
-  switch (clock_.below(14)) {
+  switch (clock_.below(16)) {
     case 0:
       say("kills a worker", host);
       return node.crew.kill_a_worker();
@@ -41,6 +41,10 @@ void Mischief::any_fault(bool reckless) {
       return kill_everything();
     case 12:
       return disturb_client();
+    case 13:
+    case 14:
+      cluster_.slow_down(host, any_resource());
+      return clock_.after(clock_.up_to(30s), [=, this] { cluster_.slow_down(host, std::nullopt); });
     default:
       return clock_.one_in(2) ? cluster_.start_twin(host)
                               : cluster_.start_node(cluster_.add_host());
@@ -66,6 +70,20 @@ void Mischief::lasting_fault() {
       cluster_.hosts[host].drive.full = true;
   }
 }
+
+void Mischief::slow_down() { cluster_.slow_down(pick_host(), any_resource()); }
+
+void Mischief::destroy_a_domain() {
+  const int count = std::ssize(cluster_.hosts), third = count / 3;
+  const int first = clock_.below(count - third + 1);
+  const std::string rack = cluster_.hosts[first].domain;
+  for (int host = 0; host < count; ++host) {
+    if (rack.empty() ? first <= host && host < first + third : cluster_.hosts[host].domain == rack)
+      kill_node(host);
+  }
+}
+
+protocol::Resource Mischief::any_resource() { return protocol::Resource(clock_.below(3)); }
 
 int Mischief::pick_host() {
   int count = static_cast<int>(cluster_.hosts.size()), host = clock_.below(count);
@@ -210,6 +228,7 @@ void Mischief::relent() {
     host.drive.full = false;
     host.node->thaw();
   }
+  for (int host = 0; host < std::ssize(cluster_.hosts); ++host) cluster_.slow_down(host, std::nullopt);
 }
 
 void Mischief::say(const std::string& what, int host) const {

@@ -18,6 +18,10 @@ class Mischief {
   void divide();
   /// Cuts one host's workers off from another's, or from all, for good. The nodes can still talk.
   void cut_workers();
+  /// Makes a host's processor, disk or network slow, for good.
+  void slow_down();
+  /// Kills a rack for good, or if there are no labels, a contiguous third of the hosts.
+  void destroy_a_domain();
   /// Remembers every disk, for a later rollback.
   void back_up();
   /// Undoes all that can be undone. Dead nodes are left to the caller.
@@ -26,6 +30,7 @@ class Mischief {
  private:
   /// The coordinator's, more often than its share.
   int pick_host();
+  protocol::Resource any_resource();
   void later(Action undo);
   void kill_node(int host);
   void kill_neighbours(int first);

@@ -62,6 +62,9 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::set<checkpoint::
     forgetful_ |= !std::ranges::all_of(configurations.back(), knows) &&
                   std::ranges::none_of(configurations.back(), saw_a_save);
   }
+  // And so it is if machines that were all restarted take the archive's checkpoint.
+  forgetful_ |= adopt.job.archived.iteration > 0 && adopt.record.checkpoint == adopt.job.archived &&
+                configurations.size() == 1;
   epochs_.try_emplace(adopt.roster.epoch,
                       EpochFacts{.holders = std::move(holders),
                                  .configurations = {adopt.record.configurations.back()},

@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 using EventKind = protocol::Event::Kind;
 
-enum class Kind { lasting, stormy, reckless, divided, muted };
+enum class Kind { lasting, stormy, reckless, divided, muted, slow, shaken, late, moved };
 
 Shape draw_shape(Clock& clock, Kind kind) {
   protocol::JobTerms job{.processes = 1 + clock.below(9),
@@ -21,7 +21,16 @@ Shape draw_shape(Clock& clock, Kind kind) {
     job.machines = 2;
     job.spares = 3 + clock.below(3);
   }
-  if (kind == Kind::muted) job.spares = 1 + clock.below(2);
+  if (kind == Kind::shaken) {
+    job.machines = 2 + clock.below(8);
+    job.spares = (job.machines + 1) / 2 + clock.below(6);
+    job.processes += job.machines;
+  }
+  if (kind == Kind::moved || clock.one_in(4)) {
+    job.archive = "archive";
+    job.archive_period_s = clock.below(4);
+  }
+  if (kind == Kind::muted || kind == Kind::slow) job.spares = 1 + clock.below(2);
   job.tiles = job.processes + clock.below(4);
   if (job.tiles % 4 == 0) job.save_period_s = job.processes % 2;  // Most saves are then hastened.
   return {.job = job,
@@ -51,6 +60,7 @@ class Schedule {
     verdict.failures = cluster_.events[EventKind::failed];
     verdict.resumptions = cluster_.events[EventKind::resumed];
     verdict.pauses = cluster_.events[EventKind::paused];
+    verdict.stragglers = cluster_.events[EventKind::straggler];
     verdict.simulated_s = clock_.now().count() / 1e6;
     return verdict;
   }
@@ -74,14 +84,77 @@ class Schedule {
     const protocol::JobTerms& job = shape_.job;
     cluster_.note(fmt::format("{} processes on {} machines with {} spares", job.processes,
                               job.machines, job.spares));
-    for (int i = 0; i < job.machines + job.spares; ++i) cluster_.add_host();
+    add_hosts(job.machines + job.spares);
     run_the_command();
     if (kind_ == Kind::lasting || kind_ == Kind::muted) play_lasting_fault();
     if (kind_ == Kind::stormy || kind_ == Kind::reckless) play_storm();
     if (kind_ == Kind::divided) play_division();
-    if (finished()) return cluster_.referee.finished(cluster_.outcome->summary, cluster_.log);
-    if (kind_ != Kind::reckless) throw Violation("the job did not finish");
+    if (kind_ == Kind::slow) play_straggler();
+    if (kind_ == Kind::shaken) play_loss_of_a_domain();
+    if (kind_ == Kind::late) play_late_restart();
+    if (kind_ == Kind::moved) play_move();
+    if (kind_ == Kind::reckless && !finished()) play_giving_up();
+    if (!finished()) throw Violation("the job did not finish");
+    cluster_.referee.finished(cluster_.outcome->summary, cluster_.log);
+  }
+
+  /// Racks, if there are any, are uneven, have up to a third of the hosts, and ignore their names.
+  void add_hosts(int count) {
+    const bool labelled = kind_ == Kind::shaken ? clock_.one_in(2) : clock_.one_in(4);
+    std::map<int, int> sizes;
+    for (int host = 0; host < count; ++host) {
+      int rack = clock_.below(3);
+      while (sizes[rack] >= std::max(1, count / 3)) ++rack;
+      ++sizes[rack];
+      cluster_.add_host(labelled ? fmt::format("rack{}", rack) : "");
+    }
+  }
+
+  void await_a_save() {
+    while (cluster_.events[EventKind::saved] == 0) run_for(10ms);
+  }
+
+  void play_straggler() {
+    await_a_save();
+    cluster_.workshop.iteration_time = 200ms;
+    mischief_.slow_down();
+    run_for(150s);
+    if (cluster_.events[EventKind::failed] > 0) throw Violation("a slow machine caused a failure");
+  }
+
+  void play_loss_of_a_domain() {
+    await_a_save();
+    run_for(clock_.up_to(60 * shape_.iteration_time));
+    if (!finished()) mischief_.destroy_a_domain();
+    run_for(60s);
+    if (cluster_.events[EventKind::paused] > 0) throw Violation("the job paused with spares");
+  }
+
+  void play_late_restart() {
+    await_a_save();
+    cluster_.kill_nodes(clock_.one_in(2));
+    cluster_.client->kill(false);
+    cluster_.start_client({.given = true});
+    for (int host = 0; host < std::ssize(cluster_.hosts); ++host)
+      clock_.after(clock_.up_to(clock_.one_in(2) ? 100ms : 60s), [=, this] { cluster_.start_node(host); });
+    run_for(100s);
+  }
+
+  void play_move() {
+    await_a_save();
+    cluster_.client->watcher.stop();
+    while (cluster_.client->alive() && !finished()) run_for(100ms);
+    if (finished()) return;
+    for (Cluster::Host& host : cluster_.hosts) host.drive.platter = {};
+    play_calm();
+  }
+
+  void play_giving_up() {
     if (cluster_.events[EventKind::paused] == 0) throw Violation("the job hangs without a word");
+    cluster_.note("the user adds --accept-older");
+    cluster_.referee.excuse_going_back();
+    cluster_.client->watcher.accept_older();
+    run_for(60s);
   }
 
   void play_lasting_fault() {
@@ -114,7 +187,7 @@ class Schedule {
 
   /// Each side has a copy of every tile and machines to spare, so only the vote holds one back.
   void play_division() {
-    while (cluster_.events[EventKind::saved] == 0) run_for(10ms);
+    await_a_save();
     if (finished()) return;
     mischief_.divide();
     cluster_.workshop.iteration_time = 100ms;
@@ -149,12 +222,14 @@ class Schedule {
 Verdict run_schedule(std::uint64_t seed, std::ostream* trace) {
   const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
   const Verdict first = Schedule(seed, kind, trace).run();
-  if (!first.violation.empty() || seed % 10 != 3) return first;
-  Verdict second = Schedule(seed, seed % 20 == 3 ? Kind::divided : Kind::muted, trace).run();
+  const std::map<std::uint64_t, Kind> seconds{{3, Kind::divided}, {13, Kind::muted}, {5, Kind::slow}, {15, Kind::shaken}, {7, Kind::late}, {17, Kind::moved}};
+  if (!first.violation.empty() || !seconds.contains(seed % 20)) return first;
+  Verdict second = Schedule(seed, seconds.at(seed % 20), trace).run();
   second.finished &= first.finished;
   second.failures += first.failures;
   second.resumptions += first.resumptions;
   second.pauses += first.pauses;
+  second.stragglers += first.stragglers;
   second.simulated_s += first.simulated_s;
   return second;
 }

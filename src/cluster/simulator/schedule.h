@@ -3,12 +3,17 @@
 //
 //   lasting    one fault that is never undone; the job has a spare and must finish without a pause
 //   stormy     many faults, which then stop; the job must finish once they have
-//   reckless   the same, but disks are lost faster than copies are made; it may pause for ever
+//   reckless   the same, but disks are lost faster than copies are made; the job may pause, and
+//              must then finish after `--accept-older`
 //
-// One seed in ten then plays a second schedule, of a kind that those reach too seldom or never:
+// Three seeds in ten then play a second schedule, of a kind that those reach too seldom or never:
 //
 //   divided    the network splits so that either side could go on, if it did not need a majority
 //   muted      only the workers' network is cut, for good; a spare must take over without a pause
+//   slow       one machine is slow for good; a spare must take over without a failure
+//   shaken     a rack or a third of the machines is lost for good; it must finish without a pause
+//   late       all is restarted with `--accept-older`, and some machines come late; nothing may be lost
+//   moved      the job is stopped and all disks are erased; it must go on from its archive
 //
 // In each, a `Referee` checks the promises at every step.
 #pragma once
@@ -22,7 +27,7 @@ namespace tessel::simulator {
 struct Verdict {
   std::string violation;  // Empty if all went well.
   bool finished = false;
-  int failures = 0, resumptions = 0, pauses = 0;
+  int failures = 0, resumptions = 0, pauses = 0, stragglers = 0;
   double simulated_s = 0;
 };
 

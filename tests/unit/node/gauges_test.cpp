@@ -1,0 +1,51 @@
+#include "cluster/node/gauges.h"
+
+#include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "cluster/protocol/timing.h"
+
+namespace tessel::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Whatever else runs here can only starve the worker more.
+TEST(Gauges, SeeACrowdedProcessorABusyDiskAndTheBestRoundTrip) {
+  cpu_set_t one{};
+  CPU_SET(::sched_getcpu(), &one);
+  Activity disk;
+  Gauges gauges(disk);
+  std::vector<pid_t> spinners;
+  for (int i = 0; i < 3; ++i) {
+    if (spinners.emplace_back(::fork()) != 0) continue;
+    ::sched_setaffinity(0, sizeof one, &one);
+    ::alarm(60);
+    for (volatile bool spins = true; spins;) {
+    }
+  }
+  gauges.add_worker(spinners.front());
+  const Activity::Scope writing(disk);
+  for (int tick = 0; !gauges.health(); ++tick) {
+    gauges.note_round_trip(tick % 7 == 0 ? 1ms : 50ms);
+    gauges.tick(/*held=*/tick % 2 == 0);
+    std::this_thread::sleep_for(protocol::kTickLength / 4);
+  }
+  for (pid_t pid : spinners) {
+    ::kill(pid, SIGKILL);
+    ::waitpid(pid, nullptr, 0);
+  }
+  const protocol::Health health = *gauges.health();
+  EXPECT_GT(health.starved, 0.4);
+  EXPECT_GT(health.loop_s, 0);
+  EXPECT_EQ(health.disk_busy, 1);
+  EXPECT_EQ(health.held, 0.5);
+  EXPECT_FLOAT_EQ(health.round_trip_s, 0.001);
+}
+
+}  // namespace
+}  // namespace tessel::node
