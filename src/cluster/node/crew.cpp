@@ -15,7 +15,7 @@ namespace tessel::node {
 using Kind = protocol::Fault::Kind;
 
 void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) {
-  shift_.emplace(Shift{roster, seat, job, Gauges(*setting_.activity)});
+  shift_.emplace(Shift{roster, seat, job, Gauges(*setting_.activity, job.threads)});
   if (!job.saves) return;
   shift_->copier = std::make_unique<Copier>(
       loop_,

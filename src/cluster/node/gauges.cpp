@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 #include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <ctime>
 #include <fstream>
 #include <iterator>
@@ -48,10 +50,15 @@ float time_a_loop() {
   return seconds_on(CLOCK_MONOTONIC) - began;
 }
 
-std::uint64_t name_processors() {
-  static const std::uint64_t kernel = hash_text(read_file("/proc/sys/kernel/random/boot_id"));
+cpu_set_t allowed_processors() {
   cpu_set_t allowed{};
   ::sched_getaffinity(0, sizeof allowed, &allowed);
+  return allowed;
+}
+
+std::uint64_t name_processors() {
+  static const std::uint64_t kernel = hash_text(read_file("/proc/sys/kernel/random/boot_id"));
+  const cpu_set_t allowed = allowed_processors();
   return kernel ^ hash_bytes(std::as_bytes(std::span(&allowed, 1)));
 }
 
@@ -76,12 +83,7 @@ void Gauges::take_sample() {
   Sample& sample = samples_.emplace_back(running_);
   running_.round_trip_s = 0;
   sample.time_s = seconds_on(CLOCK_MONOTONIC);
-  sample.own_processor_s = seconds_on(CLOCK_PROCESS_CPUTIME_ID);
-  for (pid_t pid : workers_)
-    sample.queued_s.push_back(1e-9 * numbers_in(fmt::format("/proc/{}/schedstat", pid))[1]);
-  const std::vector<double> times = numbers_in("/proc/stat", "cpu ");
-  sample.computed = times[0] + times[1] + times[2];  // User, nice and system.
-  sample.stolen = times[7];                          // By other virtual machines.
+  sample_processors(sample);
   const std::vector<double> segments = numbers_in("/proc/net/snmp", "Tcp:");
   sample.sent = segments[10];
   sample.resent = segments[11];
@@ -94,19 +96,49 @@ void Gauges::take_sample() {
   samples_.pop_front();
 }
 
-protocol::Health Gauges::health_between(const Sample& first, const Sample& last) const {
-  const auto gain = [&](auto total) { return double(last.*total - first.*total); };
-  const double seconds = gain(&Sample::time_s);
+void Gauges::sample_processors(Sample& sample) const {
+  sample.own_s = seconds_on(CLOCK_PROCESS_CPUTIME_ID);
+  for (pid_t pid : workers_) {
+    sample.queued_s.push_back(1e-9 * numbers_in(fmt::format("/proc/{}/schedstat", pid))[1]);
+    if (clockid_t clock; ::clock_getcpuclockid(pid, &clock) == 0) sample.own_s += seconds_on(clock);
+  }
+  const cpu_set_t allowed = allowed_processors();
+  const double tick_s = 1.0 / ::sysconf(_SC_CLK_TCK);
+  std::ifstream file("/proc/stat");
+  std::string line;
+  std::getline(file, line);  // The total of all.
+  while (std::getline(file, line) && line.starts_with("cpu")) {
+    unsigned core = 0;
+    double user = 0, nice = 0, system = 0, stolen = 0;
+    std::sscanf(line.c_str(), "cpu%u %lf %lf %lf %*f %*f %*f %*f %lf", &core, &user, &nice, &system, &stolen);
+    if (core >= CPU_SETSIZE || !CPU_ISSET(core, &allowed)) continue;
+    sample.used_s += tick_s * (user + nice + system);
+    sample.stolen_s += tick_s * stolen;
+  }
+}
+
+/// Workers also wait for one another and for their node, as they would on any machine. So a wait
+/// counts only as far as other programs have run meanwhile.
+double Gauges::starvation_between(const Sample& first, const Sample& last) const {
   double queued_s = 0;
   for (std::size_t i = 0; i < workers_.size(); ++i)
     queued_s = std::max(queued_s, last.queued_s[i] - first.queued_s[i]);
-  // What the node itself takes, for saves and for coordinating, it would take on any machine.
-  const double queued = std::max(0.0, queued_s - gain(&Sample::own_processor_s)) / seconds;
-  const double stolen = gain(&Sample::stolen) / std::max(100 * seconds, gain(&Sample::stolen) + gain(&Sample::computed));
+  const cpu_set_t allowed = allowed_processors();
+  const int cores = std::max(1, CPU_COUNT(&allowed));
+  const double seconds = last.time_s - first.time_s;
+  const double used_s = last.used_s - first.used_s, stolen_s = last.stolen_s - first.stolen_s;
+  double foreign_s = std::max(0.0, used_s - (last.own_s - first.own_s));
+  // A worker with a core of its own bears it all, and workers that take turns share it.
+  if (std::ssize(workers_) * threads_ > cores) foreign_s /= cores;
+  return std::min(1.0, std::min(queued_s, foreign_s) / seconds + stolen_s / std::max(seconds, used_s + stolen_s));
+}
 
+protocol::Health Gauges::health_between(const Sample& first, const Sample& last) const {
+  const auto gain = [&](auto total) { return double(last.*total - first.*total); };
+  const double seconds = gain(&Sample::time_s);
   protocol::Health health{
       .processors = name_processors(),
-      .starved = float(std::min(1.0, queued + stolen)),
+      .starved = float(starvation_between(first, last)),
       .disk_busy = float(gain(&Sample::busy_ticks) / gain(&Sample::ticks)),
       .held = float(gain(&Sample::held_ticks) / gain(&Sample::ticks)),
       .written_bytes = float(disk_.bytes - bytes_before_),

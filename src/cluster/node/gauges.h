@@ -15,7 +15,8 @@ namespace tessel::node {
 /// For one epoch.
 class Gauges {
  public:
-  explicit Gauges(const Activity& disk) : disk_(disk), bytes_before_(disk.bytes) {}
+  /// `threads` are those of each worker.
+  Gauges(const Activity& disk, int threads) : disk_(disk), bytes_before_(disk.bytes), threads_(threads) {}
 
   void add_worker(pid_t pid) { workers_.push_back(pid); }
   /// To be called every `protocol::kTickLength`. `held` says that the workers wait for a save.
@@ -26,18 +27,22 @@ class Gauges {
  private:
   /// Running totals at the end of one second, and the best times within it.
   struct Sample {
-    double time_s = 0, own_processor_s = 0;
+    double time_s = 0, sent = 0, resent = 0;  // The latter are TCP segments.
+    // Of the node's processors: in use, in use by the job, and taken by other virtual machines.
+    double used_s = 0, own_s = 0, stolen_s = 0;
     std::vector<double> queued_s;  // For each worker, while it was ready to run.
-    double stolen = 0, computed = 0, sent = 0, resent = 0;
     int ticks = 0, busy_ticks = 0, held_ticks = 0;
     float loop_s = 0, round_trip_s = 0;  // 0 for none.
   };
 
   void take_sample();
+  void sample_processors(Sample& sample) const;
+  double starvation_between(const Sample& first, const Sample& last) const;
   protocol::Health health_between(const Sample& first, const Sample& last) const;
 
   const Activity& disk_;
   std::uint64_t bytes_before_;
+  int threads_;
   std::vector<pid_t> workers_;
   Sample running_;
   std::deque<Sample> samples_;

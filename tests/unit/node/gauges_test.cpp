@@ -14,12 +14,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Whatever else runs here can only starve the worker more.
+// One of three spinners on a core is the worker. Whatever else runs here can only starve it more.
 TEST(Gauges, SeeACrowdedProcessorABusyDiskAndTheBestRoundTrip) {
   cpu_set_t one{};
   CPU_SET(::sched_getcpu(), &one);
   Activity disk;
-  Gauges gauges(disk);
+  Gauges gauges(disk, 1);
   std::vector<pid_t> spinners;
   for (int i = 0; i < 3; ++i) {
     if (spinners.emplace_back(::fork()) != 0) continue;
