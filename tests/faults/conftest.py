@@ -51,8 +51,8 @@ def integers(shared_directory):
 def main_job(shared_directory, tiny):
     """The main job, with one call to the saboteur at the end of each iteration."""
     text, last_line = yardstick.PROGRAM.read_text(), "    gamma = rr\n"
-    assert text.count(last_line) == 1
-    text = text.replace(last_line, last_line + "    assert pace(done, outer * inner) == 0\n")
+    assert text.count(last_line) == 2  # The program has two forms of its loop, and runs one.
+    text = text.replace(last_line, last_line + "    assert pace(pass * inner + k + 1, outer * inner) == 0\n")
     text = 'extern fn pace(iteration: int, last: int) -> int from "SABOTEUR"\n' + text
     options = ["--input", tiny, "--params", tiny / "params.json", "--set", "outer=8"]
     return prepare(shared_directory, "main", text, options)

@@ -30,9 +30,9 @@ def _source(name):
     text, last_line = yardstick.PROGRAM.read_text(), "    gamma = rr\n"
     if name == "main":
         return text
-    assert text.count(last_line) == 1
+    assert text.count(last_line) == 2  # The program has two forms of its loop, and runs one.
     declaration = 'extern fn trace(iteration: int) -> int from "PROBE"\n'
-    return declaration + text.replace(last_line, last_line + "    assert trace(done) == 0\n")
+    return declaration + text.replace(last_line, last_line + "    assert trace(pass * inner + k + 1) == 0\n")
 
 
 def _run_in_peace(name, arguments, directory):
