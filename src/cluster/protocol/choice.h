@@ -19,7 +19,7 @@ struct Candidate {
   const Promise* promise = nullptr;
   /// Why it must be left out, if it must. It may still serve its copies.
   std::string unfit;
-  /// That its link to the workers' network is broken. The most suspect are kept as spares.
+  /// That it is slow, or cut off from the workers' network. The most suspect are kept as spares.
   int suspicion = 0;
 };
 

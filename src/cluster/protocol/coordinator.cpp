@@ -22,7 +22,7 @@ Coordinator::Coordinator(Post& post, Mandate mandate)
       iteration_(mandate.iteration),
       furthest_saved_(mandate.saved) {
   const std::optional<Record>& record = mandate.hard_state.record;
-  occasion_ = mandate.succession      ? Occasion::succession
+  occasion_ = mandate.succession               ? Occasion::succession
               : record && record->revision > 0 ? Occasion::restart
                                                : Occasion::first_start;
   audience_.tell_saved({mandate.saved});
@@ -208,8 +208,9 @@ Status Coordinator::status() const {
          .pid = profile.pid,
          .coordinator = peer == self_,
          .workers = conductor() ? conductor()->workers_of(peer) : std::vector<Status::Worker>(),
- .health = follower.pulse.health});
-    if (const Slowness* slowness = stragglers_.slowness_of(peer, now_)) status.machines.back().slowness = *slowness;
+         .health = follower.pulse.health});
+    if (const Slowness* slowness = stragglers_.slowness_of(peer, now_))
+      status.machines.back().slowness = *slowness;
   }
   std::ranges::sort(status.machines, natural_less, &Status::Machine::name);
   return status;

@@ -70,7 +70,7 @@ class Coordinator {
         : conductor(post, audience, job, std::move(choice)), since(now) {}
     Conductor conductor;
     Ticks since, stalled_for = 0;
-    std::optional<Ticks> start_took;       // Until the first iteration was complete.
+    std::optional<Ticks> start_took;      // Until the first iteration was complete.
     std::deque<std::int64_t> iterations;  // At each of the last few seconds.
     bool stopping = false;
   };
@@ -104,7 +104,7 @@ class Coordinator {
     bool pardonable = false;  // The job has run since it was found unfit, so try it if need be.
     int troubles = 0;         // That it has reported since the job last got further.
     int blame = 0;            // How many broken links it has been an end of.
-    int suspicion = 0;        // See `Candidate`.
+    int suspicion = 0;        // That its link to the workers' network is broken.
   };
 
   // Each is null in the other phases.
@@ -134,6 +134,7 @@ class Coordinator {
   void tick(Preparing& phase);
   bool has_waited_enough(const Preparing& phase) const;
   Circumstances circumstances() const;
+  int suspicion_of(const Follower& follower) const;
   void try_to_lead(Preparing& phase);
   bool pardon(const Preparing& phase);
   Ticks patience_before_pause(const Preparing& phase) const;
@@ -159,8 +160,9 @@ class Coordinator {
   // swapping.cpp
   void watch_for_stragglers(Leading& phase);
   std::optional<Slowness> judge(const Baseline& baseline, const Follower& follower) const;
-  bool has_good_spare() const;
-  bool swap_if_it_pays(Leading& phase, const Follower& follower, Stragglers::Case& slow, double rate);
+  bool can_do_without(const Follower& slow) const;
+  bool swap_if_it_pays(Leading& phase, const Follower& follower, Stragglers::Case& slow,
+                       double rate);
 
   Post& post_;
   const JobTerms job_;

@@ -8,7 +8,7 @@
 namespace tessel::protocol {
 namespace {
 
-constexpr double kLeastCost = 0.1, kGreatestCost = 0.95;
+constexpr double kGreatestCost = 0.95;
 /// Healthy machines differ too, so a gauge must read this many times the median.
 constexpr double kOutlier = 4;
 
@@ -24,7 +24,9 @@ float median_of(std::span<const Health> machines, float Health::*gauge) {
 }  // namespace
 
 const char* name_of(Resource resource) {
-  return resource == Resource::processor ? "processor" : resource == Resource::disk ? "disk" : "network";
+  return resource == Resource::processor ? "processor"
+         : resource == Resource::disk    ? "disk"
+                                         : "network";
 }
 
 Baseline::Baseline(std::span<const Health> machines, double iterations_per_s)
@@ -38,7 +40,8 @@ Baseline::Baseline(std::span<const Health> machines, double iterations_per_s)
 
 std::optional<Slowness> Baseline::judge(const Health& machine) const {
   std::optional<Slowness> worst;
-  for (auto found : {judge_processor(machine), judge_disk(machine), judge_delay(machine), judge_loss(machine)}) {
+  for (auto found :
+       {judge_processor(machine), judge_disk(machine), judge_delay(machine), judge_loss(machine)}) {
     if (found && found->cost >= (worst ? worst->cost : kLeastCost)) worst = std::move(found);
   }
   if (worst) worst->cost = std::min(worst->cost, kGreatestCost);
@@ -50,18 +53,22 @@ std::optional<Slowness> Baseline::judge_processor(const Health& machine) const {
   // Nodes on the same processors starve one another, and would wherever their ranks went.
   if (processors_.count(machine.processors) > 1) return std::nullopt;
   if (const double excess = machine.starved - median_.starved; excess >= kLeastStarved) {
-    return Slowness{Resource::processor, excess,
-                    fmt::format("other programs keep a worker from its processor {:.0f}% of the time",
-                                100 * machine.starved)};
+    return Slowness{
+        Resource::processor, excess,
+        fmt::format("other programs keep a worker from its processor {:.0f}% of the time",
+                    100 * machine.starved)};
   }
-  if (median_.loop_s <= 0 || machine.loop_s < kLeastThrottling * median_.loop_s) return std::nullopt;
+  if (median_.loop_s <= 0 || machine.loop_s < kLeastThrottling * median_.loop_s)
+    return std::nullopt;
   return Slowness{Resource::processor, 1 - median_.loop_s / machine.loop_s,
-                  fmt::format("its processor is {:.1f} times as slow as the others'", machine.loop_s / median_.loop_s)};
+                  fmt::format("its processor is {:.1f} times as slow as the others'",
+                              machine.loop_s / median_.loop_s)};
 }
 
 std::optional<Slowness> Baseline::judge_disk(const Health& machine) const {
   constexpr double kLeastBusy = 0.5, kResolution = 0.03;
-  const double load = std::max(1.0, machine.written_bytes / std::max<double>(median_.written_bytes, 1));
+  const double load =
+      std::max(1.0, machine.written_bytes / std::max<double>(median_.written_bytes, 1));
   const double expected = load * std::max<double>(median_.disk_busy, kResolution);
   if (machine.disk_busy < std::max(kLeastBusy, kOutlier * expected)) return std::nullopt;
   return Slowness{Resource::disk, median_.held,
@@ -73,7 +80,8 @@ std::optional<Slowness> Baseline::judge_disk(const Health& machine) const {
 std::optional<Slowness> Baseline::judge_delay(const Health& machine) const {
   constexpr double kNoise = 0.002;
   const double excess = machine.round_trip_s - median_.round_trip_s;
-  if (median_.round_trip_s <= 0 || excess < kNoise || machine.round_trip_s < kOutlier * median_.round_trip_s)
+  if (median_.round_trip_s <= 0 || excess < kNoise ||
+      machine.round_trip_s < kOutlier * median_.round_trip_s)
     return std::nullopt;
   return Slowness{Resource::network, excess * iterations_per_s_,
                   fmt::format("a round trip from it takes {:.1f} ms, and from the others {:.1f} ms",
@@ -83,7 +91,8 @@ std::optional<Slowness> Baseline::judge_delay(const Health& machine) const {
 std::optional<Slowness> Baseline::judge_loss(const Health& machine) const {
   // A loss costs from a round trip to TCP's shortest timeout of 200 ms.
   constexpr double kLeastShare = 0.003, kSecondsEach = 0.05;
-  if (machine.resent_share < std::max(kLeastShare, kOutlier * median_.resent_share)) return std::nullopt;
+  if (machine.resent_share < std::max(kLeastShare, kOutlier * median_.resent_share))
+    return std::nullopt;
   return Slowness{Resource::network, (machine.resent_per_s - median_.resent_per_s) * kSecondsEach,
                   fmt::format("it has to send {:.1f}% of its packets again, and the others {:.1f}%",
                               100 * machine.resent_share, 100 * median_.resent_share)};

@@ -38,12 +38,15 @@ struct Slowness {
   TESSEL_FIELDS(resource, cost, evidence)
 };
 
+/// Anything that costs less is not worth a word.
+inline constexpr double kLeastCost = 0.1;
+
 /// What is usual among the machines that work.
 class Baseline {
  public:
   Baseline(std::span<const Health> machines, double iterations_per_s);
 
-  /// The worst that ails a machine, if that would cost the job a tenth of its time or more.
+  /// The worst that ails a machine, if that costs at least `kLeastCost`.
   std::optional<Slowness> judge(const Health& machine) const;
 
  private:

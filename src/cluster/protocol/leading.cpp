@@ -67,7 +67,10 @@ void Coordinator::note_progress(Leading& phase) {
     furthest_saved_ = saved;
     paused_for_ = 0;
     if (!setbacks_.empty()) {
-      for (auto& [peer, follower] : followers_) follower.troubles = 0;
+      for (auto& [peer, follower] : followers_) {
+        follower.troubles = 0;
+        if (phase.conductor.is_holder(peer) && saved > phase.conductor.origin().iteration) follower.suspicion = 0;
+      }
     }
     setbacks_.clear();
   }

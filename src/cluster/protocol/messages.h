@@ -34,7 +34,7 @@ struct Seek {
 struct Elsewhere {
   Peer coordinator;
   bool from_client = false;
-  bool has_job = true;  // The sender has been given the job.
+  bool has_job = true;   // The sender has been given the job.
   bool resigns = false;  // It is slow, so an heir is to take over, although nothing has failed.
   TESSEL_FIELDS(coordinator, from_client, has_job, resigns)
 };

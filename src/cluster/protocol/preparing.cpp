@@ -65,12 +65,18 @@ Circumstances Coordinator::circumstances() const {
           .damaged = damaged_};
 }
 
+/// A slow machine is better than one that may stop the job altogether.
+int Coordinator::suspicion_of(const Follower& follower) const {
+  return 3 * follower.suspicion + stragglers_.suspicion_of(follower.profile.peer, now_);
+}
+
 void Coordinator::try_to_lead(Preparing& phase) {
   if (phase.resting || !has_waited_enough(phase)) return;
   std::vector<Candidate> candidates;
   for (const auto& [peer, promise] : phase.promises) {
     const Follower& follower = followers_.at(peer);
-    candidates.push_back({&follower.profile, &promise, follower.unfit, follower.suspicion + stragglers_.suspicion_of(peer, now_)});
+    candidates.push_back({&follower.profile, &promise, follower.unfit,
+                          suspicion_of(follower)});
   }
   auto result = choose(job_, candidates, circumstances());
   if (auto* choice = std::get_if<Choice>(&result)) return lead(std::move(*choice));

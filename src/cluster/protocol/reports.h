@@ -37,13 +37,13 @@ struct Consent {
 
 struct Event {
   enum class Kind : std::uint8_t {
-    started,  // The workers are starting, for the first time since the job was submitted.
-    saved,    // `iteration` is saved.
-    failed,   // `text` failed. `iteration` is the furthest known to be complete.
-    resumed,  // The workers compute again from `iteration`.
-    paused,   // `text` is the reason, with what to do.
+    started,    // The workers are starting, for the first time since the job was submitted.
+    saved,      // `iteration` is saved.
+    failed,     // `text` failed. `iteration` is the furthest known to be complete.
+    resumed,    // The workers compute again from `iteration`.
+    paused,     // `text` is the reason, with what to do.
     straggler,  // The `resource` of `machine` holds the job back. `text` is the whole story.
-    notice,   // `text` is worth a line on standard error.
+    notice,     // `text` is worth a line on standard error.
   };
   Kind kind = Kind::notice;
   std::int64_t iteration = 0;

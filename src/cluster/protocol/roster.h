@@ -33,8 +33,8 @@ struct JobTerms {
   std::int64_t pause_limit_s = 600;
   std::string archive;  // A shared directory, or empty.
   std::int64_t save_period_s = 60, archive_period_s = 600;
-  CheckpointId archived;  // The latest that was there when the job was submitted.
-  int fan_out = 32;       // Of the tree that carries an epoch's orders and reports.
+  CheckpointId archived;        // The latest that was there when the job was submitted.
+  int fan_out = 32;             // Of the tree that carries an epoch's orders and reports.
   std::int64_t iterations = 0;  // At most, or 0 if that cannot be told beforehand.
   std::string payload;
   TESSEL_FIELDS(processes, tiles, threads, machines, spares, saves, pause_limit_s, archive,
@@ -57,7 +57,7 @@ struct Profile {
   std::string kernel;  // Nodes with the same kernel die together, so they are one machine.
   int pid = 0, slots = 0;
   Dock dock;
-  std::string caveat;  // Something that the user should be told about this machine.
+  std::string caveat;               // Something that the user should be told about this machine.
   std::optional<Benched> resigned;  // It has just stopped coordinating because it is slow.
   TESSEL_FIELDS(peer, store, name, scratch, domain, kernel, pid, slots, dock, caveat, resigned)
 };

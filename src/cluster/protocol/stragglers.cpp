@@ -31,8 +31,7 @@ const Slowness* Stragglers::slowness_of(const Peer& peer, std::int64_t now) cons
 }
 
 int Stragglers::suspicion_of(const Peer& peer, std::int64_t now) const {
-  constexpr int kCertain = 1 << 20;
-  if (slowness_of(peer, now)) return kCertain;
+  if (slowness_of(peer, now)) return 2;
   return cases_.contains(peer) && cases_.at(peer).benched_until;
 }
 
@@ -61,7 +60,9 @@ void Stragglers::bench(const Peer& peer, const Benched& benched, std::int64_t no
   markup_ = benched.markup;
   swapping_ = true;
   Case& slow = cases_[peer];
-  slow = {.slowness = benched.slowness, .benched_until = now + markup_ * ticks::bench, .reported = slow.reported};
+  slow = {.slowness = benched.slowness,
+          .benched_until = now + markup_ * ticks::bench,
+          .reported = slow.reported};
 }
 
 }  // namespace tessel::protocol

@@ -28,7 +28,7 @@ class Stragglers {
   Case* observe(const Peer& peer, std::optional<Slowness> slowness, std::int64_t now);
   /// Null unless it is slow, or was swapped out lately. An idle machine hides most ailments.
   const Slowness* slowness_of(const Peer& peer, std::int64_t now) const;
-  /// To add to `Candidate::suspicion`.
+  /// 2 if it is slow, 1 if it was once swapped out, and otherwise 0.
   int suspicion_of(const Peer& peer, std::int64_t now) const;
 
   /// The job has begun to compute, so it will now show whether a swap has helped.

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "cluster/protocol/coordinator.h"
+#include "cluster/protocol/seating.h"
 #include "cluster/protocol/timing.h"
 
 namespace tessel::protocol {
@@ -14,7 +15,8 @@ void Coordinator::watch_for_stragglers(Leading& phase) {
   std::deque<std::int64_t>& reached = phase.iterations;
   reached.push_back(iteration_);
   if (reached.size() > kSecondsOfRate + 1) reached.pop_front();
-  const double rate = double(reached.back() - reached.front()) / std::max<int>(reached.size() - 1, 1);
+  const double rate =
+      double(reached.back() - reached.front()) / std::max<int>(reached.size() - 1, 1);
 
   std::vector<Health> working;
   for (const auto& [peer, follower] : followers_) {
@@ -31,58 +33,64 @@ void Coordinator::watch_for_stragglers(Leading& phase) {
 }
 
 /// A spare is judged too, so that it is not swapped in only to be swapped out.
-std::optional<Slowness> Coordinator::judge(const Baseline& baseline, const Follower& follower) const {
+std::optional<Slowness> Coordinator::judge(const Baseline& baseline,
+                                           const Follower& follower) const {
   const Pulse& pulse = follower.pulse;
   // A machine that is silent is about to be lost, and its last reading is stale.
-  if (pulse.epoch != epoch_ || !pulse.health || follower.silence >= ticks::recent) return std::nullopt;
+  if (pulse.epoch != epoch_ || !pulse.health || follower.silence >= ticks::recent)
+    return std::nullopt;
   std::optional<Slowness> slowness = baseline.judge(*pulse.health);
   if (!slowness || follower.profile.peer != self_ || conductor()->is_holder(self_)) return slowness;
   // An idle coordinator is in the way only for a few messages of each save.
   constexpr double kMessagesPerIteration = 4.0 / kShortestInterval;
   slowness->cost *= kMessagesPerIteration;
-  return slowness->resource == Resource::network ? slowness : std::nullopt;
+  return slowness->resource == Resource::network && slowness->cost >= kLeastCost ? slowness
+                                                                                 : std::nullopt;
 }
 
-bool Coordinator::has_good_spare() const {
-  std::set<std::string_view> working;
+/// Whether the next epoch would make it a spare, with no slow machine in its place.
+bool Coordinator::can_do_without(const Follower& slow) const {
+  std::set<std::string_view> better;
   for (const auto& [peer, follower] : followers_) {
-    if (conductor()->is_holder(peer)) working.insert(follower.profile.kernel);
+    if (follower.unfit.empty() && follower.silence < ticks::recent && suspicion_of(follower) < suspicion_of(slow))
+      better.insert(follower.profile.kernel);
   }
-  return std::ranges::any_of(followers_, [&](const auto& entry) {
-    const auto& [peer, follower] = entry;
-    return follower.unfit.empty() && follower.silence < ticks::recent &&
-           !working.contains(follower.profile.kernel) && !stragglers_.slowness_of(peer, now_);
-  });
+  return std::ssize(better) >= machines_needed(job_);
 }
 
 bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, Stragglers::Case& slow,
                                   double rate) {
   const Peer& peer = follower.profile.peer;
   const Slowness slowness = slow.slowness;
-  const double start_s = std::max<Ticks>(phase.start_took.value_or(0), ticks::second) / double(ticks::second);
-  // A slow disk only adds waits, but anything else has slowed the iterations that would be repeated.
-  const double iteration_s = phase.conductor.pace().iteration_s * (slowness.resource == Resource::disk ? 1 : 1 - slowness.cost);
+  const double start_s =
+      std::max<Ticks>(phase.start_took.value_or(0), ticks::second) / double(ticks::second);
+  // A slow disk only adds waits, but anything else has slowed the iterations that would be
+  // repeated.
+  const double iteration_s = phase.conductor.pace().iteration_s *
+                             (slowness.resource == Resource::disk ? 1 : 1 - slowness.cost);
   const double swap_s = start_s + (iteration_ - audience_.saved()) * iteration_s;
   const bool ends_soon = job_.iterations >= iteration_ && job_.iterations > 0 &&
                          (job_.iterations - iteration_) * slowness.cost < start_s * rate;
   const char* obstacle =
       !job_.saves ? "Without checkpoints it cannot be replaced"
-      : phase.conductor.is_holder(peer) && !has_good_spare()
+      : phase.conductor.is_holder(peer) && !can_do_without(follower)
           ? "No spare can take its place, unless you add one with `tessel node --join`"
       : ends_soon ? "The job ends too soon for a spare to pay"
                   : nullptr;
   if (slow.reported.insert(slowness.resource).second) {
     audience_.tell({.kind = Event::Kind::straggler,
                     .iteration = iteration_,
-                    .text = fmt::format("machine {} holds the job back: {}. {}", follower.profile.name,
-                                        slowness.evidence, obstacle ? obstacle : "If that lasts, it will be replaced"),
+                    .text = fmt::format("machine {} holds the job back: {}. {}",
+                                        follower.profile.name, slowness.evidence,
+                                        obstacle ? obstacle : "If that lasts, it will be replaced"),
                     .machine = follower.profile.name,
                     .resource = slowness.resource});
   }
   if (obstacle || !stragglers_.has_cost_enough(slow, swap_s)) return false;
 
   audience_.tell({Event::Kind::notice, iteration_,
-                  fmt::format("replacing machine {} at iteration {}; it stays as a spare", follower.profile.name, iteration_)});
+                  fmt::format("replacing machine {} at iteration {}; it stays as a spare",
+                              follower.profile.name, iteration_)});
   const Benched benched = stragglers_.bench(peer, now_);
   // Coordinating writes nothing, so a slow disk is no reason to stop.
   if (peer == self_ && slowness.resource != Resource::disk) {

@@ -89,7 +89,7 @@ TEST(Stragglers, SwapsThatCureNothingBecomeRare) {
 }
 
 TEST(Stragglers, AJobThatIsNearlyDoneKeepsItsMachines) {
-  Rehearsal job(3, 1, "", 1, 240);
+  Rehearsal job(3, 1, "", 1, 320);
   ASSERT_TRUE(job.await(Kind::started));
   job.cluster.slow_down(job.cluster.holders()[1], Resource::processor);
   ASSERT_TRUE(job.await(Kind::straggler));
