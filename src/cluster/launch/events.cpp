@@ -29,7 +29,9 @@ Json to_event(const protocol::Event& event, int tiles) {
     case paused:
       return make_event("paused", {{"reason", event.text}});
     case straggler:
-      return make_event("straggler", {{"machine", event.machine}, {"resource", name_of(event.resource)}, {"what", event.text}});
+      return make_event("straggler", {{"machine", event.machine},
+                                      {"resource", name_of(event.resource)},
+                                      {"what", event.text}});
     default:
       return notice_event(event.text);
   }

@@ -38,19 +38,23 @@ protocol::Status recorded_status(const Ledger& ledger) {
 }
 
 Json health_json(const protocol::Health& health) {
-  return {{"starved", health.starved}, {"loop_s", health.loop_s}, {"disk_busy", health.disk_busy},
-          {"held", health.held}, {"round_trip_s", health.round_trip_s}, {"resent_share", health.resent_share}};
+  return {{"starved", health.starved},           {"loop_s", health.loop_s},
+          {"disk_busy", health.disk_busy},       {"held", health.held},
+          {"round_trip_s", health.round_trip_s}, {"resent_share", health.resent_share}};
 }
 
 Json machine_json(const protocol::Status::Machine& machine) {
   Json workers = Json::array();
   for (const auto& [rank, pid] : machine.workers) workers.push_back({{"rank", rank}, {"pid", pid}});
-  return {{"name", machine.name},       {"pid", machine.pid},
-          {"scratch", machine.scratch}, {"coordinator", machine.coordinator},
-          {"workers", workers},         {"address", machine.address},
- {"slow", machine.slowness ? name_of(machine.slowness->resource) : ""},
- {"evidence", machine.slowness ? machine.slowness->evidence : ""},
- {"gauges", machine.health ? health_json(*machine.health) : Json::object()}};
+  return {{"name", machine.name},
+          {"pid", machine.pid},
+          {"scratch", machine.scratch},
+          {"coordinator", machine.coordinator},
+          {"workers", workers},
+          {"address", machine.address},
+          {"slow", machine.slowness ? name_of(machine.slowness->resource) : ""},
+          {"evidence", machine.slowness ? machine.slowness->evidence : ""},
+          {"gauges", machine.health ? health_json(*machine.health) : Json::object()}};
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ protocol::JobTerms terms_of(const Submission& submission, const JobDirectory& di
                            .save_period_s = submission.save_period.count(),
                            .archive_period_s = submission.archive_period.count(),
                            .iterations = submission.expected_iterations,
- .payload = encoding::encode(job)};
+                           .payload = encoding::encode(job)};
   if (submission.archive.empty() || !terms.saves) return terms;
   terms.archive = std::filesystem::absolute(submission.archive) / ("job-" + directory.job_name());
   terms.archived = checkpoint::Archive(terms.archive, job.tiles).latest();

@@ -190,7 +190,8 @@ void Crew::fail(Kind kind, std::string text) {
 void Crew::tick() {
   if (!shift_) return;
   flush_lines();
-  shift_->gauges.tick(shift_->board && shift_->job.saves && shift_->board->gate().holds(iteration()));
+  shift_->gauges.tick(shift_->board && shift_->job.saves &&
+                      shift_->board->gate().holds(iteration()));
   for (int index = 0; index < std::ssize(shift_->children); ++index) {
     Child& child = shift_->children[index];
     std::int64_t heartbeats = shift_->board->vitals(index).heartbeats;

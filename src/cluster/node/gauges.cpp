@@ -110,7 +110,8 @@ void Gauges::sample_processors(Sample& sample) const {
   while (std::getline(file, line) && line.starts_with("cpu")) {
     unsigned core = 0;
     double user = 0, nice = 0, system = 0, stolen = 0;
-    std::sscanf(line.c_str(), "cpu%u %lf %lf %lf %*f %*f %*f %*f %lf", &core, &user, &nice, &system, &stolen);
+    std::sscanf(line.c_str(), "cpu%u %lf %lf %lf %*f %*f %*f %*f %lf", &core, &user, &nice, &system,
+                &stolen);
     if (core >= CPU_SETSIZE || !CPU_ISSET(core, &allowed)) continue;
     sample.used_s += tick_s * (user + nice + system);
     sample.stolen_s += tick_s * stolen;
@@ -130,7 +131,8 @@ double Gauges::starvation_between(const Sample& first, const Sample& last) const
   double foreign_s = std::max(0.0, used_s - (last.own_s - first.own_s));
   // A worker with a core of its own bears it all, and workers that take turns share it.
   if (std::ssize(workers_) * threads_ > cores) foreign_s /= cores;
-  return std::min(1.0, std::min(queued_s, foreign_s) / seconds + stolen_s / std::max(seconds, used_s + stolen_s));
+  return std::min(1.0, std::min(queued_s, foreign_s) / seconds +
+                           stolen_s / std::max(seconds, used_s + stolen_s));
 }
 
 protocol::Health Gauges::health_between(const Sample& first, const Sample& last) const {

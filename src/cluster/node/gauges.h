@@ -16,7 +16,8 @@ namespace tessel::node {
 class Gauges {
  public:
   /// `threads` are those of each worker.
-  Gauges(const Activity& disk, int threads) : disk_(disk), bytes_before_(disk.bytes), threads_(threads) {}
+  Gauges(const Activity& disk, int threads)
+      : disk_(disk), bytes_before_(disk.bytes), threads_(threads) {}
 
   void add_worker(pid_t pid) { workers_.push_back(pid); }
   /// To be called every `protocol::kTickLength`. `held` says that the workers wait for a save.

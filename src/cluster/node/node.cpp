@@ -131,12 +131,14 @@ class Node {
 
   void hear(const protocol::Peer& from, const protocol::Echo& echo) {
     if (!echo.answer) return mesh_.send(from, protocol::Echo{echo.sent_ns, true});
-    crew_.note_round_trip(net::Clock::now().time_since_epoch() - std::chrono::nanoseconds(echo.sent_ns));
+    crew_.note_round_trip(net::Clock::now().time_since_epoch() -
+                          std::chrono::nanoseconds(echo.sent_ns));
   }
 
   void time_a_round_trip() {
     const std::chrono::nanoseconds now = net::Clock::now().time_since_epoch();
-    if (const protocol::Peer peer = crew_.next_to_time(); !peer.empty()) mesh_.send(peer, protocol::Echo{now.count()});
+    if (const protocol::Peer peer = crew_.next_to_time(); !peer.empty())
+      mesh_.send(peer, protocol::Echo{now.count()});
   }
 
   void tick() {

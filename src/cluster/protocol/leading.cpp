@@ -69,7 +69,8 @@ void Coordinator::note_progress(Leading& phase) {
     if (!setbacks_.empty()) {
       for (auto& [peer, follower] : followers_) {
         follower.troubles = 0;
-        if (phase.conductor.is_holder(peer) && saved > phase.conductor.origin().iteration) follower.suspicion = 0;
+        if (phase.conductor.is_holder(peer) && saved > phase.conductor.origin().iteration)
+          follower.suspicion = 0;
       }
     }
     setbacks_.clear();

@@ -75,8 +75,7 @@ void Coordinator::try_to_lead(Preparing& phase) {
   std::vector<Candidate> candidates;
   for (const auto& [peer, promise] : phase.promises) {
     const Follower& follower = followers_.at(peer);
-    candidates.push_back({&follower.profile, &promise, follower.unfit,
-                          suspicion_of(follower)});
+    candidates.push_back({&follower.profile, &promise, follower.unfit, suspicion_of(follower)});
   }
   auto result = choose(job_, candidates, circumstances());
   if (auto* choice = std::get_if<Choice>(&result)) return lead(std::move(*choice));

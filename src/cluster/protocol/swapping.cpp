@@ -52,7 +52,8 @@ std::optional<Slowness> Coordinator::judge(const Baseline& baseline,
 bool Coordinator::can_do_without(const Follower& slow) const {
   std::set<std::string_view> better;
   for (const auto& [peer, follower] : followers_) {
-    if (follower.unfit.empty() && follower.silence < ticks::recent && suspicion_of(follower) < suspicion_of(slow))
+    if (follower.unfit.empty() && follower.silence < ticks::recent &&
+        suspicion_of(follower) < suspicion_of(slow))
       better.insert(follower.profile.kernel);
   }
   return std::ssize(better) >= machines_needed(job_);

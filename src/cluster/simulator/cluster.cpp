@@ -60,7 +60,8 @@ void Node::tick() { machine.ended() ? kill(false) : machine.tick(); }
 
 Client::Client(Cluster& cluster, protocol::Consent consent)
     : Process(cluster.clock, cluster.network, Cluster::kClientHost),
-      watcher(*this, terms_to_submit(cluster), {cluster.witnessed, std::ssize(cluster.log), consent},
+      watcher(*this, terms_to_submit(cluster),
+              {cluster.witnessed, std::ssize(cluster.log), consent},
               {.on_event = [this](const protocol::Event& event) { hear(event); },
                .on_lines =
                    [&log = cluster.log](const std::vector<std::string>& lines) {
@@ -84,7 +85,8 @@ void Client::kill(bool power_cut) {
 }
 
 void Client::hear(const protocol::Event& event) {
-  static const char* const names[] = {"started", "saved", "failed", "resumed", "paused", "straggler", "notice"};
+  static const char* const names[] = {"started", "saved",     "failed", "resumed",
+                                      "paused",  "straggler", "notice"};
   cluster_.note(fmt::format("EVENT {} {} {}", names[int(event.kind)], event.iteration, event.text));
   ++cluster_.events[event.kind];
   cluster_.last[event.kind] = event;

@@ -174,7 +174,8 @@ void FakeCrew::store(TileRun tiles, const Image& image) {
     if (!synced) return member_->failed(Kind::disk, "the disk is full");
     const double iteration_s = 1e-6 * workshop_.iteration_time.count();
     member_->copy_synced(tiles, checkpoint.iteration,
-                         {iteration_s, iteration_s * workshop_.clock.below(60), iteration_s * workshop_.clock.below(99)});
+                         {iteration_s, iteration_s * workshop_.clock.below(60),
+                          iteration_s * workshop_.clock.below(99)});
   });
 }
 
@@ -220,8 +221,9 @@ void FakeCrew::drive() {
   Time slowest{};
   for (FakeCrew* crew : crews) {
     const int host = crew->process_.host();
-    slowest = std::max(slowest, workshop_.iteration_time * (1 + int(workshop_.crowded.count(host))) +
-                                    workshop_.network.delay_of(host));
+    slowest =
+        std::max(slowest, workshop_.iteration_time * (1 + int(workshop_.crowded.count(host))) +
+                              workshop_.network.delay_of(host));
   }
   soon(slowest, [this] { drive(); });
 }

@@ -13,7 +13,8 @@ checkpoint::HardState Platter::read_hard_state() const {
 void Archive::add(TileRun tiles, const Image& image, int all_tiles) {
   if (tiles.begin == 0) {
     const CheckpointId kept = latest(all_tiles);
-    std::erase_if(checkpoints_, [&](auto& old) { return old.first < image.checkpoint && old.first != kept; });
+    std::erase_if(checkpoints_,
+                  [&](auto& old) { return old.first < image.checkpoint && old.first != kept; });
   }
   checkpoints_[image.checkpoint][tiles] = image;
 }
@@ -27,7 +28,8 @@ CheckpointId Archive::latest(int all_tiles) const {
   for (const auto& [checkpoint, shares] : checkpoints_) {
     std::vector<TileRun> runs;
     for (const auto& [tiles, image] : shares) runs.push_back(tiles);
-    if (checkpoint.iteration > latest.iteration && !checkpoint::first_gap(runs, all_tiles)) latest = checkpoint;
+    if (checkpoint.iteration > latest.iteration && !checkpoint::first_gap(runs, all_tiles))
+      latest = checkpoint;
   }
   return latest;
 }
@@ -37,7 +39,8 @@ FakeDisk::FakeDisk(Clock& clock, Process& process, Drive& drive, Archive& archiv
 
 void FakeDisk::in_order(Action write, OnWritten then) {
   // The write lasts a little before the node hears so, and a crash may come between.
-  Time lasts = std::max(free_at_, clock_.now()) + clock_.about(drive_.latency) + (drive_.slowdown - 1) * drive_.latency - clock_.now();
+  Time lasts = std::max(free_at_, clock_.now()) + clock_.about(drive_.latency) +
+               (drive_.slowdown - 1) * drive_.latency - clock_.now();
   Time heard = lasts + clock_.up_to(drive_.latency);
   free_at_ = clock_.now() + heard;
   // Overwriting needs no room, unless there is nothing to overwrite yet.
@@ -80,7 +83,8 @@ void FakeDisk::write_commit(const CheckpointId& checkpoint, OnWritten then) {
       std::move(then));
 }
 
-void FakeDisk::archive(const protocol::JobTerms& job, const CheckpointId& checkpoint, TileRun tiles, OnWritten then) {
+void FakeDisk::archive(const protocol::JobTerms& job, const CheckpointId& checkpoint, TileRun tiles,
+                       OnWritten then) {
   const auto copy = [=, this, all_tiles = job.tiles] {
     if (const Image* image = read_image(checkpoint, tiles)) archive_.add(tiles, *image, all_tiles);
   };
@@ -104,12 +108,13 @@ void FakeDisk::write_image(TileRun tiles, Image image, std::function<void(bool)>
   images[slot].intact = false;
   if (clock_.one_in(2)) images[slot].checkpoint = image.checkpoint;
   ++pending_;
-  process_.after(clock_.about(10 * drive_.latency) + 10 * (drive_.slowdown - 1) * drive_.latency, [=, this] {
-    --pending_;
-    drive_.platter.copies[name][slot] = image;
-    referee_.copy_synced(process_.host(), image.checkpoint, tiles);
-    then(true);
-  });
+  process_.after(clock_.about(10 * drive_.latency) + 10 * (drive_.slowdown - 1) * drive_.latency,
+                 [=, this] {
+                   --pending_;
+                   drive_.platter.copies[name][slot] = image;
+                   referee_.copy_synced(process_.host(), image.checkpoint, tiles);
+                   then(true);
+                 });
 }
 
 const Image* FakeDisk::read_image(const CheckpointId& checkpoint, TileRun tiles) const {

@@ -12,7 +12,8 @@ int main(int count, char** words) {
     return 2;
   }
   const std::uint64_t first = std::stoull(words[1]), many = count == 3 ? std::stoull(words[2]) : 1;
-  std::int64_t violations = 0, finished = 0, failures = 0, resumptions = 0, pauses = 0, stragglers = 0;
+  std::int64_t violations = 0, finished = 0, failures = 0, resumptions = 0, pauses = 0,
+               stragglers = 0;
   double simulated_s = 0;
   for (std::uint64_t seed = first; seed < first + many; ++seed) {
     auto verdict = tessel::simulator::run_schedule(seed, count == 2 ? &std::cout : nullptr);

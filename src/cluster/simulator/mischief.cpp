@@ -228,7 +228,8 @@ void Mischief::relent() {
     host.drive.full = false;
     host.node->thaw();
   }
-  for (int host = 0; host < std::ssize(cluster_.hosts); ++host) cluster_.slow_down(host, std::nullopt);
+  for (int host = 0; host < std::ssize(cluster_.hosts); ++host)
+    cluster_.slow_down(host, std::nullopt);
 }
 
 void Mischief::say(const std::string& what, int host) const {

@@ -136,7 +136,8 @@ class Schedule {
     cluster_.client->kill(false);
     cluster_.start_client({.given = true});
     for (int host = 0; host < std::ssize(cluster_.hosts); ++host)
-      clock_.after(clock_.up_to(clock_.one_in(2) ? 100ms : 60s), [=, this] { cluster_.start_node(host); });
+      clock_.after(clock_.up_to(clock_.one_in(2) ? 100ms : 60s),
+                   [=, this] { cluster_.start_node(host); });
     run_for(100s);
   }
 
@@ -145,7 +146,10 @@ class Schedule {
     cluster_.client->watcher.stop();
     while (cluster_.client->alive() && !finished()) run_for(100ms);
     if (finished()) return;
-    for (Cluster::Host& host : cluster_.hosts) host.drive.platter = {};
+    // If the job was finishing just then, the client may not have heard, and was promised nothing.
+    if (cluster_.outcome->message.ends_with("the same command resumes it")) {
+      for (Cluster::Host& host : cluster_.hosts) host.drive.platter = {};
+    }
     play_calm();
   }
 
@@ -222,7 +226,9 @@ class Schedule {
 Verdict run_schedule(std::uint64_t seed, std::ostream* trace) {
   const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
   const Verdict first = Schedule(seed, kind, trace).run();
-  const std::map<std::uint64_t, Kind> seconds{{3, Kind::divided}, {13, Kind::muted}, {5, Kind::slow}, {15, Kind::shaken}, {7, Kind::late}, {17, Kind::moved}};
+  const std::map<std::uint64_t, Kind> seconds{{3, Kind::divided}, {13, Kind::muted},
+                                              {5, Kind::slow},    {15, Kind::shaken},
+                                              {7, Kind::late},    {17, Kind::moved}};
   if (!first.violation.empty() || !seconds.contains(seed % 20)) return first;
   Verdict second = Schedule(seed, seconds.at(seed % 20), trace).run();
   second.finished &= first.finished;

@@ -12,8 +12,8 @@
 //   muted      only the workers' network is cut, for good; a spare must take over without a pause
 //   slow       one machine is slow for good; a spare must take over without a failure
 //   shaken     a rack or a third of the machines is lost for good; it must finish without a pause
-//   late       all is restarted with `--accept-older`, and some machines come late; nothing may be lost
-//   moved      the job is stopped and all disks are erased; it must go on from its archive
+//   late       all is restarted with `--accept-older`, and some machines come late; nothing may be
+//   lost moved      the job is stopped and all disks are erased; it must go on from its archive
 //
 // In each, a `Referee` checks the promises at every step.
 #pragma once

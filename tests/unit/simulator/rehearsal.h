@@ -14,9 +14,14 @@ using Kind = protocol::Event::Kind;
 class Rehearsal {
  public:
   /// `domains` has a letter for each host, or is empty.
-  Rehearsal(int machines, int spares, std::string_view domains = "", std::uint64_t seed = 1, std::int64_t iterations = 50'000)
+  Rehearsal(int machines, int spares, std::string_view domains = "", std::uint64_t seed = 1,
+            std::int64_t iterations = 50'000)
       : clock(seed),
-        shape{{.processes = machines, .tiles = machines, .machines = machines, .spares = spares, .iterations = iterations},
+        shape{{.processes = machines,
+               .tiles = machines,
+               .machines = machines,
+               .spares = spares,
+               .iterations = iterations},
               {machines, iterations},
               1ms,
               1ms,

@@ -13,7 +13,9 @@ std::int64_t speed_of(Rehearsal& job) {
   return job.cluster.witnessed.iteration - before;
 }
 
-bool works(const Rehearsal& job, int host) { return std::ranges::count(job.cluster.holders(), host); }
+bool works(const Rehearsal& job, int host) {
+  return std::ranges::count(job.cluster.holders(), host);
+}
 
 TEST(Stragglers, AnyWorkingMachineIsNamedAndReplacedWithoutAFailure) {
   for (Resource resource : kResources) {
