@@ -38,13 +38,17 @@ double Pacer::Recent::typical() const {
 }
 
 std::int64_t Pacer::next_interval(const Pace& pace) {
-  last_interval_ = interval_of_best_way(pace);
+  // Workers may already be 50 iterations past the save before this one.
+  const std::int64_t least =
+      last_interval_ > 0 ? kMaxUnsavedIterations - last_interval_ : kShortestInterval;
+  last_interval_ = std::max(least, interval_of_best_way(pace));
   if (pace.pass_length <= 0) return last_interval_;
   // The latest end of a pass that the limit allows, if passes go on being as long as the last.
   const std::int64_t to_pass_end =
       kMaxUnsavedIterations - (pace.into_pass + kMaxUnsavedIterations) % pace.pass_length;
-  const bool spares_bytes = to_pass_end >= pace.share_at_pass_end * last_interval_;
-  if (to_pass_end >= kShortestInterval && spares_bytes) last_interval_ = to_pass_end;
+  constexpr double kLeastShare = 0.3;  // However small a save is, it waits for the disk twice.
+  const double share = std::max(kLeastShare, pace.share_at_pass_end);
+  if (to_pass_end >= least && to_pass_end >= share * last_interval_) last_interval_ = to_pass_end;
   return last_interval_;
 }
 

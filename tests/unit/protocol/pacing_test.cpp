@@ -50,6 +50,17 @@ TEST(Pacer, IsNotMisledForLongByASlowSpell) {
   EXPECT_LT(stops, 35);
 }
 
+TEST(Pacer, NoPassMakesTwoIntervalsSpanLessThanTheLimit) {
+  for (std::int64_t length = 1; length < 300; ++length) {
+    Pacer pacer;
+    for (std::int64_t at = 25, before = 25; at < 2000;) {
+      const std::int64_t interval = pacer.next_interval({1, 9, 60, at % length, length, 0.1});
+      ASSERT_TRUE(interval > 0 && interval <= 50 && before + interval >= 50) << length;
+      at += before = interval;
+    }
+  }
+}
+
 TEST(Pacer, SavesAtTheEndsOfPassesIfLessIsLiveThere) {
   const auto saves = [](std::int64_t length, double share) {
     Pacer pacer;
