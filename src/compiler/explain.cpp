@@ -8,9 +8,11 @@
 #include "base/wording.h"
 #include "compiler/compiler.h"
 #include "compiler/ir/affine.h"
+#include "compiler/ir/effects.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
+#include "compiler/slow_paths.h"
 
 namespace tessel::compiler {
 namespace {
@@ -19,6 +21,7 @@ using namespace ir;
 
 struct TripCost {
   int rounds = 0, passes = 0;
+  bool may_have_failed = false;  // In a kernel, since the last round, which tells everyone so.
 };
 
 /// The blocks inside a statement, but only one of two branches that mean the same.
@@ -28,9 +31,23 @@ std::vector<const Block*> distinct_blocks(const Statement& statement) {
   return {&branch->then};
 }
 
+bool makes_checks(const Program& program, const Statement& statement) {
+  EffectAnalysis effects(program);
+  const auto* sweep =
+      statement.as<Recurrence>() ? &statement.as<Recurrence>()->sweep : statement.as<Sweep>();
+  for (const Task& task : sweep ? std::span(sweep->tasks) : std::span<const Task>())
+    for (const Expr* value : values_of(task))
+      if (effects.of(*value).can_fail) return true;
+  return statement.as<Deliver>() && effects.of(statement).can_fail;
+}
+
 /// Of a trip on which no conditional statement runs. Inner loops count once.
-void add_cost(const Block& block, TripCost& cost) {
+void add_cost(const Program& program, const Block& block, TripCost& cost) {
   for (const Statement& statement : block) {
+    if (statement.as<Print>() || statement.as<Write>() || statement.as<Read>())
+      cost.rounds += std::exchange(cost.may_have_failed, false);
+    cost.may_have_failed =
+        !statement.as<Round>() && (cost.may_have_failed || makes_checks(program, statement));
     cost.rounds += statement.as<Round>() || statement.as<Deliver>();
     if (const auto* sweep = statement.as<Sweep>())
       if (const auto* lines = std::get_if<Lines>(&sweep->tasks[0].work))
@@ -41,20 +58,22 @@ void add_cost(const Block& block, TripCost& cost) {
     const auto* branch = statement.as<If>();
     if (!branch ||
         (branch->asks != If::Asks::the_program && branch->asks != If::Asks::if_first_trip))
-      for (const Block* inner : distinct_blocks(statement)) add_cost(*inner, cost);
+      for (const Block* inner : distinct_blocks(statement)) add_cost(program, *inner, cost);
   }
 }
 
-TripCost cost_of(const Repeat& loop) {
-  TripCost cost;
-  add_cost(loop.body, cost);
+TripCost cost_of(const Program& program, const Repeat& loop) {
+  TripCost before;
+  add_cost(program, loop.body, before);
+  TripCost cost{.may_have_failed = before.may_have_failed};
+  add_cost(program, loop.body, cost);
   return cost;
 }
 
 void list_loops(const Program& program, const Block& block, nlohmann::json& loops) {
   for (const Statement& statement : block) {
     if (const auto* loop = statement.as<Repeat>(); loop && loop->iterate) {
-      const TripCost cost = cost_of(*loop);
+      const TripCost cost = cost_of(program, *loop);
       loops.push_back({{"line", line_of(program.source.sources, statement.span)},
                        {"rounds", cost.rounds},
                        {"passes", cost.passes}});
@@ -77,6 +96,12 @@ class Explainer {
       text_ += id == kMain ? "\nSteps\n"
                            : fmt::format("\nSteps of `{}`\n", program_.procedures[id].name);
       describe(program_.procedures[id].body);
+    }
+    const std::vector<Warning> warnings = find_slow_paths(program_);
+    if (!warnings.empty()) text_ += "\nWarnings\n";
+    for (const Warning& warning : warnings) {
+      say(warning.span, warning.problem);
+      text_ += fmt::format("{:12}help: {}\n", "", warning.cure);
     }
     if (hid_dense_versions_)
       text_ += "\nThis is for data that is mostly zeros. `--all` adds what runs if it is not.\n";
@@ -292,7 +317,7 @@ class Explainer {
         [&](const Scope& s) { describe(s.body); },
         [&](const If& s) { describe(s, statement.span); },
         [&](const Repeat& s) {
-          const TripCost cost = cost_of(s);
+          const TripCost cost = cost_of(program_, s);
           nested(statement.span,
                  !s.iterate ? "loop"
                             : fmt::format("iterate: {} and {} an iteration",
@@ -378,10 +403,13 @@ std::string explain_json(const Compiled& compiled) {
   auto loops = nlohmann::json::array();
   for (const Procedure& procedure : program.procedures) list_loops(program, procedure.body, loops);
   TripCost whole;
-  add_cost(program.procedures[kMain].body, whole);
-  return nlohmann::json{{"loops", loops}, {"rounds", whole.rounds}, {"passes", whole.passes}}.dump(
-             2) +
-         "\n";
+  add_cost(program, program.procedures[kMain].body, whole);
+  nlohmann::json all{{"loops", loops}, {"rounds", whole.rounds}, {"passes", whole.passes}};
+  auto& warnings = all["warnings"] = nlohmann::json::array();
+  for (const auto& [span, problem, cure] : find_slow_paths(program))
+    warnings.push_back(
+        {{"line", line_of(program.source.sources, span)}, {"problem", problem}, {"cure", cure}});
+  return all.dump(2) + "\n";
 }
 
 }  // namespace tessel::compiler

@@ -164,6 +164,7 @@ void Executor::execute(const plan::Swap& swap) {
 void Executor::execute(const plan::Settle& settle) {
   const dense::Region region = worker_.frame.region(settle.region, settle.rank);
   if (settle.layer_rank > 0) instances_.registry().settle_in_layers(region, settle.layer_rank);
+  if (settle.free_rank > 0) instances_.registry().settle_in_members(region, settle.free_rank);
   instances_.registry().settle(region, settle.prefer_order);
 }
 
@@ -179,7 +180,18 @@ void Executor::execute(const plan::Sweep& sweep) {
   }
   std::unique_ptr<Sweeper>& sweeper = kept_[current_].sweeper;
   if (!sweeper) sweeper = std::make_unique<Sweeper>(worker_, sweep);
-  sweeper->run();
+  // The products that it has fed can then travel at the same time as the halo.
+  sweeper->run([this] {
+    const plan::StepId own = current_;
+    for (;;) {
+      const auto& next = worker_.plan.steps[worker_.progress.next].action;
+      if (!std::holds_alternative<plan::Multiply>(next) &&
+          !std::holds_alternative<plan::StartHalo>(next))
+        break;
+      take_step();
+    }
+    current_ = own;
+  });
   if (sweep.listed && sweep.can_fail) check_listed_sweep(worker_, *sweep.listed);
 }
 

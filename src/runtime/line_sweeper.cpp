@@ -122,11 +122,11 @@ LineSweeper::LineSweeper(Worker& worker, const plan::Sweep& sweep, const plan::L
 
 void LineSweeper::run() {
   if (scan_)
-    with_elements_.run([this](const Binding& binding) { scan(binding); });
+    with_elements_.run_instead([this](const Binding& binding) { scan(binding); });
   else if (prefers_results())
-    with_results_.run([this](const Binding& binding) { reduce_with_results(binding); });
+    with_results_.run_instead([this](const Binding& binding) { reduce_with_results(binding); });
   else
-    with_elements_.run([this](const Binding& binding) { reduce_with_elements(binding); });
+    with_elements_.run_instead([this](const Binding& binding) { reduce_with_elements(binding); });
   worker_.note_trap();
 }
 

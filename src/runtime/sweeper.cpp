@@ -24,15 +24,19 @@ Sweeper::Sweeper(Worker& worker, const plan::Sweep& sweep)
   };
   for (const plan::Operand& operand : sweep.operands) add_access(operand.access);
   if (sweep.anchor) add_access(*sweep.anchor);
+  for (const plan::Operand& operand : sweep.operands)
+    if (operand.writes)
+      first_idle_stage_ = std::max(first_idle_stage_.value_or(0), operand.stage + 1);
   arrays_.resize(names_.size());
   values_.resize(slots_.size());
 }
 
-void Sweeper::run() {
-  run([this](const Binding& binding) { stages_.run(binding); });
+void Sweeper::run(const std::function<void()>& meanwhile) {
+  run_instead([this](const Binding& binding) { stages_.run(binding); }, meanwhile);
 }
 
-void Sweeper::run(const std::function<void(const Binding&)>& work) {
+void Sweeper::run_instead(const std::function<void(const Binding&)>& work,
+                          const std::function<void()>& meanwhile) {
   find_arrays();
   for (std::size_t i = 0; i < slots_.size(); ++i)
     values_[i] = worker_.frame.get<std::int64_t>(slots_[i]);
@@ -44,6 +48,7 @@ void Sweeper::run(const std::function<void(const Binding&)>& work) {
   binding.open(arrays_);
   work(binding);
   for (std::uint32_t stage = 0; stage < sweep_.stages.size(); ++stage) {
+    if (stage == first_idle_stage_ && meanwhile) meanwhile();
     binding.await_halos(stage, arrays_);
     stages_.finish_seams(binding, stage);
     binding.close(stage, arrays_);

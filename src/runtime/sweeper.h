@@ -15,9 +15,11 @@ class Sweeper {
  public:
   Sweeper(Worker& worker, const plan::Sweep& sweep);
 
-  void run();
+  /// If its last stages store nothing, it calls `meanwhile` before it waits for their seams' halos.
+  void run(const std::function<void()>& meanwhile);
   /// Runs `work` in place of the stages.
-  void run(const std::function<void(const Binding&)>& work);
+  void run_instead(const std::function<void(const Binding&)>& work,
+                   const std::function<void()>& meanwhile = {});
 
  private:
   void find_arrays();
@@ -34,6 +36,7 @@ class Sweeper {
   std::vector<std::int64_t> values_;
   std::vector<std::unique_ptr<Binding>> bindings_;  // The latest first.
   std::vector<SharedInstance> windows_;             // In use by the current run.
+  std::optional<std::uint32_t> first_idle_stage_;   // The one after the last that stores.
   bool has_run_ = false;
 };
 

@@ -83,7 +83,9 @@ void Traps::forget() {
 
 void Traps::settle() {
   poll();
-  if (suspected_) check_now();
+  if (!suspected_) return;
+  team_.count_round();
+  check_now();
 }
 
 void Traps::check_now() {

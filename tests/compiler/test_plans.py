@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from support import ROOT
+from support import ROOT, events_in
 
 GRID = """
 param n = 20
@@ -231,3 +231,49 @@ def test_a_compiler_that_is_too_old_is_no_bug_in_tessel(tessel, tmp_path):
     compiler.chmod(0o755)
     result = tessel("run", tessel.write("print 1"), env={"TESSEL_CXX": str(compiler), "TESSEL_CACHE": str(tmp_path / "cache")}, status=1)
     assert "cannot compile C++20" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "body, problem",
+    [
+        ("a = b@(lag, 0) + a", "is not known beforehand"),
+        ("b += a[k, 0]; total += a[k, 1]", "one element"),
+        ("for t in 0..n { [r in 0..n] a[r, t] = a[r - 1, t - 1] }", "stores a column"),
+        ("a += 1; total += last(a)", "commutative"),
+    ],
+)
+def test_a_slow_path_is_warned_of_with_its_cure(tessel, body, problem):
+    more = """param lag = 2
+reduction last(x: f64) { state { n, value: f64 }
+  accumulate { n += 1; value = x }
+  combine(right) { if right.n > 0 { state = right } }
+  finalize { return value } }"""
+    warnings = explained(tessel, in_loop(body, GRID + more) + "print total").split("Warnings")[1]
+    assert problem in warnings and "help:" in warnings
+
+
+def test_the_main_job_takes_no_slow_path(tessel):
+    assert json.loads(tessel("explain", ROOT / "examples/tomography.tsl", "--json").stdout)["warnings"] == []
+
+
+def test_the_round_that_spreads_a_failure_before_a_print_is_counted(tessel):
+    program = tessel.write(in_loop("[(i, j) in Grid] a += 7 div (1 + i + j); print k").replace("0..10", "0..trips")
+                           .replace("param n", "param trips = 1, n"))
+    for trips in 3, 8:
+        tessel("run", program, "-n", 2, "--set", f"trips={trips}", "--events", "events")
+    few, many = events_in(tessel.directory / "events", "finished")
+    assert many["rounds"] - few["rounds"] == 5 * trip(tessel, program)[0] == 5
+
+
+def test_shots_are_cut_apart_so_that_their_steps_need_no_messages(tessel):
+    program = tessel.write("""param steps = 1
+region Grid = [0..200, 0..200]
+region Shots = [0..4]
+var speed: [Grid] f64 = 0.1
+var u: [Shots, Grid] f64 border 0 = 1
+iterate t in 0..steps { [Shots, Grid] u += speed * (u@(0, 1, 0) + u@(0, -1, 0) + u@(0, 0, 1) - 3 * u) }
+print sum(u)""")
+    for steps in 5, 25:
+        tessel("run", program, "-n", 4, "--set", f"steps={steps}", "--events", "events")
+    few, many = events_in(tessel.directory / "events", "finished")
+    assert many["sent_bytes"] == few["sent_bytes"]

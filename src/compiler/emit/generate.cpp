@@ -150,7 +150,7 @@ class PlanWriter {
 
   void write(const Settle& settle) {
     add(plan::Settle{writer_.slot(settle.region.variable), settle.region.rank(),
-                     settle.prefer_order, settle.layer_rank});
+                     settle.prefer_order, settle.layer_rank, settle.free_rank});
   }
 
   void write(const Recurrence& recurrence) {

@@ -197,7 +197,7 @@ struct Declare {
 struct Settle {
   Region region;
   bool prefer_order = false;
-  int layer_rank = 0;
+  int layer_rank = 0, free_rank = 0;
 };
 
 // The values in texts are variables.

@@ -39,16 +39,21 @@ void for_each_sweep(const Program& program, const std::function<void(const Sweep
   });
 }
 
-/// A stencil wants small surfaces, which outweighs the preferences below.
-std::set<Axes> regions_under_stencils(const Program& program) {
-  std::set<Axes> shifted;
+/// A stencil wants small surfaces, which outweighs the preferences below. For each region that has
+/// any, this gives the first dimension along which one reaches.
+std::map<Axes, int> regions_under_stencils(const Program& program) {
+  std::map<Axes, int> shifted;
   for_each_sweep(program, [&](const Sweep& sweep) {
     const int rank = sweep.region.rank();
     for (const Task& task : sweep.tasks)
-      for (const Expr* read : elements_read(task))
-        if (const auto shift = shift_of(program, *read, rank);
-            shift && std::ranges::count(*shift, 0) < rank)
-          shifted.insert(program.arrays[array_of(*read)].region.axes);
+      for (const Expr* read : elements_read(task)) {
+        const auto shift = shift_of(program, *read, rank).value_or(std::vector<std::int64_t>(rank));
+        const int first = std::ranges::find_if(shift, std::identity()) - shift.begin();
+        if (first == rank) continue;
+        int& known =
+            shifted.emplace(program.arrays[array_of(*read)].region.axes, first).first->second;
+        known = std::min(known, first);
+      }
   });
   return shifted;
 }
@@ -130,9 +135,10 @@ class Settler {
       : program_(program),
         effects_(program),
         in_order_(regions_of_keys(program)),
-        layer_ranks_(regions_used_in_layers(program)) {
+        layer_ranks_(regions_used_in_layers(program)),
+        free_ranks_(regions_under_stencils(program)) {
     in_order_.merge(regions_of_recurrences(program));
-    for (const Axes& axes : regions_under_stencils(program)) {
+    for (const auto& [axes, free_rank] : free_ranks_) {
       in_order_.erase(axes);
       layer_ranks_.erase(axes);
     }
@@ -158,7 +164,8 @@ class Settler {
     done.regions.insert(effects.layouts.written.begin(), effects.layouts.written.end());
     for (const Region& region : regions_laid_out(program_, statement, effects.arrays))
       if (done.regions.insert(region.axes).second)
-        block.push_back({Settle{region, in_order_.contains(region.axes), layer_ranks_[region.axes]},
+        block.push_back({Settle{region, in_order_.contains(region.axes), layer_ranks_[region.axes],
+                                free_ranks_[region.axes]},
                          statement.span});
   }
 
@@ -186,7 +193,7 @@ class Settler {
   const Program& program_;
   EffectAnalysis effects_;
   std::set<Axes> in_order_;
-  std::map<Axes, int> layer_ranks_;
+  std::map<Axes, int> layer_ranks_, free_ranks_;
 };
 
 }  // namespace

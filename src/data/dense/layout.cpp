@@ -139,6 +139,17 @@ Layout Layout::in_order(const Region& region, int tiles, int owners) {
           }};
 }
 
+Layout Layout::in_members(const Region& region, int tiles, int free_rank) {
+  constexpr double kMostImbalance = 1.05;
+  return {region, tiles, [&](const Box& box, int, int count) {
+            for (int d = 0; d < free_rank && !box.empty(); ++d)
+              if (const Cut cut = halve(box, d, count);
+                  box.extent(d) > 1 && imbalance(box, cut, count) <= kMostImbalance)
+                return cut;
+            return balanced_cut(box, count);
+          }};
+}
+
 Layout Layout::replicated(const Region& region, int tiles) {
   Layout layout(region, tiles, [](const Box& box, int, int count) {
     return Cut{box.high[0], 0, count / 2};

@@ -40,6 +40,9 @@ class Layout {
   static Layout in_order(const Region& region, int tiles);
   /// The same, but only so many `owners`, evenly spaced among the tiles, have anything.
   static Layout in_order(const Region& region, int tiles, int owners);
+  /// Cuts the first `free_rank` dimensions for as long as that is nearly even, and is balanced
+  /// below.
+  static Layout in_members(const Region& region, int tiles, int free_rank);
   /// Tile 0 has the whole region, and every other worker holds and computes a copy of it. Whatever
   /// stores into tile 0 alone must then call `replicate` (data/dense/transfer.h).
   static Layout replicated(const Region& region, int tiles);

@@ -72,6 +72,11 @@ void Registry::settle_in_layers(const Region& region, int layer_rank) {
   offer(Layout::from_cuts(region, cuts, false));
 }
 
+void Registry::settle_in_members(const Region& region, int free_rank) {
+  if (!is_settled(region) && checked_size(region) && decide(region, false).model < 0)
+    offer(Layout::in_members(region, tiles_, free_rank));
+}
+
 SharedLayout Registry::layout_of(const Region& region) {
   settle(region);
   return find(region);

@@ -37,6 +37,9 @@ class Registry {
   /// all tiles share the work on one. Settles nothing if a layer is too small to share evenly.
   void settle_in_layers(const Region& region, int layer_rank);
 
+  /// Cuts the first `free_rank` dimensions first, such as shots or models, which needs no messages.
+  void settle_in_members(const Region& region, int free_rank);
+
   /// Null if the region's layout is not settled.
   SharedLayout find(const Region& region);
 
