@@ -1,5 +1,7 @@
 # Getting an iteration into two passes and two rounds
 
+The lead has since become the first stage of a pipeline, and lagging a stencil is now done: see [pipelines.md](pipelines.md).
+
 ## The problem
 Lowered statement by statement, an iteration of the main job has nine rounds, and a pass for every statement and
 temporary (`tessel explain --no-fusion`). The rival has two rounds and two passes over the grid, by four tricks: it never
