@@ -24,7 +24,9 @@ from oracle.programs import generate
 
 def try_seed(tessel, seed, directory, shrinking=False):
     """Gives None if all is well, and otherwise what differed."""
-    program, runner = generate(seed), Runner(tessel, directory, optimised=seed % 6 == 0)
+    program = generate(seed)
+    # GCC's vectoriser has miscompiled elements that have several fields.
+    runner = Runner(tessel, directory, optimised=seed % (2 if "c128" in program.tessel() else 6) == 0)
     for trial in draw_trials(seed, program):
         if difference := runner.find_difference(program, trial):
             return f"seed {seed}: {runner.shrink(program, trial, difference) if shrinking else difference}"

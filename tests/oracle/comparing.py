@@ -149,7 +149,7 @@ def is_rightly_refused(case, outcome):
     """The manual lets a product in a loop stop the program, if it meets a NaN or an infinity too late to allow for it."""
     arrays = [array for array in case.names.values() if isinstance(array, Array)]
     excused = "would spread through the zeros of" in outcome.message or "put them in parentheses" in outcome.message
-    return outcome.status == 1 and excused and not all(np.isfinite(array.values).all() for array in arrays)
+    return outcome.status == 1 and excused and not all(array.was_always_finite for array in arrays)
 
 
 def differs(case, outcome):

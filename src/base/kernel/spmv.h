@@ -89,6 +89,11 @@ struct PanelReader {
 #define TESSEL_IN_VECTOR(k, count) \
   _Pragma("GCC ivdep") _Pragma("GCC unroll 1") for (int k = 0; k < count; ++k)
 
+/// Keeps a loop from the vectoriser. GCC 12 mixes up the fields of a complex number that is read
+/// under a condition, if its address is known outside that condition, as a moving pointer's is (bug
+/// 114375).
+inline void stay_scalar() { __asm__ volatile(""); }
+
 /// The loops over one panel. `Steps` has the types Value, Vector and State, and the functions
 /// identity(state), combine(state, right) and add(state, value, element, the state's index).
 template <class Steps, class Index>
@@ -181,7 +186,10 @@ class PanelLoops {
     for (; left >= kLanes; left -= kLanes, vector += kLanes, at_.advance(0, kLanes))
       TESSEL_IN_VECTOR(k, kLanes) steps_.add(lanes[k], at_.values[k], vector[k], major);
 #pragma GCC unroll 1
-    for (; left > 0; --left) steps_.add(total, *at_.values++, *vector++, major);
+    for (; left > 0; --left) {
+      stay_scalar();
+      steps_.add(total, *at_.values++, *vector++, major);
+    }
     for (int half = kLanes / 2; half > 0; half /= 2)
       TESSEL_EACH_LANE(k, half) steps_.combine(lanes[k], lanes[k + half]);
     steps_.combine(total, lanes[0]);
@@ -214,7 +222,10 @@ class PanelLoops {
     for (; left >= kLanes; left -= kLanes, minor += kLanes, at_.advance(0, kLanes))
       TESSEL_IN_VECTOR(k, kLanes) steps_.add(states[minor + k], at_.values[k], element, minor + k);
 #pragma GCC unroll 1
-    for (; left > 0; --left, ++minor) steps_.add(states[minor], *at_.values++, element, minor);
+    for (; left > 0; --left, ++minor) {
+      stay_scalar();
+      steps_.add(states[minor], *at_.values++, element, minor);
+    }
   }
 
   /// Loads all the places before it stores, because on some processors a load waits for the address

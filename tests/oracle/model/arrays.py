@@ -17,6 +17,7 @@ class Array:
         self.convert, self.border, self.sparse = convert, border, sparse
         shape = tuple(map(len, self.ranges))
         affordable(shape)
+        self.was_always_finite = True
         self._hold(np.broadcast_to(convert(values), shape))
         self.slack = None  # How far Tessel's elements may lie from these, once some are rounded.
 
@@ -64,6 +65,7 @@ class Array:
 
     def _hold(self, values):
         """Values are replaced, but never changed. An array that is declared `sparse` holds no -0."""
+        self.was_always_finite &= np.isfinite(values).all()
         self.values = np.where(values == 0, np.zeros_like(values), values) if self.sparse else values
 
     def _targets(self, subscripts):

@@ -69,6 +69,7 @@ def maximum(x, y):
 
 def times(x, y):
     """NumPy's own complex product fuses multiply-adds, but only for some strides."""
+    x, y = np.asarray(x), np.asarray(y)
     if not np.iscomplexobj(x):
         return x * y
     return make_complex(x.real * y.real - x.imag * y.imag, x.real * y.imag + x.imag * y.real)
