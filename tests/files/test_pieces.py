@@ -88,3 +88,10 @@ def test_in_a_shared_directory_a_recovery_leaves_the_same_pieces(job):  # noqa: 
     job.release()
     job.run.wait()
     assert (job.data / "early.h5.pieces").exists() and tree(job.data) == tree(job.directory / "undisturbed")
+
+
+def test_too_few_descriptors_for_the_pieces_is_an_error(tessel):
+    tessel("run", tessel.write("var m: [0..400, 0..400] f64 = 1\noutput m"), "-n", 2, "--tiles", 60, "--pieces")
+    reader = tessel.write("input m: [0..?, 0..?] f64\nprint sum(m)", "reader.tsl")
+    assert tessel("run", reader).stdout == "160000\n"
+    assert "ulimit -n" in tessel("run", reader, prefix=["prlimit", "--nofile=50"], status=1).stderr

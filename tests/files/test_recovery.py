@@ -6,6 +6,7 @@ import shutil
 import signal
 import struct
 import subprocess
+from contextlib import suppress
 
 import h5py
 import numpy as np
@@ -197,7 +198,8 @@ def test_workers_that_wake_after_they_were_replaced_publish_nothing(job):
     wait_until(lambda: np.load(job.data / "model.npy")[0] == 120, "the last write")
     job.run.wait_for_event(job.directory / "events", "finished")
     for pid in workers:
-        os.kill(pid, signal.SIGCONT)
+        with suppress(ProcessLookupError):  # The launcher kills them in the end.
+            os.kill(pid, signal.SIGCONT)
     job.check(job.run.wait())
 
 
@@ -419,3 +421,11 @@ def test_nor_does_a_power_cut_change_them(job, cut_power, case):
     job.check(job.tessel(*job.command))
     cut_power()
     job.check(job.tessel(*job.command))
+
+
+def test_a_new_job_is_told_where_an_abandoned_one_left_the_originals(job):
+    job.expect(restart_file(job.data))
+    job.start(9)
+    job.tessel.kill_all()
+    said = job.tessel("run", job.tessel.write("print 1", "other.tsl"), "-q", "--input", "data").stderr
+    assert "has replaced 1 file" in said and not np.load(said.split()[-1]).any()

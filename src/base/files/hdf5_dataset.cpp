@@ -1,5 +1,6 @@
 #include "base/files/hdf5_dataset.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -147,6 +148,14 @@ std::vector<Piece> sources_of(hid_t creation, int rank) {
   return sources;
 }
 
+/// The library keeps every source open, and takes one that it cannot open for one that is missing.
+void expect_spare_descriptor() {
+  if (!FileDescriptor(open("/", O_RDONLY | O_CLOEXEC)))
+    throw Malformed(
+        "it is a virtual dataset of more files than may be open at once. Raise `ulimit -n`, or use "
+        "more processes");
+}
+
 bool overlap(const Box& a, const Box& b) {
   for (std::size_t d = 0; d < a.begin.size(); ++d)
     if (a.begin[d] - b.begin[d] >= b.count[d] || b.begin[d] - a.begin[d] >= a.count[d])
@@ -203,6 +212,7 @@ void Hdf5Dataset::expect_sources(const Box& box) {
     const std::string file = std::exchange(unseen_sources_[i].path, "");
     const std::string name = name_from(hdf5().H5Pget_virtual_dsetname, hid_t{creation_}, i);
     const bool is_pattern = (file + name).find('%') != std::string::npos;
+    expect_spare_descriptor();
     if (!is_pattern && !source_exists(name_from(hdf5().H5Fget_name, hid_t{dataset_}), file, name))
       throw Malformed(fmt::format("expected {}:{}, a part of this virtual dataset, but found none",
                                   file, name));
@@ -221,6 +231,7 @@ std::string Hdf5Dataset::read(const Box& box) {
   const hid_t type = packing_ ? *h5.H5T_IEEE_F64LE_g : hid_t{type_};
   hdf5_check(h5.H5Dread(dataset_, type, packed, space_, H5P_DEFAULT, bytes.data()),
              "readable data");
+  if (!unseen_sources_.empty()) expect_spare_descriptor();
   if (packing_)
     for (double& value : std::span(reinterpret_cast<double*>(bytes.data()), volume(box.count)))
       value = packing_->unpack(value);

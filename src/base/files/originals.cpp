@@ -84,6 +84,18 @@ Originals::Trail Originals::follow(const std::string& path) const {
   return trail;
 }
 
+std::vector<std::string> originals_left_in(const std::string& directory) {
+  std::vector<std::string> found;
+  std::error_code error, ignored;
+  for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name.starts_with(".tessel-") && name.find("-original-") != name.npos &&
+        !fs::is_empty(entry->path(), ignored))
+      found.push_back(entry->path());
+  }
+  return found;
+}
+
 void remove_prefixed(const std::string& prefix) {
   const std::string start = fs::path(prefix).filename();
   std::error_code error;

@@ -44,6 +44,10 @@ class Originals {
   std::string job_;
 };
 
+/// The originals of files in `directory` that some job has replaced, and which it has not finished
+/// with.
+std::vector<std::string> originals_left_in(const std::string& directory);
+
 /// Removes every file whose path starts with `prefix`, in the directory that it names.
 void remove_prefixed(const std::string& prefix);
 

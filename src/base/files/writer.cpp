@@ -75,7 +75,7 @@ Draft::Draft(Location location, Declared array, DraftOptions options)
     const bool is_hdf5 = format_of(location_) == Format::hdf5;
     if (!location_.dataset.empty() && !is_hdf5 && format_of(location_) != Format::raw)
       throw Malformed("only an HDF5 file can be given a dataset's name");
-    Temporary::remove_earlier(location_.path);
+    if (options.removes_earlier) Temporary::remove_earlier(location_.path);
     // The HDF5 library opens only files that have names.
     file_ = std::make_unique<Temporary>(location_.path, options.one_machine && !is_hdf5);
     file_->path().copy(address_.path, sizeof address_.path - 1);

@@ -40,6 +40,8 @@ struct DraftOptions {
   std::optional<std::string> earlier_contents;
   /// If given, the draft is published only while this file exists.
   std::string fence;
+  /// Whether to look through the directory for earlier drafts of this output, and remove them.
+  bool removes_earlier = true;
   /// If there are any, an HDF5 output is a virtual dataset made of them, and needs no Writer.
   std::vector<Piece> pieces;
 };

@@ -9,6 +9,7 @@
 #include "base/files/fingerprint.h"
 #include "base/files/originals.h"
 #include "base/version.h"
+#include "base/wording.h"
 #include "cluster/launch/identity.h"
 #include "cluster/launch/keeper.h"
 #include "cluster/launch/local_run.h"
@@ -229,9 +230,22 @@ Ending run_in_new_directory(Request& request) {
   return ending;
 }
 
+/// Whoever starts afresh after such a job may not know that the inputs are no longer what they
+/// were.
+void warn_of_replaced_inputs(const Request& request) {
+  const std::vector<std::string> originals = files::originals_left_in(request.job.input_directory);
+  if (originals.empty()) return;
+  Display(request).say(
+      fmt::format("a job that has not finished has replaced {} in the input directory, and this "
+                  "one takes them as they are now. The originals are hidden files, such as {}",
+                  counted(originals.size(), "file"), originals.front()));
+}
+
 }  // namespace
 
 Ending run(Request request) {
+  if (request.job_directory.empty() || !Ledger(request.job_directory).description())
+    warn_of_replaced_inputs(request);
   if (!request.job_directory.empty()) return run_in_directory(request);
   settle(request, std::nullopt);
   return request.machines.launcher == Launcher::none ? run_locally(request)

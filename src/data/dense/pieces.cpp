@@ -72,7 +72,9 @@ WrittenTile write_tile(const fs::path& folder, const Tile& tile, const Box& box,
   written.hash = hasher.value();
 
   const files::Location location{folder / written.file_name()};
-  files::Draft draft(location, declared, {.dense = true, .earlier_contents = ""});
+  // Old drafts go with the old pieces, which spares each tile a look through the whole folder.
+  files::Draft draft(location, declared,
+                     {.dense = true, .earlier_contents = "", .removes_earlier = false});
   files::Writer writer(location, declared, draft.address());
   std::int64_t done = 0;
   for_each_run(tile, box, [&](std::span<const std::byte> run) {
