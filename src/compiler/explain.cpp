@@ -201,6 +201,8 @@ class Explainer {
                       : "; its state is combined in slices, and everyone gets the result");
         },
         [&](const Group& s) {
+          if (program_.reductions[s.reduction].at_owners)
+            return names({s.reduction}) + " by key, sending the elements themselves";
           if (!program_.reductions[s.reduction].strands.empty())
             return names({s.reduction}) + ", whose result stays spread over the tiles";
           return names({s.reduction}) + " by key";

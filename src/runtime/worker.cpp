@@ -67,6 +67,9 @@ reductions::Whole& Worker::whole(plan::ReductionId id) {
 
 reductions::Keyed& Worker::keyed(plan::ReductionId id) {
   if (keyeds_[id]) return *keyeds_[id];
+  if (const auto at_owners = plan.reductions[id].at_owners)
+    return *(keyeds_[id] =
+                 std::make_unique<reductions::Keyed>(team, operation(id), operation(*at_owners)));
   const std::vector<plan::Strand>& strands = plan.reductions[id].strands;
   return *(keyeds_[id] = strands.empty() ? std::make_unique<reductions::Keyed>(team, operation(id))
                                          : std::make_unique<reductions::Keyed>(

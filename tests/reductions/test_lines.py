@@ -109,3 +109,30 @@ def test_a_whole_reduction_moves_the_fewer_of_its_elements_and_its_states(tessel
     assert tessel("run", program, "--set", f"n={n}", "-n", 8, "--events", "events").stdout == alone
     sent = events_in(tessel.directory / "events", "finished")[-1]["sent_bytes"]
     assert sent / 20 < (0.1 if "ordered" in statement else 1.2) * 8 * 20 * n * n
+
+
+BY_KEY = """
+input x: [0..?] int
+input key: [region_of(x)] int
+param keys: int
+var hashed: [0..keys] int
+[0..keys] hashed = bulky[region_of(x) where x % 3 != 0 per key](x)
+output hashed
+"""
+
+
+@pytest.mark.parametrize("keys", [3, 500, 20_000])
+def test_large_states_by_key_keep_order_and_send_the_fewer_bytes(tessel, keys):
+    random = np.random.default_rng(2)
+    x, key = random.integers(-99, 99, 30_000), random.integers(0, keys, 30_000)
+    expected = np.zeros(keys, np.uint64)
+    for v, k in zip(x[x % 3 != 0].tolist(), key[x % 3 != 0]):
+        expected[k] = (31 * int(expected[k]) + v) % 2**64
+    expected = expected.astype(int) + np.bincount(key[(x % 3 != 0) & (x * x % 200 == 1)], minlength=keys)
+    np.save(tessel.directory / "x.npy", x)
+    np.save(tessel.directory / "key.npy", np.where(x % 3 != 0, key, -5))
+    program = tessel.write(PROGRAM[PROGRAM.index("reduction bulky") : PROGRAM.index("var by_i")] + BY_KEY)
+    for how in [["-n", 1], ["-n", 2, "--tiles", 11], ["-n", 5, "--events", "events"]]:
+        tessel("run", program, "--set", f"keys={keys}", *how)
+        np.testing.assert_array_equal(np.load(tessel.directory / "hashed.npy"), expected)
+    assert events_in(tessel.directory / "events", "finished")[-1]["sent_bytes"] < (50e3 if keys == 3 else 500e3)

@@ -119,6 +119,9 @@ class ReducerWriter {
     info.result_is_state = gives_its_state(writer_.program.source, reduction_);
     info.can_fail = writer_.effects.of(use_.declaration).can_fail;
     info.strands = use_.strands;
+    if ((info.at_owners = use_.at_owners))
+      info.can_fail =
+          writer_.effects.of(writer_.program.reductions[*use_.at_owners].declaration).can_fail;
     info.span = use_.span;
     return info;
   }

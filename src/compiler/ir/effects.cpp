@@ -194,6 +194,7 @@ void EffectAnalysis::add_body(Effects& effects, const tree::Block& body) {
 void EffectAnalysis::add_use(Effects& effects, ReductionId reduction) {
   const Reduction& use = program_.reductions[reduction];
   effects.merge(of(use.declaration));
+  if (use.at_owners) effects.merge(of(program_.reductions[*use.at_owners].declaration));
   effects.variables.read.insert(use.parameters.begin(), use.parameters.end());
   effects.states.written.insert(reduction);
 }

@@ -70,6 +70,7 @@ struct Reduction {
   VariableId result;  // If whole.
   ArrayId target;     // Otherwise.
   std::vector<plan::Strand> strands;
+  std::optional<ReductionId> at_owners;  // As in plan::Reduction.
   Span span;
   bool picks_element = false;  // It only tells every process the value of one.
 

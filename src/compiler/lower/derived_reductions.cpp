@@ -198,6 +198,38 @@ std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr) {
   return {without_finalize(builder, std::move(expr)), std::move(call)};
 }
 
+void reduce_at_owners(Builder& builder, ReductionId id) {
+  Reduction at_owners = builder.program.reductions[id];
+  tree::Reduction steps = builder.program.source.reductions[at_owners.declaration];
+  std::vector<Expr> inputs;
+  std::vector<Type> types;
+  for (const VariableId input : steps.inputs)
+    types.push_back(inputs.emplace_back(builder.read(input)).type);
+  const Type record = Type::tuple(types);
+
+  tree::Reduction recording{.name = steps.name,
+                            .span = steps.span,
+                            .parameters = steps.parameters,
+                            .inputs = steps.inputs,
+                            .state = builder.new_local("state", record),
+                            .right = builder.new_local("right", record),
+                            .result = record};
+  const Expr state = builder.read(recording.state);
+  recording.accumulate = {{tree::Assign{state, apply(Op::make_tuple, record, inputs)}}};
+  recording.finalize = {{tree::Return{state}}};
+
+  steps.inputs = {builder.new_local("record", record)};
+  for (std::uint32_t i = inputs.size(); i-- > 0;)
+    steps.accumulate.insert(
+        steps.accumulate.begin(),
+        {tree::Declare{VariableId(inputs[i].id), field(builder.read(steps.inputs[0]), i)}});
+  at_owners.form = Reduction::Form::along;
+  redeclare(builder, at_owners, std::move(steps));
+  const ReductionId owners = builder.program.reductions.add(std::move(at_owners));
+  builder.program.reductions[id].at_owners = owners;
+  redeclare(builder, builder.program.reductions[id], std::move(recording));
+}
+
 Expr by_rows(Builder& builder, Expr whole) {
   tree::Reduce& rows = whole.reduce[0];
   const Region region = lower_space(builder, rows.domain).region;

@@ -26,6 +26,9 @@ void make_mask_an_input(Builder& builder, Reduction& use, std::vector<Expr>& inp
 /// first operand, that state.
 std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr);
 
+/// Makes a keyed use only record each element's inputs, for the keys' owners to reduce.
+void reduce_at_owners(Builder& builder, ReductionId id);
+
 /// A whole reduction over several dimensions, as a reduction of the states of its rows.
 Expr by_rows(Builder& builder, Expr whole);
 

@@ -63,6 +63,18 @@ int count_strided(const std::vector<Expr>& values, VariableId index) {
   return count;
 }
 
+Expr as_real(Expr whole) { return apply(Op::convert, Type::real(), {std::move(whole)}); }
+
+/// `each` times the size of the region's dimensions from `first` on, as a float.
+Expr times_size(const Builder& builder, Expr each, const Region& region, int first = 0) {
+  Expr total = as_real(std::move(each));
+  for (int d = first; d < region.rank(); ++d) {
+    const Expr count = builtin("range_count", Type::integer(), {axis(builder.program, region, d)});
+    total = apply(Op::multiply, total.type, {total, as_real(count)});
+  }
+  return total;
+}
+
 std::vector<int> in_loop_order(std::vector<int> dimensions) {
   std::ranges::sort(dimensions);
   return dimensions;
@@ -172,7 +184,7 @@ class ReduceLowering {
       dimensions.emplace_back(own.region, d++);
     }
 
-    const std::vector<int> order = loop_order(indices, outer_count);
+    const std::vector<int> order = loop_order(indices, dimensions, outer_count);
     std::vector<std::pair<Region, int>> ordered;
     for (int d : order) {
       site_.space.indices.push_back(indices[d]);
@@ -184,8 +196,11 @@ class ReduceLowering {
   }
 
   /// That of an element that has all the dimensions. Failing one, the innermost is that along which
-  /// fewest elements are strided; an outer index if possible, so that lanes are separate results.
-  std::vector<int> loop_order(const std::vector<VariableId>& indices, int outer_count) const {
+  /// fewest elements are strided; if possible a long one, and an outer index, so that lanes are
+  /// separate results.
+  std::vector<int> loop_order(const std::vector<VariableId>& indices,
+                              const std::vector<std::pair<Region, int>>& dimensions,
+                              int outer_count) const {
     std::vector<int> order(indices.size());
     std::iota(order.begin(), order.end(), 0);
     const auto all = values();
@@ -196,7 +211,10 @@ class ReduceLowering {
       std::erase(wanted, -1);
     } else {
       const int innermost = std::ranges::min(order, {}, [&](int d) {
-        return std::tuple(count_strided(all, indices[d]), d >= outer_count, -d);
+        const auto& [region, axis] = dimensions[d];
+        const bool is_short =
+            builder_.known_count(region.axes[axis]).value_or(kernel::kLanes) < kernel::kLanes;
+        return std::tuple(count_strided(all, indices[d]), is_short, d >= outer_count, -d);
       });
       std::rotate(wanted.begin() + innermost, wanted.begin() + innermost + 1, wanted.end());
     }
@@ -258,16 +276,52 @@ class ReduceLowering {
     return result;
   }
 
+  /// Than a state for every key in every tile. Nothing, if states are too small for it to matter.
+  std::optional<Expr> elements_are_fewer_bytes(const Region& keys) {
+    constexpr std::size_t kLargeState = 1024, kLeastGain = 16;
+    const std::size_t state = size_of(builder_.program.source.variables[declaration().state].type);
+    std::size_t record = 0;
+    for (const Expr& input : inputs_) record += size_of(input.type);
+    if (state < std::max(kLargeState, kLeastGain * record) || record == 0) return std::nullopt;
+    const Expr tiles = builtin("tile_count", Type::integer(), {});
+    return apply(Op::less_equal, Type::boolean(),
+                 {times_size(builder_, integer(record), site_.space.region),
+                  times_size(builder_, multiply(tiles, integer(state)), keys)});
+  }
+
   Expr by_key() {
     std::vector<Expr> keys;
     for (const Expr& key : reduce_.keys) keys.push_back(lower_value(builder_, key, site_));
     const Region region = builder_.region(lower_value(builder_, reduce_.key_region[0]));
-    const ArrayId target = declare_target(Reduction::Form::keyed, region);
+    const ArrayId target = builder_.temporary(result_name(), expr_.type, region);
+    use().form = Reduction::Form::keyed;
+    use().target = target;
     const Expr position =
         checked_position(builder_, region, keys, "the region of keys", reduce_.keys[0].span);
     keys.insert(keys.begin(), inputs_.begin(), inputs_.end());
-    emit_sweep({Group{id_, inputs_, select(site_.guard, position, integer(0))}}, keys);
-    builder_.emit(Deliver{{id_}});
+    const auto deliver = [&](std::int64_t key_if_masked) {
+      emit_sweep({Group{id_, inputs_, select(site_.guard, position, integer(key_if_masked))}},
+                 keys);
+      builder_.emit(Deliver{{id_}});
+    };
+    const auto move_states = [&] {
+      prepare_inputs();
+      deliver(0);
+    };
+    if (const std::optional<Expr> are_fewer = elements_are_fewer_bytes(region)) {
+      Block move_elements = builder_.collect([&] {
+        const auto before = std::pair(id_, inputs_);
+        id_ = builder_.program.reductions.add(Reduction(use()));
+        reduce_at_owners(builder_, id_);
+        for (Expr& input : inputs_) input = select(site_.guard, input, zero(input.type));
+        deliver(-1);
+        std::tie(id_, inputs_) = before;
+      });
+      builder_.emit(If{builder_.hold(*are_fewer), std::move(move_elements),
+                       builder_.collect(move_states), If::Asks::if_less_moves});
+    } else {
+      move_states();
+    }
     return lower_element(builder_, element(builder_.program, target, reduce_.at, expr_.span),
                          outer_);
   }
@@ -317,18 +371,13 @@ Space space_of_one(Builder& builder) {
 
 /// Whether the reduction's inputs, over its dimensions from `first` on, take at least `bytes`.
 Expr has_bytes(Builder& builder, const tree::Reduce& reduce, int first, double bytes) {
-  const auto real = [](Expr whole) { return apply(Op::convert, Type::real(), {std::move(whole)}); };
   const Region region = lower_space(builder, reduce.domain).region;
   const bool sees_index = builder.program.source.reductions[reduce.reduction].sees_index;
   std::int64_t each = 0;
   for (const Expr& input : std::span(reduce.inputs).first(reduce.inputs.size() - sees_index))
     each += std::max<std::int64_t>(8, size_of(input.type));  // It comes from an array, most likely.
-  Expr total = real(integer(each));
-  for (int d = first; d < region.rank(); ++d) {
-    const Expr count = builtin("range_count", Type::integer(), {axis(builder.program, region, d)});
-    total = apply(Op::multiply, total.type, {total, real(count)});
-  }
-  return apply(Op::less_equal, Type::boolean(), {real(integer(bytes)), total});
+  return apply(Op::less_equal, Type::boolean(),
+               {as_real(integer(bytes)), times_size(builder, integer(each), region, first)});
 }
 
 /// A whole reduction gives every process every state, and one that keeps order over several

@@ -60,6 +60,9 @@ struct Reduction {
   /// If there are any, a whole reduction's states combine strand by strand. A keyed one has at most
   /// one, whose parts are its keys.
   std::vector<Strand> strands;
+  /// Of a keyed reduction that moves its elements. Its own state is then a record of one element's
+  /// inputs, and the keys' owners run this one, whose only input is such a record.
+  std::optional<ReductionId> at_owners;
   bool exact = false;  // Whether states combine to the same bits in any order and grouping.
   bool result_is_state = false;  // Whether `finalize` only copies.
   bool can_fail = false;         // Whether a step may record a trap.

@@ -105,6 +105,10 @@ void Courier::combine_nodes(collectives::Run ranks, std::vector<Piece>& pieces) 
              piece.label.source >= node_end;
     });
     const Operation& operation = cargoes_[label.reduction].operation;
+    if (operation.plan->at_owners) {  // Records do not combine.
+      for (; begin != end; ++begin) *kept++ = *begin;
+      continue;
+    }
     *kept++ = end - begin == 1 ? *begin
                                : copy_of(merger_.merge(operation, {begin, end}),
                                          operation.state_bytes(), arena_);

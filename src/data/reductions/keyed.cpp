@@ -1,6 +1,7 @@
 #include "data/reductions/keyed.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "base/copying.h"
@@ -60,7 +61,8 @@ void Keyed::begin(dense::SharedLayout target, const Source& source) {
   by_dimensions_ = !source.dimensions.empty();
   tables_.resize(source.boxes.size());
   for (std::size_t i = 0; i < tables_.size(); ++i) {
-    const Table::Shape shape{bins_.get(), source.boxes[i], &source.dimensions, whole_};
+    const Table::Shape shape{bins_.get(), source.boxes[i], &source.dimensions,
+                             operation_.plan->at_owners ? std::nullopt : whole_};
     const Table::Kind kind = Table::kind_for(operation_, shape);
     if (shape.elements.empty()) {
       tables_[i].reset();
@@ -142,6 +144,7 @@ void Keyed::finalize(std::span<const Piece> pieces, dense::Array& target) {
 }
 
 void Keyed::finalize_bin(std::span<const Piece> pieces, std::int64_t keys, char* results) {
+  if (operation_.plan->at_owners) return reduce_records(pieces, keys, results);
   if (operation_.plan->exact) return finalize_exact_bin(pieces, keys, results);
   const Piece all = pieces.empty() ? Piece() : merger_->merge(operation_, pieces);
   const std::int64_t count = all.label.count;
@@ -158,6 +161,31 @@ void Keyed::finalize_bin(std::span<const Piece> pieces, std::int64_t keys, char*
   scratch_.resize(std::max(scratch_.size(), count * bytes));
   operation_.finalize(all.states, scratch_.data(), count);
   copy_to_places(results, scratch_.data(), all.offsets, count, bytes);
+}
+
+/// A stable counting sort brings each key's records together, so that one state serves all the
+/// keys.
+void Keyed::reduce_records(std::span<const Piece> pieces, std::int64_t keys, char* results) {
+  const std::size_t bytes = operation_.state_bytes();
+  std::vector<std::int64_t> next(keys + 1), places;
+  for (const Piece& piece : pieces)
+    for (const std::uint16_t offset : std::span(piece.offsets, piece.label.count))
+      ++next[offset + 1];
+  std::partial_sum(next.begin(), next.end(), next.begin());
+  Buffer records;
+  records.reserve(next.back() * bytes);
+  for (const Piece& piece : pieces) {
+    places.resize(piece.label.count);
+    for (std::size_t i = 0; i < places.size(); ++i) places[i] = next[piece.offsets[i]]++;
+    copy_to_places(records.data(), piece.states, places.data(), piece.label.count, bytes);
+  }
+  scratch_.resize(whole_->state_bytes());
+  for (std::int64_t key = 0, first = 0; key < keys; first = next[key++]) {
+    const char* const inputs = records.data() + first * bytes;
+    whole_->identity(scratch_.data());
+    whole_->reducer->accumulate(whole_->context, scratch_.data(), &inputs, next[key] - first);
+    whole_->finalize(scratch_.data(), results + key * whole_->plan->result_bytes);
+  }
 }
 
 /// Order and grouping do not matter, so the pieces go straight into a state for every key.

@@ -25,6 +25,7 @@ struct Piece;
 class Keyed {
  public:
   /// If there is a `whole`, it takes the elements, and the keys are the parts of its one strand.
+  /// But if `operation` only records elements, `whole` is the one that its plan runs `at_owners`.
   Keyed(collectives::Team& team, Operation operation, std::optional<Operation> whole = {});
   Keyed(Keyed&&) noexcept;
   ~Keyed();
@@ -58,6 +59,7 @@ class Keyed {
   /// Finalizes into this worker's tiles. Takes all of this reduction's pieces, sorted.
   void finalize(std::span<const Piece> pieces, dense::Array& target);
   void finalize_bin(std::span<const Piece> pieces, std::int64_t keys, char* results);
+  void reduce_records(std::span<const Piece> pieces, std::int64_t keys, char* results);
   void finalize_exact_bin(std::span<const Piece> pieces, std::int64_t keys, char* results);
 
   collectives::Team* team_;

@@ -2,8 +2,10 @@
 //
 // It is a radix partition. Each element gets a state of its own in its bin's list, which takes no
 // search. Equal keys are combined later, a bin at a time, by an index that fits the L1 cache.
+// If the "states" are records of elements (plan::Reduction::at_owners), the lists go as they are.
 #include <algorithm>
 
+#include "base/errors.h"
 #include "data/reductions/table.h"
 
 namespace tessel::reductions {
@@ -15,11 +17,14 @@ class PartitionedTable : public Table {
 
   void begin(const Operation& operation, const Shape& shape) override {
     bins_ = shape.bins;
-    const std::size_t most = shape.elements.size() + kChunk * bins_->count();
+    const std::size_t most = shape.elements.size() + kChunk * (bins_->count() + 1);
+    if (most > INT32_MAX)
+      throw UserError(
+          "a tile has over 2 billion elements in one keyed reduction; use more `--tiles`");
     states_.reserve(most * operation.state_bytes());
     offsets_.reserve(most * sizeof(std::uint16_t));
     next_chunks_.resize(most / kChunk + 1);
-    ends_.resize(bins_->count());
+    ends_.resize(bins_->count() + 1);
     for (chunks_ = 0; chunks_ < ends_.size(); ++chunks_) ends_[chunks_] = chunks_ * kChunk;
     ready_ = 0;
   }
@@ -28,7 +33,13 @@ class PartitionedTable : public Table {
            const std::int64_t* keys) override {
     thread_local std::vector<std::int64_t> slots;
     slots.assign(keys, keys + elements.count);
+    const bool has_records = operation.plan->at_owners.has_value();
+    for (std::int64_t i = 0; has_records && i < elements.count; ++i)
+      slots[i] = std::max<std::int64_t>(0, keys[i]);
     bins_->locate(slots);
+    // An element that the mask leaves out has a negative key, and goes in a list that is never cut.
+    for (std::int64_t i = 0; has_records && i < elements.count; ++i)
+      if (keys[i] < 0) slots[i] = bins_->count() * Bins::kKeys;
     std::uint16_t* const offsets = this->offsets();
     std::uint32_t* const ends = ends_.data();
     for (std::int64_t& slot : slots) {
@@ -50,10 +61,14 @@ class PartitionedTable : public Table {
     const std::size_t bytes = operation.state_bytes();
     std::vector<std::uint32_t> numbers(Bins::kKeys);
     std::uint32_t numbered = 1;
-    for (std::size_t bin = 0; bin < ends_.size(); ++bin) {
+    for (std::size_t bin = 0; bin + 1 < ends_.size(); ++bin) {
       std::size_t length = 0;
       for_each_chunk(bin, [&](std::size_t, std::size_t count) { length += count; });
       if (length == 0) continue;
+      if (operation.plan->at_owners) {
+        pieces.push_back(whole_list(bin, length, bytes, arena));
+        continue;
+      }
       auto* const distinct =
           arena.make<std::uint16_t>(std::min<std::size_t>(length, Bins::kKeys) + 1);
       const std::uint32_t first = numbered;
@@ -84,6 +99,18 @@ class PartitionedTable : public Table {
     std::size_t chunk = bin;
     for (; chunk != ends_[bin] / kChunk; chunk = next_chunks_[chunk]) visit(chunk * kChunk, kChunk);
     visit(chunk * kChunk, ends_[bin] % kChunk);
+  }
+
+  Piece whole_list(std::size_t bin, std::size_t length, std::size_t bytes, Arena& arena) const {
+    auto* const listed = arena.make<std::uint16_t>(length);
+    char* const records = arena.make<char>(length * bytes);
+    std::size_t done = 0;
+    for_each_chunk(bin, [&](std::size_t start, std::size_t count) {
+      std::copy_n(offsets() + start, count, listed + done);
+      std::copy_n(states_.data() + start * bytes, count * bytes, records + done * bytes);
+      done += count;
+    });
+    return {{.bin = std::int64_t(bin), .count = std::int32_t(length)}, listed, records};
   }
 
   /// Replaces each offset by its place among the bin's `distinct` ones. Numbers run on from bin to

@@ -23,7 +23,7 @@ struct Piece {
   };
 
   Label label;
-  const std::uint16_t* offsets = nullptr;  // Distinct, in any order.
+  const std::uint16_t* offsets = nullptr;  // In any order. Distinct, unless the states are records.
   const char* states = nullptr;
 
   bool is_dense() const { return label.first >= 0; }

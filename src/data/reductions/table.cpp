@@ -6,6 +6,7 @@ namespace tessel::reductions {
 
 Table::Kind Table::kind_for(const Operation& operation, const Shape& shape) {
   if (shape.whole) return Kind::strand;
+  if (operation.plan->at_owners) return Kind::partitioned;
   if (!shape.dimensions->empty()) return Kind::box;
   // A direct table may take this much for each element, and a little besides.
   constexpr double kBytesPerElement = 32, kFreeBytes = 16 << 10;
