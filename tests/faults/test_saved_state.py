@@ -3,16 +3,19 @@
 import os
 import shutil
 import signal
+import time
 
 import pytest
 
-from support import events_in
+from support import events_in, wait_until
 
 MACHINES = ["-n", 3, "--simulate-machines", 2, "--job", "job", "--events", "events"]
 
 # `pause_at` holds the job, at the step that is given, for as long as the file `hold` exists.
+# `take_turn` holds it until that file is longer than the trip's number, or gone.
 PRELUDE = """
 extern fn pause_at(step: int, at: int) -> int from "LIBRARY"
+extern fn take_turn(trip: int) -> int from "LIBRARY"
 region G = [0..10]
 var u: [G] f64 border 0
 var steps = 0
@@ -23,7 +26,12 @@ fn step() {
 }
 """
 LIBRARY = """
+#include <sys/stat.h>
 #include <unistd.h>
+long take_turn(long trip) {
+  for (struct stat hold; stat("HOLD", &hold) == 0 && hold.st_size <= trip;) usleep(2000);
+  return 0;
+}
 long pause_at(long step, long at) {
   while (step == at && access("HOLD", F_OK) == 0) usleep(2000);
   return 0;
@@ -75,12 +83,18 @@ LOOPS = {
 }
 
 
-def kill_at_step_130(tessel, text):
-    """Returns what the job prints."""
+def write_held(tessel, text):
+    """Returns the program, and the file that holds it back."""
     hold, library = tessel.write("", "hold"), tessel.directory / "pause.so"
     source = tessel.write(LIBRARY.replace("HOLD", str(hold)), "pause.c")
     tessel.start_other("cc", "-shared", "-fPIC", source, "-o", library).wait()
-    job = tessel.start("run", tessel.write(PRELUDE.replace("LIBRARY", str(library)) + text), *MACHINES)
+    return tessel.write(PRELUDE.replace("LIBRARY", str(library)) + text), hold
+
+
+def kill_at_step_130(tessel, text):
+    """Returns what the job prints."""
+    program, hold = write_held(tessel, text)
+    job = tessel.start("run", program, *MACHINES)
     job.wait_for_event(tessel.directory / "events", "saved", lambda event: event["iteration"] >= 80)
     workers = [worker for machine in tessel.status("job")["machines"] for worker in machine["workers"]]
     os.kill(workers[0]["pid"], signal.SIGKILL)
@@ -103,38 +117,46 @@ def test_every_loop_is_saved_and_counts_once(tessel, name):
 
 
 def test_long_iterations_are_saved_by_the_clock(tessel):
-    program = tessel.write("""
-        extern fn usleep(microseconds: i32) -> i32 from "libc.so.6"
-        var u: [0..100] int border wrap
-        [i in 0..100] u = i
-        iterate k in 0..20 { let nap = usleep(i32(400000 + k)); u = (3 * u@1 + u + nap) % 1009 }
-        print sum(u * u)""")
-    job = tessel.start("run", program, *MACHINES, "--save-period", 1)
-    saved = job.wait_for_event(tessel.directory / "events", "saved", lambda event: event["iteration"] > 5)["iteration"]
+    """A trip lasts until the test allows the next, so no count of iterations can cause these saves."""
+    program, hold = write_held(tessel, """
+        var v: [0..100] int border wrap
+        [i in 0..100] v = i
+        iterate k in 0..20 { assert take_turn(k) == 0; v = (3 * v@1 + v) % 1009 }
+        print sum(v * v)""")
+    job, events = tessel.start("run", program, *MACHINES, "--save-period", 1), tessel.directory / "events"
+    job.wait_for_event(events, "started")
+    for allowed in range(1, 20):
+        if len(saved := events_in(events, "saved")) >= 2:
+            break
+        hold.write_text("." * allowed)
+        time.sleep(1.5)
+    assert len(saved) >= 2
     os.kill(tessel.status("job")["machines"][1]["workers"][0]["pid"], signal.SIGKILL)
+    assert job.wait_for_event(events, "resumed")["iteration"] >= saved[-1]["iteration"]
+    hold.unlink()
     values = list(range(100))
     for _ in range(20):
         values = [(3 * values[(i + 1) % 100] + values[i]) % 1009 for i in range(100)]
     assert job.wait().stdout == f"{sum(value * value for value in values)}\n"
-    assert events_in(tessel.directory / "events", "resumed")[0]["iteration"] >= saved
 
 
 def test_several_disks_share_the_tiles_and_losing_one_loses_nothing(tessel):
-    program = tessel.write("""
-        extern fn usleep(microseconds: i32) -> i32 from "libc.so.6"
-        var u: [0..4000000] f64
-        [i in 0..4000000] u = random(1, i)
-        iterate k in 0..120 { let nap = usleep(i32(20000 + k)); u = u * (1 - u) * 3.7 + nap }
-        print sum(u)""")
+    program, hold = write_held(tessel, """
+        var v: [0..4000000] f64
+        [i in 0..4000000] v = random(1, i)
+        iterate k in 0..140 { v = v * (1 - v) * 3.7; step() }
+        print sum(v)""")
     command = ["run", program, *MACHINES, "--scratch", "a", "--scratch", "b", "--scratch", "c"]
     job = tessel.start(*command)
     job.wait_for_event(tessel.directory / "events", "saved")
     tessel("stop", "job")
     job.wait(75)
+    hold.unlink()
     for disk in "abc":
         sizes = [path.stat().st_size for path in tessel.directory.glob(f"{disk}/*/*/*.copy")]
         assert len(sizes) == 4 and sum(sizes) > 12e6
+    before = set(tessel.directory.glob("c/*/*/*.copy"))
     shutil.rmtree(tessel.directory / "b" / "machine0")
     assert tessel(*command).stdout == tessel("run", program, "-n", 3).stdout
     assert events_in(tessel.directory / "events", "resumed")[0]["iteration"] >= 25
-    assert len(list(tessel.directory.glob("c/*/*/*.copy"))) == 4  # Those of the first epoch are gone.
+    wait_until(lambda: not any(path.exists() for path in before), "the first epoch's stripes to be removed")

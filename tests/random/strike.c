@@ -24,9 +24,10 @@ static void* strike(void* unused) {
 }
 
 long beat(long count) {
-  // The job goes on while a fault is on its way, but so slowly that it cannot end first.
-  static long slowness;
-  if (kind) return usleep(slowness += 500) * 0;
+  // The job goes on while a fault is on its way, but ever more slowly, and never to its end.
+  static long beats_since;
+  while (beats_since == 35) pause();
+  if (kind) return usleep(700 * ++beats_since) * 0;
 
   const char* strikes = getenv("STRIKES");
   long at, after;
