@@ -18,15 +18,14 @@ if __name__ == "__main__":
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     sys.path[0] = str(Path(__file__).resolve().parents[1])
 
-from oracle.comparing import Runner, draw_trials
+from oracle.comparing import Runner, draw_compiler, draw_trials
 from oracle.programs import generate
 
 
 def try_seed(tessel, seed, directory, shrinking=False):
     """Gives None if all is well, and otherwise what differed."""
     program = generate(seed)
-    # GCC's vectoriser has miscompiled elements that have several fields.
-    runner = Runner(tessel, directory, optimised=seed % (2 if "c128" in program.tessel() else 6) == 0)
+    runner = Runner(tessel, directory, draw_compiler(seed, program))
     for trial in draw_trials(seed, program):
         if difference := runner.find_difference(program, trial):
             return f"seed {seed}: {runner.shrink(program, trial, difference) if shrinking else difference}"

@@ -15,6 +15,7 @@ from .cases import Case
 from .model import Array, Rounded, Unspecified
 
 QUICK_COMPILER = str(Path(__file__).resolve().parents[1] / "random" / "quick-g++")
+AVX2_COMPILER = str(Path(__file__).resolve().parent / "avx2-g++")
 
 
 @dataclass
@@ -34,6 +35,13 @@ class Outcome:
 
     def bits(self):
         return self.printed, {name: values.tobytes() for name, values in self.files.items()}
+
+
+def draw_compiler(seed, program):
+    """Optimising takes several times as long. It is done more often for complex numbers, which GCC has miscompiled."""
+    if seed % (2 if "c128" in program.tessel() else 6):
+        return QUICK_COMPILER
+    return "g++" if seed % 4 else AVX2_COMPILER
 
 
 def draw_trials(seed, program):
@@ -74,7 +82,7 @@ def current_core():
 class Runner:
     tessel: Path
     directory: Path
-    optimised: bool  # Whether it builds and runs as for a user, which takes several times as long.
+    compiler: str
 
     def run(self, options):
         output = self.directory / "out"
@@ -85,8 +93,8 @@ class Runner:
             "TESSEL_LOCKSTEP": "1",
             "TESSEL_CACHE": str(self.directory / "cache"),
         }
-        if not self.optimised:
-            environment["TESSEL_CXX"] = QUICK_COMPILER
+        environment["TESSEL_CXX"] = self.compiler
+        if self.compiler == QUICK_COMPILER:
             command = ["taskset", "-c", current_core(), *command]  # Given more, it starts more compilers.
         try:
             done = subprocess.run(
