@@ -13,16 +13,22 @@ namespace {
 /// Only the largest exponent carries into the sign bit.
 template <class Real>
 #ifdef __x86_64__
-[[gnu::target_clones("avx2", "default")]]
+[[gnu::target_clones("avx512f", "avx2", "default")]]
 #endif
 bool all_finite(std::span<const Real> reals) {
   using Bits = std::conditional_t<sizeof(Real) == 8, std::uint64_t, std::uint32_t>;
   constexpr Bits kSign = Bits{1} << (8 * sizeof(Real) - 1),
                  kUnit = std::bit_cast<Bits>(std::numeric_limits<Real>::min());
-  Bits carries = 0;
+  const auto carry_of = [](Real real) { return (std::bit_cast<Bits>(real) & ~kSign) + kUnit; };
+  // At -O2, GCC vectorises only loops whose lengths it knows.
+  constexpr std::size_t kWidth = 128 / sizeof(Real);
+  Bits carries[kWidth] = {}, any = 0;
+  for (; reals.size() >= kWidth; reals = reals.subspan(kWidth))
 #pragma GCC unroll 4
-  for (const Real real : reals) carries |= (std::bit_cast<Bits>(real) & ~kSign) + kUnit;
-  return !(carries & kSign);
+    for (std::size_t i = 0; i < kWidth; ++i) carries[i] |= carry_of(reals[i]);
+  for (const Real real : reals) any |= carry_of(real);
+  for (const Bits carry : carries) any |= carry;
+  return !(any & kSign);
 }
 
 template <kernel::Direction kDirection>
