@@ -1,5 +1,5 @@
-// Common subexpressions. A formula that is written out in place repeats its `let`s at every use. The
-// C++ compiler finds most repeats, but not those with a branch inside, such as `int(x)`.
+// Common subexpressions. A formula that is written out in place repeats its `let`s at every use.
+// The C++ compiler finds most repeats, but not those with a branch inside, such as `int(x)`.
 #include <algorithm>
 
 #include "compiler/ir/expressions.h"
