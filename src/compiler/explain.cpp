@@ -298,6 +298,7 @@ class Explainer {
         {If::Asks::if_listable,
          {"if its operands are stored sparsely", "else, visiting the zeros too"}},
         {If::Asks::if_table_fits, {"if each tile can hold all that it might look up", "else"}},
+        {If::Asks::if_less_moves, {"if this way moves fewer bytes", "else"}},
         {If::Asks::if_updates_are_few, {"if the updates are few beside their target", "else"}},
         {If::Asks::if_rows_are_whole,
          {"", "or, if there are too few rows to keep each on one tile"}},

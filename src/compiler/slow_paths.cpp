@@ -36,7 +36,8 @@ class Finder {
       const auto* branch = statement.as<If>();
       if (branch && branch->asks == If::Asks::if_first_trip) continue;
       if (branch && branch->asks != If::Asks::the_program) {
-        search(branch->then, changing);
+        search(branch->asks == If::Asks::if_less_moves ? branch->otherwise : branch->then,
+               changing);
         continue;
       }
       for (const Block* inner : blocks_of(statement)) search(*inner, changing);
