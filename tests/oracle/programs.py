@@ -167,6 +167,7 @@ class Maker(Expressions, Reductions, Statements, Control, Grids):
         openers = self.inputs_over(self.shapes) + [self.declare_input] * (3 - len(self.shapes))
         openers += [self.declare_matrix] * self.pick(1, 2) * ("matrices" in self.features)
         openers += [self.declare_function] * self.pick(1, 2) * ("functions" in self.features)
+        openers += [self.declare_structured] * ("components" in self.features)
         return openers, self.random.randint(3, 6)
 
     def program(self):

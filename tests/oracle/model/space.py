@@ -21,7 +21,7 @@ class Space:
 
 
 def affordable(shape):
-    if math.prod(shape) > Space.most_indices:
+    if math.prod(max(length, 1) for length in shape) > Space.most_indices:
         raise Unspecified("too large")
 
 
