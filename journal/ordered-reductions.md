@@ -1,5 +1,7 @@
 # Reductions in index order over a grid cut in several dimensions
 
+**Partly overturned** by [reductions-in-the-loop.md](reductions-in-the-loop.md): option 1 is now built too, and the sizes choose.
+
 **Problem.** A non-commutative reduction must fold in row-major order, and tiles combine along one fixed
 tree in tile order. The two agree only if each tile is a contiguous range of positions, and a grid's
 tiles are not: slabs would make its halos larger than its data.

@@ -376,6 +376,12 @@ Expr has_bytes(Builder& builder, const tree::Reduce& reduce, int first, double b
   std::int64_t each = 0;
   for (const Expr& input : std::span(reduce.inputs).first(reduce.inputs.size() - sees_index))
     each += std::max<std::int64_t>(8, size_of(input.type));  // It comes from an array, most likely.
+  std::optional<double> known = each;
+  for (const Axis axis : std::span(region.axes).subspan(first)) {
+    const auto count = builder.known_count(axis);
+    known = known && count ? std::optional(*known * *count) : std::nullopt;
+  }
+  if (known) return boolean(bytes <= *known);
   return apply(Op::less_equal, Type::boolean(),
                {as_real(integer(bytes)), times_size(builder, integer(each), region, first)});
 }
@@ -398,6 +404,7 @@ std::optional<Expr> lower_moving_less(Builder& builder, const Expr& expr, const 
       apply(Op::less, Type::boolean(), {integer(1), builtin("tile_count", Type::integer(), {})});
   const Expr pays = gathers ? negation(has_bytes(builder, reduce, 0, 2.0 * state))
                             : has_bytes(builder, reduce, rank - 1, 2.0 * kLeastGain * state);
+  if (constant_of(pays) == 0) return std::nullopt;  // Then it can still share its round.
   const auto other_way = [&] {
     if (!gathers) return lower_reduce(builder, by_rows(builder, expr), site);
     const Site one{space_of_one(builder), uniform_guard(site)};
