@@ -71,6 +71,8 @@ FileToRead file_to_read(Worker& worker, const plan::File& file, plan::ArrayId ar
         "files needs an output directory that all the machines share",
         chosen.location.path, worker.host.machine()));
   });
+  // Without versions, another machine may find its own old copy at that path.
+  if (!worker.host.saves()) worker.inputs.open(chosen.location);
   return chosen;
 }
 
@@ -135,8 +137,7 @@ bool goes_in_pieces(Worker& worker, const files::Location& location, const Insta
   constexpr std::int64_t kLeastBytes = 1 << 20;
   if (!worker.job.pieces || files::format_of(location) != files::Format::hdf5 ||
       files::is_netcdf(location) || instance.is_sparse() ||
-      instance.region.size() < kLeastBytes / std::max<std::int64_t>(1, size_of(declared.element)) ||
-      instance.region.size() == 0)
+      instance.region.size() <= kLeastBytes / std::max<std::int64_t>(1, size_of(declared.element)))
     return false;
   const bool is_shared = worker.host.shares_output_directory();
   // Reading back needs every piece on every machine, and after a recovery their old values too.

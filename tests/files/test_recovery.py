@@ -429,3 +429,12 @@ def test_a_new_job_is_told_where_an_abandoned_one_left_the_originals(job):
     job.tessel.kill_all()
     said = job.tessel("run", job.tessel.write("print 1", "other.tsl"), "-q", "--input", "data").stderr
     assert "has replaced 1 file" in said and not np.load(said.split()[-1]).any()
+
+
+@pytest.mark.parametrize("checkpoint", ["on", "off"])
+def test_a_machines_old_copy_is_not_taken_for_what_the_job_wrote(job, checkpoint):
+    machines = Apart(job)
+    job.expect(plain_file(job.data, 1.0) + '\nwrite 2 * start to "start.npy"\nread start from "start.npy"\nprint sum(start)')
+    machines.copy()
+    machines.start(-1, "--checkpoint", checkpoint, spares=0)
+    assert "share" in job.run.wait(1).stderr
