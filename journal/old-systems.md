@@ -15,5 +15,5 @@ the processes' maps, so its version cannot matter. `libtessel.so` is different: 
 It was run in a Debian 11 root (glibc 2.31, g++ 10, Python 3.9), from the wheel and from the tarball, with two simulated machines, HDF5, an `extern` and a resident job. Debian 10, which has 2.28, is no longer
 on Debian's mirrors, so **2.28 itself is untried**.
 
-**Compilers.** The kernels include no C++ library header, so little stood in the way of g++ 10 and 11: the names of the processor levels, two builtins and three flags. Thirty-five programs, the main job among them, gave the same bytes
-with g++ 10, 11 and 12 and clang++ 14. Clang first crashed in the main job, because it ignores an alignment that is lowered in a `using` alias. g++ 11 and Clang are in the tests; g++ 10 is not in Debian 12, and may rot.
+**Compilers.** The kernels include no C++ library header, so little stood in the way of g++ 10 and 11: the names of the processor levels, two builtins and three flags. Thirty-six programs, the main job among them, gave the same bytes
+with g++ 10, 11 and 12 and clang++ 14. Clang first crashed in the main job, because it ignores an alignment that is lowered in a `using` alias. g++ 11 and Clang are in the tests; g++ 10 is not in Debian 12, and broke twice within an hour by a newer builtin, so a test now looks for those.

@@ -34,3 +34,14 @@ For HDF5 the first idea was to list the linked files. The library finds them by 
 opens some only while reading. Hashing the dataset's *values* covers all of them, at the price of reading such a dataset twice.
 
 Workers hash a share each, so two machines with different copies used to give a mixture in silence. Now copies whose times differ are each hashed whole.
+
+## What a second look found
+Each gave a wrong answer with status 0 after the first version, and is now a test.
+- Machines that have only the job's keys kept the list of inputs in a copy of its directory, which was lost with them; the log then held a line from the old input and one from the new.
+  Rank 0 now tells the submitter of new inputs before it prints. A job that prints nothing pays nothing.
+- Without checkpoints there are no versions, so a machine read its own old copy where the job had written. Such a file is now compared between machines like an input.
+
+And a file that the job read through an HDF5 link could be overwritten, which no recovery can undo, since the library follows the link by itself. That is now an error at the write.
+So the linked files are listed after all, but only as places where they might be, which is enough for refusing.
+
+**Not covered.** A run without checkpoints keeps no originals. Rolling back when it is interrupted would take a restart file from the user who wanted it.

@@ -1,6 +1,7 @@
 """What the passes achieve, as `tessel explain` tells it. tests/language checks what programs mean."""
 
 import json
+import re
 
 import pytest
 
@@ -277,3 +278,10 @@ print sum(u)""")
         tessel("run", program, "-n", 4, "--set", f"steps={steps}", "--events", "events")
     few, many = events_in(tessel.directory / "events", "finished")
     assert many["sent_bytes"] == few["sent_bytes"]
+
+
+def test_kernels_use_no_builtin_that_gcc_10_lacks_unless_they_ask():
+    """That compiler is promised, but is not here to be tried."""
+    for path in [*(ROOT / "src/base/kernel").glob("*.h"), *(ROOT / "src/compiler/emit").glob("*.cpp")]:
+        text = re.sub(r"#if[^\n]*__has_builtin.*?#endif", "", path.read_text(), flags=re.DOTALL)
+        assert not re.search("__builtin_(bit_cast|shufflevector|assoc_barrier)", text), path

@@ -171,6 +171,16 @@ def test_no_process_outlives_a_python_that_is_killed(tessel, program, script):
     wait_until(lambda: not tessel.processes(), "the workers to end")
 
 
+def test_nor_one_that_is_killed_while_the_kernels_are_compiled(tessel, tmp_path):
+    compiler = tessel.write("#!/bin/sh\nexec sleep 600\n", "slow-g++")
+    compiler.chmod(0o755)
+    python = tessel.start_other(sys.executable, "-c", "import tessel; tessel.Job('print 1')", env={
+        "PYTHONPATH": str(ROOT / "python"), "TESSEL_CXX": str(compiler), "TESSEL_CACHE": str(tmp_path / "cache"), "TMPDIR": str(tmp_path)})
+    wait_until(lambda: "sleep" in tessel.processes().values(), "the compiler")
+    os.kill(python.pid, signal.SIGKILL)
+    wait_until(lambda: not tessel.processes(), "the compiler to end")
+
+
 def test_nor_one_that_forks_and_never_closes_the_job(tessel, program):
     script = "if os.fork() == 0: raise SystemExit\nos.wait()\nprint(job.forward([1, 2]))"
     assert start_python(tessel, program, script).wait().stdout == "[3. 3.]\n"

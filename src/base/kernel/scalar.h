@@ -165,8 +165,8 @@ inline To from_halves(int64_t x) {
     const uint64_t lost = int64_t((bits + (uint64_t(1) << 53)) >> 54) > 0 ? 0x7ff : 0;
     bits = (bits | ((bits & lost) + lost)) & ~lost;
   }
-  const double high = __builtin_bit_cast(double, (bits >> 32) ^ 0x4530000080000000u),
-               low = __builtin_bit_cast(double, (bits & 0xffffffffu) | 0x4330000000000000u);
+  const double high = bit_cast<double>((bits >> 32) ^ 0x4530000080000000u),
+               low = bit_cast<double>((bits & 0xffffffffu) | 0x4330000000000000u);
   return To((high - (0x1p84 + 0x1p63 + 0x1p52)) + low);
 }
 

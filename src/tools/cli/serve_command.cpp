@@ -3,6 +3,10 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <condition_variable>
+#include <csignal>
+#include <thread>
+
 #include "base/files/members.h"
 #include "base/files/reader.h"
 #include "cluster/launch/display.h"
@@ -21,6 +25,19 @@ void take_descriptors() {
     if (fcntl(number, F_SETFD, FD_CLOEXEC) < 0)
       throw UserError("`tessel serve` is started by Tessel's library; see docs/calling.md");
   closefrom(kWireResults + 1);  // Whatever else the caller left open.
+}
+
+/// Until the workers start, and their supervisor takes over. The signal reaches the C++ compiler
+/// too.
+std::jthread end_with(pid_t caller) {
+  return std::jthread([caller](std::stop_token stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any sleep;
+    while (!sleep.wait_for(lock, stop, std::chrono::milliseconds(100),
+                           [&] { return stop.stop_requested(); }))
+      if (getppid() != caller) kill(-getpid(), SIGINT);
+  });
 }
 
 void require_inputs(const resident::Interface& interface, const std::set<std::string>& given) {
@@ -57,6 +74,7 @@ void expect_formats(const tree::Program& program, const std::set<std::string>& g
 ExitStatus serve_program(ServeOptions options) {
   const pid_t caller = getppid();
   take_descriptors();
+  std::jthread watch = end_with(caller);
   LoadedProgram program = load(options.program, Purpose::run);
   resident::Driver driver =
       resident::make_driver(options.program.path, program.parameters, program.tree.subnormals);
@@ -80,6 +98,7 @@ ExitStatus serve_program(ServeOptions options) {
                       return std::make_unique<resident::Connection>(driver.interface,
                                                                     std::move(descriptors));
                     }};
+  watch = {};  // Workers are forks, so there must be no other thread.
   const launch::Ending ending = launch::run(request);
   if (ending.status != ExitStatus::done) complain(ending.status, ending.message);
   if (job.profile && !ending.summary.steps.empty())
