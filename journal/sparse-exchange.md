@@ -1,5 +1,7 @@
 # How a product's values travel
 
+**Overturned in part:** links, relays and junctions became the scatter plan; see `one-scatter-plan.md`.
+
 **Problem.** Rays are owned in file order, which has nothing to do with where they run, so every tile has something for nearly every
 other. On two simulated machines that is 16 TCP messages a process a product, each value crossing several times. With 1,000 processes on one
 host it was 600,000 messages a product. Combining them must not let the machines into the order of any sum.
