@@ -24,38 +24,36 @@ char* as_row(const std::byte* bytes) {
 
 }  // namespace
 
-Carrier::Carrier(collectives::Team& team, const Schedule& schedule, Combiner combiner,
-                 const std::vector<std::size_t>& shown)
+Carrier::Carrier(collectives::Team& team, const Schedule& schedule, Combiner combiner)
     : schedule_(schedule),
       combiner_(std::move(combiner)),
       rows_(schedule.rows),
       hop_(schedule.hops.size()) {
   constexpr std::size_t kLine = 64;
   const std::size_t bytes = combiner_.element_bytes;
-  window_offsets_.push_back(round_up(shown.size() * sizeof(std::size_t), kLine));
-  for (const std::size_t count : shown)
-    window_offsets_.push_back(window_offsets_.back() + round_up(count * bytes, kLine));
+  window_offsets_.push_back(round_up(schedule.tiles.size() * sizeof(std::size_t), kLine));
+  for (const Schedule::Tile& tile : schedule.tiles)
+    window_offsets_.push_back(window_offsets_.back() + round_up(tile.shown_roots * bytes, kLine));
   for (const Schedule::Hop& hop : schedule.hops) {
     const bool shows = std::ranges::any_of(hop.sent.peers, &Schedule::Peer::in_place);
-    if (shows) window_hop_ = exchanges_.size();
     exchanges_.emplace_back(team, in_bytes(hop.sent, bytes), in_bytes(hop.received, bytes),
                             shows ? window_offsets_.back() : 0);
   }
 }
 
-std::vector<char*> Carrier::next_window() {
-  char* const window = as_row(exchanges_[window_hop_].next_window());
+void Carrier::open_window() {
+  char* const window = as_row(exchanges_.back().next_window());
   const auto offsets = std::span(window_offsets_).first(window_offsets_.size() - 1);
   if (windows_begun_ < Exchange::kWindows) {
     std::memcpy(window, offsets.data(), offsets.size_bytes());
     ++windows_begun_;
   }
-  std::vector<char*> tiles;
-  for (const std::size_t offset : offsets) tiles.push_back(window + offset);
-  return tiles;
+  for (int tile = 0; const std::size_t offset : offsets)
+    rows_[schedule_.shown_row(tile++)] = window + offset;
 }
 
 void Carrier::open() {
+  if (schedule_.has_window) open_window();
   for (std::size_t hop = 0; hop < exchanges_.size(); ++hop) {
     exchanges_[hop].start();
     for (const auto& [row, kind, peer, at] : schedule_.hops[hop].sent.ports)

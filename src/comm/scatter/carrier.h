@@ -8,15 +8,11 @@
 namespace tessel::scatter {
 
 /// Runs a schedule's hops, for a Fetch or a Reduce, and knows where each of its rows now lies.
-/// Each use goes: `next_window`, `open`, `send`, `finish`. Those are collective.
+/// Each use goes: `open`, `send`, `finish`. Those are collective.
 class Carrier {
  public:
-  /// `shown` says how many elements each of this worker's tiles has in the window.
-  Carrier(collectives::Team& team, const Schedule& schedule, Combiner combiner,
-          const std::vector<std::size_t>& shown);
+  Carrier(collectives::Team& team, const Schedule& schedule, Combiner combiner);
 
-  /// Where the tiles may put what others will read in place at the next use.
-  std::vector<char*> next_window();
   /// Gives up what came in the last use, and finds room for what will be sent.
   void open();
   /// Returns once something is on the network, if anything will be, so that work can overlap it.
@@ -31,6 +27,7 @@ class Carrier {
   }
 
  private:
+  void open_window();
   void send_hop();
   /// Waits for the hop under way, and sends the next.
   void advance();
@@ -41,7 +38,6 @@ class Carrier {
   std::vector<char*> rows_;
   /// A window starts with these, for its readers: where each tile's elements are, and its size.
   std::vector<std::size_t> window_offsets_;
-  std::size_t window_hop_ = 0;
   int windows_begun_ = 0;
   std::size_t hop_;  // The one under way, or their number.
 };

@@ -12,9 +12,6 @@ namespace tessel::scatter {
 /// Counts elements from the start of a tile's roots, its leaves, or a message's part.
 using Index = std::uint32_t;
 
-/// So many reals fill a cache line.
-constexpr Index kPerLine = 8;
-
 /// How the elements of a Reduce combine.
 struct Combiner {
   /// Adds up elements that are each some f32 or f64, side by side.
@@ -54,8 +51,8 @@ class Moves {
 
   /// Later moves belong to this group. Groups must come in rising order, and may be skipped.
   void begin_group(std::size_t group) { starts_.resize(group + 1, moves_.size()); }
-  /// Long runs of consecutive indices lose their lists, and short ones are listed a line at a time.
-  /// Only appends within one row may name an index of `to` twice, and they happen in order.
+  /// Long runs of consecutive indices lose their lists. Appends happen in order, so only they may
+  /// name an index of `to` twice, and then only if that is `from`'s row too.
   void add(Action action, Selection from, Selection to, std::size_t count);
 
   std::size_t size() const { return moves_.size(); }
@@ -77,14 +74,11 @@ class Moves {
   };
   struct Move {
     Action action;
-    std::uint8_t width;  // How many consecutive elements each index stands for.
     Index count;
     Operand from, to;
   };
 
-  void add_listed(Action action, Selection from, Selection to, std::size_t count);
-  void push(Action action, Index width, Selection from, Selection to, std::size_t count);
-  Operand keep(const Selection& selection, std::size_t count, Index width);
+  Operand keep(const Selection& selection, std::size_t count);
   std::span<const Move> of_group(std::size_t group) const;
 
   std::vector<std::size_t> starts_;

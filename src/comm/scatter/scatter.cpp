@@ -26,9 +26,7 @@ Fetch::Fetch(SharedPlan plan, std::size_t element_bytes)
     : plan_(std::move(plan)), element_bytes_(element_bytes), store_(*plan_, element_bytes) {
   if (plan_->is_replicated()) return;
   schedule_ = &plan_->schedule({});
-  std::vector<std::size_t> shown;
-  for (const Schedule::Tile& tile : schedule_->tiles) shown.push_back(tile.shown_roots);
-  carrier_.emplace(plan_->team(), *schedule_, Combiner{element_bytes}, shown);
+  carrier_.emplace(plan_->team(), *schedule_, Combiner{element_bytes});
 }
 
 void Fetch::begin(Last last) {
@@ -37,9 +35,6 @@ void Fetch::begin(Last last) {
   carrier_->finish();
   for (int tile = 0; tile < plan_->tiles(); ++tile)
     carrier_->set_row(schedule_->leaves_row(tile), leaves_[tile]);
-  if (schedule_->has_window)
-    for (int tile = 0; char* const roots : carrier_->next_window())
-      carrier_->set_row(schedule_->shown_row(tile++), roots);
   carrier_->open();
 }
 
@@ -87,15 +82,13 @@ Reduce::Reduce(SharedPlan plan, Combiner combiner, Totals totals)
     return;
   }
   schedule_ = &plan_->schedule({combiner_.real_bytes > 0 ? Gaps::zeros : Gaps::skipped, totals});
-  std::vector<std::size_t> shown;
-  for (int tile = 0; tile < plan_->tiles(); ++tile) shown.push_back(plan_->leaves(tile).count);
-  carrier_.emplace(plan_->team(), *schedule_, combiner_, shown);
+  carrier_.emplace(plan_->team(), *schedule_, combiner_);
 }
 
 void Reduce::begin(Last last) {
   if (std::exchange(has_begun_, true)) return;
   finish();
-  leaves_ = carrier_ && schedule_->has_window ? carrier_->next_window() : store_.next(last);
+  leaves_ = store_.next(last);
 }
 
 void Reduce::start() {

@@ -72,7 +72,7 @@ class Reduce {
 
   /// Until `start`, a second call does nothing.
   void begin(Last last = Last::finished_with);
-  /// They move at each `begin`, and hold anything. If no leaf repeats a root, those whose roots
+  /// They may move at each `begin`, and hold anything. If no leaf repeats a root, those whose roots
   /// this worker owns may still change until `finish`.
   char* leaves(int tile) const { return leaves_[tile]; }
   void start();

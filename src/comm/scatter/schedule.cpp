@@ -17,7 +17,7 @@ using collectives::Parcel;
 using Kind = Schedule::Port::Kind;
 
 /// Some of one tile's roots, that another tile or a node of tiles has leaves for. In a parcel the
-/// roots follow it, and then the leaves' numbers if those are to be read in place.
+/// roots follow it.
 struct Request {
   int tile, owner;
   Index count;
@@ -27,7 +27,7 @@ struct Request {
 /// Whether reading these elements where they lie would bring few others with them. If so, it is
 /// cheaper than having them packed.
 bool fill_their_lines(std::span<const Index> indices) {
-  constexpr std::size_t kFew = 128, kMostWaste = 3, kMostSpread = 64;
+  constexpr std::size_t kPerLine = 8, kFew = 128, kMostWaste = 3, kMostSpread = 64;
   if (indices.size() < kFew) return false;
   const auto [low, high] = std::ranges::minmax(indices);
   if (high - low > kMostSpread * indices.size()) return false;
@@ -124,44 +124,36 @@ class Planner {
   /// Sets room aside for a request in the message for a peer, and returns its row.
   RowId add_port(Schedule::Messages& messages, int peer, const Request& request) {
     Schedule::Peer& sizes = messages.peers[peer];
-    const int shown = is_fetch() ? request.owner : request.tile;
-    const std::size_t at = request.kind == Kind::packed
-                               ? sizes.packed
-                               : shown - team_.ownership().tiles_of(team_.owner_of(shown)).begin;
+    const std::size_t at =
+        request.kind == Kind::packed
+            ? sizes.packed
+            : request.owner - team_.ownership().tiles_of(team_.owner_of(request.owner)).begin;
     (request.kind == Kind::packed ? sizes.packed : sizes.in_place) += request.count;
     return messages.ports.emplace_back(schedule_.rows++, request.kind, peer, at).row;
   }
 
-  RowId ask(int hop, const Request& request, std::span<const Index> roots,
-            std::span<const Index> numbers = {}) {
+  RowId ask(int hop, const Request& request, std::span<const Index> roots) {
     Schedule::Messages& messages = is_fetch() ? hop_at(hop).received : hop_at(hop).sent;
     const int rank = route_.next(hop, team_.owner_of(request.owner));
     const auto [asked, is_new] = asked_.try_emplace(rank, messages.peers.size());
     if (is_new) messages.peers.push_back({rank});
     collectives::Bytes& bytes = asked->second.bytes;
-    for (const auto part : {std::span<const std::byte>(std::as_bytes(std::span(&request, 1))),
-                            std::as_bytes(roots), std::as_bytes(numbers)})
+    for (const auto part :
+         {std::span<const std::byte>(std::as_bytes(std::span(&request, 1))), std::as_bytes(roots)})
       bytes.insert(bytes.end(), part.begin(), part.end());
     return add_port(messages, asked->second.peer, request);
   }
 
-  /// A window costs a second copy of the leaves, so it must serve a fair share of them.
-  Kind kind_for(const Leaves& leaves, int owner, std::span<const Index> roots,
-                std::span<const Index> numbers) const {
-    const int rank = team_.owner_of(owner), next = route_.next(0, rank);
-    if (!team_.endpoint().is_near(next)) return Kind::packed;
-    const bool suits = is_fetch()
-                           ? next == rank && fill_their_lines(roots)
-                           : 4 * leaves_of_others_ >= leaves.count && fill_their_lines(numbers);
-    return suits ? Kind::in_place : Kind::packed;
+  /// Leaves are always packed: reading those in place measured no faster.
+  Kind kind_for(int owner, std::span<const Index> roots) const {
+    const int rank = team_.owner_of(owner);
+    const bool is_next_door = team_.endpoint().is_near(rank) && route_.next(0, rank) == rank;
+    return is_fetch() && is_next_door && fill_their_lines(roots) ? Kind::in_place : Kind::packed;
   }
 
   void plan_leaves(int tile, const Leaves& leaves) {
     Schedule::Tile& planned = schedule_.tiles[tile];
     planned.of_leaves.begin_group(0);
-    leaves_of_others_ = 0;
-    for (const auto& [owner, begin, end] : leaves.owners)
-      leaves_of_others_ += own_.contains(owner) ? 0 : end - begin;
     for (const auto& [owner, begin, end] : leaves.owners) {
       const Index count = end - begin;
       const std::span roots(&leaves.roots[begin], count), numbers(&leaves.numbers[begin], count);
@@ -171,18 +163,11 @@ class Planner {
             {own_.begin + tile, count, {0, 0, roots}, own_leaves});
         continue;
       }
-      const Request request{own_.begin + tile, owner, count,
-                            kind_for(leaves, owner, roots, numbers)};
-      const bool is_packed = request.kind == Kind::packed;
-      if (is_fetch()) {
-        const Selection source{ask(0, request, roots), 0, is_packed ? roots.first(0) : roots};
-        planned.of_leaves.add(Action::copy, source, own_leaves, count);
-      } else if (is_packed) {
-        planned.of_leaves.add(Action::copy, own_leaves, {ask(0, request, roots)}, count);
-      } else {
-        ask(0, request, roots, numbers);
-        schedule_.has_window = true;
-      }
+      const Request request{own_.begin + tile, owner, count, kind_for(owner, roots)};
+      const Selection message{ask(0, request, roots), 0,
+                              roots.first(request.kind == Kind::packed ? 0 : count)};
+      planned.of_leaves.add(Action::copy, is_fetch() ? message : own_leaves,
+                            is_fetch() ? own_leaves : message, count);
     }
     const RowId row = schedule_.leaves_row(tile);
     Selection from{row, 0, leaves.repeats}, to{row, 0, leaves.originals};
@@ -202,11 +187,8 @@ class Planner {
       Contribution contribution{
           request.tile, request.count, {0, 0, reader.take<Index>(request.count)}};
       contribution.elements.row = add_port(messages, int(messages.peers.size()) - 1, request);
-      if (request.kind == Kind::in_place && is_fetch()) {
+      if (request.kind == Kind::in_place)
         contribution.elements.row = schedule_.shown_row(request.owner - own_.begin);
-      } else if (request.kind == Kind::in_place) {
-        contribution.elements.list = reader.take<Index>(request.count);
-      }
       (own_.contains(request.owner) ? to_roots_[request.owner - own_.begin]
                                     : to_forward[request.owner])
           .push_back(contribution);
@@ -294,7 +276,6 @@ class Planner {
   Schedule::Purpose purpose_;
   Schedule& schedule_;
   collectives::Run own_;
-  std::size_t leaves_of_others_ = 0;                 // On the tile in hand.
   std::map<int, Asked> asked_;                       // By rank, for the next hop.
   std::vector<std::vector<Contribution>> to_roots_;  // By this worker's tiles.
 };

@@ -78,7 +78,7 @@ struct Schedule {
   std::vector<Hop> hops;  // In the order in which they happen.
   std::vector<Tile> tiles;
   RowId rows = 0;
-  bool has_window = false;  // Whether others read this worker's leaves or roots in place.
+  bool has_window = false;  // Whether others read this worker's roots in place.
 };
 
 }  // namespace tessel::scatter

@@ -15,7 +15,6 @@ namespace tessel::sparse {
 namespace {
 
 using Run = EntryList::Run;
-using scatter::kPerLine;
 constexpr std::uint32_t kBlock = dense::Blocks::kMostElements;
 
 /// For the positions that these lists have on one side.
@@ -107,14 +106,7 @@ class Renumbering {
   void apply(std::uint32_t& number) {
     std::uint32_t& final = final_[number];
     if (final == kNone) final = next_++;
-    number = lines_.empty() ? final : final_line(final / kPerLine) * kPerLine + final % kPerLine;
-  }
-  /// Makes the lines of the fixed numbers follow the order of first use.
-  void order_lines_by_use(std::size_t lines) { lines_.assign(lines, kNone); }
-  std::uint32_t final_line(std::uint32_t line) {
-    if (lines_.empty()) return line;
-    if (lines_[line] == kNone) lines_[line] = next_++;
-    return lines_[line];
+    number = final;
   }
   void apply_to_minors(const Draft& draft, Nonzeros& nonzeros) {
     for (const Line& line : draft.lines)
@@ -123,7 +115,7 @@ class Renumbering {
 
  private:
   static constexpr std::uint32_t kNone = UINT32_MAX;
-  LargeVector<std::uint32_t> final_, lines_;
+  LargeVector<std::uint32_t> final_;
   std::uint32_t next_ = 0;
 };
 
@@ -132,51 +124,11 @@ enum class SlotOrder {
   travel,     // Keeps what order the positions have, and lets messages be copied whole.
 };
 
-/// Whether the slots would grow little if a tile had one for every position in each cache line of
-/// the vector that it touches. Lines then travel whole, which takes an eighth of the indices.
-bool fills_lines(const scatter::Leaves& slots) {
-  constexpr double kMostGrowth = 1.5;
-  std::size_t lines = 0;
-  for (const auto& [tile, begin, end] : slots.owners)
-    for (std::size_t i = begin; i < end; ++i)
-      lines += i == begin || slots.roots[i] / kPerLine != slots.roots[i - 1] / kPerLine;
-  return lines * kPerLine > slots.count && lines * kPerLine <= kMostGrowth * slots.count;
-}
-
-scatter::Leaves assign_whole_lines(const scatter::Leaves& touched, const dense::Layout& layout,
-                                   SlotOrder order, auto renumber) {
-  std::vector<scatter::Root> lines;  // The first of each.
-  Renumbering slots(touched.count);
-  for (const auto& [tile, begin, end] : touched.owners)
-    for (std::size_t i = begin; i < end; ++i) {
-      const Address first = touched.roots[i] / kPerLine * kPerLine;
-      if (i == begin || first != lines.back().index) lines.push_back({tile, first});
-      slots.fix(touched.numbers[i], (lines.size() - 1) * kPerLine + touched.roots[i] - first);
-    }
-  if (order == SlotOrder::first_use) slots.order_lines_by_use(lines.size());
-  renumber(slots);
-  std::vector<scatter::Root> roots(lines.size() * kPerLine);
-  dense::Blocks blocks;
-  std::int64_t block = -1, size = 0;
-  for (std::size_t line = 0; line < lines.size(); ++line) {
-    const auto [tile, first] = lines[line];
-    if (line == 0 || tile != lines[line - 1].tile) {
-      blocks = addressable_blocks(layout.box(tile));
-      block = -1;
-    }
-    if (std::exchange(block, first / kBlock) != first / kBlock) size = blocks[block].size();
-    for (Address k = 0; k < kPerLine && first % kBlock + k < size; ++k)
-      roots[slots.final_line(line) * kPerLine + k] = {tile, first + k};
-  }
-  return scatter::Leaves(roots);
-}
-
 /// Turns one side's provisional numbers into slots. `renumber` must apply a Renumbering to them
 /// all.
 scatter::Leaves assign_slots(Numbering numbering, const dense::Layout& layout, SlotOrder order,
                              auto renumber) {
   scatter::Leaves travel = leaves_at(layout, numbering.positions());
-  if (!layout.is_replicated() && fills_lines(travel)) return assign_whole_lines(travel, layout, order, renumber);
   if (!layout.is_replicated() && order == SlotOrder::travel &&
       std::ranges::is_sorted(travel.numbers))
     return travel;
@@ -197,7 +149,7 @@ std::vector<std::int64_t> interior_blocks(const Draft& home, const Nonzeros& non
   constexpr std::size_t kMostBlocks = 4, kEnoughNonzeros = 40'000;
   const auto own = std::ranges::find(slots.owners, tile, &scatter::Leaves::Owner::tile);
   if (own == slots.owners.end() || slots.owners.size() == 1) return {};
-  std::vector<char> is_own(slots.count);
+  std::vector<char> is_own(slots.numbers.size());
   for (std::size_t i = own->begin; i < own->end; ++i) is_own[slots.numbers[i]] = true;
   const auto is_interior = [&](const Line& line) {
     return std::ranges::all_of(std::span(&nonzeros.minors[line.begin], line.size),
