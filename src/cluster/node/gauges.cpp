@@ -8,7 +8,7 @@
 #include <cstdio>
 #include <ctime>
 #include <fstream>
-#include <iterator>
+#include <map>
 #include <sstream>
 
 #include "base/file.h"
@@ -24,19 +24,18 @@ double seconds_on(clockid_t clock) {
   return now.tv_sec + 1e-9 * now.tv_nsec;
 }
 
-/// The numbers of the first line that has any after `label`, padded with zeros. A kernel that does
-/// not keep some count then seems healthy.
-std::vector<double> numbers_in(const std::string& path, std::string_view label = "") {
-  constexpr std::size_t kMostNeeded = 12;
-  std::ifstream file(path);
-  std::vector<double> numbers;
-  for (std::string line; numbers.empty() && std::getline(file, line);) {
-    if (!line.starts_with(label)) continue;
-    std::istringstream words(line.substr(label.size()));
-    numbers.assign(std::istream_iterator<double>(words), {});
+/// The kernel's counts for TCP, by name. One that it does not keep reads as 0, which is healthy.
+std::map<std::string, double> tcp_counts() {
+  std::map<std::string, double> counts;
+  for (const char* path : {"/proc/net/snmp", "/proc/net/netstat"}) {
+    std::ifstream file(path);
+    for (std::string heads, values; std::getline(file, heads) && std::getline(file, values);) {
+      if (!heads.starts_with("Tcp")) continue;
+      std::istringstream names(heads), numbers(values);
+      for (std::string name, number; names >> name && numbers >> number;) counts[name] = std::atof(number.c_str());
+    }
   }
-  numbers.resize(kMostNeeded);
-  return numbers;
+  return counts;
 }
 
 /// Each step needs the one before, so this times the clock, whatever shares the core or the memory.
@@ -84,9 +83,10 @@ void Gauges::take_sample() {
   running_.round_trip_s = 0;
   sample.time_s = seconds_on(CLOCK_MONOTONIC);
   sample_processors(sample);
-  const std::vector<double> segments = numbers_in("/proc/net/snmp", "Tcp:");
-  sample.sent = segments[10];
-  sample.resent = segments[11];
+  std::map<std::string, double> tcp = tcp_counts();
+  sample.sent = tcp["OutSegs"];
+  // A busy receiver has segments sent again that were only late, and then says so with a D-SACK.
+  sample.lost = tcp["RetransSegs"] - std::max(tcp["TCPDSACKRecv"], tcp["TCPDSACKRecvSegs"]);
   for (int i = 0; i < 2; ++i) keep_best(sample.loop_s, time_a_loop());
 
   // The workers may have started since the first sample.
@@ -99,7 +99,9 @@ void Gauges::take_sample() {
 void Gauges::sample_processors(Sample& sample) const {
   sample.own_s = seconds_on(CLOCK_PROCESS_CPUTIME_ID);
   for (pid_t pid : workers_) {
-    sample.queued_s.push_back(1e-9 * numbers_in(fmt::format("/proc/{}/schedstat", pid))[1]);
+    double ran_ns = 0, queued_ns = 0;
+    std::ifstream(fmt::format("/proc/{}/schedstat", pid)) >> ran_ns >> queued_ns;
+    sample.queued_s.push_back(1e-9 * queued_ns);
     if (clockid_t clock; ::clock_getcpuclockid(pid, &clock) == 0) sample.own_s += seconds_on(clock);
   }
   const cpu_set_t allowed = allowed_processors();
@@ -138,14 +140,15 @@ double Gauges::starvation_between(const Sample& first, const Sample& last) const
 protocol::Health Gauges::health_between(const Sample& first, const Sample& last) const {
   const auto gain = [&](auto total) { return double(last.*total - first.*total); };
   const double seconds = gain(&Sample::time_s);
+  const double lost = std::max(0.0, gain(&Sample::lost));
   protocol::Health health{
       .processors = name_processors(),
       .starved = float(starvation_between(first, last)),
       .disk_busy = float(gain(&Sample::busy_ticks) / gain(&Sample::ticks)),
       .held = float(gain(&Sample::held_ticks) / gain(&Sample::ticks)),
       .written_bytes = float(disk_.bytes - bytes_before_),
-      .resent_per_s = float(gain(&Sample::resent) / seconds),
-      .resent_share = float(gain(&Sample::resent) / std::max(1.0, gain(&Sample::sent)))};
+      .lost_per_s = float(lost / seconds),
+      .lost_share = float(lost / std::max(1.0, gain(&Sample::sent)))};
   for (auto sample = samples_.begin() + 1; sample != samples_.end(); ++sample) {
     keep_best(health.loop_s, sample->loop_s);
     keep_best(health.round_trip_s, sample->round_trip_s);

@@ -23,9 +23,9 @@ struct Health {
   float disk_busy = 0, held = 0;  // The latter is the share in which workers waited for a save.
   float written_bytes = 0;        // In the whole epoch.
   float round_trip_s = 0;         // The best to any of a few other machines, or 0 if none answered.
-  float resent_per_s = 0, resent_share = 0;  // TCP segments; the share is of those sent.
+  float lost_per_s = 0, lost_share = 0;  // TCP segments; the share is of those sent.
   TESSEL_FIELDS(processors, starved, loop_s, disk_busy, held, written_bytes, round_trip_s,
-                resent_per_s, resent_share)
+                lost_per_s, lost_share)
 };
 
 enum class Resource : std::uint8_t { processor, disk, network };
