@@ -108,6 +108,7 @@ void Conductor::release(const Report& recorded) {
                     "the checkpoint was not copied to the archive: " + recorded.archive_error});
   }
   stopped_ = last_commit_;
+  archived_ = last_commit_ && recorded.archive_error.empty();
   if (stopped_) return;
   // After a hastened save, workers may be further ahead than an interval.
   const std::int64_t reachable = gate_.saved + kMaxUnsavedIterations;

@@ -44,6 +44,8 @@ class Conductor {
   bool computing() const { return computing_; }
   bool awaits_spares() const { return acceptance_.has_value(); }
   const Pace& pace() const { return pace_; }
+  /// Its last save is in the archive too.
+  bool archived() const { return archived_; }
   bool stopped() const { return stopped_; }
   /// The latest iteration that this epoch has saved, if any.
   std::optional<std::int64_t> saved() const { return saved_; }
@@ -77,7 +79,7 @@ class Conductor {
   bool hastened_ = false;  // The save that `gate_` names.
   std::int64_t since_save_ = 0, since_archive_ = 0;
   std::optional<int> stopping_for_;
-  bool last_commit_ = false;
+  bool last_commit_ = false, archived_ = false;
 };
 
 }  // namespace tessel::protocol

@@ -1,5 +1,7 @@
 #include "cluster/protocol/coordinator.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/overloaded.h"
@@ -223,12 +225,15 @@ void Coordinator::stop() {
     phase->conductor.stop();
     if (!phase->conductor.stopped()) return;
   }
-  std::string saved = std::to_string(audience_.saved());
-  finish({.status = ExitStatus::try_later,
-          .stopped = true,
-          .message = audience_.saved() > 0 ? "the job was stopped with iteration " + saved +
-                                                 " saved; the same command resumes it"
-                                           : "the job was stopped with nothing saved"});
+  std::string message = "the job was stopped with nothing saved";
+  if (const std::int64_t saved = audience_.saved(); saved > 0) {
+    // Only a running epoch can write to the archive.
+    const bool needs_these_disks = !job_.archive.empty() && saved > job_.archived.iteration &&
+                                   !(conductor() && conductor()->archived());
+    message = fmt::format("the job was stopped with iteration {} saved; the same command resumes it{}", saved,
+                          needs_these_disks ? ", but the archive may lack it, so keep these machines" : "");
+  }
+  finish({.status = ExitStatus::try_later, .stopped = true, .message = std::move(message)});
   if (audience_.empty()) dismiss();
 }
 

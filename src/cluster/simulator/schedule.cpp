@@ -146,7 +146,7 @@ class Schedule {
     cluster_.client->watcher.stop();
     while (cluster_.client->alive() && !finished()) run_for(100ms);
     if (finished()) return;
-    // If the job was finishing just then, the client may not have heard, and was promised nothing.
+    // Unless the user was told that the archive may be behind, or heard nothing.
     if (cluster_.outcome->message.ends_with("the same command resumes it")) {
       for (Cluster::Host& host : cluster_.hosts) host.drive.platter = {};
     }
