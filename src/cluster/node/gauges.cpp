@@ -32,7 +32,8 @@ std::map<std::string, double> tcp_counts() {
     for (std::string heads, values; std::getline(file, heads) && std::getline(file, values);) {
       if (!heads.starts_with("Tcp")) continue;
       std::istringstream names(heads), numbers(values);
-      for (std::string name, number; names >> name && numbers >> number;) counts[name] = std::atof(number.c_str());
+      for (std::string name, number; names >> name && numbers >> number;)
+        counts[name] = std::atof(number.c_str());
     }
   }
   return counts;
@@ -85,8 +86,9 @@ void Gauges::take_sample() {
   sample_processors(sample);
   std::map<std::string, double> tcp = tcp_counts();
   sample.sent = tcp["OutSegs"];
-  // A busy receiver has segments sent again that were only late, and then says so with a D-SACK.
-  sample.lost = tcp["RetransSegs"] - std::max(tcp["TCPDSACKRecv"], tcp["TCPDSACKRecvSegs"]);
+  // Only losses that took a timer to notice. Healthy links resend much else: segments that were
+  // merely late, bursts that overran a buffer, and calls to machines that are down.
+  sample.lost = tcp["TCPLossProbeRecovery"] + tcp["TCPTimeouts"] - tcp["TCPSpuriousRTOs"] - tcp["TCPSynRetrans"];
   for (int i = 0; i < 2; ++i) keep_best(sample.loop_s, time_a_loop());
 
   // The workers may have started since the first sample.
@@ -141,14 +143,13 @@ protocol::Health Gauges::health_between(const Sample& first, const Sample& last)
   const auto gain = [&](auto total) { return double(last.*total - first.*total); };
   const double seconds = gain(&Sample::time_s);
   const double lost = std::max(0.0, gain(&Sample::lost));
-  protocol::Health health{
-      .processors = name_processors(),
-      .starved = float(starvation_between(first, last)),
-      .disk_busy = float(gain(&Sample::busy_ticks) / gain(&Sample::ticks)),
-      .held = float(gain(&Sample::held_ticks) / gain(&Sample::ticks)),
-      .written_bytes = float(disk_.bytes - bytes_before_),
-      .lost_per_s = float(lost / seconds),
-      .lost_share = float(lost / std::max(1.0, gain(&Sample::sent)))};
+  protocol::Health health{.processors = name_processors(),
+                          .starved = float(starvation_between(first, last)),
+                          .disk_busy = float(gain(&Sample::busy_ticks) / gain(&Sample::ticks)),
+                          .held = float(gain(&Sample::held_ticks) / gain(&Sample::ticks)),
+                          .written_bytes = float(disk_.bytes - bytes_before_),
+                          .lost_per_s = float(lost / seconds),
+                          .lost_share = float(lost / std::max(1.0, gain(&Sample::sent)))};
   for (auto sample = samples_.begin() + 1; sample != samples_.end(); ++sample) {
     keep_best(health.loop_s, sample->loop_s);
     keep_best(health.round_trip_s, sample->round_trip_s);

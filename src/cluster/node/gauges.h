@@ -28,7 +28,7 @@ class Gauges {
  private:
   /// Running totals at the end of one second, and the best times within it.
   struct Sample {
-    double time_s = 0, sent = 0, lost = 0;  // The latter are TCP segments.
+    double time_s = 0, sent = 0, lost = 0;  // The latter are of TCP.
     // Of the node's processors: in use, in use by the job, and taken by other virtual machines.
     double used_s = 0, own_s = 0, stolen_s = 0;
     std::vector<double> queued_s;  // For each worker, while it was ready to run.

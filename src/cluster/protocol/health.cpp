@@ -31,9 +31,9 @@ const char* name_of(Resource resource) {
 
 Baseline::Baseline(std::span<const Health> machines, double iterations_per_s)
     : iterations_per_s_(iterations_per_s) {
-  for (auto gauge : {&Health::starved, &Health::loop_s, &Health::disk_busy, &Health::held,
-                     &Health::written_bytes, &Health::round_trip_s, &Health::lost_per_s,
-                     &Health::lost_share})
+  for (auto gauge :
+       {&Health::starved, &Health::loop_s, &Health::disk_busy, &Health::held,
+        &Health::written_bytes, &Health::round_trip_s, &Health::lost_per_s, &Health::lost_share})
     median_.*gauge = median_of(machines, gauge);
   for (const Health& machine : machines) processors_.insert(machine.processors);
 }
@@ -89,13 +89,13 @@ std::optional<Slowness> Baseline::judge_delay(const Health& machine) const {
 }
 
 std::optional<Slowness> Baseline::judge_loss(const Health& machine) const {
-  // A loss costs from a round trip to TCP's shortest timeout of 200 ms. The share seems small, but
-  // what is sent is counted in segments, and what is lost mostly in whole messages.
-  constexpr double kLeastShare = 0.0003, kSecondsEach = 0.05;
+  // A loss costs from a few round trips to TCP's shortest timeout of 200 ms. The share seems small,
+  // but what is sent is counted in segments, and what is lost in whole messages.
+  constexpr double kLeastShare = 0.0001, kSecondsEach = 0.05;
   if (machine.lost_share < std::max(kLeastShare, kOutlier * median_.lost_share))
     return std::nullopt;
   return Slowness{Resource::network, (machine.lost_per_s - median_.lost_per_s) * kSecondsEach,
-                  fmt::format("it loses {:.0f} packets a second, and the others {:.0f}",
+                  fmt::format("lost packets stall it {:.0f} times a second, and the others {:.0f}",
                               machine.lost_per_s, median_.lost_per_s)};
 }
 
