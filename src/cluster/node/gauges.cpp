@@ -88,7 +88,8 @@ void Gauges::take_sample() {
   sample.sent = tcp["OutSegs"];
   // Only losses that took a timer to notice. Healthy links resend much else: segments that were
   // merely late, bursts that overran a buffer, and calls to machines that are down.
-  sample.lost = tcp["TCPLossProbeRecovery"] + tcp["TCPTimeouts"] - tcp["TCPSpuriousRTOs"] - tcp["TCPSynRetrans"];
+  sample.lost = tcp["TCPLossProbeRecovery"] + tcp["TCPTimeouts"] - tcp["TCPSpuriousRTOs"] -
+                tcp["TCPSynRetrans"];
   for (int i = 0; i < 2; ++i) keep_best(sample.loop_s, time_a_loop());
 
   // The workers may have started since the first sample.

@@ -230,8 +230,9 @@ void Coordinator::stop() {
     // Only a running epoch can write to the archive.
     const bool needs_these_disks = !job_.archive.empty() && saved > job_.archived.iteration &&
                                    !(conductor() && conductor()->archived());
-    message = fmt::format("the job was stopped with iteration {} saved; the same command resumes it{}", saved,
-                          needs_these_disks ? ", but the archive may lack it, so keep these machines" : "");
+    message = fmt::format(
+        "the job was stopped with iteration {} saved; the same command resumes it{}", saved,
+        needs_these_disks ? ", but the archive may lack it, so keep these machines" : "");
   }
   finish({.status = ExitStatus::try_later, .stopped = true, .message = std::move(message)});
   if (audience_.empty()) dismiss();

@@ -1,0 +1,45 @@
+# Finding the machine that holds a job back
+
+## The problem
+On separate machines one slow disk took a job from 142 iterations a second to 5.5, while the progress line said 21 to 31, and nothing named the machine. Among 2,000 machines one is always slow.
+
+## Which machine
+| Way | Verdict |
+|---|---|
+| Whom do the workers wait for? | Not built. It names the machine with the heaviest tiles as readily as a sick one, and a spare given those tiles would be named next |
+| Is the job slower than it was? | Not built. It misses a machine that was slow from the start, and programs have phases |
+| **Gauges that do not depend on the share of the work, against the median machine** | Chosen. It also says *what* is slow. It misses what has no gauge: slow memory, a narrow link, RDMA |
+
+Each gauge was wrong at first in some way.
+- **Processor.** The time that a worker spends in the run queue also counts its own siblings, so a crowded machine with heavy tiles would look sick. It now counts only as far as other programs have run on those cores.
+  Nodes on the same cores are not compared at all, since moving ranks among them cures nothing.
+- **Disk.** With 5 s of evidence, a few of a million simulated schedules swapped out a healthy machine whose disk had stalled for about 3 s, which a window of 3 s smears into 5. It is now 8 s.
+  The same schedules showed that a slow machine must rank *above* one that is suspected of a broken link, or the swap brings back the machine that stops the job.
+- **Loss** took three tries on real machines, at 1% loss:
+
+  | Counted, for each 100,000 segments sent | The lossy machine | Healthy ones | Outcome |
+  |---|---|---|---|
+  | Segments sent again | 80-130 | up to 230 | Missed. Healthy ones resend what was only late |
+  | The same, less those that the receiver already had | 87 | up to 148, in bursts | **A healthy machine was swapped out** |
+  | Losses that took a timer to notice | 38-55 | at most 2 | Kept; the limit is 10 |
+
+## When to swap
+A swap costs a restart, which is timed in each epoch, and the iterations since the last save. It is made when the straggler has wasted that much (ski rental), unless the job will end first.
+If another straggler shows at once, the price doubles, so a symptom that follows the tiles costs a logarithmic number of restarts. A slow *coordinator* resigns, because every save passes through it even if it is a spare.
+
+## Measured
+The main job's `grid` at 128^3: 12 processes on 6 two-core virtual machines with 3 spares, one run of each condition. An undisturbed twin ran beside it on 9 other machines, gave the same bytes, and kept its machines.
+Speeds drift: in the first run the twin itself fell from 64 iterations a second to 50-57.
+
+| On one machine | Iterations a second before | While slow | Computing again after | Then | The twin then |
+|---|---|---|---|---|---|
+| Two programs that spin | 62 | 56 | 12 s | 54 | 51 |
+| 20 ms of delay, on the coordinator's | 54 | 20 | 13 s | 51 | 56 |
+| Disk at 2 MiB/s | 51 | under 10 | 11 s | 47 | 55 |
+| 1% loss (a later run) | 57 | 20 | 11 s | 52 | 69, as before |
+| An idle spare: that disk, at 20 operations a second | 56 | 58 | | | |
+| An idle spare: 500 ms of delay | 56 | 57 | | | |
+
+So it came back to 87-94% of its own speed before, each time on a different spare. The spinning programs cost this job only a tenth, because it mostly waits for the network; the gauge does not know that, and put it at half.
+
+The rate that is shown is now measured from one save to another, so the waits count in full. It was within a tenth of the true rate wherever that had been steady for ten seconds, and lags by about as long.
