@@ -36,5 +36,5 @@ loop; but it broke others, which index with `a[k]` and had been safe because the
 kept scalar, and **nothing rules the fault out elsewhere**: that is why half of the complex programs are built with optimisation.
 
 **Wrong guesses.** The first 1,500 programs looked broad, but `explain` showed that hardly any reached a prepared product or a pipeline of stencils. Themes
-aimed at those found three wrong answers in their first sixty programs. And NumPy is not always the fixed point: its complex product fuses multiply-adds for
+aimed at those found a wrong answer in three of their first sixty programs. And NumPy is not always the fixed point: its complex product fuses multiply-adds for
 some strides only, so the model spells that product out.
