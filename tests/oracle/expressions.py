@@ -294,7 +294,7 @@ class Expressions:
             return cast(cast(flag, "int"), type)
         x = self.number(type, scope, depth - 1)
         if type in FLOATS and self.chance(0.1):
-            return combine(f"copysign({type}(1), {{}})", f"sign_bit({{}})", type, x)
+            return combine(f"copysign({type}(1), {{}})", "sign_bit({})", type, x)
         convert = CONVERT[type]
         forms = [("(-{})", "(-{})"), ("abs({})", "abs({})"), ("({}^2)", "np.square({})")]
         forms += [
