@@ -26,9 +26,6 @@ namespace {
 
 using namespace fmt::literals;
 
-/// The loop stays whole until the vectoriser has seen it, and is then unrolled if it is short.
-constexpr const char* kVectorLoop = "#pragma GCC ivdep\n#pragma GCC unroll 4\n";
-
 class LineWriter {
  public:
   /// `target` is the operand that a scan stores to.
@@ -130,9 +127,9 @@ class LineWriter {
           "type"_a = writer_.type(lanes.type()), "put"_a = lanes.put("lanes"),
           "get"_a = lanes.get("lanes"), "stored"_a = stored,
           "store"_a = writer_.copy(stored, "state", writer_.type_of(steps_.state)),
-          "each"_a = each_lane(count),
+          "each"_a = each_lane(count, width / 4),
           "rows"_a = each_row((target_ ? prefetches(std::to_string(width)) : "") +
-                              each_lane(count) + at("start + l", take_in_lane(lanes))));
+                              each_lane(count, width / 4) + at("start + l", take_in_lane(lanes))));
     };
     return fmt::format(
         "int64_t start = 0;\nfor (; start + {0} <= length; start += {0})\n{1}"
@@ -148,8 +145,12 @@ class LineWriter {
     return code;
   }
 
-  static std::string each_lane(const std::string& count) {
-    return fmt::format("{}for (int64_t l = 0; l < {}; ++l)\n", kVectorLoop, count);
+  /// The loop stays whole until the vectoriser has seen it, if it has more than `most_vectors`
+  /// lanes, and is then unrolled.
+  static std::string each_lane(const std::string& count, int most_vectors = 4) {
+    return fmt::format(
+        "#pragma GCC ivdep\n#pragma GCC unroll {}\nfor (int64_t l = 0; l < {}; ++l)\n",
+        most_vectors, count);
   }
 
   /// Short lines do not repay setting up lanes.
