@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
 #include "base/errors.h"
 #include "base/overloaded.h"
@@ -23,6 +24,7 @@ class Contract {
       Visible visible = globals;
       visible.variables.insert(function.parameters.begin(), function.parameters.end());
       visible.arrays.insert(function.array_parameters.begin(), function.array_parameters.end());
+      if (function.pure) visible.arrays = {function.tables.begin(), function.tables.end()};
       visible.result = &function.result;
       visible.pure = function.pure;
       verify(function.body, visible);
@@ -46,6 +48,7 @@ class Contract {
 
   void verify(const Reduction& reduction, Visible visible) {
     visible.pure = true;
+    visible.arrays.clear();
     visible.result = &reduction.result;
     visible.variables.insert(reduction.parameters.begin(), reduction.parameters.end());
     visible.variables.insert(reduction.state);
@@ -68,6 +71,7 @@ class Contract {
   void verify(const Stmt& statement, Visible& visible) {
     match(
         statement.node, [&](const Parallel& store) { verify(store, visible); },
+        [&](const Assemble& assemble) { verify(assemble, visible); },
         [&](const Loop& loop) { verify(loop, visible); },
         [&](const auto& node) {
           tree::for_each_expression(statement, [&](const Expr& expr) { verify(expr, visible); });
@@ -81,6 +85,15 @@ class Contract {
     for (const Expr& subscript : store.subscripts) verify(subscript, visible);
     verify(store.value, visible);
     TESSEL_CHECK(store.value.type == program_.arrays[store.array].element, "a store's type");
+  }
+
+  void verify(const Assemble& assemble, Visible visible) {
+    enter(assemble.domain, visible);
+    verify(assemble.row, visible);
+    TESSEL_CHECK(
+        visible.arrays.contains(assemble.array) && assemble.row.op == Op::extern_call &&
+            program_.externs[assemble.row.id].entry == program_.arrays[assemble.array].element,
+        "a row's type");
   }
 
   void verify(const Loop& loop, Visible visible) {
@@ -168,7 +181,7 @@ class Contract {
 
   void verify_subscripts(ArrayId array, const std::vector<Expr>& subscripts,
                          const Visible& visible) {
-    TESSEL_CHECK(!visible.pure && visible.arrays.contains(array), "an array is in scope");
+    TESSEL_CHECK(visible.arrays.contains(array), "an array is in scope");
     TESSEL_CHECK(
         std::ranges::count(subscripts, Type::integer(), &Expr::type) == program_.arrays[array].rank,
         "an int for each dimension");
@@ -180,6 +193,18 @@ class Contract {
       return value.type == program_.variables[parameter].type;
     };
     TESSEL_CHECK(std::ranges::equal(values, parameters, fits), "the types of arguments");
+  }
+
+  void verify_call(const Expr& call) {
+    const Function& function = program_.functions[FunctionId(call.id)];
+    const auto tables = std::ranges::find_if(call.operands, is_table);
+    verify_arguments({call.operands.begin(), tables}, function.parameters);
+    auto fits = [&](const Expr& table, ArrayId parameter) {
+      const Array& array = program_.arrays[parameter];
+      return table.type == Type::table(array.element) && std::ssize(table.operands) == array.rank;
+    };
+    TESSEL_CHECK(std::ranges::equal(std::span(tables, call.operands.end()), function.tables, fits),
+                 "a call's tables");
   }
 
   void verify(const Reduce& use, const Visible& outer) {
@@ -206,8 +231,10 @@ class Contract {
     if (expr.op == Op::region_of)
       TESSEL_CHECK(visible.arrays.contains(ArrayId(expr.id)), "an array is in scope");
     if (expr.op == Op::element) verify_subscripts(ArrayId(expr.id), expr.operands, visible);
-    if (expr.op == Op::call)
-      verify_arguments(expr.operands, program_.functions[FunctionId(expr.id)].parameters);
+    if (expr.op == Op::call) verify_call(expr);
+    TESSEL_CHECK(expr.op == Op::call || expr.op == Op::extern_call ||
+                     std::ranges::none_of(expr.operands, is_table),
+                 "a table is only an argument");
     TESSEL_CHECK(is_well_typed(expr), "an expression's type");
   }
 
@@ -266,7 +293,8 @@ class Contract {
       case axis:
         return expr.id < in[0].type.length;
       case element:
-        return type == program_.arrays[ArrayId(expr.id)].element;
+        return (is_table(expr) ? type.fields[0] : type) ==
+               program_.arrays[ArrayId(expr.id)].element;
       case reduce:
         return type == program_.reductions[expr.reduce.at(0).reduction].result;
       default:

@@ -113,6 +113,23 @@ TEST(Check, OnlyUpdatesThatCanCollideBecomeReductions) {
   EXPECT_TRUE(uses(checked(start + "a[i + j, 0] += 1").main, Op::reduce));
 }
 
+TEST(Check, ALoopRunsInStepOnlyIfItsIndicesCanSeeOneAnother) {
+  const auto loops_in_main = [](const std::string& body) {
+    int count = 0;
+    const tree::Program program = checked(
+        "region Line = [0..9]\nvar a, b: [Line] int border 0\n"
+        "[i in Line] while a < i { " +
+        body + " }");
+    tree::for_each_statement(program.main, [&](const tree::Stmt& statement) {
+      count += std::holds_alternative<tree::Loop>(statement.node);
+    });
+    return count;
+  };
+  EXPECT_EQ(loops_in_main("a += 1 + b@1 + b[a] + sum(b[a[i]..a[i] + 3])"), 0);
+  EXPECT_EQ(loops_in_main("a += 1 + a@1"), 1);
+  EXPECT_EQ(loops_in_main("a += 1; b[a] += 1"), 1);
+}
+
 // The fuzzer found these, as stack overflows under AddressSanitizer.
 TEST(Check, SignaturesThatUseThemselvesAreRefused) {
   EXPECT_THAT(mistake_in("fn f(y: [f(4)] f64) { }"), testing::HasSubstr("too-complex"));
