@@ -19,7 +19,7 @@ Each gauge was wrong at first in some way.
 
   | Counted, for each 100,000 segments sent | The lossy machine | Healthy ones | Outcome |
   |---|---|---|---|
-  | Segments sent again | 80-130 | up to 230 | Missed. Healthy ones resend what was only late |
+  | Segments sent again | 80-130 | up to 215 | Missed. Healthy ones resend what was only late |
   | The same, less those that the receiver already had | 87 | up to 148, in bursts | **A healthy machine was swapped out** |
   | Losses that took a timer to notice | 38-55 | at most 2 | Kept; the limit is 10 |
 
@@ -40,6 +40,7 @@ Speeds drift: in the first run the twin itself fell from 64 iterations a second 
 | An idle spare: that disk, at 20 operations a second | 56 | 58 | | | |
 | An idle spare: 500 ms of delay | 56 | 57 | | | |
 
-So it came back to 87-94% of its own speed before, each time on a different spare. The spinning programs cost this job only a tenth, because it mostly waits for the network; the gauge does not know that, and put it at half.
+That run also priced a stall, at 0.16 s; the rule had assumed 0.05, and now takes 0.1.
+The job came back to 87-94% of its own speed before, each time on a different spare. The spinning programs cost this job only a tenth, because it mostly waits for the network; the gauge does not know that, and put it at half.
 
 The rate that is shown is now measured from one save to another, so the waits count in full. It was within a tenth of the true rate wherever that had been steady for ten seconds, and lags by about as long.

@@ -91,7 +91,7 @@ std::optional<Slowness> Baseline::judge_delay(const Health& machine) const {
 std::optional<Slowness> Baseline::judge_loss(const Health& machine) const {
   // A loss costs from a few round trips to TCP's shortest timeout of 200 ms. The share seems small,
   // but what is sent is counted in segments, and what is lost in whole messages.
-  constexpr double kLeastShare = 0.0001, kSecondsEach = 0.05;
+  constexpr double kLeastShare = 0.0001, kSecondsEach = 0.1;
   if (machine.lost_share < std::max(kLeastShare, kOutlier * median_.lost_share))
     return std::nullopt;
   return Slowness{Resource::network, (machine.lost_per_s - median_.lost_per_s) * kSecondsEach,
