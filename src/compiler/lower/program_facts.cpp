@@ -79,6 +79,8 @@ std::set<tree::ArrayId> ProgramFacts::arrays_stored_by(const tree::Stmt& stmt) c
   std::set<tree::ArrayId> stored;
   any_reached(stmt, [&](const tree::Stmt& inner) {
     if (const auto* store = std::get_if<tree::Parallel>(&inner.node)) stored.insert(store->array);
+    if (const auto* declare = std::get_if<tree::DeclareArray>(&inner.node))
+      stored.insert(declare->array);
     return false;
   });
   return stored;

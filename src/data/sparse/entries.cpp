@@ -121,6 +121,11 @@ void EntryList::drop_zeros(const Type& element, Zeros zeros) {
   if (!is_zero) return;
   std::size_t kept = 0;
   const auto sift = [&](auto bytes, auto test) {
+    const std::byte* const first = value(0);
+    for (const std::size_t count = size(); kept < count && !test(first + kept * bytes, bytes);)
+      ++kept;
+    if (kept == size()) return;
+    kept = 0;
     for (Run& run : runs_) {
       for (std::size_t i = std::exchange(run.begin, kept); i < run.end; ++i) {
         if (test(value(i), bytes)) continue;

@@ -14,10 +14,17 @@ namespace {
 using Turn = std::int64_t;
 using Values = LargeVector<std::byte>;
 
+/// The vector's own growth would move its elements one by one.
 template <class Value>
 void extend(LargeVector<Value>& vector, std::span<const Value> more) {
-  vector.resize(vector.size() + more.size());
-  std::ranges::copy(more, vector.end() - more.size());
+  const std::size_t size = vector.size();
+  if (size + more.size() > vector.capacity()) {
+    LargeVector<Value> larger(4 * size + more.size());
+    std::ranges::copy(vector, larger.begin());
+    vector.swap(larger);
+  }
+  vector.resize(size + more.size());
+  std::ranges::copy(more, vector.begin() + size);
 }
 
 template <class From, class To>
@@ -97,9 +104,11 @@ void sort_by_position(UpdateList& list, auto bytes) {
   }
   std::vector<std::pair<std::int64_t, std::size_t>> order;
   for (std::size_t begin = 0; const std::size_t end : ends) {
-    order.clear();
-    for (std::size_t i = begin; i < end; ++i) order.emplace_back(dealt.positions[i], i);
-    if (order.size() > 1 && order.back() < order.front()) std::ranges::reverse(order);
+    order.resize(end - begin);
+    // Nearly falling is as common as nearly rising: a ray may run either way.
+    const bool falls = end > begin && dealt.positions[end - 1] < dealt.positions[begin];
+    for (std::size_t i = begin; i < end; ++i)
+      order[falls ? end - 1 - i : i - begin] = {dealt.positions[i], i};
     if (!std::ranges::is_sorted(order)) std::ranges::sort(order);
     for (const auto& [position, from] : order) {
       list.positions[begin] = position;
@@ -113,20 +122,20 @@ void sort_by_position(UpdateList& list, auto bytes) {
 EntryList as_entries(UpdateList list, std::int64_t columns, auto bytes, const Merge* merge) {
   LargeVector<EntryList::Run> runs;
   std::size_t kept = 0;
-  std::int64_t last = -1, row_start = 0;
-  for (std::size_t i = 0; i < list.positions.size(); ++i) {
-    const std::int64_t position = list.positions[i];
-    if (std::exchange(last, position) == position && merge) {
-      (*merge)(&list.values[(kept - 1) * bytes], &list.values[i * bytes]);
-      continue;
+  std::int64_t* const positions = list.positions.data();
+  std::byte* const values = list.values.data();
+  for (std::size_t i = 0, count = list.positions.size(); i < count; runs.back().end = kept) {
+    const std::int64_t row = positions[i] / columns, start = row * columns;
+    runs.push_back({row, kept});
+    for (std::int64_t last = -1; i < count && positions[i] - start < columns; ++i) {
+      const std::int64_t column = positions[i] - start;
+      if (std::exchange(last, column) == column && merge) {
+        (*merge)(values + (kept - 1) * bytes, values + i * bytes);
+        continue;
+      }
+      if (kept < i) std::memcpy(values + kept * bytes, values + i * bytes, bytes);
+      positions[kept++] = column;
     }
-    if (runs.empty() || position - row_start >= columns) {
-      runs.push_back({position / columns, kept, kept});
-      row_start = runs.back().row * columns;
-    }
-    list.positions[kept] = position - row_start;
-    if (kept < i) std::memcpy(&list.values[kept * bytes], &list.values[i * bytes], bytes);
-    runs.back().end = ++kept;
   }
   list.positions.resize(kept);
   list.values.resize(kept * bytes);
@@ -151,10 +160,15 @@ void UpdateList::add(Turn turn, std::span<const std::int64_t> more, const char* 
   positions.resize(count + more.size());
   values.resize(positions.size() * bytes);
   with_size(bytes, [&](auto size) {
-    for (std::size_t i = 0; i < more.size(); count += more[i++] >= 0) {
-      positions[count] = more[i];
-      std::memcpy(&values[count * size], their_values + i * size, size);
+    std::int64_t* const to = positions.data();
+    std::byte* const to_values = values.data();
+    std::size_t next = count;
+    for (const std::int64_t position : more) {
+      to[next] = position;
+      std::memcpy(to_values + next * size, std::exchange(their_values, their_values + size), size);
+      next += position >= 0;
     }
+    count = next;
   });
   positions.resize(count);
   values.resize(count * bytes);

@@ -98,11 +98,14 @@ class Formats {
     panel = {};
     if (lines.empty()) return;
     std::uint32_t low = UINT32_MAX, high = 0;
-    for (const Line& line : lines)
-      for (const std::uint32_t minor : std::span(minors_ + line.begin, line.size)) {
-        low = std::min(low, minor);
-        high = std::max(high, minor);
-      }
+    const auto note = [&](std::uint32_t minor) {
+      low = std::min(low, minor);
+      high = std::max(high, minor);
+    };
+    for (const std::vector<Line>* listed : {&dia, &sell, &csr, &coo})
+      for (const Line& line : *listed)
+        std::ranges::for_each(std::span(minors_ + line.begin, line.size), note);
+    for (const Line& run : dense) note(minors_[run.begin]);  // No other is stored.
     const auto [first, last] = std::ranges::minmax(lines, {}, &Line::major);
     TESSEL_CHECK(last.major - first.major <= UINT16_MAX, "a panel's majors are far apart");
     panel = {.bands = std::uint32_t(dia.size() / kLanes),

@@ -91,7 +91,8 @@ void cut_into_panels(Draft& draft) {
 
 /// Whether nearly all entries follow their neighbours in a row without a gap.
 bool is_made_of_runs(const EntryList& list) {
-  const auto columns = list.columns();
+  constexpr std::size_t kSample = 1 << 16;
+  const auto columns = list.columns().first(std::min(list.size(), kSample));
   std::size_t gaps = 0;
   for (std::size_t i = 1; i < columns.size(); ++i) gaps += columns[i] != columns[i - 1] + 1;
   return gaps < columns.size() / 16;

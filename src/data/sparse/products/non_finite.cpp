@@ -53,11 +53,8 @@ void NonFinite::forget() { std::ranges::fill(tiles_, Tile{}); }
 
 template <class Real>
 void NonFinite::inspect(Tile& own, std::int64_t block, std::span<const Real> reals) const {
-  // Below this, an underflow in the vector changes a term by less than the smallest normal number.
-  constexpr double kHuge = 0x1p52;
   const auto is_tiny = [](Real x) { return std::abs(x) < std::numeric_limits<Real>::min(); };
-  own.found.tiny |=
-      product_.matrix()->counts().largest > kHuge && std::ranges::any_of(reals, is_tiny);
+  own.found.tiny |= product_.matrix()->counts().has_huge && std::ranges::any_of(reals, is_tiny);
   if (all_finite(reals)) return;
   own.found.any = true;
   std::vector<char>& flags = own.flags[block];

@@ -23,15 +23,16 @@ std::vector<std::int64_t> long_rows(Team& team, const Sorted& matrix) {
   return collectives::concatenate(team, rows);
 }
 
-double largest_magnitude(const Sorted& matrix) {
-  const auto search = [&]<class Real>(Real largest) -> double {
-    for (const EntryList& list : matrix.tiles)
-      for (const Real value : std::span(reinterpret_cast<const Real*>(list.value(0)), list.size()))
-        largest = std::max(largest, std::abs(value));
-    return largest;
+bool has_huge_entries(const Sorted& matrix) {
+  const auto search = [&]<class Real>(Real huge) {
+    return std::ranges::any_of(matrix.tiles, [&](const EntryList& list) {
+      return std::ranges::any_of(
+          std::span(reinterpret_cast<const Real*>(list.value(0)), list.size()),
+          [&](Real value) { return std::abs(value) > huge; });
+    });
   };
-  if (!matrix.element.is_float()) return 0;
-  return size_of(matrix.element) == sizeof(float) ? search(0.0f) : search(0.0);
+  return matrix.element.is_float() &&
+         (size_of(matrix.element) == sizeof(float) ? search(0x1p52f) : search(0x1p52));
 }
 
 std::vector<std::int64_t> positions_in(const dense::Box& block, const dense::Box& whole) {
@@ -80,7 +81,7 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
                    std::optional<Policy> forced)
     : element_bytes_(size_of(matrix.element)) {
   const Recycling recycling;
-  const double largest = largest_magnitude(matrix);
+  const bool has_huge = has_huge_entries(matrix);
   Placement placement = place(team, matrix, registry, forced);
   policy_ = placement.policy;
   estimates_ = placement.estimates;
@@ -100,11 +101,11 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
   }
   rows_ = Link(team, placement.rows, std::move(rows), sizeof(double));
   columns_ = Link(team, placement.columns, std::move(columns), sizeof(double));
-  count(team, largest);
+  count(team, has_huge);
 }
 
-void Operator::count(Team& team, double largest) {
-  Counts own{.remote_slots = rows_.remote_slots + columns_.remote_slots, .largest = largest};
+void Operator::count(Team& team, bool has_huge) {
+  Counts own{.remote_slots = rows_.remote_slots + columns_.remote_slots, .has_huge = has_huge};
   for (std::size_t i = 0; const Shard& shard : shards_) {
     own.formats = own.formats + shard.counts();
     own.fullest_tile = std::max(own.fullest_tile, shard.counts().nonzeros());
@@ -114,13 +115,10 @@ void Operator::count(Team& team, double largest) {
     ++i;
   }
   counts_ = collectives::combine_all(team, own, [](const Counts& a, const Counts& b) {
-    return Counts{a.formats + b.formats,
-                  std::max(a.fullest_tile, b.fullest_tile),
-                  a.guests + b.guests,
-                  a.in_cut_rows + b.in_cut_rows,
-                  a.slots + b.slots,
-                  a.remote_slots + b.remote_slots,
-                  std::max(a.largest, b.largest)};
+    return Counts{a.formats + b.formats,   std::max(a.fullest_tile, b.fullest_tile),
+                  a.guests + b.guests,     a.in_cut_rows + b.in_cut_rows,
+                  a.slots + b.slots,       a.remote_slots + b.remote_slots,
+                  a.has_huge || b.has_huge};
   });
 }
 

@@ -16,7 +16,10 @@ class Operator {
   struct Counts {
     FormatCounts formats;
     std::int64_t fullest_tile = 0, guests = 0, in_cut_rows = 0, slots = 0, remote_slots = 0;
-    double largest = 0;  // Magnitude of an entry, if they are floats.
+    /// Some entry is a float above 2^52. Below that, an underflow in a vector changes a term by
+    /// less
+    /// than the smallest normal number.
+    bool has_huge = false;
   };
 
   /// Collective.
@@ -40,7 +43,7 @@ class Operator {
   EntryList entries(collectives::Team& team) const;
 
  private:
-  void count(collectives::Team& team, double largest);
+  void count(collectives::Team& team, bool has_huge);
 
   std::size_t element_bytes_;
   Policy policy_;
