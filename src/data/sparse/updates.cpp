@@ -20,11 +20,11 @@ void extend(LargeVector<Value>& vector, std::span<const Value> more) {
   const std::size_t size = vector.size();
   if (size + more.size() > vector.capacity()) {
     LargeVector<Value> larger(4 * size + more.size());
-    std::ranges::copy(vector, larger.begin());
+    if (size > 0) std::memcpy(larger.data(), vector.data(), size * sizeof(Value));
     vector.swap(larger);
   }
   vector.resize(size + more.size());
-  std::ranges::copy(more, vector.begin() + size);
+  if (!more.empty()) std::memcpy(vector.data() + size, more.data(), more.size_bytes());
 }
 
 template <class From, class To>
