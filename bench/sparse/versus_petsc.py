@@ -3,7 +3,7 @@
 
 Run it after scripts/build. Times are medians, and both answers are checked against SciPy's.
 Planning is all that Tessel does between reading the matrix and the first product: placing the
-nonzeros, moving them, filing them and working out the messages. Both are given in products.
+nonzeros, moving them, assembling them and working out the messages. Both are given in products.
 """
 
 import argparse

@@ -191,15 +191,25 @@ void Traverser::fill_from_sparse(const Table& table, KeptTable& kept, sparse::Ar
       kept.buffers[tile].reserve(size_of_table(table, tile) * bytes);
       char* place = kept.buffers[tile].data();
       kept.addresses.push_back(place);
-      const auto take = [&](sparse::Key key) { want(key, std::exchange(place, place + bytes)); };
+      sparse::Key keys[256];
+      std::size_t count = 0;
+      const auto send = [&] {
+        want({keys, count}, std::exchange(place, place + count * bytes));
+        count = 0;
+      };
+      const auto take = [&](sparse::Key key) {
+        if (count == std::size(keys)) send();
+        keys[count++] = key;
+      };
       if (shift)
         entries_->tiles[tile].for_each(
-            [&](sparse::Key key, auto) { take((*shift)(key).value_or(kOutside)); });
+            [&](sparse::Key key, auto) { take(shift->move(key) ? key : kOutside); });
       else
         for_each_position(table, tile, [&](const Point& position) {
           const Point at = kept.positions(position);
           take(inside.contains(at) ? coordinates.key_of(at) : kOutside);
         });
+      send();
     }
   });
 }

@@ -46,6 +46,14 @@ struct Panel {
   bool wide = false;                          // Minors have 32 bits rather than 16.
 };
 
+/// What the loops prefetch, since the hardware's own prefetching falls behind among so many
+/// gathers. As they go through a panel they move on from so many bytes past its start, at full
+/// speed or half.
+struct Lookahead {
+  size_t values = 2048, minors = 1024;
+  bool at_half_speed = false;
+};
+
 /// One call's share of a product (plan::Product).
 struct ProductCall {
   const Panel* panels;
@@ -53,6 +61,7 @@ struct ProductCall {
   char* vector;
   char* states;
   const char* const* operands;  // Indexed as the states are.
+  Lookahead lookahead{};
 };
 using ProductKernel = void (*)(const Context*, const ProductCall*);
 
@@ -66,15 +75,6 @@ struct PanelReader {
         points(reinterpret_cast<const uint16_t*>(lines + panel.lines)),
         minors(reinterpret_cast<const Index*>(points + panel.points + panel.points % 2)),
         values(reinterpret_cast<const Value*>(panel.values)) {}
-
-  /// The hardware's own prefetching falls behind among so many gathers.
-  void advance(size_t indices, size_t nonzeros) {
-    minors += indices;
-    values += nonzeros;
-    if (indices > 1) __builtin_prefetch(reinterpret_cast<const char*>(minors) + 1024);
-    for (size_t at = 0; at < nonzeros * sizeof(Value); at += 64)
-      __builtin_prefetch(reinterpret_cast<const char*>(values) + 2048 + at);
-  }
 
   const DiaBand* const bands;
   const SellSlice* const slices;
@@ -103,31 +103,29 @@ class PanelLoops {
   using State = typename Steps::State;
 
  public:
-  PanelLoops(const Steps& steps, const Panel& panel) : steps_(steps), panel_(panel), at_(panel) {}
+  PanelLoops(const Steps& steps, const Panel& panel, Lookahead ahead)
+      : steps_(steps),
+        panel_(panel),
+        at_(panel),
+        halving_(ahead.at_half_speed),
+        values_ahead_(uintptr_t(at_.values) + ahead.values - (uintptr_t(at_.values) >> halving_)),
+        minors_ahead_(uintptr_t(at_.minors) + ahead.minors - (uintptr_t(at_.minors) >> halving_)) {}
 
   /// Each line's state takes its nonzeros, with the vector's elements at their minors.
   void along(const Vector* __restrict vector, State* __restrict states) {
-    vector += panel_.first_minor;
+    vector = offset(vector, panel_.first_minor);
     const size_t first = panel_.first_major;
     for (uint32_t b = 0; b < panel_.bands; ++b) {
       const size_t major = first + at_.bands[b].major;
       State lanes[kLanes];
       __builtin_memcpy(lanes, states + major, sizeof lanes);
-      for (uint32_t left = at_.bands[b].length; left > 0; --left, at_.advance(1, kLanes)) {
+      for (uint32_t left = at_.bands[b].length; left > 0; --left, advance(1, kLanes)) {
         const Vector* const elements = vector + *at_.minors;
         TESSEL_IN_VECTOR(k, kLanes) steps_.add(lanes[k], at_.values[k], elements[k], major + k);
       }
       __builtin_memcpy(states + major, lanes, sizeof lanes);
     }
-    for (uint32_t s = 0; s < panel_.slices; ++s) {
-      const SellSlice& slice = at_.slices[s];
-      State lanes[kLanes];
-      TESSEL_EACH_LANE(k, kLanes) lanes[k] = states[first + slice.majors[k]];
-      for (uint32_t left = slice.length; left > 0; --left, at_.advance(kLanes, kLanes))
-        TESSEL_EACH_LANE(k, kLanes)
-      steps_.add(lanes[k], at_.values[k], vector[at_.minors[k]], first + slice.majors[k]);
-      TESSEL_EACH_LANE(k, kLanes) states[first + slice.majors[k]] = lanes[k];
-    }
+    for (uint32_t s = 0; s < panel_.slices; ++s) along_slice(at_.slices[s], vector, states);
     for (uint32_t l = 0; l < panel_.lines; ++l) {
       const size_t major = first + at_.lines[l].major;
       if (at_.lines[l].is_dense)
@@ -147,7 +145,7 @@ class PanelLoops {
     for (uint32_t s = 0; s < panel_.slices; ++s) {
       Vector elements[kLanes];
       TESSEL_EACH_LANE(k, kLanes) elements[k] = vector[at_.slices[s].majors[k]];
-      for (uint32_t left = at_.slices[s].length; left > 0; --left, at_.advance(kLanes, kLanes))
+      for (uint32_t left = at_.slices[s].length; left > 0; --left, advance(kLanes, kLanes))
         scatter_eight(at_.minors, first, states,
                       [&](int k) -> const Vector& { return elements[k]; });
     }
@@ -165,14 +163,52 @@ class PanelLoops {
   }
 
  private:
+  void advance(size_t indices, size_t nonzeros) {
+    at_.minors += indices;
+    at_.values += nonzeros;
+    if (indices > 1)
+      __builtin_prefetch(
+          reinterpret_cast<const char*>(minors_ahead_ + (uintptr_t(at_.minors) >> halving_)));
+    for (size_t at = 0; at < nonzeros * sizeof(Value); at += 64)
+      __builtin_prefetch(
+          reinterpret_cast<const char*>(values_ahead_ + (uintptr_t(at_.values) >> halving_) + at));
+  }
+
+  /// Otherwise GCC adds the offset to every index, which is a third more instructions.
+  template <class T>
+  static T* offset(T* pointer, size_t by) {
+    pointer += by;
+    __asm__("" : "+r"(pointer));
+    return pointer;
+  }
+
   /// A long line is dealt to a few states, so that no addition waits for the last.
   static constexpr int kWays = sizeof(State) <= 16 ? 4 : 2;
+
+  /// Takes as many of its lines at once as have room for their states in registers.
+  void along_slice(const SellSlice& slice, const Vector* vector, State* states) {
+    constexpr int kAbreast = sizeof(State) <= 16 ? kLanes : sizeof(State) <= 64 ? 4 : 2;
+    const Index* const minors = at_.minors;
+    const Value* const values = at_.values;
+#pragma GCC unroll 1
+    for (int line = 0; line < kLanes; line += kAbreast) {
+      const auto major = [&](int k) { return size_t(panel_.first_major) + slice.majors[line + k]; };
+      State lanes[kAbreast];
+      TESSEL_EACH_LANE(k, kAbreast) lanes[k] = states[major(k)];
+      at_.minors = minors;
+      at_.values = values;
+      for (uint32_t left = slice.length; left > 0; --left, advance(kLanes, kLanes))
+        TESSEL_EACH_LANE(k, kAbreast)
+        steps_.add(lanes[k], at_.values[line + k], vector[at_.minors[line + k]], major(k));
+      TESSEL_EACH_LANE(k, kAbreast) states[major(k)] = lanes[k];
+    }
+  }
 
   void along_listed(uint32_t left, const Vector* vector, State& state, size_t major) {
     State ways[kWays];
     ways[0] = state;
     TESSEL_EACH_LANE(k, kWays - 1) steps_.identity(ways[k + 1]);
-    for (; left >= kLanes; left -= kLanes, at_.advance(kLanes, kLanes)) TESSEL_EACH_LANE(k, kLanes)
+    for (; left >= kLanes; left -= kLanes, advance(kLanes, kLanes)) TESSEL_EACH_LANE(k, kLanes)
     steps_.add(ways[k % kWays], at_.values[k], vector[at_.minors[k]], major);
 #pragma GCC unroll 1
     for (; left > 0; --left) steps_.add(ways[0], *at_.values++, vector[*at_.minors++], major);
@@ -183,7 +219,7 @@ class PanelLoops {
   void along_dense(uint32_t left, const Vector* vector, State& state, size_t major) {
     State lanes[kLanes], total = state;
     TESSEL_IN_VECTOR(k, kLanes) steps_.identity(lanes[k]);
-    for (; left >= kLanes; left -= kLanes, vector += kLanes, at_.advance(0, kLanes))
+    for (; left >= kLanes; left -= kLanes, vector += kLanes, advance(0, kLanes))
       TESSEL_IN_VECTOR(k, kLanes) steps_.add(lanes[k], at_.values[k], vector[k], major);
 #pragma GCC unroll 1
     for (; left > 0; --left) {
@@ -219,7 +255,7 @@ class PanelLoops {
   }
 
   void across_dense(uint32_t left, const Vector& element, State* states, size_t minor) {
-    for (; left >= kLanes; left -= kLanes, minor += kLanes, at_.advance(0, kLanes))
+    for (; left >= kLanes; left -= kLanes, minor += kLanes, advance(0, kLanes))
       TESSEL_IN_VECTOR(k, kLanes) steps_.add(states[minor + k], at_.values[k], element, minor + k);
 #pragma GCC unroll 1
     for (; left > 0; --left, ++minor) {
@@ -234,7 +270,7 @@ class PanelLoops {
   void scatter_eight(const Place* places, size_t first, State* states, auto element) {
     size_t at[kLanes];
     TESSEL_EACH_LANE(k, kLanes) at[k] = places[k];
-    State* const from_first = states + first;
+    State* const from_first = offset(states, first);
     TESSEL_EACH_LANE(k, kLanes)
     steps_.add(from_first[at[k]], at_.values[k], element(k), first + at[k]);
   }
@@ -243,7 +279,7 @@ class PanelLoops {
   template <class Place>
   void scatter(size_t count, const Place* places, size_t first, State* states, auto element) {
     size_t e = 0;
-    for (; e + kLanes <= count; e += kLanes, at_.advance(kLanes, kLanes))
+    for (; e + kLanes <= count; e += kLanes, advance(kLanes, kLanes))
       scatter_eight(places + e, first, states,
                     [&](int k) -> const Vector& { return element(e + k); });
 #pragma GCC unroll 1
@@ -254,6 +290,8 @@ class PanelLoops {
   const Steps steps_;
   const Panel panel_;
   PanelReader<Index, Value> at_;
+  const int halving_;
+  const uintptr_t values_ahead_, minors_ahead_;
 };
 
 enum class Direction { along, across };
@@ -270,9 +308,9 @@ inline void multiply_panels(const Steps& steps, const ProductCall& call) {
   };
   for (const Panel *panel = call.panels, *end = panel + call.count; panel != end; ++panel) {
     if (panel->wide)
-      run(PanelLoops<Steps, uint32_t>(steps, *panel));
+      run(PanelLoops<Steps, uint32_t>(steps, *panel, call.lookahead));
     else
-      run(PanelLoops<Steps, uint16_t>(steps, *panel));
+      run(PanelLoops<Steps, uint16_t>(steps, *panel, call.lookahead));
   }
 }
 

@@ -231,6 +231,17 @@ class NestWriter {
   std::map<std::uint32_t, std::uint32_t> leaders_;  // By follower.
 };
 
+/// Whether it only fills columns, and would do so faster in haste, as for a histogram's bins.
+bool gains_by_haste(Writer& writer, const loops::Nest& nest) {
+  bool truncates = false, stores = false;
+  for (const loops::Instruction& instruction : nest.per_index) {
+    for (const Expr* value : values_of(instruction))
+      truncates |= writer.effects.of(*value).truncates;
+    stores |= instruction.as<loops::Store>() || instruction.as<loops::Accumulate>();
+  }
+  return truncates && !stores;
+}
+
 /// Whether running it again gives what running it once does.
 bool is_repeatable(const loops::Nest& nest) {
   std::set<ArrayId> loaded, stored;
@@ -299,7 +310,7 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
     return writer.add_kernel(parameters,
                              guard + "tk::Careful k{context};\n" +
                                  nest_writer.write_recurrence(recurrence->downward, checks));
-  if (!checks)
+  if (!checks && !gains_by_haste(writer, nest))
     return writer.add_kernel(parameters, guard + "tk::Careful k{context};\n" +
                                              nest_writer.write(NestWriter::Checks::outside_rows) +
                                              store);

@@ -22,6 +22,10 @@ bool overlap(const Touched<Thing>& left, const Touched<Thing>& right) {
          std::ranges::any_of(right.written, [&](Thing thing) { return left.has(thing); });
 }
 
+bool is_truncation(const Expr& expr) {
+  return expr.op == Op::convert && expr.type.is_integer() && expr.operands[0].type.is_float();
+}
+
 void forget(Effects& effects, VariableId local) {
   effects.variables.read.erase(local);
   effects.variables.written.erase(local);
@@ -105,6 +109,7 @@ void Effects::merge(const Effects& other) {
   merge_into(layouts, other.layouts);
   settles |= other.settles;
   can_fail |= other.can_fail;
+  truncates |= other.truncates;
   reads_files |= other.reads_files;
   visible |= other.visible;
   barrier |= other.barrier;
@@ -150,6 +155,7 @@ void EffectAnalysis::add(Effects& effects, const Expr& expr) {
       effects.can_fail = true;  // Its checks are yet to come.
     if (part.op == Op::call) effects.merge(of(tree::FunctionId(part.id)));
     if (part.op == Op::nonzero || part.op == Op::within) effects.can_fail = true;
+    effects.truncates |= is_truncation(part);
   });
 }
 
@@ -267,6 +273,7 @@ const Effects& EffectAnalysis::of(tree::FunctionId function) {
         walk(expr, [&](const Expr& part) {
           if (part.op == Op::variable) effects.variables.read.emplace(part.id);
           if (part.op == Op::nonzero || part.op == Op::within) effects.can_fail = true;
+          effects.truncates |= is_truncation(part);
         });
       });
     });

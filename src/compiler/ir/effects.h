@@ -23,6 +23,7 @@ struct Effects {
   Touched<Axes> layouts;        // Written by what settles them.
   bool settles = false;         // May settle a layout, which depends on those settled before.
   bool can_fail = false;
+  bool truncates = false;  // Converts a float to an integer, which a hasty loop does faster.
   bool reads_files = false;
   bool visible = false;  // Prints, writes a file or ends the program.
   bool barrier = false;  // Control may leave, or the job may be saved, so nothing moves past it.

@@ -56,16 +56,17 @@ class KeyShift {
   static std::optional<KeyShift> of(const Shape& shape, const dense::Affine& positions,
                                     int direction);
 
-  /// Nothing if it leaves the shape.
-  std::optional<Key> operator()(Key key) const {
+  /// Returns whether it is still in the shape.
+  bool move(Key& key) const {
     for (const auto& [of_rows, is_first, stride, extent, distance] : moves_) {
-      std::int64_t& side = of_rows ? key.row : key.column;
+      const std::int64_t side = of_rows ? key.row : key.column;
       const std::int64_t whole = stride == 1 ? side : side / stride;
       if (std::uint64_t((is_first ? whole : whole % extent) + distance) >= std::uint64_t(extent))
-        return std::nullopt;
-      side += distance * stride;
+        return false;
+      key = of_rows ? Key{side + distance * stride, key.column}
+                    : Key{key.row, side + distance * stride};
     }
-    return key;
+    return true;
   }
 
  private:

@@ -74,7 +74,8 @@ Draft draft_home(EntryList list, Nonzeros& nonzeros, Side side, const dense::Lay
 
 /// Once the majors are final. A panel is small enough to be read again from cache.
 void cut_into_panels(Draft& draft) {
-  constexpr std::uint32_t kMostRows = 1024, kEnoughNonzeros = 2048;
+  constexpr std::uint32_t kMostRows = 1024;
+  constexpr std::uint32_t kEnoughNonzeros = 2048;
   std::size_t nonzeros = 0;
   for (std::size_t i = 1; i < draft.lines.size(); ++i) {
     nonzeros += draft.lines[i - 1].size;

@@ -139,7 +139,8 @@ void Product::multiply_guests(int tile, bool with_whole_rows) {
       run(kernel, guests->all(), tiles_[tile].slots, reduce_->leaves(tile), scales_in_slots(tile));
 }
 
-/// Reads each panel for both products, the second time from cache.
+/// Reads each panel for both products from cache. Each prefetches half of the next panel, since a
+/// core gets its share of the memory's speed only if it asks all the time.
 void Product::go_round_trip(int tile, const RoundTrip& round_trip) {
   Tile& own = tiles_[tile];
   Product& back = *round_trip.back;
@@ -147,13 +148,32 @@ void Product::go_round_trip(int tile, const RoundTrip& round_trip) {
   own.scratch.reserve(result_side().slots(tile) * back.arithmetic_.vector_bytes);
   std::vector<const char*> operands;
   for (const SideOperand& operand : round_trip_operands_) operands.push_back(operand.slots(tile));
-  for (const Panel& panel : own.shard.whole_rows.all()) {
-    run(arithmetic_.along, {&panel, 1}, own.slots, reduce_->leaves(tile), scales_in_slots(tile));
-    const kernel::ProductCall call{&panel, 1, own.scratch.data(), reduce_->leaves(tile),
-                                   operands.data()};
-    round_trip.between(arithmetic_.context, &call);
-    run(back.arithmetic_.across, {&panel, 1}, own.scratch.data(), back.reduce_->leaves(tile),
-        nullptr);
+  const std::span<const Panel> panels = own.shard.whole_rows.all();
+  const char* const scales = scales_in_slots(tile);
+  // Each panel is read twice, and each reading prefetches half of the next, so that memory is never idle.
+  for (const Panel& panel : panels) {
+    const Panel& next = &panel == &panels.back() ? panel : (&panel)[1];
+    const std::size_t values = next.values - panel.values,
+                      minors = next.structure - panel.structure;
+    const kernel::ProductCall forward{
+        &panel,
+        1,
+        const_cast<char*>(own.slots),
+        reduce_->leaves(tile),
+        &scales,
+        {values, minors, true}};
+    const kernel::ProductCall between{&panel, 1, own.scratch.data(), reduce_->leaves(tile),
+                                      operands.data()};
+    const kernel::ProductCall backward{
+        &panel,
+        1,
+        own.scratch.data(),
+        back.reduce_->leaves(tile),
+        &scales,
+        {values * 3 / 2, minors * 3 / 2, true}};
+    arithmetic_.along(arithmetic_.context, &forward);
+    round_trip.between(arithmetic_.context, &between);
+    back.arithmetic_.across(arithmetic_.context, &backward);
   }
 }
 

@@ -35,14 +35,17 @@ void for_each_key(const dense::Array& positions, const Shape& shape, auto visit)
 /// Finds keys in a sorted list. It looks first just after the last, so keys in order cost a merge.
 class Finder {
  public:
-  explicit Finder(const EntryList& list) : list_(list) {}
+  explicit Finder(const EntryList& list)
+      : list_(list),
+        front_(list.empty() ? Key{1, 0} : list.front()),
+        back_(list.empty() ? Key{} : list.back()) {}
 
   /// Whether no other tile could hold the key.
   bool spans(Key key) const {
-    return !list_.empty() && list_.front() <= key && key <= list_.back();
+    return (front_.row < key.row && key.row < back_.row) || (front_ <= key && key <= back_);
   }
 
-  const std::byte* operator()(Key key) {
+  [[gnu::always_inline]] const std::byte* operator()(Key key) {
     if (!spans(key)) return nullptr;
     const std::span<const EntryList::Run> runs = list_.runs();
     const std::span<const std::int64_t> columns = list_.columns();
@@ -68,6 +71,7 @@ class Finder {
   }
 
   const EntryList& list_;
+  Key front_, back_;
   Key last_{-1, 0};
   std::size_t run_ = 0, entry_ = 0;
 };
@@ -100,18 +104,22 @@ void look_up(Team& team, const Sorted& source, const std::function<void(const Wa
   std::map<int, Wanted> by_holder;
   std::vector<Finder> finders(source.tiles.begin(), source.tiles.end());
   Finder* recent = finders.data();  // One of this worker's own tiles, which needs no message.
-  ask([&](Key key, void* place) {
-    const std::byte* const found = (*recent)(key);
-    with_size(bytes, [&](auto size) {
-      return found ? std::memcpy(place, found, size) : std::memset(place, 0, size);
-    });
-    if (recent->spans(key)) return;
+  const auto request = [&](Key key, void* place) {
     const auto after = std::ranges::upper_bound(fronts, key, {}, &Front::key);
     if (after == fronts.begin()) return;
     if (team.own_tiles().contains(after[-1].tile)) recent = &finders[after[-1].tile - first_tile];
     Wanted& wanted = by_holder[after[-1].tile];
     wanted.keys.push_back(key);
     wanted.places.push_back(place);
+  };
+  ask([&](std::span<const Key> keys, char* places) {
+    std::memset(places, 0, keys.size() * bytes);
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      if (!recent->spans(keys[i]))
+        request(keys[i], places + i * bytes);
+      else if (const std::byte* const found = (*recent)(keys[i]))
+        std::memcpy(places + i * bytes, found, bytes);
+    }
   });
 
   std::vector<Letter> requests, replies;
@@ -173,7 +181,7 @@ std::vector<EntryList> fetch_rows(Team& team, const Sorted& source,
 void gather(Team& team, const Sorted& source, const dense::Array& positions, dense::Array& target) {
   look_up(team, source, [&](const Want& want) {
     for_each_key(positions, source.shape, [&](std::size_t t, const Point& at, Key key) {
-      want(key, target.tiles()[t].patch.at(at));
+      want({&key, 1}, target.tiles()[t].patch.at(at));
     });
   });
   target.mark_written();

@@ -6,9 +6,9 @@
 
 namespace tessel::sparse {
 
-/// Stores the value at each key that `ask` wants, at the address that it gives. Each request goes
-/// to the one tile that could hold its key.
-using Want = std::function<void(Key, void* place)>;
+/// Stores the values at the keys that `ask` wants, side by side from the address that it gives.
+/// Each request goes to the one tile that could hold its key.
+using Want = std::function<void(std::span<const Key>, char* places)>;
 void look_up(collectives::Team& team, const Sorted& source,
              const std::function<void(const Want&)>& ask);
 

@@ -113,7 +113,7 @@ Relation select(Team& team, const Shape& shape, const Sorted& source, const dens
   const auto positions = shape == source.shape ? to_positions(indices, shape.region) : std::nullopt;
   const auto back = positions ? KeyShift::of(shape, *positions, -1) : std::nullopt;
   const auto key_for = [&, box = shape.region.box()](Key key) -> std::optional<Key> {
-    if (back) return (*back)(key);
+    if (back) return back->move(key) ? std::optional(key) : std::nullopt;
     const auto position =
         preimage(indices, box, source.shape.region.index_at(from.position_of(key)));
     return position ? std::optional(to.key_of(*position)) : std::nullopt;
