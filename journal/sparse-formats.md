@@ -1,5 +1,7 @@
 # How a tile stores and multiplies its nonzeros
 
+The formats remain. The kernels and the codings of repeated values are overturned by [generated-sparse-kernels.md](generated-sparse-kernels.md).
+
 **Problem.** The rival's products take 10 to 16 bytes a nonzero, twice an iteration. Ours must be faster, with the same bits
 on every processor. The two test machines disagree about what is slow. The EPYC (Zen 3, quiet) gets 65 to 90 GB/s from memory and is
 bound by it. The Xeon (Emerald Rapids, busy) holds all of `rays` in its L3, streams it in 0.7 ms, and is bound by gathers and scatters.

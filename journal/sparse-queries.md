@@ -1,5 +1,7 @@
 # Sparse statements other than the plain product
 
+Partly overturned by [storage-and-meaning.md](storage-and-meaning.md) and [generated-sparse-kernels.md](generated-sparse-kernels.md).
+
 ## The problem
 An operator serves `sum(A * x)`. Solvers and graph programs also have masks, quotients, minima, several vectors, and matrices that
 change. We wrote fifteen such programs (`bench/sparse/solvers/`), each with a SciPy twin.

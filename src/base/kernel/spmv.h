@@ -199,7 +199,7 @@ class PanelLoops {
       at_.values = values;
       for (uint32_t left = slice.length; left > 0; --left, advance(kLanes, kLanes))
         TESSEL_EACH_LANE(k, kAbreast)
-        steps_.add(lanes[k], at_.values[line + k], vector[at_.minors[line + k]], major(k));
+      steps_.add(lanes[k], at_.values[line + k], vector[at_.minors[line + k]], major(k));
       TESSEL_EACH_LANE(k, kAbreast) states[major(k)] = lanes[k];
     }
   }

@@ -410,9 +410,12 @@ std::optional<Expr> lower_reduce_query(Builder& builder, const Expr& expr, const
   const std::vector<Expr>& at = expr.reduce[0].at;
   if (expr.reduce[0].form == Form::keyed && std::ranges::any_of(at, names_array)) {
     Expr by_key = expr;
-    for (Expr& index : by_key.reduce[0].at) index = builder.read(builder.new_local("", Type::integer()));
+    for (Expr& index : by_key.reduce[0].at)
+      index = builder.read(builder.new_local("", Type::integer()));
     std::optional<Expr> result = lower_reduce_query(builder, by_key, site);
-    if (result) result = lower_value(builder, element(builder.program, array_of(*result), at, expr.span), site);
+    if (result)
+      result =
+          lower_value(builder, element(builder.program, array_of(*result), at, expr.span), site);
     return result;
   }
   ReduceQuery query(builder, expr, site);

@@ -150,27 +150,24 @@ void Product::go_round_trip(int tile, const RoundTrip& round_trip) {
   for (const SideOperand& operand : round_trip_operands_) operands.push_back(operand.slots(tile));
   const std::span<const Panel> panels = own.shard.whole_rows.all();
   const char* const scales = scales_in_slots(tile);
-  // Each panel is read twice, and each reading prefetches half of the next, so that memory is never idle.
   for (const Panel& panel : panels) {
     const Panel& next = &panel == &panels.back() ? panel : (&panel)[1];
     const std::size_t values = next.values - panel.values,
                       minors = next.structure - panel.structure;
-    const kernel::ProductCall forward{
-        &panel,
-        1,
-        const_cast<char*>(own.slots),
-        reduce_->leaves(tile),
-        &scales,
-        {values, minors, true}};
+    const kernel::ProductCall forward{&panel,
+                                      1,
+                                      const_cast<char*>(own.slots),
+                                      reduce_->leaves(tile),
+                                      &scales,
+                                      {values, minors, true}};
     const kernel::ProductCall between{&panel, 1, own.scratch.data(), reduce_->leaves(tile),
                                       operands.data()};
-    const kernel::ProductCall backward{
-        &panel,
-        1,
-        own.scratch.data(),
-        back.reduce_->leaves(tile),
-        &scales,
-        {values * 3 / 2, minors * 3 / 2, true}};
+    const kernel::ProductCall backward{&panel,
+                                       1,
+                                       own.scratch.data(),
+                                       back.reduce_->leaves(tile),
+                                       &scales,
+                                       {values * 3 / 2, minors * 3 / 2, true}};
     arithmetic_.along(arithmetic_.context, &forward);
     round_trip.between(arithmetic_.context, &between);
     back.arithmetic_.across(arithmetic_.context, &backward);

@@ -1,0 +1,39 @@
+# Generated product kernels, and matrices built in loops
+
+This overturns the hand-written kernels and the codings of repeated values in [sparse-formats.md](sparse-formats.md).
+
+## The problem
+Products were compiled into the runtime, for sums of `f32` or `f64`, one vector at a time. Any other type, reduction or mask took a slower path.
+A store into a sparse array sorted it again, so a matrix built in a loop cost a sort for each trip.
+
+## What we chose
+- **One loop nest, any arithmetic.** `base/kernel/spmv.h` walks a panel, and `emit/products.cpp` generates what happens at a nonzero. So a product
+  takes any types, commutative reduction, mask and scaling, and up to 8 vectors abreast. The intrinsics went.
+- **The round trip is generated too.** Any elementwise step between `A p` and `A^T u` runs while the panel is in cache.
+- **Stores wait** (`data/sparse/updates`), and are sorted once, when the array is next read.
+- **The value dictionary and factors went.** They paid only while the yardstick's generator repeated values.
+
+## Options not taken
+- *`A` and its transpose both in slices, so that products only gather.* Not built. On the EPYC `rays` is 281 MB and memory gives 106 GB/s, so
+  reading it twice takes 5.3 ms of the 5.9 that the target allows, and it doubles the memory. Where the matrix fits in cache it may still win.
+- *Lists for every statement that is not a product.* That would delete traversals, but lists cost ten to a hundred products where traversals cost
+  one to three. We did not measure again. So a sparse statement still runs as a product, a traversal, a list or a matrix product.
+
+## Measured
+32-core EPYC (Zen 3), 1000 iterations without checkpoints, seconds, ours / MPI in alternating pairs. The answers of these runs were not compared.
+
+| | `rays` | `skew` |
+|---|---|---|
+| Hand-written (`884b755`), one pair | 6.7 / 7.8 | 3.9 / 4.9 |
+| Generated (`2583de7`), another host | 8.4 / 8.6, 8.0 / 8.4, 9.0 / 9.9 | 4.3 / 5.1, 4.2 / 5.4, 4.7 / 5.7 |
+| The same with `A` in `f32` | 6.7 to 7.1 | |
+
+The target of 0.7 is missed. Eight members on `rays` took 3.3 times one. The twelve everyday programs took 1.7 times their twins
+(geometric mean, one process), in at most twice the memory. Replanning a changed operator costs about 55 products.
+
+## Wrong guesses
+- **Going round a whole panel, rather than a row, lost** on `rays`: memory stands idle during the second reading. Now each reading prefetches
+  half of the next panel. On the busy Xeon that took an iteration from 18.3 to 15.8 ms, against 16.5 by hand. Smaller panels were slower.
+- GCC adds a panel's first slot to every index unless the pointer is made opaque: a third more instructions.
+- GCC 12 miscompiles the masked tail of a dense complex line (its bug 114375).
+- A product's scales are operands that fusion and delayed swaps must know of. Each gave a wrong answer that the NumPy oracle found.
