@@ -17,7 +17,10 @@ loaded EPYC as each mechanism landed, so trust only the large changes; the every
 | Invariant elements are read once; a moving one comes from a kept copy | `passes/keep_subscripts`, `BoundOperand::slide` | `heated_plate` | 2.7 | 2.0 |
 
 ## The IR
-A nest is a straight line of instructions over locals that are assigned once. Two passes work on it.
+A nest is a straight line of instructions over locals that are assigned once. Three passes work on it.
+- **Sharing** computes a repeated expression once. It was added last, for the C++ compiler's sake: a random program with look-ups nested four deep gave a kernel
+  of 376 KB, since each check repeats its subscript, and took 83 s to test. Sharing cannot reach under a condition, so that one
+  also needed a look-up that names a strided subscript once; another fell from 43 s to 4.
 - **Hoisting** moves what is invariant out to the row or the block. GCC does that for arithmetic, but not for a check such as `n != 0`, and one check in a loop that
   overwrites its input made the whole loop scalar.
 - **Splitting** cuts a nest around an `extern`, a `while` or a float remainder, and between such checks and such stores. The parts hand values on in the columns that

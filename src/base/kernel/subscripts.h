@@ -24,6 +24,11 @@ inline T without_zero_sign(T x, bool is_sparse) {
   return is_sparse & (x == T{}) ? T{} : x;
 }
 
+/// The position of an index, or -1 if the range does not have it.
+inline int64_t position_if_on_stride(Range range, int64_t index) {
+  return range_contains(range, index) ? range_position(range, index) : -1;
+}
+
 // Each takes any index to one of the range's, if it has any. One between strides rounds down.
 
 inline int64_t with_position(Range range, int64_t index, int64_t position) {

@@ -10,7 +10,7 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, const 
   auto stage = pipeline.stages.begin();
   for (const std::span<const ir::Task> tasks : stages_of(sweep)) {
     std::vector<Nest>& nests = stage++->nests;
-    share_repeats(pipeline, nests.front());
+    share_subexpressions(pipeline, nests.front());
     hoist_invariants(program, sweep.region.rank(), pipeline, nests.front());
     const bool has_columns = skew_of(sweep, tasks[0]) == plan::Skew{} && !runs_alone(tasks[0]);
     if (!has_columns || order != Order::any) continue;

@@ -20,8 +20,8 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, const 
 /// one that the stage has stored is taken from the local that was stored.
 Pipeline translate(const ir::Program& program, const ir::Sweep& sweep, const SlotOf& slot_of);
 
-/// Computes once what an instruction repeats, where the C++ compiler would not.
-void share_repeats(Pipeline& pipeline, Nest& nest);
+/// Computes once, into a local, each large expression that the nest repeats.
+void share_subexpressions(Pipeline& pipeline, Nest& nest);
 
 /// Moves what is the same along a row, or throughout a block, out of the loop over indices.
 void hoist_invariants(const ir::Program& program, int rank, Pipeline& pipeline, Nest& nest);

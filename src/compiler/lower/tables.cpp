@@ -195,8 +195,10 @@ Expr Table::operand(const Builder& builder) const {
 Expr Table::read(const Builder& builder, Expr view, const Expr& element) const {
   const Array& source = builder.program.arrays[array_];
   const auto border = constant_of(source.border);
-  if (border && Border(*border) != Border::none &&
-      std::ranges::all_of(source.region.axes, &Axis::unit_stride))
+  bool follows_a_stride = false;
+  for (int a = 0; a < source.region.rank(); ++a)
+    follows_a_stride |= followed_[a] && !source.region.axes[a].unit_stride;
+  if (border && Border(*border) != Border::none && !follows_a_stride)
     return read_with_border(builder, std::move(view), element, Border(*border));
   const std::vector<Expr> folded = fold_into(builder, source, element.operands);
   std::vector<Expr> operands = {std::move(view)};
@@ -226,10 +228,14 @@ Expr Table::read_with_border(const Builder& builder, Expr view, const Expr& elem
   for (int a = 0; a < source.region.rank(); ++a) {
     const bool is_inside = followed_[a] && followed_[a]->is_inside;
     const Expr count = is_inside ? integer(1) : builder.count_of(source.region, a);
-    const Expr position = followed_[a]
-                              ? integer(0)
-                              : apply(Op::subtract, Type::integer(),
-                                      {element.operands[a], builder.first_of(source.region, a)});
+    Expr position = apply(Op::subtract, Type::integer(),
+                          {element.operands[a], builder.first_of(source.region, a)});
+    if (followed_[a])
+      position = integer(0);
+    else if (!source.region.axes[a].unit_stride)
+      position =
+          builtin(border == Border::constant ? "position_if_on_stride" : "range_position",
+                  Type::integer(), {axis(builder.program, source.region, a), element.operands[a]});
     if (border == Border::constant) {
       operands.insert(operands.end(), {position, count});
       continue;
