@@ -4,7 +4,9 @@ import os
 import shutil
 import signal
 import time
+from contextlib import suppress
 
+import numpy as np
 import pytest
 
 from support import events_in, wait_until
@@ -160,3 +162,19 @@ def test_several_disks_share_the_tiles_and_losing_one_loses_nothing(tessel):
     assert tessel(*command).stdout == tessel("run", program, "-n", 3).stdout
     assert events_in(tessel.directory / "events", "resumed")[0]["iteration"] >= 25
     wait_until(lambda: not any(path.exists() for path in before), "the first epoch's stripes to be removed")
+
+
+def test_workers_that_start_after_the_end_touch_no_output(tessel):
+    """As when machines lose their coordinator between its telling the submitter and its telling them."""
+    program, hold = write_held(tessel, 'iterate k in 0..140 { step(); write u to "u.npy" }')
+    job, out = tessel.start("run", program, *MACHINES, "--output", "out"), tessel.directory / "out"
+    job.wait_for_event(tessel.directory / "events", "saved", lambda event: event["iteration"] >= 80)
+    wait_until(lambda: np.load(out / "u.npy")[0] == 129, "the job to be held")
+    machines, fences = tessel.status("job")["machines"], set(out.glob(".*fence*"))
+    tessel.write("a mark as the submitter leaves it", "job/ended")
+    for machine in machines:
+        for worker in machine["workers"][:1]:
+            with suppress(ProcessLookupError):  # Its node may have seen the mark and left already.
+                os.kill(worker["pid"], signal.SIGKILL)
+    wait_until(lambda: not {machine["pid"] for machine in machines} & set(tessel.processes()), "the nodes to leave")
+    assert set(out.glob(".*fence*")) <= fences and np.load(out / "u.npy")[0] == 129

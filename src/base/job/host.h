@@ -74,6 +74,10 @@ class Host {
   /// that may go back further can then reject this checkpoint.
   virtual void lacks(const std::string& /*path*/) {}
 
+  /// Whether the submitter has already been told how this run of the job ended. Machines that lost
+  /// their coordinator before they heard that may still start workers.
+  virtual bool has_ended() const { return false; }
+
   /// Only a resident job has one.
   virtual Caller* caller() { return nullptr; }
 

@@ -68,6 +68,7 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       .from = from,
       .store = setting_.store,
       .archive = shift_->job.archive};
+  order.earlier_end_mark = setting_.earlier_end_mark;
   order.keys = setting_.options.job_directory / "keys";
   checkpoint::TileRun own = roster.tiles_of(shift_->seat);
   for (const protocol::Source& source : begin.sources) {

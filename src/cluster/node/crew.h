@@ -22,6 +22,7 @@ class Crew final : public protocol::Crew {
     std::string job_name, machine, host;
     std::filesystem::path store;
     std::shared_ptr<Activity> activity;
+    std::string earlier_end_mark;
   };
 
   Crew(net::Loop& loop, Zygote& zygote, Setting setting)

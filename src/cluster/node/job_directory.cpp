@@ -93,7 +93,9 @@ void JobDirectory::witness(const protocol::Witness& saved) {
   }
 }
 
-std::string JobDirectory::end_mark() const { return read_or_nothing(path_ / "ended"); }
+std::string JobDirectory::end_mark_in(const std::filesystem::path& path) {
+  return read_or_nothing(path / "ended");
+}
 
 void JobDirectory::mark_end() const { try_to_write(path_ / "ended", unique_suffix()); }
 

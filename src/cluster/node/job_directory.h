@@ -53,7 +53,8 @@ class JobDirectory {
   /// Not synced: after a power cut it may be too low, which is safe.
   void witness(const protocol::Witness& saved);
 
-  std::string end_mark() const;
+  std::string end_mark() const { return end_mark_in(path_); }
+  static std::string end_mark_in(const std::filesystem::path& path);
   void mark_end() const;
 
  private:

@@ -20,11 +20,19 @@ bool is_there(const std::string& path) { return access(path.c_str(), F_OK) == 0;
 
 void WrittenFiles::fence_off_earlier_workers() {
   const std::string prefix = originals_.fence_prefix_in(job_.output_directory);
+  const auto give_up_if_ended = [&] {
+    if (!host_.has_ended()) return;
+    if (!fence_.empty()) unlink(fence_.c_str());
+    throw WorldError("the job has ended already");
+  };
+  give_up_if_ended();
   files::remove_prefixed(prefix);
   std::error_code ignored;  // The directory need not be writable if all the outputs go elsewhere.
   std::filesystem::create_directories(job_.output_directory, ignored);
   const std::string fence = prefix + unique_suffix();
   if (std::ofstream(fence)) fence_ = fence;
+  // The submitter marks the end and then removes fences, so one side or the other takes this away.
+  give_up_if_ended();
 }
 
 const WrittenFiles::State& WrittenFiles::snapshot(std::int64_t iteration) {

@@ -77,6 +77,11 @@ void WorkerHost::load_checkpoint() {
     print(line.number, line.text);
 }
 
+bool WorkerHost::has_ended() const {
+  const std::string mark = JobDirectory::end_mark_in(directory_of(order_.keys));
+  return !mark.empty() && mark != order_.earlier_end_mark;
+}
+
 InputList WorkerHost::input_list() const { return InputList(directory_of(order_.keys)); }
 
 void WorkerHost::read_input(const job::Input& input) {

@@ -27,6 +27,7 @@ class WorkerHost final : public job::Host {
   job::Inputs known_inputs() override;
   void refuse(const std::string& message) override;
   void lacks(const std::string& path) override;
+  bool has_ended() const override;
   std::string machine() const override { return order_.machine; }
   bool saves() const override { return order_.saves; }
   void running(std::int64_t iteration) override;

@@ -18,14 +18,15 @@ struct WorkerOrder {
   net::PortRange ports;
   std::string secret;
 
-  std::string keys;  // Their directory.
+  std::string keys;              // Their directory.
+  std::string earlier_end_mark;  // As the node found it in the job's directory when it started.
 
   bool saves = false, accept_older = false;
   checkpoint::CheckpointId from;
   std::string store, archive;             // Directories. The archive's may be empty.
   std::vector<protocol::Source> sources;  // Other machines that have `from`.
   TESSEL_FIELDS(job, job_name, machine, draft_mark, rows, first_rank, workers, host, rdma, ports,
-                secret, keys, saves, accept_older, from, store, archive, sources)
+                secret, keys, earlier_end_mark, saves, accept_older, from, store, archive, sources)
 };
 
 namespace says {
