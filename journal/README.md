@@ -1,0 +1,60 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers, and what failed. An entry says at its top if a later one overturned it.
+Start with [where the main job stands](the-main-job.md).
+
+## Round 1: build the whole system
+| Entry | Outcome |
+|---|---|
+| [The language and its checker](language-and-checker.md) | A small checked tree, which the interpreter and the compiler share |
+| [Testing the language](testing-the-language.md) | Random programs hold the compiler to an interpreter |
+| [Elementary functions](elementary-functions.md) | The same bits on every processor. *Partly overturned* |
+| [Kernels and a plan](kernels-and-plan.md) | Generated loops, and a plan as data that a worker walks |
+| [Tiles and layouts](tiles-and-layouts.md), [blocks and slabs](blocks-and-slabs.md) | Bits depend on the tile count alone |
+| [Fusion](fusion.md) | Two passes and two rounds an iteration. *Overturned by pipelines* |
+| [Window sums](window-sums.md) | A short sum over a window is written out as a stencil |
+| [Rounds](rounds.md) | One fixed tree, and several ways up it |
+| [Ordered](ordered-reductions.md) and [keyed](keyed-reductions.md) reductions | Index order on a grid; no flooded owner. *Partly overturned* |
+| Sparse [formats](sparse-formats.md), [placement](sparse-placement.md), [planning](sparse-planning.md), [exchange](sparse-exchange.md) and [queries](sparse-queries.md) | Counts choose the storage, never timings. *The kernels, the exchange and the rules for what is sparse are overturned* |
+| [Array files](array-files.md) | No process holds a whole array |
+| [The transport](transport.md) | Our own shared memory. *UCX no longer carries TCP* |
+| [Starting jobs](starting-jobs.md), [wire-up](wire-up.md) | The submitter may die, and no machine hears about every other |
+| [The recovery protocol](recovery-protocol.md) | Safety rests on the machines' own records. *etcd has since gone* |
+| [Errors and snapshots](errors-and-snapshots.md) | One error, always the same, at no cost in rounds |
+| [Checkpoint speed](checkpoint-speed.md), [the disk](the-disk.md) | What promise 3 must cost. *Partly overturned by fewer bytes a save* |
+| [Lending cores](lending-cores.md) | Built, and removed |
+| [The wave example](wave.md), [other programs](programs-unlike-the-main-job.md), [a new user's trial](a-new-users-trial.md) | What passes written for one program had missed |
+| [Separate machines](separate-machines.md), [checking the promises](checking-the-promises.md) | What simulated machines and the authors' own tests had hidden |
+
+## Round 2, first: no silent wrong answer
+| Entry | Outcome |
+|---|---|
+| [What is saved, and when](what-is-saved-and-when.md) | All live state whatever the call graph; every loop; also by the clock |
+| [Rewritten files](rewritten-files.md) | A job may replace its own inputs, and still recovers exactly |
+| [Failure domains](failure-domains.md) | The second copy lies far away, and late holders lose no checkpoint |
+| [Strangers at the port](strangers-at-the-port.md) | TCP on our own authenticated sockets |
+| [Storage and meaning](storage-and-meaning.md) | Only the word `sparse` changes zero times NaN |
+| [NumPy's rules](numpy-rules.md), [NaN and wide totals](nan-and-wide-totals.md) | `/` gives a float, NaN spreads, and totals are 64 bits wide |
+| [An oracle in NumPy](numpy-oracle.md) | Random programs are checked by something that shares no code with us |
+
+## Then: general mechanisms
+| Entry | Outcome |
+|---|---|
+| [A loop IR](loop-ir.md) | Passes over instructions, in place of strings |
+| [Pipelines](pipelines.md) | Any number of stages in a sweep, so `grid` takes one pass and one round |
+| [Tables](tables.md) | Code that runs for each element may loop and read arrays |
+| [Reductions in the loop](reductions-in-the-loop.md) | A user's reduction is compiled into the loop that feeds it |
+| [Subnormals](subnormals.md), [Fourier transforms](fft.md) | A declared mode that flushes; an FFT with the same bits everywhere |
+| [One scatter plan](one-scatter-plan.md) | One way to move elements by index, which knows about machines |
+| [Generated sparse kernels](generated-sparse-kernels.md) | One loop nest for any types, reduction or mask |
+| [Fewer bytes a save](fewer-bytes-a-save.md) | Only what changed, where least is live, as a distance from a guess |
+| [Without etcd](without-etcd.md), [spares and saves](spares-and-saves.md) | A fixed order of succession; no save waits for a spare |
+| [Stragglers](stragglers.md) | Gauges against the median machine, and a swap when it has paid |
+| [Outputs in pieces](outputs-in-pieces.md) | A result may stay on the machines |
+
+## Last: other people's code
+| Entry | Outcome |
+|---|---|
+| [Calling out](calling-out.md), [the resident job](resident-job.md) | A Fortran tracer inside a job; a job inside Python, C or Fortran |
+| [Solvers](solvers.md) | LSMR, GMRES, L-BFGS and preconditioners, all in Tessel |
+| [Old systems](old-systems.md) | A wheel and a tarball that start on an older glibc |
