@@ -6,7 +6,7 @@ does not fix its result, as when it reads outside an array or uses a sum that ro
 
 import random as randomness
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .cases import Case, draw_sizes
 from .control import Control
@@ -222,7 +222,13 @@ class ProductMaker(PipelineMaker):
         return super().matrix_properties() | {"axes": self.matrix_axes}
 
     def makers(self, scope):
-        return [(None, 25, self.multiply), *super().makers(scope)]
+        rebuilding = [(None, 3, self.declare_matrix), (None, 3, self.change_matrix), (None, 4, self.loop)]
+        return [(None, 25, self.multiply), *super().makers(scope), *rebuilding * (scope.nesting == 1)]
+
+    def change_matrix(self, scope):
+        others = [replace(a, writable=False) for a in scope.arrays if not a.mostly_zero]
+        only_matrices = replace(scope, arrays=(*others, *[a for a in scope.arrays if a.mostly_zero]))
+        return self.pick(self.assign_array, self.scatter, self.assign_element)(only_matrices)[0], scope
 
     def outline(self):
         first = [self.multiply] * self.pick(0, 0, 1, 2)

@@ -63,11 +63,8 @@ class ReduceQuery {
     const bool guard_suits = std::ranges::all_of(outer.space.indices, [&](const VariableId& index) {
       return uses(expr, {&index, 1}) || !uses(outer.guard, {&index, 1});
     });
-    // In a statement that runs over a list, the wanted keys are read from that list.
-    const bool at_indices =
-        std::ranges::all_of(reduce_.at, [](const Expr& key) { return key.op == Op::variable; });
-    is_possible_ = reduce_.form <= Form::keyed && at_indices &&
-                   indices_.size() <= kernel::kMaxRank && (!needs_guard_ || guard_suits) &&
+    is_possible_ = reduce_.form <= Form::keyed && indices_.size() <= kernel::kMaxRank &&
+                   (!needs_guard_ || guard_suits) &&
                    !(is_guarded && EffectAnalysis(builder.program).of(expr).can_fail);
     space_.indices = indices_;
     if (is_possible_) find_pattern();

@@ -156,7 +156,7 @@ def total(groups, x):
 
 
 def dot(groups, x, y):
-    return (f32 if x.dtype == np.float32 else f64)(total(groups, f64(x) * f64(y)))
+    return (f32 if np.asarray(x).dtype == np.float32 else f64)(total(groups, f64(x) * f64(y)))
 
 
 def product(groups, x):
