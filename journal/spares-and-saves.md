@@ -29,3 +29,8 @@ before. It seats the node, whose *acceptance* then completes a majority, so both
 disk may be old now counts for neither kind of majority until an adoption has been chosen without it. The bug stays among the eleven that are planted.
 
 One world with everything in it (4 machines, 3 epochs, copies, restarts) passed 15 million states without an end, hence the nine. The model is written by hand, so it checks the rules and not the code; the simulator does the reverse.
+
+## Where it stands
+The simulator now also has slow machines, racks, the archive and `--accept-older`, and a job that has lost too many disks must finish once the user gives up its checkpoint. Its first million such schedules gave 20 alarms:
+15 from the [rule for stragglers](stragglers.md), four from a new schedule that erased the disks after a stop that was never confirmed, and one stop that did not say that the archive was behind.
+The million of commit 09ee5ce gave none: 4,938 simulated hours and 1,055,302 failures, and every job finished.

@@ -43,4 +43,7 @@ Speeds drift: in the first run the twin itself fell from 64 iterations a second 
 That run also priced a stall, at 0.16 s; the rule had assumed 0.05, and now takes 0.1.
 The job came back to 87-94% of its own speed before, each time on a different spare. The spinning programs cost this job only a tenth, because it mostly waits for the network; the gauge does not know that, and put it at half.
 
+`bench/healthy.py` ran 15 simulated machines and a spare on a quiet host of 32 cores, for 40 s each: the main job on 1,000 processes, and a job whose first machine has nearly all the work, each with shared cores and with
+cores of their own. Nothing was named. The worst readings above the median were 0.13 for the disk (the limit is 0.5), 0.7 ms for a round trip (2 ms), and 0.009 for starvation on cores of their own (0.25).
+
 The rate that is shown is now measured from one save to another, so the waits count in full. It was within a tenth of the true rate wherever that had been steady for ten seconds, and lags by about as long.

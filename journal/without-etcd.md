@@ -19,7 +19,7 @@ etcd was to go only if a lost coordinator is replaced within 2 s without it. Fro
 | 2,000 simulated machines, three losses in a row | all have recorded the successor's epoch | 0.14-0.17 | not run |
 | | the job computes again | 1.7-2.1 | not run |
 
-The two real series ran one after the other, not in turn, on tunnels with a round trip of 2 ms. The simulated time to compute again is nearly all the slowest of 2,000 pretended workers, which takes 1.5 s to
+The two real series ran one after the other, not in turn, before spares left the path of a save, and on tunnels with a round trip of 2 ms. The simulated time to compute again is nearly all the slowest of 2,000 pretended workers, which takes 1.5 s to
 load. The simulator charges nothing for a handshake, and a real successor makes one with each machine, so expect a second or two more at 2,000.
 
 A first attempt at the real series was spoilt by its own script, which killed each successor half a second after its predecessor, three coordinators in all. That took both heirs, and so a tile, and the job paused as it should.

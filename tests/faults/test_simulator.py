@@ -62,6 +62,11 @@ def test_no_schedule_breaks_a_promise(first):
     assert done.returncode == 0, f"{done.stdout}{done.stderr}Replay one with: {SIMULATOR} SEED"
 
 
+@pytest.mark.parametrize("seed", [512333, 516153, 872577])
+def test_a_seed_that_once_broke_one(seed):
+    assert simulate(SIMULATOR, seed, 1).returncode == 0
+
+
 def test_a_seed_replays_exactly():
     first, second = (subprocess.run([SIMULATOR, "42"], capture_output=True, check=True) for _ in range(2))
     assert b"FAULT" in first.stdout and first.stdout == second.stdout
