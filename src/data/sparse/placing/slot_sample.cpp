@@ -6,9 +6,17 @@
 #include "data/sparse/placing/sample.h"
 
 namespace tessel::sparse {
+namespace {
+
+/// The estimates are sums over tiles, so many tiles need fewer each.
+std::int64_t entries_wanted(std::int64_t tiles) {
+  return std::max(8192 * std::min<std::int64_t>(tiles, 64), 256 * tiles);
+}
+
+}  // namespace
 
 SlotSample::SlotSample(const Sorted& matrix, Side side, int tiles)
-    : side_(side), rate_(std::bit_ceil(std::uint64_t(matrix.count / tiles / 8192 + 1))) {
+    : side_(side), rate_(std::bit_ceil(std::uint64_t(matrix.count / entries_wanted(tiles) + 1))) {
   const auto is_sampled = [&](std::int64_t at) { return (scramble(at + 1) & (rate_ - 1)) == 0; };
   for (std::size_t before = 0; const EntryList& list : matrix.tiles) {
     for (const EntryList::Run& run : list.runs()) {

@@ -13,7 +13,7 @@ inline std::int64_t position_of(Key key, Side side) {
 }
 
 /// Foretells the slots that a placement would need on one side, without moving the nonzeros. It
-/// follows all the entries of a few positions, a few thousand for each tile.
+/// follows all the entries of a few positions, some hundreds or thousands for each tile.
 class SlotSample {
  public:
   struct Slot {
