@@ -19,7 +19,7 @@ is left is the scatter, and the rest is the fixed cost of the step's sweep.
 
 **What was not moved onto it.** A keyed reduction's keys change at every use. Planning sorts them and builds lists, to use them once, where `Merger` combines in one pass; and along
 dimensions a box of 10 million states would need a list. So those keep their own messages and share only the order. That is a judgement, not a measurement. A sparse array's entries
-(`ship`) and a scan's carries go by `all_to_all`, since their receivers do not know what to ask for. We had hoped to end 1,000 lines smaller, and ended about level.
+(`ship`) and a scan's carries go by `all_to_all`, since their receivers do not know what to ask for. We had hoped to end 1,000 lines smaller, and ended about 600 larger.
 
 ## Messages on a slow network
 64 virtual machines of one process, whose TCP goes through tunnels. Milliseconds an iteration without checkpoints, and in brackets thousands of packets in the whole job of
@@ -42,7 +42,24 @@ a ray must go all-to-all whoever computes it. Putting a short side on a few tile
 computes much for each ray does so on few tiles, unless it used that region before the matrix. For the same reason nothing reorders a square matrix by its graph: `shuffled_band` could send
 a tenth of its bytes only if its vectors lay permuted in every sweep, file and checkpoint.
 
-BENCH
+## Inside a machine
+32 processes on a quiet 32-core EPYC, no checkpoints. Time over the first row's, as medians of three runs taken in turn; one run differs from the next by about 5%.
+
+| | `rays` | `skew` |
+|---|---|---|
+| Roots and leaves read in place, where they fill their cache lines | 1 | 1 |
+| Everything packed into messages | 1.07 | 0.95 |
+| **Only roots read in place** | 1.00 | |
+| A slot for every position of each line touched, moved a line at a time | 1.01; on two simulated machines 1.12 | 1.25 |
+| Slots in the order of their roots | 0.94 | 0.98 |
+
+**We expected whole lines to gain 12%, as a prototype had, and they gained nothing.** The prototype also stored the grid in 2 x 2 x 2 bricks and sorted the rays. A line of an array in
+row-major order is 8 cells in a column, which makes a third more slots on `rays`, and in file order 2 to 5 times as many on `skew`. They were tried in a350306, and went with reading
+leaves in place in 98782e9. Slots in the order of their roots deserve another look; we did not trust 6%.
+
+**One message for a pair of machines is too few if it is long.** On two simulated machines it took 1.43 times as long on `rays`, and 1.48 on `skew`, because one worker then adds up
+and sends for 16. So a message is cut into a stripe for each 32 KB that one worker has for it. A stripe for every owner was no better than that (0.97, 0.96, and 1.02 on `grid`).
+There the rays of `grid` on all 32 tiles took 1.09 times as long as on a few.
 
 ## Planning that does not grow with the job
 Set-up of `skew` sent 32 GB at 8,192 processes. Three vectors with a count for each tile were all-reduced or scanned, and each layout was broadcast whole. Now (44f7c68) a tile's owner decides its
