@@ -74,12 +74,22 @@ bool natural_less(const std::string& one, const std::string& other) {
 
 void put_in_line(Machines& machines) { std::ranges::sort(machines, comes_before); }
 
-Machines choose_holders(const Machines& machines, int count) {
+Machines choose_holders(const Machines& machines, int count, const Peer& favourite) {
   Machines line = machines;
   put_in_line(line);
-  const Machines first = balanced({machines.begin(), machines.begin() + count}, line);
-  const Machines spread = balanced(spread_over(line, count), line);
-  return exposure(spread, line) < exposure(first, line) ? spread : first;
+  std::vector<Machines> choices{{machines.begin(), machines.begin() + count}};  // The best first.
+  const Machines spread = spread_over(line, count);
+  if (const auto wanted = std::ranges::find(line, favourite, &Profile::peer);
+      wanted != line.end() && std::ranges::count(spread, *wanted) == 0) {
+    const int next = std::ranges::lower_bound(spread, *wanted, comes_before) - spread.begin();
+    for (int neighbour : {next - 1, next}) {
+      if (neighbour >= 0 && neighbour < count) choices.emplace_back(spread)[neighbour] = *wanted;
+    }
+  }
+  choices.push_back(spread);
+  for (Machines& choice : choices) choice = balanced(std::move(choice), line);
+  return *std::ranges::min_element(choices, {},
+                                   [&](const Machines& choice) { return exposure(choice, line); });
 }
 
 std::vector<int> choose_partners(const Machines& holders) {

@@ -24,8 +24,9 @@ bool natural_less(const std::string& one, const std::string& other);
 void put_in_line(Machines& machines);
 
 /// The first `count` of `machines`, unless another choice is less likely to lose both copies of a
-/// tile with one domain, or with a contiguous third of the line.
-Machines choose_holders(const Machines& machines, int count);
+/// tile with one domain, or with a contiguous third of the line. That choice includes `favourite`
+/// if it is as safe so.
+Machines choose_holders(const Machines& machines, int count, const Peer& favourite);
 
 /// For each holder, the index of the holder that keeps the second copy of its tiles.
 std::vector<int> choose_partners(const Machines& holders);

@@ -81,7 +81,7 @@ std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines 
   put_in_line(machines);
   std::ranges::stable_partition(machines, [&](auto* one) { return one->peer == coordinator; });
   put_holders_first(machines, sources);
-  Machines holders = choose_holders(machines, count);
+  Machines holders = choose_holders(machines, count, coordinator);
   put_in_line(holders);
   put_holders_first(holders, sources);
   const auto workers = deal(job, holders, std::min(count, job.machines));

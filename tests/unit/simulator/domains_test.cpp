@@ -60,6 +60,17 @@ TEST(Domains, AnyOfSomeUnevenRacksMayBeLostWhateverTheNames) {
   }
 }
 
+TEST(Domains, WithOneSpareTheCoordinatorWorksWhereverItLies) {
+  for (int machines = 2; machines <= 6; ++machines) {
+    for (int seed = 0; seed < 30; ++seed) {
+      Rehearsal job(machines, 1, "", seed);
+      ASSERT_TRUE(job.await(Kind::started));
+      EXPECT_EQ(std::ranges::count(job.cluster.holders(), job.coordinator()), 1)
+          << machines << ", " << seed;
+    }
+  }
+}
+
 TEST(Domains, TheUserIsToldOfARackThatHasBothCopies) {
   Rehearsal job(4, 0, "aaab");
   ASSERT_TRUE(job.await(Kind::notice));
