@@ -56,6 +56,14 @@ radix-2 transform of its own, not FFTW. That favours Tessel in those programs.
 The manual says that a loop in a block is fastest if each index "reads no other's" elements. The loop of `nmo_stack` reads only an array that it
 does not change, so its author expected the fast kind.
 
+## What was mended
+
+Only a loop whose trips differ by index was tried as a function. Now one that is the same everywhere is too, if it looks values up and every read follows
+the block's own index in its first dimension, so that no tile needs a whole array. `nmo_stack` went from 1.10 s of processor time to 0.22. Other such loops
+stay in step, where they vectorise.
+
+The other four are not mended. They want a mask that narrows a loop's bounds, short lines taken side by side, a fold that can stop, and a reduction inside another's loop.
+
 ## Calling Tessel from existing code
 
 The solve of an implicit heat equation was handed over from SciPy, and from Fortran, following `docs/calling.md`. The Python version ran at
@@ -69,4 +77,4 @@ The document now covers these stumbles:
 - `tessel_get` into a `logical` does not compile.
 - It did not say that an argument lasts for one call. A tolerance that is put once silently goes back to its default.
 
-The messages and the missing `logical` are still as described.
+Since then the first message names the argument, and `tessel_get` takes a `logical`. The message about `indptr` is as it was.

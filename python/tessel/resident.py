@@ -78,7 +78,10 @@ class Job:
             self._request(self._library.tessel_begin_call, name, given)
             results = self._results(name)
         for key, array in changed.items():
-            np.copyto(array, results.pop(key).reshape(array.shape), casting="same_kind")
+            changes = results.pop(key)
+            if not np.can_cast(changes.dtype, array.dtype, "same_kind"):
+                raise TypeError(f"`{key}` is inout, but its {array.dtype} cannot hold the {changes.dtype} that {name} leaves in it")
+            np.copyto(array, changes.reshape(array.shape))
         result = results.pop("return", None)
         self.outputs.update(results)
         return _value_of(result) if function["result"] == "value" else result

@@ -37,6 +37,8 @@ fn add(x: [Grid] f64, weight: f32 = 1, more: [Grid] f64 = 0) {
   output seen = total
 }
 fn kept() = total
+fn was_called() = calls > 0
+fn halve(inout x: [Grid] f64) { x /= 2 }
 fn later(pick: Pick, by_: f64[2]) = Pick(pick.ray + 1, pick.time + by_[0] * by_[1])
 fn times<R>(picks: [R] Pick) -> [R] f64 = picks.time + picks.ray
 fn twice<R, C>(B: [R, C] f64) -> [R, C] f64 = 2 * B
@@ -73,6 +75,11 @@ def test_state_lasts_between_calls(job):
     expected = 0.5 + CUBE + (float(np.float32(0.1)) * CUBE + CUBE[::-1])
     np.testing.assert_array_equal(job.kept(), expected)
     np.testing.assert_array_equal(job.outputs["seen"], expected)
+
+
+def test_an_inout_array_must_hold_its_result(job):
+    with pytest.raises(TypeError, match="`x` is inout, but its int64 cannot hold the float64"):
+        job.halve(CUBE.astype("i8"))
 
 
 def test_values_records_and_generic_regions(job):
@@ -208,6 +215,7 @@ program orders
   type(tessel_job) :: job
   real(8) :: cube(4, 3, 2), back(4, 3, 2), matrix(2, 3), wrong(3, 4, 2)
   integer :: i, status, whole(24)
+  logical :: was_called
   cube = reshape([(i, i = 1, 24)], shape(cube))
   job = tessel_new()
   call tessel_put_sparse(job, "A", tessel_csr, 2, 3, [1, 3, 4], [3, 1, 2], [1d0, 2d0, 4d0])
@@ -224,6 +232,9 @@ program orders
   call tessel_call(job, "thin")
   call tessel_get(job, "return", matrix)
   print *, nint(matrix)
+  call tessel_call(job, "was_called")
+  call tessel_get(job, "return", was_called)
+  print *, was_called
   call tessel_call(job, "missing")
 end program
 """
@@ -235,5 +246,5 @@ def test_fortran_keeps_its_order_of_indices_and_hears_of_mistakes(tessel):
     subprocess.run(["gfortran", "-std=f2018", "-Wall", "-Werror", "-fcheck=all", prefix / "include/tessel.f90", source, "-L", prefix / "lib",
                     f"-Wl,-rpath,{prefix}/lib", "-ltessel"], cwd=tessel.directory, check=True)
     result = tessel.start_other("./a.out").wait(1)
-    assert result.stdout.split() == "call 1 T 1 T 1 6 0 0 12 3 0".split() and "no function or input `missing`" in result.stderr
+    assert result.stdout.split() == "call 1 T 1 T 1 6 0 0 12 3 0 T".split() and "no function or input `missing`" in result.stderr
     wait_until(lambda: not tessel.processes(), "the workers to end")

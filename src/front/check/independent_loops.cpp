@@ -122,7 +122,42 @@ Expr covers(Context& context, ArrayId array, const Nest& nest) {
   return all;
 }
 
+/// Whether the loop looks values up at computed subscripts, and no tile would need a whole array.
+bool looks_up_own_rows(const Context& context, const Nest& nest, tree::Block loop) {
+  const auto is_index = [&](const Expr& expr) {
+    return expr.op == Op::variable && std::ranges::count(nest.indices, VariableId(expr.id));
+  };
+  bool looks_up = false, is_local = true;
+  const auto visit = [&](auto& self, const Expr& expr, bool in_subscript) -> void {
+    is_local &= expr.op != Op::reduce;
+    const bool is_element = expr.op == Op::element && find_free_index(context, expr);
+    if (is_element) is_local &= is_index(expr.operands[0]);
+    looks_up |=
+        in_subscript && (is_element || (expr.type.is_float() && find_free_index(context, expr)));
+    for (const Expr& operand : expr.operands) self(self, operand, in_subscript || is_element);
+  };
+  for_each_statement(loop, [&](tree::Stmt& statement) {
+    is_local &= !std::holds_alternative<tree::Fail>(statement.node);
+    for_each_expression(statement, [&](Expr& expr) { visit(visit, expr, false); });
+  });
+  return looks_up && is_local;
+}
+
 }  // namespace
+
+void free_last_loop_if_it_pays(Context& context, Span span) {
+  if (context.nests.empty()) return;
+  const Nest& nest = context.nests.back();
+  tree::Block loop{context.out->back()};
+  if (!looks_up_own_rows(context, nest, loop)) return;
+  context.out->pop_back();
+  Expr in_loop;
+  tree::Block code = collect(context, [&] {
+    in_loop = store_hidden(context, nest, {"", span}, boolean(true));
+    append(context, std::move(loop));
+  });
+  emit_independently_if_possible(context, nest, in_loop, std::move(code), span);
+}
 
 void emit_independently_if_possible(Context& context, const Nest& nest, const Expr& in_loop,
                                     tree::Block code, Span span) {

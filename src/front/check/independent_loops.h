@@ -11,4 +11,8 @@ namespace tessel::check {
 void emit_independently_if_possible(Context& context, const Nest& nest, const Expr& in_loop,
                                     tree::Block code, Span span);
 
+/// Does the same for the loop just emitted, in which all indices make the same trips. Such trips
+/// are well served by vector passes, unless they look values up, each index in its own rows.
+void free_last_loop_if_it_pays(Context& context, Span span);
+
 }  // namespace tessel::check

@@ -139,7 +139,9 @@ void check_divergent_loop(Context& context, const syntax::Loop& written, Span sp
 void check_loop(Context& context, const syntax::Loop& written, Span span) {
   const Mark before(context);
   const std::size_t failures = context.failures, emitted = context.out->size();
-  if (check_uniform_loop(context, written, span) || context.failures != failures) return;
+  const bool is_uniform = check_uniform_loop(context, written, span);
+  if (context.failures != failures) return;
+  if (is_uniform) return free_last_loop_if_it_pays(context, span);
   context.out->resize(emitted);
   before.roll_back(context);
   check_divergent_loop(context, written, span);

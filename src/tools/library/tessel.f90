@@ -21,7 +21,7 @@ module tessel
     module procedure put_f64, put_f32, put_i64, put_i32, put_c128, put_c64
   end interface
   interface tessel_get
-    module procedure get_f64, get_f32, get_i64, get_i32, get_c128, get_c64
+    module procedure get_f64, get_f32, get_i64, get_i32, get_c128, get_c64, get_logical
   end interface
   ! (job, name, format, row_count, column_count, rows, columns, values), with indices that start at 1.
   interface tessel_put_sparse
@@ -253,6 +253,17 @@ contains
     complex(c_float_complex), intent(inout), contiguous, target :: x(..)
     integer, intent(out), optional :: status
     call finish(job, c_get(job%handle, trim(name) // c_null_char, array_at(c_loc(x), c64, shape(x, c_int64_t))), status)
+  end subroutine
+
+  subroutine get_logical(job, name, x, status)
+    type(tessel_job), intent(in) :: job
+    character(*), intent(in) :: name
+    logical, intent(out) :: x
+    integer, intent(out), optional :: status
+    integer(c_int32_t) :: number
+    number = 0
+    call get_i32(job, name, number, status)
+    x = number /= 0
   end subroutine
 
   subroutine put_sparse_f64(job, name, format, row_count, column_count, rows, columns, values, status)
