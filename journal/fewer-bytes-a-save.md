@@ -55,6 +55,15 @@ That disk is fast enough to hide a save of `grid`, and the pacer spends part of 
 
 
 
+Three more pairs of 2,400 iterations of `grid`, at fbe2ccb, gave 1.14, 1.19, and 1.81 while the host took 120 processor-seconds away. They made 80, 68 and 58 saves of 500 MB. **So the aim of 1.15 on `grid` is not met.**
+
+**Nor is that of 1.5 for `wavefield_history`.** With a plate of 2000 x 2000, 12,000 steps and every 48th kept, it took 5.8 (5.7-6.3) times as long with checkpoints on 32 processes, and 3.5 (3.2-3.7) on 8.
+But the disk forbids it. The job writes 14.3 GB, which is each layer once and the field at each of 243 saves, twice over. That adds 5.4 s, where four streams of `dd` into new files, timed after each run, would need 6.2 to 7.0.
+
+Floats are now packed to 28 bits, which a unit test shows on values that change sign. I expected that to help the history, and it changed nothing: a field so smooth already passed for doubles, at 57 bits a pair.
+
+A scatter still marks every tile that it reaches as wholly changed. A guess needs memory for one more array.
+
 ## Several disks
 `--scratch` may be repeated. A copy is then striped over the disks, with links beside its first file, so that nothing which reads a copy had to change. It is tested for what it stores and survives.
 Its speed is not measured: no machine at hand had two disks.
