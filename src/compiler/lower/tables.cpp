@@ -192,7 +192,7 @@ Expr Table::operand(const Builder& builder) const {
   return table;
 }
 
-Expr Table::read(const Builder& builder, Expr view, const Expr& element) const {
+Expr Table::read(Builder& builder, Expr view, const Expr& element) const {
   const Array& source = builder.program.arrays[array_];
   const auto border = constant_of(source.border);
   bool follows_a_stride = false;
@@ -200,6 +200,11 @@ Expr Table::read(const Builder& builder, Expr view, const Expr& element) const {
     follows_a_stride |= followed_[a] && !source.region.axes[a].unit_stride;
   if (border && Border(*border) != Border::none && !follows_a_stride)
     return read_with_border(builder, std::move(view), element, Border(*border));
+  const auto has_look_up = [](const Expr& part) { return part.type.kind == Type::Kind::table; };
+  const bool repeats_subscripts =
+      border != int(Border::none) || !std::ranges::all_of(source.region.axes, &Axis::unit_stride);
+  if (repeats_subscripts && contains(element, has_look_up))
+    return read_in_function(builder, std::move(view), element);
   const std::vector<Expr> folded = fold_into(builder, source, element.operands);
   std::vector<Expr> operands = {std::move(view)};
   for (int a = 0; const auto& followed : followed_) {
@@ -213,6 +218,22 @@ Expr Table::read(const Builder& builder, Expr view, const Expr& element) const {
   const Expr inside = builtin("look_up", element.type, operands);
   if (constant_of(has_border(source, Border::constant)) == 0) return inside;
   return unless_on_border(builder, element, inside, builder.read(source.border_value));
+}
+
+/// Strides and borders name a subscript several times, so nested reads would grow exponentially.
+Expr Table::read_in_function(Builder& builder, Expr view, Expr element) const {
+  tree::Function function{
+      .name = "element", .span = element.span, .pure = true, .result = element.type};
+  Expr call{Op::call, element.type, element.span};
+  const auto pass = [&](Expr& argument) {
+    function.parameters.push_back(builder.new_local("", argument.type));
+    call.operands.push_back(std::exchange(argument, builder.read(function.parameters.back())));
+  };
+  pass(view);
+  std::ranges::for_each(element.operands, pass);
+  function.body = {{tree::Return{read(builder, std::move(view), element)}, element.span}};
+  call.id = builder.program.source.functions.add(std::move(function)).value;
+  return call;
 }
 
 /// The runtime applies the border along the dimensions that are followed. Along the others it needs
@@ -252,7 +273,7 @@ Expr Table::read_with_border(const Builder& builder, Expr view, const Expr& elem
   return builtin(border == Border::constant ? "look_up_or" : "look_up", element.type, operands);
 }
 
-Expr Table::read_if_it_fits(const Builder& builder, Expr view, const Expr& element) const {
+Expr Table::read_if_it_fits(Builder& builder, Expr view, const Expr& element) const {
   const Array& source = builder.program.arrays[array_];
   const int last = source.region.rank() - 1;
   const Expr& along = element.operands[last];

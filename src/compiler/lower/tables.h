@@ -16,9 +16,9 @@ class Table {
   Expr operand(const Builder& builder) const;
   /// Reads `element` from `view`, which is that operand or has its value, and checks its
   /// subscripts.
-  Expr read(const Builder& builder, Expr view, const Expr& element) const;
+  Expr read(Builder& builder, Expr view, const Expr& element) const;
   /// The same, and faster for `trace[s, int(time)]`, where `fits` is known to hold.
-  Expr read_if_it_fits(const Builder& builder, Expr view, const Expr& element) const;
+  Expr read_if_it_fits(Builder& builder, Expr view, const Expr& element) const;
   /// Whether each tile can afford it, as the sizes turn out.
   Expr fits(const Builder& builder) const;
 
@@ -29,6 +29,7 @@ class Table {
     bool is_inside = false;  // Evidently.
   };
 
+  Expr read_in_function(Builder& builder, Expr view, Expr element) const;
   Expr read_with_border(const Builder& builder, Expr view, const Expr& element,
                         Border border) const;
 
