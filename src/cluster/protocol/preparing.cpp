@@ -102,8 +102,10 @@ Coordinator::Ticks Coordinator::patience_before_pause(const Preparing& phase) co
   const bool more_may_come = std::ssize(followers_) < arrivals_.expected;
   if (more_may_come && occasion_ == Occasion::first_start)
     return ticks::before_first_pause(job_.pause_limit_s);
-  return more_may_come || phase.shortage.minority ? ticks::before_unsure_pause
-                                                  : ticks::before_pause;
+  // A node that follows but has not yet promised may only have a slow disk.
+  return more_may_come || phase.shortage.minority || !phase.unanswered.empty()
+             ? ticks::before_unsure_pause
+             : ticks::before_pause;
 }
 
 void Coordinator::tend_pause(Preparing& phase) {

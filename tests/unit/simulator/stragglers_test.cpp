@@ -67,6 +67,17 @@ TEST(Stragglers, WithoutASpareItIsSaidOnceAndOneThatJoinsIsUsed) {
   EXPECT_FALSE(works(job, 1));
 }
 
+TEST(Stragglers, OneThatIsNeededAndSlowToPromiseIsNoPause) {
+  Rehearsal job(3, 0);
+  ASSERT_TRUE(job.await(Kind::saved));
+  job.cluster.slow_down(1, Resource::disk);
+  ASSERT_TRUE(job.await(Kind::straggler));
+  job.cluster.hosts[1].drive.slowdown = 4000;  // Four seconds for each sync.
+  job.cluster.hosts[0].node->crew.kill_a_worker();
+  EXPECT_FALSE(job.await(Kind::paused, 20s));
+  EXPECT_EQ(job.cluster.events[Kind::failed], 1);
+}
+
 TEST(Stragglers, AHiccupIsIgnored) {
   Rehearsal job(3, 1);
   ASSERT_TRUE(job.await(Kind::saved));
