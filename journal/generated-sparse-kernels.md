@@ -20,16 +20,17 @@ A store into a sparse array sorted it again, so a matrix built in a loop cost a 
   one to three. We did not measure again. So a sparse statement still runs as a product, a traversal, a list or a matrix product.
 
 ## Measured
-32-core EPYC (Zen 3), 1000 iterations without checkpoints, seconds, ours / MPI in alternating pairs. The answers of these runs were not compared.
+32-core EPYC (Zen 3), 1000 iterations without checkpoints, seconds, ours / MPI in alternating pairs. Only the last row's answers were checked.
 
 | | `rays` | `skew` |
 |---|---|---|
 | Hand-written (`884b755`), one pair | 6.7 / 7.8 | 3.9 / 4.9 |
 | Generated (`2583de7`), another host | 8.4 / 8.6, 8.0 / 8.4, 9.0 / 9.9 | 4.3 / 5.1, 4.2 / 5.4, 4.7 / 5.7 |
 | The same with `A` in `f32` | 6.7 to 7.1 | |
+| Generated, with the prefetching below (`af43dfa`) | 6.9 / 9.4, 6.4 / 7.2, 6.8 / 7.7 | 3.5 / 4.2, 3.5 / 4.1, 3.3 / 4.1 |
 
-The target of 0.7 is missed. Eight members on `rays` took 3.3 times one. The twelve everyday programs took 1.7 times their twins
-(geometric mean, one process), in at most twice the memory. Replanning a changed operator costs about 55 products.
+The medians are 0.89 and 0.84, so the target of 0.7 is missed: generating the kernels gained generality, not speed. Eight members on `rays` took 3.3 times one. The twelve everyday programs took 1.5 times their twins
+(geometric mean, one process; `ray_matrix` and `amplitude_histogram` 2.9), in at most twice the memory. Replanning a changed operator costs about 55 products.
 
 ## Wrong guesses
 - **Going round a whole panel, rather than a row, lost** on `rays`: memory stands idle during the second reading. Now each reading prefetches
