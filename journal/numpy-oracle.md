@@ -18,7 +18,7 @@ more compilers; so most programs are held to one.
 **It finds the old bug.** With the component-store bug put back (one condition in `check/stores.cpp`), 2 of the 45 programs of that theme among CI's 500
 differed. Such arrays have since been made commoner.
 
-**What else it found,** in its first ninety minutes, while the compiler was being rebuilt. Each is now a test.
+**What else it found,** in its first two hours, while the compiler was being rebuilt. Each is now a test.
 
 | Fault | Kind |
 |---|---|
@@ -26,9 +26,13 @@ differed. Such arrays have since been made commoner.
 | `a[key] += v` turned every untouched -0 into 0; and later, the same for a sparse target | Wrong answer, interpreter too |
 | `sum(i32(x))` did not narrow its terms | Wrong answer |
 | A swap was delayed past the product that read its array as row scales | Wrong answer |
+| A complex matrix's row sums were a product with ones, which turned `inf + 2i` into NaN | Wrong answer |
 | GCC 12 exchanged the parts of a complex number in a product's loop | Wrong answer |
 | Endless recursion in the compiler on `B * (1 / A[j, j])`; a subscript lowered twice; a keyed reduction inside a sparse statement | Crashes |
 | A scan in a sparse statement kept a whole line for each nonzero | Needless refusal |
+
+**The count.** Over 25,000 programs were run, on sixteen successive commits from dd47363 to b3fcf81 and as the generator grew, so a few thousand seeds were used
+twice. Every difference was one of those above or a mistake in the oracle. No one commit has had 20,000: the longest clean runs were 3,100 on 7b3608a and 2,700 on cdffcd3.
 
 **GCC's fault** looks like its bug 114375: a vectorised load under a mask ignores a permutation of the fields. It needs an element of several fields, read under a
 condition, whose address is known outside that condition, as with a moving pointer. We first thought `-fno-tree-sink` a cure, since it mended the failing

@@ -358,6 +358,8 @@ std::optional<Expr> lower_plain_product(Builder& builder, const Expr& expr, cons
   if (!match || !std::ranges::all_of(others, is_ordinary) ||
       (others.size() > 1 && !may_regroup(builder, *match, others)))
     return std::nullopt;
+  // Multiplying a complex number by one would spread an infinity or a NaN to its other part.
+  if (others.empty() && expr.type.is_complex()) return std::nullopt;
   const Expr vector =
       others.empty() ? apply(Op::convert, expr.type, {integer(1)})
       : others.size() == 1
