@@ -26,8 +26,10 @@ Trial merge(Trial a, Trial b) {
 SharedInstance Guesses::compute(const plan::Guess& guess) {
   Progress& progress = worker_.progress;
   const Progress before = progress;
+  const std::int64_t rounds_before = worker_.team.rounds();
   const auto clean_up = [&] {
     progress = before;
+    progress.earlier_rounds -= worker_.team.rounds() - rounds_before;  // Not the program's.
     for (plan::ArrayId id : guess.own_arrays) worker_.instances.name(id).reset();
   };
   try {
