@@ -3,6 +3,20 @@
 Every figure is Tessel's wall time over the rival's, from runs made in turn on a 32-core AMD EPYC that other tenants share, with the
 median first and the range after. Their load comes and goes, so only such ratios mean anything.
 
+## Round 2
+This is the table **before round 2's speed work**, at 8e27372, against the stronger rival: 32 processes, three pairs, every answer checked.
+The runs were of 400 iterations (8,000 for `latency`), not the 8,000 that the targets ask for.
+
+| | `grid` | `rays` | `latency` | `skew` | Geometric mean |
+|---|---|---|---|---|---|
+| No checkpoints | 1.11 (1.05-1.16) | 0.78 (0.68-0.84) | 0.71 (0.71-0.72) | 0.71 (0.67-0.76) | 0.82 |
+| Checkpoints on both sides | 1.03 (1.02-1.09) | 0.94 (0.90-0.98) | 0.37 (0.27-0.55) | 0.88 (0.84-0.98) | 0.75 |
+
+The targets without checkpoints are 0.95 for `grid`, 0.7 for `rays` and `skew`, and 1.05 for `grid` at 8 processes. With them, they are no shape
+above 0.9 and a geometric mean of 0.72. This table misses all that it covers. **The whole table has not been measured again since the speed work, so no target is shown here to be met.**
+
+The rest of this file holds round 1's figures, against the older, weaker rival.
+
 ## At 32 processes
 `versus.py` at 340f59f: all 8,000 iterations, a fresh seed for each of three pairs, and every answer checked. The third pair of `grid`
 without checkpoints was not run, for lack of time.
