@@ -76,15 +76,15 @@ def resumes_from_the_latest(world):
 
 
 def _held_twice(world, moment, new_since=0):
-    """The (epoch, iteration) of each checkpoint that had been synced whole on two machines, in files
-    made after `new_since`. A disk that the harness spoiled is credited with what it held until then."""
+    """The (epoch, iteration) of each checkpoint that had been synced whole on two machines (or racks), in
+    files made after `new_since`. A disk that the harness spoiled is credited with what it held until then."""
     holders = defaultdict(set)
-    for machine in world.machines:
+    for place, machine in zip(world.setup.racks or [one.name for one in world.machines], world.machines):
         old = {name for history in machine.disk.histories for name in history.synced(new_since)}
         for history in machine.disk.histories:
             for held in history.verify(moment, without=old)["checkpoints"]:
                 for tile in held["tiles"]:
-                    holders[held["epoch"], held["iteration"], tile].add(machine.name)
+                    holders[held["epoch"], held["iteration"], tile].add(place)
     counts = Counter(key[:2] for key, names in holders.items() if len(names) >= 2)
     return {key for key, count in counts.items() if count == world.setup.tiles}
 
@@ -159,7 +159,7 @@ def same_layout(world):
 
 
 def no_needless_pause(world):
-    if world.setup.weather in ("calm", "muted", "hail"):
+    if world.setup.weather in ("calm", "muted", "hail", "racks", "slow"):
         for event in world.events("paused"):
             yield f"one fault, with a spare at hand, gave {event}"
 

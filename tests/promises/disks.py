@@ -11,6 +11,15 @@ from pathlib import Path
 from support import TESSEL
 
 PAGE = 4096
+SECOND_DISK = "second"  # Inside the first, so that one history has both.
+
+
+def _link_stripes(scratch):
+    """The probe keeps no links, so those that lead to the second disk are taken to last as their targets do."""
+    for stripe in (scratch / SECOND_DISK).glob("*/*.copy*"):
+        link = scratch / stripe.parent.name / f"{stripe.name.split('.copy')[0]}.copy.1"
+        if link.parent.exists() and not link.is_symlink():
+            link.symlink_to(stripe)
 
 
 class History:
@@ -48,6 +57,7 @@ class History:
                 for name, version in files.items():
                     Path(disk, name).parent.mkdir(parents=True, exist_ok=True)
                     os.link(version, Path(disk, name))
+                _link_stripes(Path(disk))
                 self._verified[key] = json.loads(subprocess.check_output([TESSEL, "verify", disk, "--json"]))
         return self._verified[key]
 
@@ -63,8 +73,8 @@ class Disk:
             self._begin_history()
 
     def _files(self):
-        names = (path.relative_to(self.scratch) for path in self.scratch.rglob("*") if path.is_file())
-        return sorted(str(name) for name in names)
+        paths = (path for path in self.scratch.rglob("*") if path.is_file() and not path.is_symlink())
+        return sorted(str(path.relative_to(self.scratch)) for path in paths)
 
     def _begin_history(self):
         self.histories.append(History(self.directory / f"history-{len(self.histories)}"))
@@ -94,6 +104,10 @@ class Disk:
         shutil.rmtree(self.scratch, ignore_errors=True)
         self._begin_history()
 
+    def erase_second(self):
+        shutil.rmtree(self.scratch / SECOND_DISK, ignore_errors=True)
+        self._begin_history()
+
     def roll_back(self, random):
         """To what it had synced at some earlier moment."""
         self.restore(random.choice(self.histories[-1].moments() or [0]))
@@ -105,6 +119,7 @@ class Disk:
         for name, version in files.items():
             (self.scratch / name).parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(version, self.scratch / name)
+        _link_stripes(self.scratch)
         self._begin_history()
 
     def rot(self, random):

@@ -95,7 +95,7 @@ class Faults:
     def ambush(self):
         """Kills or freezes whichever of a few machines first reaches a delicate moment."""
         calls = ["write", "sync", "synced", "reduction", "reduction"]
-        calls += ["output", "rename", "renamed"] * 2 * (self.world.setup.program in ("writing", "rereading"))
+        calls += ["output", "rename", "renamed"] * 2 * (self.world.setup.program in ("writing", "rereading", "replacing"))
         return self.ambush_at(self.random.choice(calls), [self._victim()])
 
     def ambush_at(self, call, machines, seconds=2, number=None):
@@ -130,6 +130,27 @@ class Faults:
         self._strike(f"blackout{' and the client' * with_client}")
         return self._cut_power(self.world.machines + [self.world.client] * with_client)
 
+    def lose_rack(self):
+        """A labelled rack, or else a contiguous third, all at once and in one way."""
+        world, racks, third = self.world, self.world.setup.racks, len(self.world.machines) // 3
+        if racks:
+            lost = self.random.choice(racks)
+            victims = [machine for machine, rack in zip(world.machines, racks) if rack == lost]
+        else:
+            first = self.random.randint(0, len(world.machines) - third)
+            victims = world.machines[first : first + third]
+        names, how = [victim.name for victim in victims], self.random.choice(["spoil", "spoil", "power", "cut", "freeze"])
+        self._strike(f"lose_rack {how} {names}")
+        if how == "cut":
+            others = [host.name for host in [world.client, *world.machines] if host not in victims]
+            return world.network.cut([link for one in names for other in others for link in [(one, other), (other, one)]])
+        if how == "freeze":
+            for victim in victims:
+                victim.signal_group(signal.SIGSTOP)
+            return lambda: [victim.signal_group(signal.SIGCONT) for victim in victims]
+        cures = [self._cut_power(victims), *map(self.spoil_disk, victims * (how == "spoil"))]
+        return lambda: [cure() for cure in cures]
+
     def shortage(self):
         """One more machine is lost than there are spares. The job must say so, and stand still."""
         world = self.world
@@ -147,10 +168,11 @@ class Faults:
     # Disks.
 
     def spoil_disk(self, victim=None):
-        victim, harm = victim or self._victim(), self.random.choice(["erase", "roll_back", "rot"])
+        harms = ["erase", "roll_back", "rot"] + ["erase_second"] * 2 * self.world.setup.two_disks
+        victim, harm = victim or self._victim(), self.random.choice(harms)
         self._strike(f"{harm} {victim.name}")
         release = self.hold_down(victim)
-        victim.disk.erase() if harm == "erase" else getattr(victim.disk, harm)(self.random)
+        getattr(victim.disk, harm)() if harm.startswith("erase") else getattr(victim.disk, harm)(self.random)
         return release
 
     def ruin(self):
@@ -169,6 +191,15 @@ class Faults:
         victim, lag = self._victim(), self.random.choice([0.1, 0.3, 1])
         self._strike(f"slow_disk {victim.name} {lag}")
         victim.set_dial("lag", lag * 1e6)
+        return lambda: victim.set_dial("lag", victim.lag)
+
+    def straggle(self):
+        """Slow enough to be named and replaced."""
+        victim, resource = self._victim(), self.random.choice(["disk", "network"])
+        self._strike(f"straggle {victim.name} {resource}")
+        if resource == "network":
+            return self.world.network.cut([(victim.name, None)], 10)
+        victim.set_dial("lag", 2e6)
         return lambda: victim.set_dial("lag", victim.lag)
 
     def full_output(self):

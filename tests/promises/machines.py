@@ -5,7 +5,7 @@ import signal
 from contextlib import suppress
 
 from faults.namespaces import Namespaces
-from promises.disks import Disk
+from promises.disks import SECOND_DISK, Disk
 from support import Tessel
 
 CLIENT = "client"
@@ -90,6 +90,10 @@ class Machine(Host):
 
     def start(self):
         options = ["--scratch", self.disk.scratch, "--name", self.name, "--allow-memory-scratch"]
+        setup = self.world.setup
+        options += ["--scratch", self.disk.scratch / SECOND_DISK] * setup.two_disks
+        if setup.racks:
+            options += ["--failure-domain", setup.racks[self.world.machines.index(self)]]
         self.node = self.launch("node", "--join", "job", *options)
 
     def signal_group(self, number):

@@ -12,6 +12,8 @@ EXACT_PROGRAMS = ["ordered", "scattered", "querying", "nested", "writing", "rere
 LATER_PROGRAMS = ["querying", "bulky"]
 TOO_LARGE_TO_INTERPRET = ["scattered", "bulky"]
 PROGRAMS = [*EXACT_PROGRAMS, "main", "main-traced"]  # `main` is the main job, untouched.
+# `main-swept` takes the main job's one-sweep loop, and `in-pieces` is `patching` with `--pieces`.
+WIDER_PROGRAMS = ["solving", "patching", "in-pieces", "looping", "replacing", "main-swept"]
 
 
 @dataclass
@@ -25,23 +27,35 @@ class Program:
 
 
 def _source(name):
-    if name in EXACT_PROGRAMS:
+    if not name.startswith("main"):
         return "".join((HERE / "programs" / f"{part}.tsl").read_text() for part in ("common", name))
     text, last_line = yardstick.PROGRAM.read_text(), "    gamma = rr\n"
     if name == "main":
         return text
     assert text.count(last_line) == 2  # The program has two forms of its loop, and runs one.
     declaration = 'extern fn trace(iteration: int) -> int from "PROBE"\n'
-    return declaration + text.replace(last_line, last_line + "    assert trace(pass * inner + k + 1) == 0\n")
+    text = text.replace(last_line, last_line + "    assert trace(pass * inner + k + 1) == 0\n")
+    return declaration + text + "assert grid_outweighs_rays\n" * (name == "main-swept")
+
+
+def lay_out_inputs(name, directory):
+    """`replacing` finds its inputs among its outputs."""
+    (directory / "out").mkdir(parents=True, exist_ok=True)
+    if name == "replacing":
+        import numpy as np  # Not on separate machines.
+
+        np.save(directory / "out" / "latest.npy", np.arange(2500) ** 2)
+        np.save(directory / "out" / "fixed.npy", np.arange(2500) % 77)
 
 
 def _run_in_peace(name, arguments, directory):
     """One process, no checkpoints. Exact results are confirmed by the interpreter."""
     status = int(name == "mistaken")
+    lay_out_inputs(name, directory)
     with Tessel(directory) as tessel:
         printed = tessel("run", *arguments, "-n", 1, "--output", "out", "--events", "events", status=status).stdout
         files = files_in(directory / "out")
-        if name in EXACT_PROGRAMS and name not in TOO_LARGE_TO_INTERPRET:
+        if name in [*EXACT_PROGRAMS, "looping"] and name not in TOO_LARGE_TO_INTERPRET:
             interpreted = tessel("run", arguments[0], "--interpret", "--output", "interpreted", status=status)
             assert interpreted.stdout == printed
             assert files_in(directory / "interpreted") == files
@@ -52,17 +66,18 @@ def _run_in_peace(name, arguments, directory):
 def prepare(shelf, name, tiles):
     """What all runs share is kept in the directory `shelf`."""
     shelf.mkdir(parents=True, exist_ok=True)
-    probe, inputs, source = shelf / "probe.so", shelf / "tiny", shelf / f"{name}.tsl"
+    shape, size = ("latency", [24]) if name == "main-swept" else ("tiny", [])
+    probe, inputs, source = shelf / "probe.so", shelf / shape, shelf / f"{name}.tsl"
     with locked(shelf / "lock"):
         if not probe.exists():
             subprocess.run(["cc", "-O1", "-shared", "-fPIC", HERE / "probe.c", "-o", probe], check=True)
-        if name not in EXACT_PROGRAMS and not inputs.exists():
-            yardstick.generate("tiny", inputs)
+        if name.startswith("main") and not inputs.exists():
+            yardstick.generate(shape, inputs, size)
         if not source.exists():
-            source.write_text(_source(name).replace("PROBE", str(probe)))
+            source.write_text(_source(name.replace("in-pieces", "patching")).replace("PROBE", str(probe)))
 
-    arguments = [source, "--tiles", tiles]
-    if name not in EXACT_PROGRAMS:
+    arguments = [source, "--tiles", tiles, *{"in-pieces": ["--pieces"], "replacing": ["--input", "out"]}.get(name, [])]
+    if name.startswith("main"):
         lengths = ["--set", "outer=3", "--set", f"inner={210 if tiles < 1000 else 70}"]
         arguments += ["--input", inputs, "--params", inputs / "params.json", *lengths]
     directory = shelf / f"{name}-{tiles}"

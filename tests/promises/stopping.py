@@ -1,5 +1,6 @@
 """What a user may do to a job that runs: stop it, and resume it rightly or wrongly."""
 
+import os
 import signal
 
 
@@ -32,12 +33,28 @@ def resume(world):
         host.held_down -= 1
 
 
-def _expect_refusal(world, words, *options, processes=None):
+def _expect_refusal(world, words, *options, processes=None, prints=False):
     attempt = world.run(*options, processes=processes)
     world.wait(lambda: attempt.process.poll() is not None, 60)
-    if attempt.process.poll() != 75 or words not in attempt.stderr or attempt.stdout:
+    if attempt.process.poll() != 75 or words not in attempt.stderr or (attempt.stdout and not prints):
         world.find("refusal", f"expected 75 and `{words}`, got {attempt.process.poll()}: {attempt.stderr[-300:]}")
     attempt.process.kill()
+
+
+def _change_an_input(world):
+    """One bit, in place, and with the old time."""
+    path = world.directory / "out" / "fixed.npy"
+    content, status = path.read_bytes(), path.stat()
+    changed = content[:-8] + bytes([content[-8] ^ 1]) + content[-7:]
+    world.ignored_files.add(path.name)
+    path.write_bytes(changed)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    for machine in world.machines:  # It is they who read it.
+        machine.held_down -= 1
+    _expect_refusal(world, "fixed", prints=True)
+    for machine in world.machines:
+        machine.held_down += 1
+    path.write_bytes(content)
 
 
 def stop_and_resume(world, random):
@@ -48,6 +65,8 @@ def stop_and_resume(world, random):
         _expect_refusal(world, "--allow-resize", processes=world.processes - 1)
         parameter = "scale" if setup.program.startswith("main") else "salt"
         _expect_refusal(world, parameter, "--set", f"{parameter}=2")
+        if setup.program == "replacing" and world.saved():
+            _change_an_input(world)
         if resize:
             world.processes, world.extra_options = processes, ["--allow-resize"]
     resume(world)

@@ -8,6 +8,9 @@ hail   A worker is killed soon after every save, so that the job resumes from ea
 dawn   Faults strike while the job starts.
 dusk   Faults strike while the job ends, and frozen machines wake only when it is over.
 bare   Checkpoints are off. A failure must end the run cleanly, and the same command starts afresh.
+racks  A rack, or a contiguous third, is lost until the job has gone on unaided. It may not pause.
+slow   A machine straggles, and a worker may be killed as it is replaced. The job may not pause.
+late   All is killed, and resumed with `--accept-older`, but some machines come late. The job may not go back.
 """
 
 import signal
@@ -17,7 +20,7 @@ from random import Random
 
 from promises import stopping
 from promises.faults import Faults
-from promises.programs import LATER_PROGRAMS, PROGRAMS
+from promises.programs import LATER_PROGRAMS, PROGRAMS, WIDER_PROGRAMS
 
 # The job must get past each of these while it lasts.
 SURVIVABLE = ["kill_worker", "freeze_worker", "kill_machine", "kill_node_only", "kill_machine", "freeze_machine",
@@ -25,6 +28,7 @@ SURVIVABLE = ["kill_worker", "freeze_worker", "kill_machine", "kill_node_only", 
               "cut_machine", "cut_pair", "kill_command"]
 OF_THE_SUBMITTER = ["kill_submitter", "freeze_submitter", "cut_submitter", "partition", "blackout",
                     "submitter_power_cut", "second_command"]
+FIRST_WIDER_SEED = 60_000  # Earlier seeds keep their jobs and faults.
 PATIENCE = 90  # Seconds without progress that count as a hang.
 
 
@@ -43,6 +47,9 @@ class Setup:
     again: bool = False  # The same command is run once more, after the job has finished.
     leashed: bool = False  # The job cannot end its last iteration until a fault has struck.
     slowness: int = 1  # Multiplies the harness's own patience.
+    racks: str = ""  # The label of each machine.
+    two_disks: bool = False
+    save_period: int = 0  # Seconds, if not the default.
 
 
 def choose_setup(random, large=False):
@@ -66,6 +73,24 @@ def choose_setup(random, large=False):
     processes, threads = random.randint(machines, machines + 2), random.choice([1, 1, 1, 2])
     return Setup(weather, program, machines, spares, processes, random.choice([6, 13]), threads, streamed, lags,
                  random.choice([2000, 4000]), again=random.random() < 0.25)
+
+
+def widen(setup, random):
+    """Adds the programs, options and weathers that came after the first campaigns."""
+    if random.random() < 0.65:
+        setup.program = random.choice(WIDER_PROGRAMS)
+        setup.streamed &= setup.program not in ("replacing", "in-pieces")
+    if random.random() < 0.3:
+        setup.weather = random.choice(["racks", "racks", "racks", "slow", "late", "hail"])
+    if setup.weather == "racks":
+        setup.machines, setup.spares, setup.racks = random.choice(
+            [(4, 2, ""), (3, 3, ""), (5, 2, ""), (6, 3, ""), (4, 2, "abcabc"), (4, 3, "abacabc"), (3, 2, "aabbc")])
+        setup.processes, setup.tiles = setup.machines + random.randint(0, 2), 13
+        setup.lags = [random.choice(setup.lags) for _ in range(setup.machines + setup.spares)]
+    if setup.weather == "bare" and setup.program == "replacing":  # It would read its own output.
+        setup.weather = "hail"
+    setup.two_disks = random.random() < (0.7 if setup.program in ("bulky", "patching", "in-pieces") else 0.1)
+    setup.save_period = random.choice([0, 0, 1])
 
 
 class Weather:
@@ -129,6 +154,35 @@ class Weather:
     def muted(self):
         if self._await_iteration(self.random.randint(1, 300)) and self._await(self._all_present, "every machine"):
             self.faults.mute_workers()
+
+    def racks(self):
+        going = self._await(self._all_present, "every machine") and self._await_iteration(self.random.randint(1, 150))
+        while going and self._linger(self.random.uniform(0, 0.1)):
+            cure = self.faults.lose_rack()
+            going = self._await_fresh_save("the job to get past a lost rack unaided")
+            cure()
+            going = going and self._await(self._all_present, "every machine to be back")
+
+    def slow(self):
+        world = self.world
+        if self._await_iteration(1):
+            cure = self.faults.straggle()
+            self._await(lambda: world.events("straggler"), "the straggler to be named")
+            if self._linger(self.random.uniform(0, 2)) and self.random.random() < 0.6:
+                self.faults.kill_worker()
+            self._await_fresh_save("the job to get past a straggler")
+            cure()
+
+    def late(self):
+        world, random = self.world, self.random
+        if self._await_iteration(random.randint(1, 400)):
+            late = random.sample(world.machines, random.randint(1, len(world.machines) - 1))
+            world.note("fault", f"late {[machine.name for machine in late]}")
+            release = self.faults.hold_down(world.client, *world.machines)
+            world.later(random.choice([4, 10, 20]), self.faults.hold_down(*late))
+            world.extra_options = ["--accept-older"]
+            release()
+            self._await_fresh_save("the late machines")
 
     def _all_present(self):
         """A machine that returns must become a spare. Only then is one at hand for the next fault."""

@@ -9,6 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from promises.machines import CLIENT, Host, Machine, Network
+from promises.programs import lay_out_inputs
 from support import Tessel, events_in
 
 
@@ -34,9 +35,9 @@ class World:
         self.notes, self.findings, self.commands, self.statuses = [], [], [], []
         self.cures, self.seen_files, self._file_stamps = [], set(), set()
         self.processes, self.extra_options, self.went_back = setup.processes, [], None
-        self._next_restart = {}
+        self._next_restart, self.ignored_files = {}, set()
         self.verified, self.most_lost = 0, 0  # Measured by the checks.
-        (directory / "out").mkdir(parents=True)
+        lay_out_inputs(setup.program, directory)
         (directory / "trace").touch()
         self.leash = directory / "leash"
         if setup.leashed:
@@ -72,6 +73,7 @@ class World:
         words = [*self.program.arguments, "-n", processes or self.processes, "--threads", setup.threads]
         words += ["--machines", setup.machines, "--spares", setup.spares]
         words += ["--job", "job", "--output", "out", "--events", "events"]
+        words += ["--save-period", setup.save_period] * bool(setup.save_period)
         self.note("sent", " ".join(map(str, ["run -n", processes or self.processes, *options])))
         return self.client.launch("run", *words, *options)
 
@@ -125,7 +127,8 @@ class World:
             with suppress(FileNotFoundError):
                 status = entry.stat()
                 stamp = entry.name, status.st_ino, status.st_size, status.st_mtime_ns
-                if entry.name[0] != "." and stamp not in self._file_stamps:
+                watched = entry.name[0] != "." and entry.is_file() and entry.name not in self.ignored_files
+                if watched and stamp not in self._file_stamps:
                     self._file_stamps.add(stamp)
                     with open(entry.path, "rb") as file:
                         self.seen_files.add((entry.name, hashlib.sha256(file.read()).hexdigest()))
