@@ -84,7 +84,7 @@ def widen(setup, random):
         setup.weather = random.choice(["racks", "racks", "racks", "slow", "late", "hail"])
     if setup.weather == "racks":
         setup.machines, setup.spares, setup.racks = random.choice(
-            [(4, 2, ""), (3, 3, ""), (5, 2, ""), (6, 3, ""), (4, 2, "abcabc"), (4, 3, "abacabc"), (3, 2, "aabbc")])
+            [(4, 2, ""), (3, 3, ""), (5, 2, ""), (6, 3, ""), (4, 2, "abcabc"), (4, 3, "abacabc"), (5, 2, "aabbccd")])
         setup.processes, setup.tiles = setup.machines + random.randint(0, 2), 13
         setup.lags = [random.choice(setup.lags) for _ in range(setup.machines + setup.spares)]
     if setup.weather == "bare" and setup.program == "replacing":  # It would read its own output.

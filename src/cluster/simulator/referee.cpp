@@ -54,17 +54,16 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::set<checkpoint::
     if (2 * std::ranges::count_if(configuration, seated) == std::ssize(configuration))
       forgetful_ = true;
   }
-  // So it is if strangers start the job afresh, and no machine that saw a save is among them.
+  // So it is if strangers start afresh or from the archive, and none of them has seen a save.
   if (first_configuration_.empty()) first_configuration_ = configurations.back();
-  if (configurations.size() == 1 && adopt.record.checkpoint.iteration == 0) {
+  auto saw_a_save = [&](auto store) { return saw_a_save_.contains(store); };
+  if (configurations.size() == 1 && std::ranges::none_of(configurations.back(), saw_a_save)) {
     auto knows = [&](auto store) { return std::ranges::count(first_configuration_, store) > 0; };
-    auto saw_a_save = [&](auto store) { return saw_a_save_.contains(store); };
-    forgetful_ |= !std::ranges::all_of(configurations.back(), knows) &&
-                  std::ranges::none_of(configurations.back(), saw_a_save);
+    if (adopt.record.checkpoint.iteration == 0)
+      forgetful_ |= !std::ranges::all_of(configurations.back(), knows);
+    else
+      forgetful_ |= adopt.record.checkpoint == adopt.job.archived;
   }
-  // And so it is if machines that were all restarted take the archive's checkpoint.
-  forgetful_ |= adopt.job.archived.iteration > 0 && adopt.record.checkpoint == adopt.job.archived &&
-                configurations.size() == 1;
   epochs_.try_emplace(adopt.roster.epoch,
                       EpochFacts{.holders = std::move(holders),
                                  .configurations = {adopt.record.configurations.back()},
