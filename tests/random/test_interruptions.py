@@ -5,8 +5,9 @@ import pytest
 from interrupt import try_seed
 
 
-@pytest.mark.parametrize("seed", range(100))
+@pytest.mark.parametrize("seed", range(500))
 def test_an_interrupted_call_graph(seed, tmp_path):
-    """Five runs, each on another path through the program, cost less than compiling three."""
-    _, failures = try_seed(seed, 5, tmp_path)
-    assert not failures, f"{failures[0]}\nTo replay it: tests/random/interrupt.py {seed} --runs 5 --keep DIRECTORY"
+    """Each run takes another path through the program. Five cost less than compiling three."""
+    runs = 5 if seed < 100 else 1
+    _, failures = try_seed(seed, runs, tmp_path)
+    assert not failures, f"{failures[0]}\nTo replay it: tests/random/interrupt.py {seed} --runs {runs} --keep DIRECTORY"
