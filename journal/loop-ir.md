@@ -33,6 +33,8 @@ The first plan was to split the loop around each division. But then `flatten`, `
 doubles, falling back to a careful rerun beyond 2^52; but hashes are that large all the time, and every block would run twice. So it is long division in two digits of
 49 bits, exact for all 64-bit operands, with no branch. It needs AVX-512's conversions; elsewhere the processor's own division gives the same numbers.
 
+GCC 12 turns `double(int(x))` into `trunc(x)` when nothing may trap, so `f64(0 div -3)` of 32-bit integers came out as -0. Random seed 252 found it.
+
 ## Recurrences
 Eight rows go side by side, since one row alone waits for each step's result. With a row count that GCC could not see, it did not vectorise across them: 1.19 of the twin,
 against 0.85 with a fixed eight and a remainder. A short-term over long-term average, with three divisions a step, gained little over the column sweeps (0.22 s against 0.24),

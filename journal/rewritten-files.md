@@ -16,7 +16,7 @@ All had one cause: what the job knew of its files was only in the checkpoint, an
 
 These were weighed on paper: only the last is correct, so there was nothing to time. Outputs that no step can read, such as the main job's, pay nothing.
 
-Three relatives came to light, and are in `tests/files/test_recovery.py`:
+Three relatives came to light, and are in `tests/files/test_changed_files.py`:
 - A write to an HDF5 file reads it, since other datasets are kept. Where machines share no directory, a new rank 0 started from an empty file, and its delivery
   replaced the submitter's, with the user's own datasets. Rank 0 now fetches the submitter's file first.
 - A file that a lost iteration *made* also changes a replay: `input b` found both `b.npz` and the job's own `b.npy`. An empty original means that there was none.

@@ -27,6 +27,9 @@ process, three alternating runs, seconds):
 | Collatz, 300,000 starts, up to 442 trips | 0.49-0.50, in 444 rounds | 0.064-0.072, in one |
 | Kepler's equation, a million, up to 5 trips | 0.13-0.19 | 0.12-0.14 |
 
+An independent reading found that both lost the word `sparse`: a look-up, or a variable in place of an element, no longer names its array, so its zero times
+NaN gave NaN. Products are now marked first, and a loop that stores to an array that might be `sparse` stays in step.
+
 ## What made it fast
 
 Times over the twin's, by `bench/everyday/versus.py`. Those from the first, shared machine (AVX-512) vary by a third.

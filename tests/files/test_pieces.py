@@ -7,7 +7,7 @@ import signal
 import h5py
 import numpy as np
 import pytest
-from test_recovery import Apart, job, kill_first_machine  # noqa: F401
+from test_changed_files import Apart, job, kill_first_machine  # noqa: F401
 
 from support import wait_until
 

@@ -11,11 +11,12 @@ struct Division {
   T quotient, remainder;
 };
 
-/// A double holds the quotient of 32-bit integers well enough to round it down.
+/// A double holds the quotient of 32-bit integers well enough to round it down. Adding 0 drops a
+/// zero's sign, which GCC 12 would carry through the integer into a later conversion.
 inline Division<int32_t> divide_in_lanes(int32_t x, int32_t y) {
   const bool is_plain = uint32_t(y) + 1 > 2;  // Neither -1, 0 nor 1.
   const int32_t quotient =
-      is_plain ? int32_t(floor(double(x) / double(is_plain ? y : 2))) : multiply(x, y);
+      is_plain ? int32_t(floor(double(x) / double(is_plain ? y : 2)) + 0.0) : multiply(x, y);
   return {quotient, is_plain ? subtract(x, multiply(quotient, y)) : 0};
 }
 

@@ -4,6 +4,8 @@
 
 #include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
+#include "compiler/lower/sparse_zeros.h"
+#include "front/tree/sparseness.h"
 
 namespace tessel::lower {
 namespace {
@@ -120,13 +122,27 @@ class CallOfTables {
     });
     for (VariableId variable : assigned) scope.locals[variable].reset();
     for_each_statement(body, [&](tree::Stmt& stmt) {
-      for_each_expression(
-          stmt, [&](Expr& expr) { rewrite(expr, [&](Expr& part) { lower(part, scope); }); });
+      for_each_expression(stmt, [&](Expr& expr) {
+        rewrite(expr, [&](Expr& part) { mark_sparse_factors(part, scope); });
+        rewrite(expr, [&](Expr& part) { lower(part, scope); });
+      });
       const auto* declare = std::get_if<tree::Declare>(&stmt.node);
       if (declare && !assigned.contains(declare->variable))
         scope.locals[declare->variable] =
             declare->value ? known(*declare->value, scope) : std::nullopt;
     });
+  }
+
+  /// Comes first, since a look-up no longer names its array.
+  void mark_sparse_factors(Expr& product, const Scope& scope) const {
+    if (product.op != Op::multiply || product.type.is_integer()) return;
+    Expr is_sparse[] = {boolean(false), boolean(false)};
+    for (int side : {0, 1})
+      for (const Expr* element : tree::elements_named(product.operands[side]))
+        is_sparse[side] =
+            either(is_sparse[side], is_declared_sparse(builder_, scope.array(*element)));
+    product = marked_product(std::move(product.operands[0]), std::move(product.operands[1]),
+                             is_sparse[0], is_sparse[1]);
   }
 
   void lower(Expr& part, const Scope& scope) {

@@ -74,6 +74,7 @@ struct ArrayFacts {
   Numbers numbers;
   BorderRule border;
   Access access = Access::writable;
+  bool is_argument = false;  // Then only the call knows whether it was declared `sparse`.
 };
 
 /// The indices of a parallel statement or a reduction that is being checked.

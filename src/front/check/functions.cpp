@@ -49,6 +49,7 @@ Entity receive(Context& context, tree::Function& function, const syntax::Paramet
                const Entity& argument) {
   if (const ArrayView* view = std::get_if<ArrayView>(&argument)) {
     const ArrayId array = receive_array(context, function, parameter.name, view->id);
+    context.arrays[array].is_argument = true;
     if (!parameter.inout) context.arrays[array].access = ArrayFacts::Access::parameter;
     return ArrayView{array};
   }

@@ -53,7 +53,8 @@ class OneIndex {
         statement.node,
         [&](const tree::Parallel& store) {
           stored.insert(store.array);
-          return store.domain.indices == nest_.indices && is_own_index(store.subscripts);
+          return store.domain.indices == nest_.indices && is_own_index(store.subscripts) &&
+                 !may_have_sparse_zeros(store.array);
         },
         [&](const tree::DeclareArray& declare) {
           declared.insert(declare.array);
@@ -73,7 +74,7 @@ class OneIndex {
       const bool is_own = is_own_index(expr.operands);
       const bool changes = stored.contains(array) || declared.contains(array);
       is_independent_ &= is_own || !changes;
-      if (is_own && (changes || covers_evidently(array)))
+      if (is_own && (changes || (covers_evidently(array) && !may_have_sparse_zeros(array))))
         expr = with_span(variable_for(array), expr.span);
     }
     for (Expr& operand : expr.operands) rewrite(operand);
@@ -86,6 +87,13 @@ class OneIndex {
     if (!is_independent_) return;
     expr = both(use.domain.mask.at(0), use.inputs[0]);
     rewrite(expr);
+  }
+
+  /// A variable cannot stand for such an element: see tree/sparseness.h.
+  bool may_have_sparse_zeros(ArrayId id) const {
+    const tree::Array& array = context_.program.arrays[id];
+    return array.storage == Storage::sparse ||
+           (context_.arrays[id].is_argument && !array.element.is_integer());
   }
 
   bool covers_evidently(ArrayId array) {
