@@ -4,16 +4,27 @@ Every figure is Tessel's wall time over the rival's, from runs made in turn on a
 median first and the range after. Their load comes and goes, so only such ratios mean anything.
 
 ## Round 2
-This is the table **before round 2's speed work**, at 8e27372, against the stronger rival: 32 processes, three pairs, every answer checked.
-The runs were of 400 iterations (8,000 for `latency`), not the 8,000 that the targets ask for.
+Against the stronger rival, at 32 processes, with three pairs and every answer checked. The runs were of 400 iterations (8,000 for `latency`),
+not the 8,000 that the targets ask for, so starting and reading the data weigh more. "Now" is 1e2bafe, and "before" is 8e27372, before the speed work.
 
 | | `grid` | `rays` | `latency` | `skew` | Geometric mean |
 |---|---|---|---|---|---|
-| No checkpoints | 1.11 (1.05-1.16) | 0.78 (0.68-0.84) | 0.71 (0.71-0.72) | 0.71 (0.67-0.76) | 0.82 |
-| Checkpoints on both sides | 1.03 (1.02-1.09) | 0.94 (0.90-0.98) | 0.37 (0.27-0.55) | 0.88 (0.84-0.98) | 0.75 |
+| No checkpoints, now | 0.90 (0.86-0.94) | **0.92** (0.86-0.93) | 0.64 (0.58-0.94) | **0.84** (0.62-0.90) | 0.82 |
+| No checkpoints, before | 1.11 (1.05-1.16) | 0.78 (0.68-0.84) | 0.71 (0.71-0.72) | 0.71 (0.67-0.76) | 0.82 |
+| Checkpoints on both sides, now | 0.87 (0.74-1.45) | **1.08** (1.02-1.13) | 0.78 (0.74-0.79) | 0.88 (0.85-0.96) | **0.90** |
+| Checkpoints on both sides, before | 1.03 (1.02-1.09) | 0.94 (0.90-0.98) | 0.37 (0.27-0.55) | 0.88 (0.84-0.98) | 0.75 |
 
-The targets without checkpoints are 0.95 for `grid`, 0.7 for `rays` and `skew`, and 1.05 for `grid` at 8 processes. With them, they are no shape
-above 0.9 and a geometric mean of 0.72. This table misses all that it covers. **The whole table has not been measured again since the speed work, so no target is shown here to be met.**
+| Target | Measured | |
+|---|---|---|
+| No checkpoints: `grid` at most 0.95 | 0.90 | met |
+| No checkpoints: `rays` and `skew` at most 0.7 | 0.92 and 0.84 | **missed** |
+| No checkpoints: `grid` on 8 processes at most 1.05 | 1.01 (0.91-1.05), over only 100 iterations | met |
+| Checkpoints: no shape above 0.9 | `rays` 1.08 | **missed** |
+| Checkpoints: geometric mean at most 0.72 | 0.90 | **missed** |
+
+`grid` gained. **`rays` is worse than before in both modes, with ranges that do not overlap**, and so is the median of `skew` without checkpoints. The cause has not been
+looked for, and the two commits were not run in turn with each other. On `latency` with checkpoints it is the rival that changed, from 5 to 16 s then
+to 3.2 s now, while Tessel went from 3.0 s to 2.5. One run of `grid` with checkpoints took 10.0 s, where the other two took 5.5 and 5.6; the host was busy at times.
 
 The rest of this file holds round 1's figures, against the older, weaker rival.
 
