@@ -6,6 +6,48 @@ commands. Its checks came from the documents. The code was read later, only to a
 
 ## The latest result
 
+A third checker, who wrote none of Tessel, repeated the check after etcd was removed and saves, seating and most of the compiler were rewritten. The harness gained
+racks, stragglers, late holders, second disks, saves by the clock, and programs for partial saves, guesses, plain loops, replaced inputs, outputs in pieces and the main job's
+one-sweep loop. On commit `a63504d`, with fresh seeds:
+
+| | One host | Separate machines | Random call graphs |
+|---|---|---|---|
+| Seeds | 80000 to 80899, 30 at a time, at a load near 200 | 71000 to 71062, on 6 virtual machines and a submitter | 91000 to 91019 |
+| Runs | 900, of 17 programs | 63, of 11 programs | 240 |
+| **Of those, struck** | **856** | **44**; 34 had to recover | **240** |
+| Faults | 3,005, of 32 kinds | 14, which hit a job's machines 74 times | 480 |
+| Events at which two copies were verified | 17,154 | 1,004 | |
+| Most iterations lost | 50 | 50 | at most 50 |
+| **Findings** | none, but see 13 | none | none |
+
+The separate machines each ran a busy loop too. They lost power (one, two, all six, the submitter, all seven), froze, were cut off, lost packets, and had a disk erased, rolled back and damaged.
+
+Campaigns on the way there, none with a wrong byte or line:
+
+| Commit | One host: runs (struck) | Others: runs (struck) | Findings |
+|---|---|---|---|
+| `af43dfa` | 72 (69) with the old harness, and 400 (386) with the new | Separate machines: 63 (41). Two were still making progress when their records were taken | 13 or the harness in 17 runs, 14 in 2 |
+| `11a250c` | 110 (110), chosen for racks, stragglers and replaced inputs | | |
+| `45de6ac` | | 1,000 processes: 1 (1). Call graphs: 216 (216) | A straggler was named, though only the host's load had slowed anything |
+
+| | Finding | Seeds | Now |
+|---|---|---|---|
+| 13 | **A machine that has come back is shown as a spare, but does not count until the next epoch.** So a second loss of a rack or a third paused the job for good, with enough healthy machines: it lacked a majority, or both copies of a tile. Or the job resumed without waiting for such a machine, with two copies in one rack, and said so | 60030, 60112, 60132 | **Open.** The promise was narrowed, not the system mended: `docs/guarantees.md` now says so, and `racks` weather begins an epoch between two losses. Take `_begin_an_epoch` out to see it again |
+| 14 | With no spare, a machine with a slow disk was taken for missing after a worker died: a pause of 6 s, with wrong advice | 60105, 60144 | Fixed in `11a250c` |
+
+Finding 12, below, is fixed: in 48 runs of `late` weather no job went back. The harness was wrong once: its racks `aabbc` left too few to keep two copies apart.
+To see that the new programs can fail, a scatter that marks too few tiles as changed and a guess that is restored one unit wrong were planted together. They were caught in 7 of 8 runs.
+
+**Changes to fault tests since `c15c021`** were all read. One was looser than the documents, and is tightened: the simulator's referee excused any start from the archive,
+even beside machines that had seen a later save. 130,000 seeds pass without that excuse. The referee also now asks for a save's record on every holder and a majority, not on
+every spare, which follows the changed guarantee. The tests of etcd went with it, and a unit test of changed inputs gave way to `tests/files/test_changed_files.py`. The rest add cases, follow
+renamed code or `div`, or hold a job back where they used to skip. No limit or seed was changed, though the simulator and the random programs draw other cases from the same seeds.
+
+**Not covered:** 1,000 processes on the last commit; racks, second disks and a destroyed machine on separate machines; the archive, Slurm and ssh; pieces without a shared
+directory; `--accept-older` beside a job that is still paused; that a save by the clock comes on time; a slow processor as a planned fault.
+
+## The second checker's result
+
 A second checker, who also wrote none of Tessel, repeated everything after the save path, the roster, the waits and the sparse exchanges had been
 rewritten. On commit `2fd360e`, with fresh seeds:
 
@@ -41,7 +83,7 @@ Campaigns on the way there, none with a wrong byte or line:
 | 9 | After a power cut on every machine and the submitter, a failure during the restart was placed at iteration 0, before the last save | 6529 | Fixed in `32d1541`: it is told when the job has started again, or pauses. In a pause it can still be placed too early. The first fix, `b6df39f`, took the iteration from a disk, and the simulator rejected it |
 | 10 | **A job paused for ever at its start** if its first machine could reach the submitter but not the others, although those were enough | 6711, 7040, 7045, 7063 | Fixed in `fb68539`: the client appoints another coordinator |
 | 11 | A machine that came 10 s late to a restart was called a pause | 7410 | Fixed in `01de723`: the wait is 13 s. We blamed a connection's timeout, but a stall of the host is as likely |
-| 12 | A finished job that was run again went back to iteration 0, although its last checkpoint was intact. Three of six machines came late, a restart waits only 3 s for more, and running a finished job implies `--accept-older`. The answer was right | 40043 | **Open**, and without a test. By the code, an explicit `--accept-older` is as hasty. `Coordinator::try_to_begin` should wait longer for absent machines before it gives up a checkpoint |
+| 12 | A finished job that was run again went back to iteration 0, although its last checkpoint was intact. Three of six machines came late, a restart waits only 3 s for more, and running a finished job implies `--accept-older`. The answer was right | 40043 | Fixed in `568d629`, with a test in `tests/faults/test_domains.py` |
 
 The tests of 9 to 11 are in `tests/unit/simulator/{restart,arrivals}_test.cpp`.
 
