@@ -32,7 +32,7 @@ Campaigns on the way there, none with a wrong byte or line:
 
 | | Finding | Seeds | Now |
 |---|---|---|---|
-| 13 | **A machine that has come back is shown as a spare, but does not count until the next epoch.** So a second loss of a rack or a third paused the job for good, with enough healthy machines: it lacked a majority, or both copies of a tile. Or the job resumed without waiting for such a machine, with two copies in one rack, and said so | 60030, 60112, 60132 | **Open.** The promise was narrowed, not the system mended: `docs/guarantees.md` now says so, and `racks` weather begins an epoch between two losses. Take `_begin_an_epoch` out to see it again |
+| 13 | **A machine that has come back is shown as a spare, but does not count until the next epoch.** So a second loss of a rack or a third paused the job for good, with enough healthy machines: it lacked a majority, or both copies of a tile. Or the job resumed without waiting for such a machine, with two copies in one rack, and said so | 60030, 60112, 60132 | **Open.** `docs/guarantees.md` states the defect, and `racks` weather can fail until the system is mended |
 | 14 | With no spare, a machine with a slow disk was taken for missing after a worker died: a pause of 6 s, with wrong advice | 60105, 60144 | Fixed in `11a250c` |
 
 Finding 12, below, is fixed: in 48 runs of `late` weather no job went back. The harness was wrong once: its racks `aabbc` left too few to keep two copies apart.
@@ -42,6 +42,10 @@ To see that the new programs can fail, a scatter that marks too few tiles as cha
 even beside machines that had seen a later save. 130,000 seeds pass without that excuse. The referee also now asks for a save's record on every holder and a majority, not on
 every spare, which follows the changed guarantee. The tests of etcd went with it, and a unit test of changed inputs gave way to `tests/files/test_changed_files.py`. The rest add cases, follow
 renamed code or `div`, or hold a job back where they used to skip. No limit or seed was changed, though the simulator and the random programs draw other cases from the same seeds.
+
+**A second reading found that the check had itself been loosened.** After finding 13, `racks` weather was made to begin an epoch between two losses (45de6ac), which steps
+around the defect. So the clean runs from then on say nothing about a second loss. That change is undone. The same reading noted two more excuses in the referee: once a start from the archive is
+excused, the excuse lasts for the run; and only machines that record a save count as having seen it. They are not yet tightened.
 
 **Not covered:** 1,000 processes on the last commit; racks, second disks and a destroyed machine on separate machines; the archive, Slurm and ssh; pieces without a shared
 directory; `--accept-older` beside a job that is still paused; that a save by the clock comes on time; a slow processor as a planned fault.

@@ -32,6 +32,20 @@ A store into a sparse array sorted it again, so a matrix built in a loop cost a 
 The medians are 0.89 and 0.84, so the target of 0.7 is missed: generating the kernels gained generality, not speed. Eight members on `rays` took 3.3 times one. The twelve everyday programs took 1.5 times their twins
 (geometric mean, one process; `ray_matrix` and `amplitude_histogram` 2.9), in at most twice the memory. Replanning a changed operator costs about 55 products.
 
+**On `rays` it lost speed.** Run in turn on one Zen 3 EPYC, three times, 400 iterations at 32 processes took 2.17 s (2.06-2.22) of solving at 8e27372 and 2.67 (2.57-2.72)
+at 34eb7cb; with checkpoints, 2.42 (2.38-2.73) and 3.32 (3.19-3.45). Answers were not checked. The profile puts the loss in the round trip, which by hand went a row at a time.
+
+| Tried, over 200 iterations | Time over today's on Zen 3, three runs | On an EPYC with AVX-512, four runs |
+|---|---|---|
+| Panels of 256 nonzeros, with plain prefetching | 0.82-0.93 | 1.00-1.15 (`skew` 0.94-0.98) |
+| Panels of 1,024, likewise | 0.88-1.04 | |
+| Panels of 512 | 0.83-1.04 | |
+| Tuned for Zen 3; no SLP vectoriser; `-O2` | 0.87-1.04; 0.89-1.07; 1.00-1.15 | |
+| Panels of 8,192 | 0.89-1.08 | |
+
+Small panels help one processor and hurt the other, and a panel's size fixes the order of sums, so it cannot follow the processor. Nothing was changed. The next design
+to try is one generated kernel that takes a line, the step between and the transposed line together.
+
 ## Wrong guesses
 - **Going round a whole panel, rather than a row, lost** on `rays`: memory stands idle during the second reading. Now each reading prefetches
   half of the next panel. On the busy Xeon that took an iteration from 18.3 to 15.8 ms, against 16.5 by hand. Smaller panels were slower.

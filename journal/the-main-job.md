@@ -22,8 +22,8 @@ not the 8,000 that the targets ask for, so starting and reading the data weigh m
 | Checkpoints: no shape above 0.9 | `rays` 1.08 | **missed** |
 | Checkpoints: geometric mean at most 0.72 | 0.90 | **missed** |
 
-`grid` gained. **`rays` is worse than before in both modes, with ranges that do not overlap**, and so is the median of `skew` without checkpoints. The cause has not been
-looked for, and the two commits were not run in turn with each other. On `latency` with checkpoints it is the rival that changed, from 5 to 16 s then
+`grid` gained. **`rays` is worse than before in both modes, with ranges that do not overlap**, and so is the median of `skew` without checkpoints. Run in turn, today's `rays` solves
+in 1.23 times the time, and the loss is in the [generated product kernels](generated-sparse-kernels.md). On `latency` with checkpoints it is the rival that changed, from 5 to 16 s then
 to 3.2 s now, while Tessel went from 3.0 s to 2.5. One run of `grid` with checkpoints took 10.0 s, where the other two took 5.5 and 5.6; the host was busy at times.
 
 The rest of this file holds round 1's figures, against the older, weaker rival.

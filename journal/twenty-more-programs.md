@@ -77,4 +77,4 @@ The document now covers these stumbles:
 - `tessel_get` into a `logical` does not compile.
 - It did not say that an argument lasts for one call. A tolerance that is put once silently goes back to its default.
 
-Since then the first message names the argument, and `tessel_get` takes a `logical`. The message about `indptr` is as it was.
+Since then the first message names the argument, `tessel_get` takes a `logical`, and compressed rows may have room to spare.

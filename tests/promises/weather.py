@@ -161,17 +161,7 @@ class Weather:
             cure = self.faults.lose_rack()
             going = self._await_fresh_save("the job to get past a lost rack unaided")
             cure()
-            going = going and self._await(self._all_present, "every machine to be back") and self._begin_an_epoch()
-
-    def _begin_an_epoch(self):
-        """Machines that have come back count only from the next epoch on: finding 13 of the journal."""
-        events = len(self.world.events("resumed"))
-        if self.random.random() < 0.7:
-            self.faults.kill_worker()
-        else:
-            stopping.stop(self.world, self.random)
-            stopping.resume(self.world)
-        return self._await(lambda: len(self.world.events("resumed")) > events, "a new epoch")
+            going = going and self._await(self._all_present, "every machine to be back")
 
     def slow(self):
         world = self.world

@@ -218,7 +218,7 @@ program orders
   logical :: was_called
   cube = reshape([(i, i = 1, 24)], shape(cube))
   job = tessel_new()
-  call tessel_put_sparse(job, "A", tessel_csr, 2, 3, [1, 3, 4], [3, 1, 2], [1d0, 2d0, 4d0])
+  call tessel_put_sparse(job, "A", tessel_csr, 2, 3, [1, 3, 4], [3, 1, 2, -7], [1d0, 2d0, 4d0, 9d0, 9d0])  ! With room to spare.
   call tessel_start(job, "PROGRAM", "  -n 2 --set offset=100")
   call tessel_put(job, "x", cube)
   call tessel_put(job, "weight", 2)

@@ -122,7 +122,26 @@ tessel_status tessel_put_number(tessel_job* job, const char* name, double number
   return tessel_put(job, name, &(tessel_array){.data = &number, .type = TESSEL_F64});
 }
 
-tessel_status tessel_put_sparse(tessel_job* job, const char* name, const tessel_sparse* matrix) {
+/// Fortran declares a compressed matrix's arrays with room to spare, past where its last line ends.
+/// Whatever else is amiss is left for the job to report.
+static tessel_sparse without_spare_room(tessel_sparse matrix) {
+  const int is_csr = matrix.format == TESSEL_CSR;
+  const tessel_array* offsets = is_csr ? &matrix.rows : &matrix.columns;
+  const int64_t lines = is_csr ? matrix.row_count : matrix.column_count;
+  if (matrix.format == TESSEL_COO || lines < 0 || size_of(offsets) != lines + 1 ||
+      (offsets->type != TESSEL_I64 && offsets->type != TESSEL_I32))
+    return matrix;
+  const int64_t end = offsets->type == TESSEL_I64 ? ((const int64_t*)offsets->data)[lines]
+                                                  : ((const int32_t*)offsets->data)[lines];
+  tessel_array* const entries[] = {&matrix.values, is_csr ? &matrix.columns : &matrix.rows};
+  for (int i = 0; i < 2 && end >= matrix.first_index; ++i)
+    if (entries[i]->rank == 1 && entries[i]->shape[0] > end - matrix.first_index)
+      entries[i]->shape[0] = end - matrix.first_index;
+  return matrix;
+}
+
+tessel_status tessel_put_sparse(tessel_job* job, const char* name, const tessel_sparse* given) {
+  const tessel_sparse cut = without_spare_room(*given), *matrix = &cut;
   static const char* const kParts[][3] = {
       {"csr", "/indptr", "/indices"}, {"csc", "/indices", "/indptr"}, {"coo", "/row", "/col"}};
   if ((unsigned)matrix->format > TESSEL_COO)

@@ -64,7 +64,7 @@ typedef struct {
   int64_t row_count, column_count;
   tessel_array values; /* One for each entry. */
   /* Integers: an index for each entry. But in CSR `rows` says where each row starts, and where the
-   * last one ends; in CSC, `columns` does. */
+   * last one ends; in CSC, `columns` does. What lies past that end is not read. */
   tessel_array rows, columns;
   int first_index; /* 0, or 1 as in Fortran. */
 } tessel_sparse;
