@@ -25,7 +25,7 @@ A store into a sparse array sorted it again, so a matrix built in a loop cost a 
 | | `rays` | `skew` |
 |---|---|---|
 | Hand-written (`884b755`), one pair | 6.7 / 7.8 | 3.9 / 4.9 |
-| Generated (`2583de7`), another host | 8.4 / 8.6, 8.0 / 8.4, 9.0 / 9.9 | 4.3 / 5.1, 4.2 / 5.4, 4.7 / 5.7 |
+| Generated (`6fe2de4`, before a rebase), another host | 8.4 / 8.6, 8.0 / 8.4, 9.0 / 9.9 | 4.3 / 5.1, 4.2 / 5.4, 4.7 / 5.7 |
 | The same with `A` in `f32` | 6.7 to 7.1 | |
 | Generated, with the prefetching below (`af43dfa`) | 6.9 / 9.4, 6.4 / 7.2, 6.8 / 7.7 | 3.5 / 4.2, 3.5 / 4.1, 3.3 / 4.1 |
 

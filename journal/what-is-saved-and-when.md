@@ -51,7 +51,7 @@ kills a worker or a machine or stops the job, and compares all that is printed a
 - **Branches depend on a parameter**, so a program that is compiled once (1.7 core-seconds) takes another path in each run.
 
 
-CI makes 500 runs of 100 programs. With the recursion bug put back, 6 of the first 40 programs failed in one run each. With the deadlock put back, 3 of the first 13 did.
+CI makes 900 runs of 500 programs. With the recursion bug put back, 6 of the first 40 programs failed in one run each. With the deadlock put back, 3 of the first 13 did.
 That one first went unnoticed after row sums had come to stay on their tiles: the test no longer reached the decision, and now sums across tiles.
 
 | Build | Programs | Runs | Recoveries | Differences |
@@ -60,7 +60,7 @@ That one first went unnoticed after row sums had come to stay on their tiles: th
 | f807ef6 | 130 | 6,428 | 12,847 | 3 |
 | fbe2ccb, with the mend below | 79 | 1,975 | 3,949 | 0 |
 
-That is 11,603 runs. The aim was 20,000, which take about five core-hours: `tests/random/interrupt.py 4000 4400 --runs 50 --jobs 32`.
+Then seeds 10,000 to 30,000 were run once each: 9,457 on 532a1bc and 10,600 on a63504d, the two ranges overlapping a little. They made 40,114 recoveries, with no difference.
 
 **All three differences were one bug**, on a heavily loaded machine: an empty fence file was left among the outputs, made 0.2 s *after* the job had ended. So a new epoch had begun, most likely because the other machines lost
 the coordinator before they heard of the end. No output was harmed, but a rank 0 that makes its own fence may publish, and could have put an earlier version of a file over the last.
