@@ -20,7 +20,7 @@ void put(std::int32_t tile) { std::fwrite(&tile, sizeof tile, 1, stdout); }
 void put_owners(const dense::Layout& layout) {
   const dense::Box whole = layout.region().box();
   for (std::int64_t i = 0; i < whole.size(); ++i)
-    put(layout.is_replicated() ? -1 : layout.owner(whole.position_at(i)));
+    put(layout.is_replicated() ? TileId(-1) : layout.owner(whole.position_at(i)));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstddef>
 #include <cstdint>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -17,6 +18,37 @@ struct Id {
 
   std::uint32_t value = 0;
 };
+
+/// The same for things that are numbered in an order that matters, so that arithmetic on them has
+/// a meaning. It converts to and from a plain int, but never to another kind, nor compares with
+/// one.
+template <class Tag>
+class Ordinal {
+ public:
+  constexpr Ordinal(int number = 0) : number_(number) {}
+  template <class Other>
+  Ordinal(Ordinal<Other>) = delete;
+
+  constexpr operator int() const { return number_; }
+  constexpr Ordinal& operator++() { return *this += 1; }
+  constexpr Ordinal operator++(int) { return number_++; }
+  constexpr Ordinal& operator+=(int step) { return *this = number_ + step; }
+  constexpr Ordinal& operator-=(int step) { return *this += -step; }
+  friend constexpr int format_as(Ordinal ordinal) { return ordinal; }
+
+ private:
+  int number_;
+};
+
+template <class A, class B>
+requires(!std::is_same_v<A, B>) bool operator==(Ordinal<A>, Ordinal<B>) = delete;
+template <class A, class B>
+requires(!std::is_same_v<A, B>) int operator<=>(Ordinal<A>, Ordinal<B>) = delete;
+
+/// A worker's number in its job.
+using Rank = Ordinal<struct RankTag>;
+/// A tile's number in its job. A plain `int tile` counts from the worker's own first tile.
+using TileId = Ordinal<struct TileTag>;
 
 /// A table with an entry for each id.
 template <class Key, class Value>

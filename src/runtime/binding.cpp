@@ -153,9 +153,9 @@ void Binding::share_out() {
   shares_.clear();
   slabs_ = elements_ = largest_block_ = 0;
   for (int i = 0; i < owned.count; ++i) {
-    const int tile = owned.first + i;
-    const dense::Box& box =
-        boxes_.emplace_back(partition_.share(layout_->is_replicated() && i == 0 ? 0 : tile));
+    const TileId tile = owned.first + i;
+    const dense::Box& box = boxes_.emplace_back(
+        partition_.share(layout_->is_replicated() && i == 0 ? TileId(0) : tile));
     if (box.empty()) continue;
     Share& share = shares_.emplace_back(Share{tile, dense::Blocks(box, sweep_.ordered), slabs_});
     if (std::ranges::any_of(sweep_.stages, &plan::Skew::has_seam, &plan::Stage::skew))
@@ -174,9 +174,9 @@ bool Binding::is_written(const Instance* array, std::span<Instance* const> array
 }
 
 /// A sweep with seams has unit strides, and an anchor that is a shift.
-dense::Box Binding::between_neighbours(int tile) const {
+dense::Box Binding::between_neighbours(TileId tile) const {
   constexpr std::int64_t kFar = std::int64_t{1} << 62;
-  dense::Box box = layout_->box(layout_->is_replicated() ? 0 : tile);
+  dense::Box box = layout_->box(layout_->is_replicated() ? TileId(0) : tile);
   for (int d = 0; d < box.rank; ++d) {
     const kernel::Range& range = layout_->region().ranges[d];
     const std::int64_t to_sweep = range.first - partition_.anchor().base[d];
@@ -200,7 +200,7 @@ void Binding::bind_operands(std::span<Instance* const> arrays) {
           operands_[j].share_copies_with(operands_[i]))
         break;
   }
-  const int first_tile = worker_.team.own_tiles().begin;
+  const TileId first_tile = worker_.team.own_tiles().begin;
   for (std::uint32_t i : moved_) {
     operands_[i].bind(setting, *arrays[i]->dense);
     for (const Share& share : shares_)
@@ -223,7 +223,7 @@ void Binding::open(std::span<Instance* const> arrays) {
   for (std::uint32_t i : written_) Instances::finish_halo(*arrays[i]);
   for (std::uint32_t i : fetched_) operands_[i].finish_fetch();
 
-  const int first_tile = worker_.team.own_tiles().begin;
+  const TileId first_tile = worker_.team.own_tiles().begin;
   for (const Share& share : shares_)
     for (std::size_t i = 0; i < operands_.size(); ++i)
       share.views[i].origin = operands_[i].origin(share.tile - first_tile, *arrays[i]->dense);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/ids.h"
 #include "data/dense/blocks.h"
 #include "runtime/operand.h"
 #include "runtime/worker.h"
@@ -14,7 +15,7 @@ class Binding {
  public:
   /// The work of one of this worker's tiles. Only tiles that have some are listed.
   struct Share {
-    int tile = 0;
+    TileId tile = 0;
     dense::Blocks blocks;
     std::int64_t first_slab = 0;  // Counting through the shares.
     kernel::View* views = nullptr;
@@ -66,7 +67,7 @@ class Binding {
   void share_out();
   void bind_operands(std::span<Instance* const> arrays);
   bool is_written(const Instance* array, std::span<Instance* const> arrays) const;
-  dense::Box between_neighbours(int tile) const;
+  dense::Box between_neighbours(TileId tile) const;
   const plan::Skew& skew_of(std::uint32_t operand) const {
     return sweep_.stages[sweep_.operands[operand].stage].skew;
   }

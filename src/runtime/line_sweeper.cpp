@@ -84,7 +84,7 @@ double slowest(const dense::Partition& partition,
   double greatest = 0;
   partition.search(
       [](const Box&) { return true; },
-      [&](int tile, const Box& share) { greatest = std::max(greatest, cost(tile, share)); });
+      [&](TileId tile, const Box& share) { greatest = std::max(greatest, cost(tile, share)); });
   return greatest;
 }
 
@@ -178,14 +178,14 @@ bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
   });
 
   const auto positions = to_positions(situation.anchor, layout.region());
-  const auto foreign_elements = [&](int tile, const Box& share) {
+  const auto foreign_elements = [&](TileId tile, const Box& share) {
     if (!positions) return share.size();
     const Box needed = intersection(positions->image(share), layout.region().box());
     return needed.size() -
-           intersection(needed, layout.box(layout.is_replicated() ? 0 : tile)).size();
+           intersection(needed, layout.box(layout.is_replicated() ? TileId(0) : tile)).size();
   };
   const dense::Affine result = indices_of(*at_results_.anchor, situation.region, worker_.frame);
-  return slowest({all, *situation.results, result}, [&](int tile, const Box& share) {
+  return slowest({all, *situation.results, result}, [&](TileId tile, const Box& share) {
            return share.size() + kMoved * (foreign_elements(tile, share) * lines_.element_bytes +
                                            table_bytes(share));
          }) <= with_elements;

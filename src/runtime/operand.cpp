@@ -15,8 +15,8 @@ using kernel::multiply;
 namespace {
 
 /// What the worker that owns `tile` has of the array without asking.
-Box held_by(int tile, const Array& array) {
-  return array.layout().box(array.layout().is_replicated() ? 0 : tile);
+Box held_by(TileId tile, const Array& array) {
+  return array.layout().box(array.layout().is_replicated() ? TileId(0) : tile);
 }
 
 std::int64_t round_down(std::int64_t index, const kernel::Range& range) {
@@ -261,7 +261,7 @@ BoundOperand::Reach BoundOperand::reach_by_tiles(const Setting& setting, const A
   if (setting.passing) return Reach::anywhere;
   Reach reach = Reach::own;
   setting.partition.search([&](const Box&) { return reach != Reach::anywhere; },
-                           [&](int tile, const Box& share) {
+                           [&](TileId tile, const Box& share) {
                              const Box held = held_by(tile, array), needed = needed_for(share);
                              if (held.contains(needed)) return;
                              reach = ghosts_cover(held, needed, array.format()) ? Reach::ghosts
@@ -270,11 +270,12 @@ BoundOperand::Reach BoundOperand::reach_by_tiles(const Setting& setting, const A
   return reach;
 }
 
-bool BoundOperand::must_copy(int tile, const Box& needed, const Array& array) const {
+bool BoundOperand::must_copy(TileId tile, const Box& needed, const Array& array) const {
   return spread_ || is_packed_ || !held_by(tile, array).contains(needed);
 }
 
-void BoundOperand::find_storage(Share& share, const Box& box, int tile, const Array& array) const {
+void BoundOperand::find_storage(Share& share, const Box& box, TileId tile,
+                                const Array& array) const {
   share.home = array.layout().is_replicated() ? 0 : tile - array.owned().first;
   share.storage = array.tiles()[share.home].patch;
   share.storage.origin = 0;
@@ -315,14 +316,14 @@ void BoundOperand::plan_fetch(const Setting& setting, const Array& array) {
   const auto concerns_this_worker = [&](const Box& share) {
     return overlap(held, source_hull(needed_for(share), region_.box(), border_));
   };
-  const auto serve = [&](int tile, const Box& share) {
+  const auto serve = [&](TileId tile, const Box& share) {
     const Box needed = needed_for(share);
     if (!owned.contains(tile) && must_copy(tile, needed, array)) requests.push_back({tile, needed});
   };
   if (!setting.partition.layout().is_replicated()) {
     setting.partition.search(concerns_this_worker, serve);
   } else if (concerns_this_worker(setting.partition.whole())) {
-    for (int rank = 0; rank < setting.team.size(); ++rank)
+    for (Rank rank = 0; rank < setting.team.size(); ++rank)
       serve(setting.team.ownership().tiles_of(rank).begin, setting.partition.whole());
   }
   transfer_.emplace(setting.team, array.layout(), array.format(), requests);

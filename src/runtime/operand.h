@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/ids.h"
 #include "data/dense/partition.h"
 #include "data/dense/transfer.h"
 #include "runtime/frame.h"
@@ -93,8 +94,9 @@ class BoundOperand {
   bool is_scattered(const Setting& setting, const dense::Array& array) const;
   void bind_scattered(const Setting& setting, const dense::Array& array);
   void plan_fetch(const Setting& setting, const dense::Array& array);
-  bool must_copy(int tile, const dense::Box& needed, const dense::Array& array) const;
-  void find_storage(Share& share, const dense::Box& box, int tile, const dense::Array& array) const;
+  bool must_copy(TileId tile, const dense::Box& needed, const dense::Array& array) const;
+  void find_storage(Share& share, const dense::Box& box, TileId tile,
+                    const dense::Array& array) const;
   void find_view(Share& share, const dense::Patch& storage) const;
 
   // A view's cells are the array's positions. But an operand may fall between the indices

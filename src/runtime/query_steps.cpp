@@ -124,7 +124,7 @@ void check_listed_sweep(Worker& worker, const plan::Listed& listed) {
     }
     for (plan::ArrayId id : listed.indices) {
       const dense::Array& indices = worker.instances.for_reading(id);
-      const int owner = indices.layout().owner(at);
+      const TileId owner = indices.layout().owner(at);
       std::int64_t own = 0;
       if (indices.owned().contains(owner))
         std::memcpy(&own, indices.tile(owner).patch.at(at), sizeof own);

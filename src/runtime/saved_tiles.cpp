@@ -14,7 +14,7 @@ namespace {
 using Word = std::uint64_t;
 
 /// A copy of a replicated array is saved only by the tile that owns it.
-bool is_saved(const dense::Array& array, int tile) { return !array.layout().box(tile).empty(); }
+bool is_saved(const dense::Array& array, TileId tile) { return !array.layout().box(tile).empty(); }
 
 template <class Label>
 job::Snapshot::Piece piece_of(std::uint64_t key, std::uint64_t version, const dense::Patch& patch,

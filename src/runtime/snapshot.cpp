@@ -183,8 +183,8 @@ void restore_entries(Worker& worker, Instance& instance, std::span<const job::Sa
   const plan::Array& array = worker.plan.arrays[instance.declared_as];
   sparse::EntryList entries(size_of(array.element));
   sparse::Updates waiting;
-  for (int tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile) {
-    const job::SavedImage& image = *std::ranges::find(images, tile, &job::SavedImage::tile);
+  for (TileId tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile) {
+    const job::SavedImage& image = *std::ranges::find(images, int(tile), &job::SavedImage::tile);
     const std::span<const std::byte> bytes = find_piece(image, first_key_of(instance));
     const auto list = sparse::EntryList::from_image(bytes, entries.element_bytes());
     entries.append(list);
@@ -258,7 +258,7 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration, Gu
   const std::int64_t now = worker.progress.iterations;
   const std::string header = encoding::encode(Header{now, {worker.traps.first_noted()}});
   job::Snapshot snapshot{.passes = worker.progress.passes};
-  for (int tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile)
+  for (TileId tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile)
     snapshot.images.push_back({tile, {piece_of(kHeaderKey, now, header)}});
 
   std::vector<SavedInstance> instances = describe_instances(worker, iteration);

@@ -278,13 +278,13 @@ void Stages::close_lanes(Workspace& workspace, Pass pass, char* states) const {
                                       states + in_lanes_[i].state_offset);
 }
 
-void Stages::append_states(Pass pass, int tile, const char* states) const {
+void Stages::append_states(Pass pass, TileId tile, const char* states) const {
   for (std::size_t i = pass.front().first_lanes; i < pass.back().end_lanes; ++i)
     in_lanes_[i].whole->append(worker_.context(), tile, states + in_lanes_[i].state_offset);
 }
 
-void Stages::run_actions(Workspace& workspace, const Binding& binding, const Stage& stage, int tile,
-                         std::int64_t number, const kernel::Block& block) const {
+void Stages::run_actions(Workspace& workspace, const Binding& binding, const Stage& stage,
+                         TileId tile, std::int64_t number, const kernel::Block& block) const {
   for (std::size_t i = stage.first_action; i < stage.end_action; ++i) {
     const Action& action = actions_[i];
     if (action.kernel)
@@ -295,8 +295,8 @@ void Stages::run_actions(Workspace& workspace, const Binding& binding, const Sta
   }
 }
 
-void Stages::run_action(Workspace& workspace, const Action& action, int tile, std::int64_t number,
-                        const kernel::Block& block) const {
+void Stages::run_action(Workspace& workspace, const Action& action, TileId tile,
+                        std::int64_t number, const kernel::Block& block) const {
   const int own_tile = tile - worker_.team.own_tiles().begin;
   match(
       *action.planned, [](const plan::Compute&) {}, [](const plan::Lines&) {},

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/ids.h"
 #include "runtime/appender.h"
 #include "runtime/binding.h"
 
@@ -59,10 +60,10 @@ class Stages {
                 const Binding::Share& share, std::int64_t slab) const;
   void open_lanes(Workspace& workspace, Pass pass) const;
   void close_lanes(Workspace& workspace, Pass pass, char* states) const;
-  void append_states(Pass pass, int tile, const char* states) const;
-  void run_actions(Workspace& workspace, const Binding& binding, const Stage& stage, int tile,
+  void append_states(Pass pass, TileId tile, const char* states) const;
+  void run_actions(Workspace& workspace, const Binding& binding, const Stage& stage, TileId tile,
                    std::int64_t number, const kernel::Block& block) const;
-  void run_action(Workspace& workspace, const Action& action, int tile, std::int64_t number,
+  void run_action(Workspace& workspace, const Action& action, TileId tile, std::int64_t number,
                   const kernel::Block& block) const;
   void catch_trap(Workspace& workspace, const Binding& binding, const Action& action,
                   const kernel::Block& block) const;

@@ -104,7 +104,7 @@ int Roster::seat_with(int rank) const {
 TileRun Roster::tiles_of(Run run) const {
   Run ranks{ranks_of(run.begin).begin, ranks_of(run.end).begin};
   if (ranks.size() == 0) return {};
-  Run owned = collectives::Ownership(tiles, processes).tiles_of(ranks);
+  const auto owned = collectives::Ownership(tiles, processes).tiles_of(ranks);
   return {owned.begin, owned.end};
 }
 

@@ -14,9 +14,9 @@ constexpr std::size_t kStripBytes = 2 << 20;
 
 Forest forest_of_machines(const transport::Placement& placement, const Ownership& ownership,
                           Run machines) {
-  std::vector<Run> runs;
+  std::vector<TileRun> runs;
   for (int machine = machines.begin; machine < machines.end; ++machine)
-    for (const int rank : placement.ranks_on(machine)) runs.push_back(ownership.tiles_of(rank));
+    for (const Rank rank : placement.ranks_on(machine)) runs.push_back(ownership.tiles_of(rank));
   return cover(std::move(runs), ownership.tiles());
 }
 

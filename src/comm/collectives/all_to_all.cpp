@@ -11,7 +11,7 @@ namespace {
 using transport::Buffer;
 using Label = RoutedParcel::Label;
 
-void send_items(transport::Endpoint& endpoint, int to, transport::Tag tag,
+void send_items(transport::Endpoint& endpoint, Rank to, transport::Tag tag,
                 std::span<const RoutedParcel> items) {
   std::size_t bytes = 0;
   for (const RoutedParcel& item : items) bytes += sizeof(Label) + item.label.carried_bytes();

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "base/ids.h"
 #include "comm/collectives/team.h"
 
 namespace tessel::collectives {
@@ -17,11 +18,11 @@ using Bytes = std::vector<std::byte>;
 
 /// Bytes for a rank, or from one.
 struct Parcel {
-  int rank = 0;
+  Rank rank = 0;
   Bytes bytes;
 
   template <class Value>
-  static Parcel of(int rank, const std::vector<Value>& values) {
+  static Parcel of(Rank rank, const std::vector<Value>& values) {
     const auto bytes = std::as_bytes(std::span(values));
     return {rank, Bytes(bytes.begin(), bytes.end())};
   }
@@ -52,7 +53,7 @@ std::vector<Record> deliver_each(Team& team, const std::vector<Record>& records,
 }
 
 struct ParcelView {
-  int rank = 0;
+  Rank rank = 0;
   std::span<const std::byte> bytes;
 };
 

@@ -32,8 +32,8 @@ struct Channel {
   }
 };
 
-std::vector<int> sorted_ranks(const std::vector<Exchange::Peer>& peers) {
-  std::vector<int> ranks;
+std::vector<Rank> sorted_ranks(const std::vector<Exchange::Peer>& peers) {
+  std::vector<Rank> ranks;
   for (const Exchange::Peer& peer : peers) ranks.push_back(peer.rank);
   std::ranges::sort(ranks);
   return ranks;
@@ -60,7 +60,7 @@ Exchange::Exchange(Team& team, std::vector<Peer> sends, std::vector<Peer> receiv
       credit_tag_(endpoint_->new_tag()),
       sends_(std::move(sends)),
       receives_(std::move(receives)) {
-  const std::vector<int> targets = sorted_ranks(sends_), sources = sorted_ranks(receives_);
+  const std::vector<Rank> targets = sorted_ranks(sends_), sources = sorted_ranks(receives_);
   const std::size_t stride = Channel::slot_bytes(window_bytes);
   if (stride > 0) windows_ = endpoint_->allocate(endpoint_->rank(), kWindows * stride);
   for (const auto [rank, bytes, in_place] : receives_)
@@ -183,7 +183,7 @@ bool Exchange::poll(std::size_t j) {
 
 void Exchange::wait_for_room(std::size_t i, std::uint64_t use) {
   Outlet& outlet = outlets_[i];
-  const int rank = sends_[i].rank;
+  const Rank rank = sends_[i].rank;
   if (!outlet.near) {
     for (; outlet.credits + 1 < use / kUsesPerCredit; ++outlet.credits)
       endpoint_->receive(rank, credit_tag_);

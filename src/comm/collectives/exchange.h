@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/ids.h"
 #include "comm/collectives/team.h"
 
 namespace tessel::collectives {
@@ -23,7 +24,7 @@ class Exchange {
  public:
   /// A rank appears at most once in a list. It may be this worker's own.
   struct Peer {
-    int rank = 0;
+    Rank rank = 0;
     std::size_t bytes = 0;
     std::size_t in_place = 0;  // How many more bytes are read from the sender's window.
   };

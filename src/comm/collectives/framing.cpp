@@ -17,7 +17,7 @@ void read_routed(std::span<const std::byte> message, int ranks,
 std::vector<Bytes> read_gathered(std::span<const std::byte> message, int ranks) {
   transport::MessageReader reader(message, "a gathered message");
   std::vector<Bytes> all;
-  for (int rank = 0; rank < ranks; ++rank) {
+  for (Rank rank = 0; rank < ranks; ++rank) {
     const auto bytes = reader.take_bytes(reader.take<std::uint64_t>());
     all.emplace_back(bytes.begin(), bytes.end());
   }

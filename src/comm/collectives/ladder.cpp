@@ -57,7 +57,7 @@ class Ladder::Scatter {
   /// `states` point at the start of this member's share of its subgroup.
   void send_up(const std::vector<const std::byte*>& states) const {
     const std::size_t nodes = rung_.nodes[stage_.own], fields = packing_.count();
-    for_each_customer([&](int rank, const Trade& trade) {
+    for_each_customer([&](Rank rank, const Trade& trade) {
       Buffer message = ladder_.endpoint_.allocate(rank, nodes * trade.bytes);
       for (std::size_t node = 0; node < nodes; ++node) {
         for (std::size_t f = 0; f < fields; ++f) {
@@ -77,7 +77,7 @@ class Ladder::Scatter {
   /// Returns the states of this member's share of the group, which lie in `memory`.
   std::vector<const std::byte*> receive_up(std::vector<std::byte>& memory) const {
     std::vector<std::vector<Delivery>> deliveries(stage_.subgroups.size());
-    for_each_supplier([&](int subgroup, int rank, const Trade& trade) {
+    for_each_supplier([&](int subgroup, Rank rank, const Trade& trade) {
       const std::size_t bytes = rung_.nodes[subgroup] * trade.bytes;
       deliveries[subgroup].push_back({trade, ladder_.endpoint_.receive(rank, ladder_.tag_, bytes)});
     });
@@ -95,7 +95,7 @@ class Ladder::Scatter {
 
   /// Widens the finished parts of the results from a share of the group to one of the subgroup.
   void pass_down() const {
-    for_each_supplier([&](int, int rank, const Trade& trade) {
+    for_each_supplier([&](int, Rank rank, const Trade& trade) {
       if (rank == ladder_.endpoint_.rank()) return;
       Buffer message = ladder_.endpoint_.allocate(rank, trade.bytes);
       for_each_result(trade, [&](std::span<std::byte> result, std::size_t offset) {
@@ -103,7 +103,7 @@ class Ladder::Scatter {
       });
       ladder_.endpoint_.send(rank, ladder_.tag_, std::move(message));
     });
-    for_each_customer([&](int rank, const Trade& trade) {
+    for_each_customer([&](Rank rank, const Trade& trade) {
       if (rank == ladder_.endpoint_.rank()) return;
       const Buffer message = ladder_.endpoint_.receive(rank, ladder_.tag_, trade.bytes);
       for_each_result(trade, [&](std::span<std::byte> result, std::size_t offset) {

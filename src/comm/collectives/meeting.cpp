@@ -13,7 +13,7 @@ constexpr std::size_t kShareFromBytes = 4096, kSliceBytes = 256;
 
 /// Cuts seats where their ranks are multiples of a power of 4. With the usual numbers of tiles each
 /// party then brings just one node of the fixed tree.
-std::vector<Run> parties_for(Run seats, int first_rank) {
+std::vector<Run> parties_for(Run seats, Rank first_rank) {
   const int first = first_rank + seats.begin, last = first_rank + seats.end - 1;
   int block = 1;
   while (last / block - first / block >= kParties) block *= kParties;
@@ -60,7 +60,7 @@ Meeting::Meeting(transport::Endpoint& endpoint, const Ownership& ownership, cons
     const std::size_t bytes = alignof(Board) + Board::bytes_for(ranks_.size());
     std::memset(reserve(board_memory_, bytes), 0, bytes);
     offset = (endpoint.offset_of(board_memory_.data()) / alignof(Board) + 1) * alignof(Board);
-    for (const int rank : std::span(ranks_).subspan(1))
+    for (const Rank rank : std::span(ranks_).subspan(1))
       endpoint.send(rank, tag, std::as_bytes(std::span(&offset, 1)));
   } else {
     offset = endpoint.receive(ranks_.front(), tag, sizeof offset).as<std::uint64_t>()[0];
@@ -127,7 +127,7 @@ const std::byte* Meeting::result(const Packing& packing) {
 }
 
 Forest Meeting::forest_of(Run seats) const {
-  std::vector<Run> runs;
+  std::vector<TileRun> runs;
   for (int seat = seats.begin; seat < seats.end; ++seat)
     runs.push_back(ownership_.tiles_of(ranks_[seat]));
   return cover(std::move(runs), ownership_.tiles());

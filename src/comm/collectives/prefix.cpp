@@ -16,7 +16,7 @@ class Stack {
   std::span<const std::byte> packed() const { return states_; }
 
   /// Appends the packed nodes that cover `run`.
-  void push_forest(Run run, const std::byte* packed) {
+  void push_forest(TileRun run, const std::byte* packed) {
     const Forest added = cover(run, tiles_);
     const std::size_t kept = nodes_.size();
     nodes_.insert(nodes_.end(), added.begin(), added.end());
@@ -51,17 +51,17 @@ class Stack {
 Stack earlier_tiles(Team& team, const Ownership& ownership, const Field& field) {
   transport::Endpoint& endpoint = team.endpoint();
   const transport::Tag tag = endpoint.new_tag();
-  const Run own = ownership.tiles_of(team.rank());
+  const TileRun own = ownership.tiles_of(team.rank());
   const Stack empty(field, ownership.tiles());
   Stack group = empty, earlier = empty;  // The latest stage's tiles, and those of them before ours.
-  for (int tile = own.begin; tile < own.end; ++tile)
+  for (TileId tile = own.begin; tile < own.end; ++tile)
     group.push_forest({tile, tile + 1}, field.states + (tile - own.begin) * field.stride);
 
   for (const Stage& stage : team.routes().stages()) {
-    for (const int rank : stage.audience()) endpoint.send(rank, tag, group.packed());
+    for (const Rank rank : stage.audience()) endpoint.send(rank, tag, group.packed());
     Stack wider = empty;
     for (int subgroup = 0; subgroup < std::ssize(stage.subgroups); ++subgroup) {
-      const Run tiles = ownership.tiles_of(stage.subgroups[subgroup]);
+      const TileRun tiles = ownership.tiles_of(stage.subgroups[subgroup]);
       if (subgroup != stage.own) {
         const std::size_t bytes = cover(tiles, ownership.tiles()).size() * padded(field.bytes());
         wider.push_forest(tiles, endpoint.receive(stage.informant_in(subgroup), tag, bytes).data());
@@ -79,8 +79,8 @@ Stack earlier_tiles(Team& team, const Ownership& ownership, const Field& field) 
 
 void scan_tiles(Team& team, const Ownership& ownership, const Field& field) {
   Stack earlier = earlier_tiles(team, ownership, field);
-  const Run own = ownership.tiles_of(team.rank());
-  for (int tile = own.begin; tile < own.end; ++tile) {
+  const TileRun own = ownership.tiles_of(team.rank());
+  for (TileId tile = own.begin; tile < own.end; ++tile) {
     const std::size_t offset = (tile - own.begin) * field.stride;
     earlier.fold_into(field.result + offset);
     earlier.push_forest({tile, tile + 1}, field.states + offset);

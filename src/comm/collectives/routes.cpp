@@ -28,7 +28,7 @@ int depth_for(int members, int radix) {
 /// The first rank of each run of consecutive ranks on one machine, and then the number of ranks.
 std::vector<int> machine_boundaries(const transport::Placement& placement) {
   std::vector<int> starts;
-  for (int rank = 0; rank < placement.workers(); ++rank)
+  for (Rank rank = 0; rank < placement.workers(); ++rank)
     if (rank == 0 || placement.machine_of(rank) != placement.machine_of(rank - 1))
       starts.push_back(rank);
   starts.push_back(placement.workers());
@@ -83,7 +83,7 @@ Run Stage::suppliers_in(int subgroup) const {
 
 Run Stage::customers() const { return overlapping(subgroups[own], member, group); }
 
-Routes Routes::between_workers(const transport::Placement& placement, int rank) {
+Routes Routes::between_workers(const transport::Placement& placement, Rank rank) {
   Routes routes;
   const std::vector<int> starts = machine_boundaries(placement);
   Run machines{0, static_cast<int>(starts.size()) - 1};
@@ -105,7 +105,7 @@ bool has_several_stages(const transport::Placement& placement) {
   return placement.workers() > std::min(placement.machines(), kNetworkRadix);
 }
 
-Routes Routes::narrow(int workers, int rank) {
+Routes Routes::narrow(int workers, Rank rank) {
   Routes routes;
   for (Run group{0, workers}; group.size() > 1;) {
     const int block = std::max<int>(1, std::bit_ceil(unsigned(group.size())) / 4);

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/ids.h"
 #include "comm/collectives/tiles.h"
 #include "comm/transport/placement.h"
 
@@ -52,10 +53,10 @@ struct Stage {
 class Routes {
  public:
   /// Members are ranks. The first stages stay inside a machine, where messages are cheap.
-  static Routes between_workers(const transport::Placement& placement, int rank);
+  static Routes between_workers(const transport::Placement& placement, Rank rank);
   /// Members are ranks, in groups of about four that follow the fixed tree and not the machines.
   /// That takes more stages, but each brings a member few states.
-  static Routes narrow(int workers, int rank);
+  static Routes narrow(int workers, Rank rank);
   /// Members are machines, for which their lowest ranks speak.
   static Routes between_machines(const transport::Placement& placement, int machine);
 

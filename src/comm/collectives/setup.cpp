@@ -56,7 +56,7 @@ Bytes gather_framed(Team& team, std::span<const std::byte> bytes) {
 
 void barrier(Team& team) { sum_of_all(team, 0); }
 
-Bytes broadcast(Team& team, int root, std::span<const std::byte> bytes) {
+Bytes broadcast(Team& team, Rank root, std::span<const std::byte> bytes) {
   transport::Endpoint& endpoint = team.endpoint();
   const transport::Tag tag = endpoint.new_tag();
   const Relatives relatives((team.rank() - root + team.size()) % team.size(), team.size());
@@ -71,7 +71,7 @@ Bytes broadcast(Team& team, int root, std::span<const std::byte> bytes) {
   return Bytes(bytes.begin(), bytes.end());
 }
 
-void broadcast_in_place(Team& team, int root, std::span<std::byte> bytes) {
+void broadcast_in_place(Team& team, Rank root, std::span<std::byte> bytes) {
   const Bytes sent = broadcast(team, root, bytes);
   transport::expect_framed(sent.size() == bytes.size(), "a broadcast");
   std::ranges::copy(sent, bytes.begin());

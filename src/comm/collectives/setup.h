@@ -8,6 +8,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/ids.h"
 #include "comm/collectives/all_to_all.h"
 #include "comm/collectives/team.h"
 
@@ -16,9 +17,9 @@ namespace tessel::collectives {
 void barrier(Team& team);
 
 /// Returns the `bytes` of `root` everywhere.
-Bytes broadcast(Team& team, int root, std::span<const std::byte> bytes);
+Bytes broadcast(Team& team, Rank root, std::span<const std::byte> bytes);
 /// Overwrites `bytes`, which are equally long everywhere, with those of `root`.
-void broadcast_in_place(Team& team, int root, std::span<std::byte> bytes);
+void broadcast_in_place(Team& team, Rank root, std::span<std::byte> bytes);
 
 /// Every worker's bytes, of any lengths, by rank: on rank 0 only, or on all.
 std::vector<Bytes> gather(Team& team, std::span<const std::byte> bytes);

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/ids.h"
 #include "comm/collectives/field.h"
 #include "comm/collectives/tiles.h"
 #include "comm/transport/endpoint.h"
@@ -23,12 +24,12 @@ class Team {
   ~Team();
 
   transport::Endpoint& endpoint() const { return endpoint_; }
-  int rank() const { return endpoint_.rank(); }
+  Rank rank() const { return endpoint_.rank(); }
   int size() const { return endpoint_.size(); }
   int tiles() const { return ownership_.tiles(); }
   const Ownership& ownership() const { return ownership_; }
-  Run own_tiles() const { return ownership_.tiles_of(rank()); }
-  int owner_of(int tile) const { return ownership_.owner_of(tile); }
+  TileRun own_tiles() const { return ownership_.tiles_of(rank()); }
+  Rank owner_of(TileId tile) const { return ownership_.owner_of(tile); }
 
   /// Says when a field's result is there.
   using Ticket = std::int64_t;

@@ -2,16 +2,22 @@
 
 #include <cstdint>
 
+#include "base/ids.h"
+
 namespace tessel::collectives {
 
-/// The numbers begin <= i < end, of tiles or of ranks.
-struct Run {
-  int begin = 0, end = 0;
+/// The numbers begin <= i < end.
+template <class Number>
+struct RunOf {
+  Number begin = 0, end = 0;
 
   int size() const { return end - begin; }
-  bool contains(int number) const { return begin <= number && number < end; }
-  bool operator==(const Run&) const = default;
+  bool contains(Number number) const { return begin <= number && number < end; }
+  bool operator==(const RunOf&) const = default;
 };
+using TileRun = RunOf<TileId>;
+/// Of the members of a group, which are ranks, seats or machines.
+using Run = RunOf<int>;
 
 /// Who owns which tiles: consecutive runs in rank order, whose lengths differ by at most one.
 class Ownership {
@@ -21,14 +27,14 @@ class Ownership {
 
   int tiles() const { return tiles_; }
   int workers() const { return workers_; }
-  Run tiles_of(int rank) const { return {first_tile(rank), first_tile(rank + 1)}; }
-  Run tiles_of(Run ranks) const { return {first_tile(ranks.begin), first_tile(ranks.end)}; }
-  int owner_of(int tile) const {
+  TileRun tiles_of(Rank rank) const { return {first_tile(rank), first_tile(rank + 1)}; }
+  TileRun tiles_of(Run ranks) const { return {first_tile(ranks.begin), first_tile(ranks.end)}; }
+  Rank owner_of(TileId tile) const {
     return static_cast<int>(((tile + std::int64_t{1}) * workers_ - 1) / tiles_);
   }
 
  private:
-  int first_tile(std::int64_t rank) const { return static_cast<int>(rank * tiles_ / workers_); }
+  TileId first_tile(std::int64_t rank) const { return static_cast<int>(rank * tiles_ / workers_); }
 
   int tiles_, workers_;
 };

@@ -5,7 +5,7 @@
 
 namespace tessel::collectives {
 
-Forest cover(Run run, int tiles) {
+Forest cover(TileRun run, int tiles) {
   Forest forest;
   for (int begin = run.begin; begin < run.end; begin = forest.back().end) {
     std::int64_t length = begin == 0 ? std::bit_ceil(unsigned(tiles)) : begin & -begin;
@@ -15,43 +15,43 @@ Forest cover(Run run, int tiles) {
   return forest;
 }
 
-Forest cover(std::vector<Run> runs, int tiles) {
-  std::ranges::sort(runs, {}, &Run::begin);
+Forest cover(std::vector<TileRun> runs, int tiles) {
+  std::ranges::sort(runs, {}, &TileRun::begin);
   Forest forest;
   for (std::size_t i = 0; i < runs.size();) {
-    Run joined = runs[i];
+    TileRun joined = runs[i];
     for (++i; i < runs.size() && runs[i].begin == joined.end; ++i) joined.end = runs[i].end;
-    for (const Run node : cover(joined, tiles)) forest.push_back(node);
+    for (const TileRun node : cover(joined, tiles)) forest.push_back(node);
   }
   return forest;
 }
 
 Fold::Fold(const Forest& inputs, int tiles) : outputs_(cover(inputs, tiles)) {
-  std::vector<int> firsts;
-  for (const Run input : inputs) firsts.push_back(input.begin);
+  std::vector<TileId> firsts;
+  for (const TileRun input : inputs) firsts.push_back(input.begin);
   auto begin = firsts.begin();
-  for (int target = 0; const Run output : outputs_) {
+  for (int target = 0; const TileRun output : outputs_) {
     const auto end = std::lower_bound(begin, firsts.end(), output.end);
     add_node({begin, end}, int(begin - firsts.begin()), target++);
     begin = end;
   }
 }
 
-Fold Fold::of_some(std::span<const int> tiles) {
+Fold Fold::of_some(std::span<const TileId> tiles) {
   Fold fold;
   fold.add_node(tiles, 0, 0);
   return fold;
 }
 
 /// The smallest node that has all these tiles divides them by the highest bit in which they differ.
-void Fold::add_node(std::span<const int> tiles, int first_input, int target) {
+void Fold::add_node(std::span<const TileId> tiles, int first_input, int target) {
   if (tiles.size() == 1) {
     registers_ = std::max(registers_, target + 1);
     return steps_.push_back({Step::load, target, first_input});
   }
   const int bit = std::bit_floor(unsigned(tiles.front() ^ tiles.back()));
-  const int left =
-      std::ranges::partition_point(tiles, [&](int tile) { return !(tile & bit); }) - tiles.begin();
+  const int left = std::ranges::partition_point(tiles, [&](TileId tile) { return !(tile & bit); }) -
+                   tiles.begin();
   add_node(tiles.first(left), first_input, target);
   if (left + 1 == std::ssize(tiles))
     return steps_.push_back({Step::append_input, target, first_input + left});
@@ -59,9 +59,9 @@ void Fold::add_node(std::span<const int> tiles, int first_input, int target) {
   steps_.push_back({Step::append_register, target, target + 1});
 }
 
-Fold Fold::of_tiles(Run run, int tiles) {
+Fold Fold::of_tiles(TileRun run, int tiles) {
   Forest leaves;
-  for (int tile = run.begin; tile < run.end; ++tile) leaves.push_back({tile, tile + 1});
+  for (TileId tile = run.begin; tile < run.end; ++tile) leaves.push_back({tile, tile + 1});
   return Fold(leaves, tiles);
 }
 

@@ -9,15 +9,16 @@
 #include <span>
 #include <vector>
 
+#include "base/ids.h"
 #include "comm/collectives/tiles.h"
 
 namespace tessel::collectives {
 
 /// Nodes of the fixed tree that do not overlap, in ascending order.
-using Forest = std::vector<Run>;
+using Forest = std::vector<TileRun>;
 
 /// The fewest nodes that make up `run`: at most 2 log2 of its length.
-Forest cover(Run run, int tiles);
+Forest cover(TileRun run, int tiles);
 
 /// Combines the states of a forest's nodes as far as the fixed tree allows. It is worked out once,
 /// and can be run on any states. Rounds, scans and scatters all get their order from it.
@@ -26,10 +27,10 @@ class Fold {
   Fold() = default;
   Fold(const Forest& inputs, int tiles);
   /// Its inputs are the single tiles of `run`.
-  static Fold of_tiles(Run run, int tiles);
+  static Fold of_tiles(TileRun run, int tiles);
   /// Its inputs are all the parts of one node that have anything, each named by any of its tiles,
   /// in rising order. The others are left out, and the result is in register 0.
-  static Fold of_some(std::span<const int> tiles);
+  static Fold of_some(std::span<const TileId> tiles);
 
   const Forest& outputs() const { return outputs_; }
   /// How many states `run` needs room for. The first of them end up as those of `outputs()`.
@@ -59,7 +60,7 @@ class Fold {
     int to, from;
   };
 
-  void add_node(std::span<const int> tiles, int first_input, int target);
+  void add_node(std::span<const TileId> tiles, int first_input, int target);
 
   std::vector<Step> steps_;
   Forest outputs_;
@@ -67,7 +68,7 @@ class Fold {
 };
 
 /// The nodes that make up some runs of tiles, which may come in any order.
-Forest cover(std::vector<Run> runs, int tiles);
+Forest cover(std::vector<TileRun> runs, int tiles);
 
 /// A fold of several forests, whose nodes may interleave.
 struct Merge {

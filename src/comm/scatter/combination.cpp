@@ -101,7 +101,7 @@ class Planner {
 std::size_t plan_combination(std::span<const Contribution> contributions, Index roots, Gaps gaps,
                              Moves& moves) {
   if (contributions.empty()) return 0;
-  std::vector<int> tiles;
+  std::vector<TileId> tiles;
   for (const Contribution& contribution : contributions) tiles.push_back(contribution.tile);
   const auto fold = collectives::Fold::of_some(tiles);
   std::vector<Planner::Register> registers;

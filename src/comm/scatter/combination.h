@@ -3,13 +3,14 @@
 
 #include <span>
 
+#include "base/ids.h"
 #include "comm/scatter/moves.h"
 
 namespace tessel::scatter {
 
 /// What one node of the fixed tree has of a row of roots, or wants of it.
 struct Contribution {
-  int tile = 0;  // Any tile of the node.
+  TileId tile = 0;  // Any tile of the node.
   std::size_t count = 0;
   Selection roots;     // Distinct. Its row is not used.
   Selection elements;  // Where they lie, in the same order.

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "base/ids.h"
 #include "comm/scatter/moves.h"
 
 namespace tessel::scatter {
@@ -11,7 +12,7 @@ namespace tessel::scatter {
 struct Root {
   static constexpr int kNone = -1;
 
-  int tile = kNone;
+  TileId tile = kNone;
   Index index = 0;
 };
 
@@ -19,7 +20,7 @@ struct Root {
 struct Leaves {
   /// The `roots` from `begin` up to `end` are this tile's.
   struct Owner {
-    int tile = 0;
+    TileId tile = 0;
     std::size_t begin = 0, end = 0;
   };
 

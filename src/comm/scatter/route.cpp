@@ -91,23 +91,23 @@ Run Route::group_of(int machines) const {
   return run_around(machine_, machines, placement_.machines());
 }
 
-int Route::stripe_of(int rank) const {
+int Route::stripe_of(Rank rank) const {
   return placement_.seat_of(rank) * stripes_ / seats_on(placement_.machine_of(rank));
 }
 
-int Route::aggregator_seat(int machine, int next_machine, int owner) const {
+int Route::aggregator_seat(int machine, int next_machine, Rank owner) const {
   return (next_machine * stripes_ + stripe_of(owner)) % seats_on(machine);
 }
 
 /// Who on `machine` hears from this one. It is the owner, if that has a stripe to itself.
-int Route::gateway(int machine, int owner) const {
+Rank Route::gateway(int machine, Rank owner) const {
   const std::vector<int>& ranks = placement_.ranks_on(machine);
   const auto same = std::ranges::equal_range(ranks, stripe_of(owner), {},
-                                             [&](int rank) { return stripe_of(rank); });
+                                             [&](Rank rank) { return stripe_of(rank); });
   return same.empty() ? ranks[stripe_of(owner) % ranks.size()] : same[machine_ % same.size()];
 }
 
-int Route::next(int hop, int owner) const {
+Rank Route::next(int hop, Rank owner) const {
   using enum Hop::Kind;
   const auto [kind, size] = hops_[hop];
   const int home = placement_.machine_of(owner);
@@ -127,7 +127,7 @@ collectives::Forest Route::nodes_after(int hop) const {
   const auto [kind, size] = hops_[hop];
   const bool is_gateway = hop + 1 < hops() && !crosses_network(hop + 1);
   if (kind == to_owner || (kind == across && is_gateway)) return {};
-  std::vector<Run> tiles;
+  std::vector<collectives::TileRun> tiles;
   const Run machines = group_of(kind == among_seats ? 1 : size);
   for (int machine = machines.begin; machine < machines.end; ++machine) {
     const Run seats = kind == among_seats ? run_around(seat_, size, seats_on(machine))

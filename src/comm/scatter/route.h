@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "base/ids.h"
 #include "comm/collectives/team.h"
 #include "comm/collectives/tree.h"
 
@@ -30,7 +31,7 @@ class Route {
   int hops() const { return int(hops_.size()); }
   bool crosses_network(int hop) const { return hops_[hop].kind == Hop::Kind::across; }
   /// Who is next, for something that this worker has at the start of `hop`.
-  int next(int hop, int owner) const;
+  Rank next(int hop, Rank owner) const;
   /// The nodes of the fixed tree of which this worker, after `hop`, has all that there is for the
   /// owners that it serves. None if it only passes things on.
   collectives::Forest nodes_after(int hop) const;
@@ -48,9 +49,9 @@ class Route {
 
   collectives::Run group_of(int machines) const;
   int seats_on(int machine) const { return int(placement_.ranks_on(machine).size()); }
-  int stripe_of(int rank) const;
-  int aggregator_seat(int machine, int next_machine, int owner) const;
-  int gateway(int machine, int owner) const;
+  int stripe_of(Rank rank) const;
+  int aggregator_seat(int machine, int next_machine, Rank owner) const;
+  Rank gateway(int machine, Rank owner) const;
 
   const collectives::Team& team_;
   const transport::Placement& placement_;

@@ -19,7 +19,7 @@ using Kind = Schedule::Port::Kind;
 /// Some of one tile's roots, that another tile or a node of tiles has leaves for. In a parcel the
 /// roots follow it.
 struct Request {
-  int tile, owner;
+  TileId tile, owner;
   Index count;
   Kind kind;
 };
@@ -122,7 +122,7 @@ class Planner {
   }
 
   /// Sets room aside for a request in the message for a peer, and returns its row.
-  RowId add_port(Schedule::Messages& messages, int peer, const Request& request) {
+  RowId add_port(Schedule::Messages& messages, Rank peer, const Request& request) {
     Schedule::Peer& sizes = messages.peers[peer];
     const std::size_t at =
         request.kind == Kind::packed
@@ -134,7 +134,7 @@ class Planner {
 
   RowId ask(int hop, const Request& request, std::span<const Index> roots) {
     Schedule::Messages& messages = is_fetch() ? hop_at(hop).received : hop_at(hop).sent;
-    const int rank = route_.next(hop, team_.owner_of(request.owner));
+    const Rank rank = route_.next(hop, team_.owner_of(request.owner));
     const auto [asked, is_new] = asked_.try_emplace(rank, messages.peers.size());
     if (is_new) messages.peers.push_back({rank});
     collectives::Bytes& bytes = asked->second.bytes;
@@ -145,8 +145,8 @@ class Planner {
   }
 
   /// Leaves are always packed: reading those in place measured no faster.
-  Kind kind_for(int owner, std::span<const Index> roots) const {
-    const int rank = team_.owner_of(owner);
+  Kind kind_for(TileId owner, std::span<const Index> roots) const {
+    const Rank rank = team_.owner_of(owner);
     const bool is_next_door = team_.endpoint().is_near(rank) && route_.next(0, rank) == rank;
     return is_fetch() && is_next_door && fill_their_lines(roots) ? Kind::in_place : Kind::packed;
   }
@@ -202,7 +202,8 @@ class Planner {
     for (auto& [owner, all] : by_owner) {
       std::ranges::sort(all, {}, &Contribution::tile);
       for (auto begin = all.begin(), end = begin; begin != all.end(); begin = end) {
-        const auto node = std::ranges::upper_bound(nodes, begin->tile, {}, &collectives::Run::end);
+        const auto node =
+            std::ranges::upper_bound(nodes, begin->tile, {}, &collectives::TileRun::end);
         end = nodes.empty() ? begin + 1
                             : std::ranges::lower_bound(all, node->end, {}, &Contribution::tile);
         forward_as_one(hop, owner, {begin, end});
@@ -210,7 +211,7 @@ class Planner {
     }
   }
 
-  void forward_as_one(int hop, int owner, std::span<Contribution> contributions) {
+  void forward_as_one(int hop, TileId owner, std::span<Contribution> contributions) {
     const std::vector<Index> roots = union_of(contributions);
     const Index count = roots.size();
     const RowId onward = ask(hop + 1, {contributions[0].tile, owner, count, Kind::packed}, roots);
@@ -267,7 +268,7 @@ class Planner {
 
   struct Asked {
     explicit Asked(std::size_t peer) : peer(int(peer)) {}
-    int peer;
+    Rank peer;
     collectives::Bytes bytes;
   };
 
@@ -275,7 +276,7 @@ class Planner {
   const Route& route_;
   Schedule::Purpose purpose_;
   Schedule& schedule_;
-  collectives::Run own_;
+  collectives::TileRun own_;
   std::map<int, Asked> asked_;                       // By rank, for the next hop.
   std::vector<std::vector<Contribution>> to_roots_;  // By this worker's tiles.
 };

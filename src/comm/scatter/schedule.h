@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/ids.h"
 #include "comm/scatter/combination.h"
 #include "comm/scatter/leaves.h"
 #include "comm/scatter/route.h"
@@ -35,11 +36,11 @@ struct Schedule {
     };
     RowId row = 0;
     Kind kind = Kind::packed;
-    int peer = 0;
+    Rank peer = 0;
     std::size_t at = 0;
   };
   struct Peer {
-    int rank = 0;
+    Rank rank = 0;
     std::size_t packed = 0, in_place = 0;  // Elements.
   };
   /// A hop's messages in one direction.

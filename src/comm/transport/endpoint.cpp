@@ -59,7 +59,7 @@ void yield(Patience& patience, Pin& pin) {
   if (patience.is_wary(after)) patience.note_move(pin.move_on());
 }
 
-std::unique_ptr<Network> open_network(Heap& heap, int rank, const Options& options) {
+std::unique_ptr<Network> open_network(Heap& heap, Rank rank, const Options& options) {
   if (options.rdma.empty()) return std::make_unique<TcpNetwork>(heap, rank, options);
   return std::make_unique<RdmaNetwork>(heap, rank, options);
 }
@@ -123,7 +123,7 @@ struct Endpoint::Parts {
   Clock::time_point next_trim;
 };
 
-Endpoint::Endpoint(const SharedMemory& memory, Placement placement, int rank, Options options)
+Endpoint::Endpoint(const SharedMemory& memory, Placement placement, Rank rank, Options options)
     : placement_(std::move(placement)),
       rank_(rank),
       shared_(memory.data()),
@@ -157,18 +157,18 @@ void Endpoint::compare_with_neighbour(const std::string& details, std::source_lo
   counters_ = before;
 }
 
-void Endpoint::connect(std::function<std::string(int rank)> address_of) {
+void Endpoint::connect(std::function<std::string(Rank rank)> address_of) {
   if (parts_->network) parts_->network->set_addresses(std::move(address_of));
 }
 
 bool Endpoint::is_crowded() const { return parts_->commons.threads_per_core > 1; }
 
-Buffer Endpoint::allocate(int to, std::size_t bytes) {
+Buffer Endpoint::allocate(Rank to, std::size_t bytes) {
   return is_near(to) ? parts_->heap.allocate_shared(bytes, to)
                      : parts_->heap.allocate_private(bytes);
 }
 
-void Endpoint::send(int to, Tag tag, Buffer message) {
+void Endpoint::send(Rank to, Tag tag, Buffer message) {
   if (to != rank_) counters_.count_sent(message.size());
   message.header()->envelope = {tag, rank_};
   if (is_near(to)) return parts_->hand_over(placement_.seat_of(to), std::move(message));
@@ -178,18 +178,18 @@ void Endpoint::send(int to, Tag tag, Buffer message) {
   counters_.connections = parts_->network->connections();
 }
 
-void Endpoint::send(int to, Tag tag, std::span<const std::byte> bytes) {
+void Endpoint::send(Rank to, Tag tag, std::span<const std::byte> bytes) {
   Buffer message = allocate(to, bytes.size());
   std::ranges::copy(bytes, message.data());
   send(to, tag, std::move(message));
 }
 
-void Endpoint::lend(int to, Tag tag, const Buffer& memory) {
+void Endpoint::lend(Rank to, Tag tag, const Buffer& memory) {
   memory.header()->envelope = {tag, rank_};
   parts_->hand_over(placement_.seat_of(to), memory.share());
 }
 
-Buffer Endpoint::try_borrow(int from, Tag tag) {
+Buffer Endpoint::try_borrow(Rank from, Tag tag) {
   const Channel key(tag, from);
   const auto first = parts_->inbox.lower_bound(key);
   if (first == parts_->inbox.end() || first->first != key) return {};
@@ -198,25 +198,25 @@ Buffer Endpoint::try_borrow(int from, Tag tag) {
   return message;
 }
 
-Buffer Endpoint::try_receive(int from, Tag tag) {
+Buffer Endpoint::try_receive(Rank from, Tag tag) {
   Buffer message = try_borrow(from, tag);
   if (message && from != rank_) counters_.count_received(message.size());
   return message;
 }
 
-Buffer Endpoint::receive(int from, Tag tag) {
+Buffer Endpoint::receive(Rank from, Tag tag) {
   Buffer message;
   wait_until([&] { return bool(message = try_receive(from, tag)); }, from);
   return message;
 }
 
-Buffer Endpoint::receive(int from, Tag tag, std::size_t bytes) {
+Buffer Endpoint::receive(Rank from, Tag tag, std::size_t bytes) {
   Buffer message = receive(from, tag);
   expect_framed(message.size() == bytes, "a message of a collective");
   return message;
 }
 
-void Endpoint::discard(int from, Tag tag) {
+void Endpoint::discard(Rank from, Tag tag) {
   if (!try_borrow(from, tag)) parts_->unwanted.emplace(tag, from);
 }
 
@@ -229,11 +229,11 @@ void Endpoint::flush() {
   if (parts_->network) wait_until([&] { return !parts_->network->is_sending(); });
 }
 
-void Endpoint::wake(int rank) { transport::wake(parts_->commons, placement_.seat_of(rank)); }
+void Endpoint::wake(Rank rank) { transport::wake(parts_->commons, placement_.seat_of(rank)); }
 
 void Endpoint::wake_machine() { wake_all(parts_->commons); }
 
-void Endpoint::wait(Condition done, int rank) {
+void Endpoint::wait(Condition done, Rank rank) {
   const Clock::time_point start = Clock::now();
   parts_->trim_if_due(start);
   if (!parts_->patience.is_wary(start)) parts_->pin.go_home();
@@ -265,7 +265,7 @@ bool Endpoint::wait_awake(Condition done, Clock::time_point start) {
   }
 }
 
-void Endpoint::wait_asleep(Condition done, int rank, Clock::time_point start) {
+void Endpoint::wait_asleep(Condition done, Rank rank, Clock::time_point start) {
   Network* network = parts_->network.get();
   Sleeper sleeper(parts_->commons, parts_->seat);
   const bool is_far = rank >= 0 && !is_near(rank);

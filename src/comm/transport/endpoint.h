@@ -21,6 +21,7 @@
 #include <span>
 #include <string>
 
+#include "base/ids.h"
 #include "comm/transport/buffer.h"
 #include "comm/transport/options.h"
 #include "comm/transport/placement.h"
@@ -53,18 +54,18 @@ struct Counters {
 class Endpoint {
  public:
   /// `memory` must outlive the endpoint, and serves only one endpoint for each rank.
-  Endpoint(const SharedMemory& memory, Placement placement, int rank, Options options = {});
+  Endpoint(const SharedMemory& memory, Placement placement, Rank rank, Options options = {});
   ~Endpoint();
 
   /// Opaque bytes by which other machines reach this worker. Empty if there is only one machine.
   std::string address() const;
   /// Connections are made at first use, and only then is `address_of` asked.
-  void connect(std::function<std::string(int rank)> address_of);
+  void connect(std::function<std::string(Rank rank)> address_of);
 
-  int rank() const { return rank_; }
+  Rank rank() const { return rank_; }
   int size() const { return placement_.workers(); }
   const Placement& placement() const { return placement_; }
-  bool is_near(int rank) const {
+  bool is_near(Rank rank) const {
     return placement_.machine_of(rank) == placement_.machine_of(rank_);
   }
   /// Whether this host has fewer cores than busy threads.
@@ -86,23 +87,23 @@ class Endpoint {
   }
 
   /// Uninitialised memory for a message to `to`, who may be this worker.
-  Buffer allocate(int to, std::size_t bytes);
+  Buffer allocate(Rank to, std::size_t bytes);
   /// Never waits: the message is kept until it is received.
-  void send(int to, Tag tag, Buffer message);
-  void send(int to, Tag tag, std::span<const std::byte> bytes);
+  void send(Rank to, Tag tag, Buffer message);
+  void send(Rank to, Tag tag, std::span<const std::byte> bytes);
 
   /// The next message from `from` with this tag, or a null buffer if `progress` has seen none.
-  Buffer try_receive(int from, Tag tag);
-  Buffer receive(int from, Tag tag);
+  Buffer try_receive(Rank from, Tag tag);
+  Buffer receive(Rank from, Tag tag);
   /// The same for a message whose length is known. One of another length is refused as garbled.
-  Buffer receive(int from, Tag tag, std::size_t bytes);
+  Buffer receive(Rank from, Tag tag, std::size_t bytes);
   /// Drops that message, now or when it comes.
-  void discard(int from, Tag tag);
+  void discard(Rank from, Tag tag);
 
   /// Like `send` and `try_receive` inside a machine, but both sides then hold the memory, which is
   /// not counted as traffic.
-  void lend(int to, Tag tag, const Buffer& memory);
-  Buffer try_borrow(int from, Tag tag);
+  void lend(Rank to, Tag tag, const Buffer& memory);
+  Buffer try_borrow(Rank from, Tag tag);
 
   /// Moves messages along, without waiting.
   void progress();
@@ -112,12 +113,12 @@ class Endpoint {
   /// Makes progress until `done()`: spinning at first, then yielding, then asleep. Whoever makes it
   /// true through shared memory must then call `wake`. `rank` is who is waited for, if known.
   template <class Done>
-  void wait_until(Done done, int rank = -1) {
+  void wait_until(Done done, Rank rank = -1) {
     if (done()) return;
     wait({[](void* test) -> bool { return (*static_cast<Done*>(test))(); }, &done}, rank);
   }
   /// Wakes a worker of this machine, or all of them. Cheap unless they are asleep.
-  void wake(int rank);
+  void wake(Rank rank);
   void wake_machine();
 
   /// Names for the memory of buffers allocated for this machine, valid in all of its workers.
@@ -136,12 +137,12 @@ class Endpoint {
   };
 
   void compare_with_neighbour(const std::string& details, std::source_location where);
-  void wait(Condition done, int rank);
+  void wait(Condition done, Rank rank);
   bool wait_awake(Condition done, std::chrono::steady_clock::time_point start);
-  void wait_asleep(Condition done, int rank, std::chrono::steady_clock::time_point start);
+  void wait_asleep(Condition done, Rank rank, std::chrono::steady_clock::time_point start);
 
   Placement placement_;
-  int rank_;
+  Rank rank_;
   std::byte* shared_;
   Tag last_tag_ = 0;
   bool checks_lockstep_ = std::getenv("TESSEL_LOCKSTEP") != nullptr;

@@ -5,13 +5,14 @@
 
 #include "base/address.h"
 #include "base/errors.h"
+#include "base/ids.h"
 
 namespace tessel::transport {
 
 /// The connection to a worker on another machine has broken, or could not be made.
 struct LostContact : WorldError {
-  LostContact(const std::string& message, int rank) : WorldError(message), rank(rank) {}
-  int rank;
+  LostContact(const std::string& message, Rank rank) : WorldError(message), rank(rank) {}
+  Rank rank;
 };
 
 struct Options {
@@ -24,7 +25,7 @@ struct Options {
   std::string secret;
   /// Called about ten times a second during a long wait, with its length so far in seconds, and
   /// the rank that is waited for, or -1. It may throw to end the wait.
-  std::function<void(double seconds, int rank)> while_waiting;
+  std::function<void(double seconds, Rank rank)> while_waiting;
 };
 
 }  // namespace tessel::transport

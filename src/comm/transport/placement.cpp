@@ -19,7 +19,7 @@ Placement::Placement(const std::vector<int>& machine_of_rank) {
 
 Placement Placement::even(int workers, int machines) {
   std::vector<int> machine_of_rank(workers);
-  for (int rank = 0; rank < workers; ++rank)
+  for (Rank rank = 0; rank < workers; ++rank)
     machine_of_rank[rank] = static_cast<int>(std::int64_t{rank} * machines / workers);
   return Placement(machine_of_rank);
 }

@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include "base/ids.h"
+
 namespace tessel::transport {
 
 /// Which machine each rank is on. A machine's ranks need not be consecutive, though rounds are
@@ -16,11 +18,11 @@ class Placement {
 
   int workers() const { return static_cast<int>(machine_.size()); }
   int machines() const { return static_cast<int>(ranks_.size()); }
-  int machine_of(int rank) const { return machine_[rank]; }
+  int machine_of(Rank rank) const { return machine_[rank]; }
   /// In ascending order.
   const std::vector<int>& ranks_on(int machine) const { return ranks_[machine]; }
   /// Where `rank` comes among the ranks of its machine.
-  int seat_of(int rank) const { return seat_[rank]; }
+  int seat_of(Rank rank) const { return seat_[rank]; }
 
  private:
   std::vector<int> machine_, seat_;

@@ -15,19 +15,19 @@ constexpr int kRankBits = 22;
 constexpr ucp_tag_t kRankMask = (ucp_tag_t{1} << kRankBits) - 1;
 constexpr std::size_t kEnvelopeBytes = sizeof(BufferHeader::Envelope);
 
-void expect_contact(ucs_status_t status, int rank) {
+void expect_contact(ucs_status_t status, Rank rank) {
   if (status == UCS_OK) return;
   throw LostContact(describe(status, fmt::format("lost contact with worker {}", rank)), rank);
 }
 
-void* checked_request(ucs_status_ptr_t request, int rank) {
+void* checked_request(ucs_status_ptr_t request, Rank rank) {
   if (UCS_PTR_IS_ERR(request)) expect_contact(UCS_PTR_STATUS(request), rank);
   return request;
 }
 
 }  // namespace
 
-RdmaNetwork::RdmaNetwork(Heap& heap, int rank, const Options& options)
+RdmaNetwork::RdmaNetwork(Heap& heap, Rank rank, const Options& options)
     : heap_(heap),
       rank_(rank),
       fence_(fingerprint_of(options.secret) & ~kRankMask),
@@ -48,7 +48,7 @@ std::string RdmaNetwork::address() const {
   return bytes;
 }
 
-void RdmaNetwork::send(int to, Buffer message) {
+void RdmaNetwork::send(Rank to, Buffer message) {
   const Connection& connection = connection_to(to);
   expect_contact(connection.status, to);
   const ucp_request_param_t defaults{};
@@ -68,7 +68,7 @@ bool RdmaNetwork::progress(std::vector<Buffer>& arrived) {
   return moved;
 }
 
-void RdmaNetwork::expect_alive(int rank) { expect_contact(connection_to(rank).status, rank); }
+void RdmaNetwork::expect_alive(Rank rank) { expect_contact(connection_to(rank).status, rank); }
 
 int RdmaNetwork::arm() {
   const ucs_status_t status = ucp_worker_arm(ucx_.worker());
@@ -79,7 +79,7 @@ int RdmaNetwork::arm() {
   return descriptor;
 }
 
-RdmaNetwork::Connection& RdmaNetwork::connection_to(int rank) {
+RdmaNetwork::Connection& RdmaNetwork::connection_to(Rank rank) {
   if (const auto found = connections_.find(rank); found != connections_.end()) return found->second;
   TESSEL_CHECK(address_of_, "a message to another machine came before `connect`");
   const std::string address = address_of_(rank);
@@ -112,7 +112,7 @@ void RdmaNetwork::start_receives() {
   ucp_tag_recv_info_t seen;
   while (ucp_tag_message_h handle =
              ucp_tag_probe_nb(ucx_.worker(), fence_, ~kRankMask, /*remove=*/1, &seen)) {
-    const int from = static_cast<int>(seen.sender_tag & kRankMask);
+    const Rank from = static_cast<int>(seen.sender_tag & kRankMask);
     if (seen.length < kEnvelopeBytes) expect_contact(UCS_ERR_MESSAGE_TRUNCATED, from);
     Buffer message = heap_.allocate_private(seen.length - kEnvelopeBytes);
     const ucp_request_param_t defaults{};
@@ -124,7 +124,7 @@ void RdmaNetwork::start_receives() {
 }
 
 void RdmaNetwork::finish_receives(std::vector<Buffer>& arrived) {
-  std::vector<int> held_up;  // A short message must not pass a long one from the same sender.
+  std::vector<Rank> held_up;  // A short message must not pass a long one from the same sender.
   for (Transfer& transfer : receiving_) {
     if (std::ranges::find(held_up, transfer.peer) != held_up.end()) continue;
     if (is_complete(transfer)) {

@@ -3,6 +3,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/ids.h"
 #include "comm/transport/heap.h"
 #include "comm/transport/network.h"
 #include "comm/transport/options.h"
@@ -14,14 +15,14 @@ namespace tessel::transport {
 /// messages of other jobs and epochs, but UCX acts on some packets before it looks at a tag.
 class RdmaNetwork final : public Network {
  public:
-  RdmaNetwork(Heap& heap, int rank, const Options& options);
+  RdmaNetwork(Heap& heap, Rank rank, const Options& options);
   ~RdmaNetwork() override;
 
   std::string address() const override;
-  void send(int to, Buffer message) override;
+  void send(Rank to, Buffer message) override;
   bool progress(std::vector<Buffer>& arrived) override;
   bool is_sending() const override { return !sending_.empty(); }
-  void expect_alive(int rank) override;
+  void expect_alive(Rank rank) override;
   std::int64_t connections() const override { return connections_.size(); }
   int arm() override;
 
@@ -31,18 +32,18 @@ class RdmaNetwork final : public Network {
     ucs_status_t status = UCS_OK;
   };
   struct Transfer {
-    int peer;
+    Rank peer;
     Buffer message;
     void* request;  // Null once it is complete.
   };
 
-  Connection& connection_to(int rank);
+  Connection& connection_to(Rank rank);
   static bool is_complete(Transfer& transfer);
   void start_receives();
   void finish_receives(std::vector<Buffer>& arrived);
 
   Heap& heap_;
-  int rank_;
+  Rank rank_;
   ucp_tag_t fence_;
   std::unordered_map<int, Connection> connections_;
   std::vector<Transfer> sending_, receiving_;

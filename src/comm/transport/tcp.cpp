@@ -56,13 +56,13 @@ int error_on(const FileDescriptor& socket) {
   return error;
 }
 
-[[noreturn]] void report_loss(int rank, const std::string& why) {
+[[noreturn]] void report_loss(Rank rank, const std::string& why) {
   throw LostContact(fmt::format("lost contact with worker {}: {}", rank, why), rank);
 }
 
 }  // namespace
 
-TcpNetwork::TcpNetwork(Heap& heap, int rank, const Options& options)
+TcpNetwork::TcpNetwork(Heap& heap, Rank rank, const Options& options)
     : heap_(heap),
       rank_(rank),
       secret_(options.secret),
@@ -79,7 +79,7 @@ TcpNetwork::TcpNetwork(Heap& heap, int rank, const Options& options)
   control(epoll_, EPOLL_CTL_ADD, redial_timer_, {Subject::Kind::redial_timer});
 }
 
-void TcpNetwork::send(int to, Buffer message) {
+void TcpNetwork::send(Rank to, Buffer message) {
   expect_alive(to);
   Peer& peer = peers_.at(to);
   const bool was_idle = peer.writer.is_empty();
@@ -91,7 +91,7 @@ bool TcpNetwork::is_sending() const {
   return std::ranges::any_of(peers_, [](auto& entry) { return !entry.second.writer.is_empty(); });
 }
 
-void TcpNetwork::expect_alive(int rank) {
+void TcpNetwork::expect_alive(Rank rank) {
   const Peer& peer = peer_at(rank);
   if (peer.stage == Peer::Stage::lost) report_loss(rank, peer.loss);
 }
@@ -124,7 +124,7 @@ bool TcpNetwork::progress(std::vector<Buffer>& arrived) {
   return moved;
 }
 
-TcpNetwork::Peer& TcpNetwork::peer_at(int rank) {
+TcpNetwork::Peer& TcpNetwork::peer_at(Rank rank) {
   const auto [entry, is_new] = peers_.try_emplace(rank, Peer{.rank = rank});
   if (is_new) dial(entry->second);
   return entry->second;
@@ -181,7 +181,7 @@ bool TcpNetwork::hear_caller(std::list<Line>::iterator caller) {
   if (heard == Heard::part) return false;
   Line line = std::move(*caller);
   callers_.erase(caller);
-  const int rank = static_cast<int>(line.greeting.sender);
+  const Rank rank = static_cast<int>(line.greeting.sender);
   Handshake handshake(rank, rank_);
   if (heard == Heard::end || !handshake.hear(Step::call, line.greeting, secret_)) {
     hang_up(line);

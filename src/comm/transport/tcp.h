@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "base/file.h"
+#include "base/ids.h"
 #include "comm/transport/frames.h"
 #include "comm/transport/handshake.h"
 #include "comm/transport/network.h"
@@ -19,13 +20,13 @@ namespace tessel::transport {
 /// nothing, the oldest making way, and a colleague that was turned away calls again.
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(Heap& heap, int rank, const Options& options);
+  TcpNetwork(Heap& heap, Rank rank, const Options& options);
 
   std::string address() const override { return address_; }
-  void send(int to, Buffer message) override;
+  void send(Rank to, Buffer message) override;
   bool progress(std::vector<Buffer>& arrived) override;
   bool is_sending() const override;
-  void expect_alive(int rank) override;
+  void expect_alive(Rank rank) override;
   std::int64_t connections() const override { return peers_.size(); }
   int arm() override { return epoll_.get(); }
 
@@ -39,7 +40,7 @@ class TcpNetwork final : public Network {
   struct Peer {
     enum class Stage { dialling, awaiting_answer, awaiting_confirmation, open, lost };
 
-    int rank;
+    Rank rank;
     Stage stage = Stage::dialling;
     Line line;  // Has no socket between calls.
     Handshake handshake;
@@ -50,7 +51,7 @@ class TcpNetwork final : public Network {
     std::string loss;  // Why it is lost.
   };
 
-  Peer& peer_at(int rank);
+  Peer& peer_at(Rank rank);
   void dial(Peer& peer);
   void call_again_later(Peer& peer);
   void call_again();
@@ -66,7 +67,7 @@ class TcpNetwork final : public Network {
   void hang_up(Line& line);
 
   Heap& heap_;
-  int rank_;
+  Rank rank_;
   std::string secret_, address_;
   FileDescriptor listener_, epoll_, redial_timer_;
   std::list<Line> callers_;  // Those that have proved nothing, oldest first.

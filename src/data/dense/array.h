@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/ids.h"
 #include "base/types/type.h"
 #include "data/dense/changes.h"
 #include "data/dense/layout.h"
@@ -16,7 +17,7 @@ namespace tessel::dense {
 /// The tiles first <= t < first + count, which one worker owns.
 struct TileRun {
   int first = 0, count = 1;
-  bool contains(int tile) const { return tile >= first && tile < first + count; }
+  bool contains(TileId tile) const { return tile >= first && tile < first + count; }
 };
 
 /// What an array is, apart from its region and values.

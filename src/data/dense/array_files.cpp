@@ -55,8 +55,9 @@ void together(collectives::Team& team, const std::function<void()>& action) {
   } catch (const WorldError& error) {
     failure = std::string("W") + error.what();
   }
-  const int first = collectives::combine_all(team, failure.empty() ? team.size() : team.rank(),
-                                             [](int a, int b) { return std::min(a, b); });
+  const Rank first =
+      collectives::combine_all(team, failure.empty() ? Rank(team.size()) : team.rank(),
+                               [](int a, int b) { return std::min(a, b); });
   if (first == team.size()) return;
   const Bytes bytes = collectives::broadcast(team, first, std::as_bytes(std::span(failure)));
   transport::expect_framed(!bytes.empty(), "a file's error");

@@ -26,7 +26,7 @@ std::set<int> neighbourhood(const Array& array) {
 std::vector<Transfer::Request> ghost_requests(const Array& array) {
   const Format& format = array.format();
   std::vector<Transfer::Request> requests;
-  for (int tile : neighbourhood(array)) {
+  for (TileId tile : neighbourhood(array)) {
     const Box box = array.owned().contains(tile) ? array.tile(tile).box : array.layout().box(tile);
     const auto request_around = [&](const Point& below, const Point& above) {
       Box outer = grown(box, below, above);

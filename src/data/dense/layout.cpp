@@ -39,7 +39,7 @@ int first_long_dimension(const Box& box) {
 }
 
 void visit_overlaps(const Layout::Cut* cut, int first, int count, const Box& box,
-                    const std::function<void(int, const Box&)>& visit) {
+                    const std::function<void(TileId, const Box&)>& visit) {
   if (count == 1) return visit(first, box);
   const int d = cut->dimension, left = cut->left_tiles;
   if (box.low[d] < cut->position) {
@@ -62,7 +62,7 @@ Layout::Layout(const Region& region, int tiles, const Cutter& cutter) : region_(
   build(region.box(), 0, tiles, cutter);
 }
 
-void Layout::build(const Box& box, int first_tile, int tiles, const Cutter& cutter) {
+void Layout::build(const Box& box, TileId first_tile, int tiles, const Cutter& cutter) {
   if (tiles == 1) return;
   Cut cut = cutter(box, first_tile, tiles);
   const int d = cut.dimension;
@@ -127,7 +127,7 @@ Layout Layout::in_order(const Region& region, int tiles) {
 }
 
 Layout Layout::in_order(const Region& region, int tiles, int owners) {
-  const auto owners_before = [&](int tile) {
+  const auto owners_before = [&](TileId tile) {
     return int(divide_up(std::int64_t{tile} * owners, tiles));
   };
   return {region, tiles, [&](const Box& box, int first, int count) {
@@ -177,7 +177,7 @@ Layout Layout::carried_to(const Region& region) const {
   return from_cuts(region, cuts, replicated_);
 }
 
-Box Layout::box(int tile) const {
+Box Layout::box(TileId tile) const {
   Box box = region_.box();
   for (int node = 0, count = tiles(); count > 1;) {
     const Cut& cut = cuts_[node];
@@ -196,7 +196,7 @@ Box Layout::box(int tile) const {
 }
 
 void Layout::for_each_overlap(const Box& box,
-                              const std::function<void(int, const Box&)>& visit) const {
+                              const std::function<void(TileId, const Box&)>& visit) const {
   const Box inside = intersection(box, region_.box());
   if (!inside.empty()) visit_overlaps(cuts_.data(), 0, tiles(), inside, visit);
 }

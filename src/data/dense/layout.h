@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/ids.h"
 #include "data/dense/box.h"
 
 namespace tessel::dense {
@@ -21,7 +22,7 @@ class Layout {
   };
   /// Chooses a cut of `box`, which `tiles` (at least 2) tiles from `first_tile` on will share. It
   /// gives each side a tile at least, and is called for a node, then its left side, then its right.
-  using Cutter = std::function<Cut(const Box& box, int first_tile, int tiles)>;
+  using Cutter = std::function<Cut(const Box& box, TileId first_tile, int tiles)>;
 
   Layout(const Region& region, int tiles, const Cutter& cutter);
 
@@ -63,9 +64,9 @@ class Layout {
   /// What to send or save in place of those: few, where most of the tree is balanced.
   std::vector<Departure> departures() const;
 
-  Box box(int tile) const;
+  Box box(TileId tile) const;
   /// The tile that has `position`, or the nearest if it is outside the region.
-  int owner(const Point& position) const {
+  TileId owner(const Point& position) const {
     int first = 0;
     for (int node = 0, count = tiles(); count > 1;) {
       const Cut& cut = cuts_[node];
@@ -82,12 +83,12 @@ class Layout {
   }
   /// Calls `visit(tile, the positions that it shares with box)` for each tile that shares any, in
   /// tile order.
-  void for_each_overlap(const Box& box, const std::function<void(int, const Box&)>& visit) const;
+  void for_each_overlap(const Box& box, const std::function<void(TileId, const Box&)>& visit) const;
 
   bool operator==(const Layout&) const = default;
 
  private:
-  void build(const Box& box, int first_tile, int tiles, const Cutter& cutter);
+  void build(const Box& box, TileId first_tile, int tiles, const Cutter& cutter);
 
   Region region_;
   std::vector<Cut> cuts_;

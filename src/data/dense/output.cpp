@@ -66,7 +66,7 @@ std::vector<Box> boxes_of(Stretch stretch, const Region& region) {
 Bytes pack_own(const Array& array, Stretch stretch) {
   Bytes bytes;
   for (const Box& box : boxes_of(stretch, array.region())) {
-    array.layout().for_each_overlap(box, [&](int tile, const Box& part) {
+    array.layout().for_each_overlap(box, [&](TileId tile, const Box& part) {
       if (!array.owned().contains(tile)) return;
       const std::size_t start = bytes.size();
       bytes.resize(start + part.size() * array.element_bytes());
@@ -84,7 +84,7 @@ void assemble(const collectives::Team& team, const Array& array, Stretch stretch
   for (const auto& [rank, bytes] : parcels) readers.try_emplace(rank, bytes, kWhat);
   for (const Box& box : boxes_of(stretch, array.region())) {
     const Patch patch = Patch::packed(out, box, array.element_bytes());
-    array.layout().for_each_overlap(box, [&](int tile, const Box& part) {
+    array.layout().for_each_overlap(box, [&](TileId tile, const Box& part) {
       const auto reader = readers.find(team.owner_of(tile));
       transport::expect_framed(reader != readers.end(), kWhat);
       unpack(reader->second.take_bytes(part.size(), array.element_bytes()).data(), patch, part);

@@ -26,7 +26,7 @@ Box Partition::side_of(const Layout::Cut& cut, Side side, Box box) const {
   return all_goes(gap > 0 ? Side::left : Side::right);
 }
 
-Box Partition::share(int tile) const {
+Box Partition::share(TileId tile) const {
   Box box = whole_;
   const Layout::Cut* cut = layout_->cuts().data();
   for (int count = layout_->tiles(); count > 1 && !box.empty();) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/ids.h"
 #include "data/dense/affine.h"
 #include "data/dense/layout.h"
 
@@ -21,7 +22,7 @@ class Partition {
   const Layout& layout() const { return *layout_; }
   const Affine& anchor() const { return anchor_; }
 
-  Box share(int tile) const;
+  Box share(TileId tile) const;
 
   /// Calls `visit(tile, share)`, in tile order, for the shares that are not empty and are `wanted`.
   /// `wanted` must hold for a box if it holds for any part of it; it prunes the search.

@@ -1,6 +1,7 @@
 // The elements of dense arrays as the roots of a scatter plan.
 #pragma once
 
+#include "base/ids.h"
 #include "comm/scatter/scatter.h"
 #include "data/dense/array.h"
 
@@ -33,7 +34,7 @@ class RootFinder {
   Box whole_;
   std::int64_t size_;
 
-  int tile_ = 0;  // The last that was found.
+  TileId tile_ = 0;  // The last that was found.
   Box box_, stored_;
   std::int64_t first_ = 0;  // Where it starts among what is stored.
 };

@@ -24,7 +24,7 @@ Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& 
         if (mine) local_.push_back({echo, owned.first, request.target});
         return;
       }
-      layout.for_each_overlap(echo.source, [&](int tile, const Box& shared) {
+      layout.for_each_overlap(echo.source, [&](TileId tile, const Box& shared) {
         const Part part{echo.from(shared), tile, request.target};
         if (owned.contains(tile))
           (mine ? local_ : to_rank[team.owner_of(request.tile)]).push_back(part);
@@ -82,7 +82,7 @@ void redistribute(collectives::Team& team, const Array& from, Array& to) {
     to.layout().for_each_overlap(tile.box, [&](int other, const Box&) { concerned.insert(other); });
 
   std::vector<Transfer::Request> requests;
-  for (int tile : concerned)
+  for (TileId tile : concerned)
     requests.push_back({tile, to.layout().box(tile), tile - to.owned().first});
   std::vector<Patch> targets;
   for (const Tile& tile : to.tiles()) targets.push_back(tile.patch);

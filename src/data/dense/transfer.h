@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/ids.h"
 #include "comm/collectives/exchange.h"
 #include "data/dense/array.h"
 #include "data/dense/border.h"
@@ -24,7 +25,7 @@ inline TileRun own_tiles(const collectives::Team& team) {
 class Transfer {
  public:
   struct Request {
-    int tile = 0;  // Who wants it.
+    TileId tile = 0;  // Who wants it.
     Box box;
     int target = 0;  // Which of that worker's targets it goes to.
   };
@@ -42,7 +43,8 @@ class Transfer {
  private:
   struct Part {
     Echo echo;
-    int source_tile = 0, target = 0;
+    TileId source_tile = 0;
+    int target = 0;
     std::size_t offset = 0;  // In the message, where the echo's source is packed.
   };
   using Message = std::vector<Part>;

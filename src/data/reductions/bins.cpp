@@ -6,7 +6,7 @@
 namespace tessel::reductions {
 
 Bins::Bins(dense::SharedLayout layout) : layout_(std::move(layout)), first_key_{0}, first_bin_{0} {
-  for (int tile = 0; tile < layout_->tiles(); ++tile) {
+  for (TileId tile = 0; tile < layout_->tiles(); ++tile) {
     const std::int64_t keys = layout_->box(tile).size();
     first_key_.push_back(first_key_.back() + keys);
     first_bin_.push_back(first_bin_.back() + dense::divide_up(keys, kKeys));
@@ -14,12 +14,12 @@ Bins::Bins(dense::SharedLayout layout) : layout_(std::move(layout)), first_key_{
   index_segments();
 }
 
-int Bins::tile_of(std::int64_t bin) const {
+TileId Bins::tile_of(std::int64_t bin) const {
   return static_cast<int>(std::ranges::upper_bound(first_bin_, bin) - first_bin_.begin()) - 1;
 }
 
 void Bins::find_stretches(std::int64_t bin, std::vector<Stretch>& stretches) const {
-  const int tile = tile_of(bin);
+  const TileId tile = tile_of(bin);
   const std::int64_t first = (bin - first_bin_[tile]) * kKeys,
                      count = std::min(kKeys, keys_in(tile) - first);
   if (layout_->is_ordered()) return stretches.assign({{first_key_[tile] + first, count, 0}});
@@ -36,7 +36,7 @@ void Bins::index_segments() {
   constexpr std::int64_t kMostRows = 1 << 14, kCellsPerSegment = 4;
   const dense::Box all = layout_->region().box();
   std::int64_t rows = 0;
-  for (int tile = 0; tile < layout_->tiles(); ++tile) {
+  for (TileId tile = 0; tile < layout_->tiles(); ++tile) {
     if (keys_in(tile) == 0) continue;
     std::int64_t located = first_bin_[tile] * kKeys;
     if (layout_->is_ordered()) {
@@ -66,7 +66,7 @@ void Bins::index_segments() {
 
 void Bins::locate_by_layout(std::span<std::int64_t> keys) const {
   const dense::Box all = layout_->region().box();
-  int tile = 0;  // A key is often near the one before.
+  TileId tile = 0;  // A key is often near the one before.
   dense::Box box = layout_->box(tile);
   for (std::int64_t& key : keys) {
     const dense::Point position = all.position_at(key);

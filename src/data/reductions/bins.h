@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/ids.h"
 #include "data/dense/layout.h"
 
 namespace tessel::reductions {
@@ -20,9 +21,9 @@ class Bins {
   std::int64_t keys() const { return first_key_.back(); }
   std::int64_t count() const { return first_bin_.back(); }
   /// For the tile after the last, `count()`.
-  std::int64_t first_bin(int tile) const { return first_bin_[tile]; }
-  int tile_of(std::int64_t bin) const;
-  std::int64_t keys_in(int tile) const { return first_key_[tile + 1] - first_key_[tile]; }
+  std::int64_t first_bin(TileId tile) const { return first_bin_[tile]; }
+  TileId tile_of(std::int64_t bin) const;
+  std::int64_t keys_in(TileId tile) const { return first_key_[tile + 1] - first_key_[tile]; }
 
   /// Keys that are consecutive both in the target's row-major order and in their bin.
   struct Stretch {

@@ -43,7 +43,7 @@ class BoxTable : public Table {
     if (keys_.empty()) return;
     const std::size_t bytes = operation.state_bytes();
     const dense::Patch table = dense::Patch::packed(states_.data(), keys_, bytes);
-    bins_->layout().for_each_overlap(keys_, [&](int tile, const Box& shared) {
+    bins_->layout().for_each_overlap(keys_, [&](TileId tile, const Box& shared) {
       char* states = table.at(shared.low);
       if (!is_contiguous(shared, keys_))
         dense::pack(table, shared, states = arena.make<char>(shared.size() * bytes));
@@ -53,7 +53,7 @@ class BoxTable : public Table {
 
  private:
   /// `states` are those of `shared`, packed.
-  void cut_for_tile(int tile, const Box& shared, const char* states, std::size_t bytes,
+  void cut_for_tile(TileId tile, const Box& shared, const char* states, std::size_t bytes,
                     Arena& arena, std::vector<Piece>& pieces) const {
     const Box box = bins_->layout().box(tile);
     const bool dense = is_contiguous(shared, box);

@@ -91,7 +91,7 @@ void Courier::carry_directly(std::vector<Piece>& pieces) {
 }
 
 void Courier::combine_nodes(collectives::Run ranks, std::vector<Piece>& pieces) {
-  const collectives::Run tiles = team_.ownership().tiles_of(ranks);
+  const collectives::TileRun tiles = team_.ownership().tiles_of(ranks);
   if (tiles.size() == 1) return;
   const collectives::Forest nodes = collectives::cover(tiles, team_.tiles());
   sort_pieces(pieces);
@@ -99,7 +99,7 @@ void Courier::combine_nodes(collectives::Run ranks, std::vector<Piece>& pieces) 
   for (auto begin = pieces.begin(); begin != pieces.end();) {
     const Piece::Label label = begin->label;
     const int node_end =
-        std::ranges::upper_bound(nodes, label.source, {}, &collectives::Run::end)->end;
+        std::ranges::upper_bound(nodes, label.source, {}, &collectives::TileRun::end)->end;
     const auto end = std::find_if(begin, pieces.end(), [&](const Piece& piece) {
       return piece.label.reduction != label.reduction || piece.label.bin != label.bin ||
              piece.label.source >= node_end;

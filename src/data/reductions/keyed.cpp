@@ -28,7 +28,7 @@ std::unique_ptr<Table> make_table(Table::Kind kind) {
 bool is_large_and_spread(const Bins& bins, const Operation& operation, int workers) {
   if (double(bins.keys()) * operation.state_bytes() < kAskFromBytes * workers) return false;
   const int tiles = bins.layout().tiles();
-  for (int tile = 0; tile < tiles; ++tile)
+  for (TileId tile = 0; tile < tiles; ++tile)
     if (bins.keys_in(tile) > 2.0 * bins.keys() / tiles) return false;
   return true;
 }
@@ -73,13 +73,13 @@ void Keyed::begin(dense::SharedLayout target, const Source& source) {
   }
 }
 
-void Keyed::add(const kernel::Context& context, int tile, const Elements& elements,
+void Keyed::add(const kernel::Context& context, TileId tile, const Elements& elements,
                 const std::int64_t* keys) {
   tables_[tile - team_->own_tiles().begin]->add({operation_.plan, operation_.reducer, &context},
                                                 elements, keys);
 }
 
-char* Keyed::states(int tile) { return tables_[tile - team_->own_tiles().begin]->states(); }
+char* Keyed::states(TileId tile) { return tables_[tile - team_->own_tiles().begin]->states(); }
 
 void Keyed::deliver(collectives::Team& team, std::span<const Delivery> deliveries) {
   if (deliveries.empty()) return;

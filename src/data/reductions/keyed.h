@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/ids.h"
 #include "comm/collectives/team.h"
 #include "data/dense/array.h"
 #include "data/reductions/operation.h"
@@ -41,10 +42,10 @@ class Keyed {
   void begin(dense::SharedLayout target, const Source& source);
 
   /// The Group action. `keys` are row-major positions in the target, or null for a strand.
-  void add(const kernel::Context& context, int tile, const Elements& elements,
+  void add(const kernel::Context& context, TileId tile, const Elements& elements,
            const std::int64_t* keys);
   /// Along dimensions: a state for each key in the tile's box, in the target's row-major order.
-  char* states(int tile);
+  char* states(TileId tile);
 
   struct Delivery {
     Keyed* reduction;

@@ -125,7 +125,7 @@ Piece Merger::merge(const Operation& operation, std::span<const Piece> pieces) {
     for (const Piece& piece : pieces.subspan(1)) append(at(0), piece);
     return at(0).piece();
   }
-  std::vector<int> sources;
+  std::vector<TileId> sources;
   for (const Piece& piece : pieces) sources.push_back(piece.label.source);
   collectives::Fold::of_some(sources).run(
       [&](int i) -> auto& { return pieces[i]; }, [&](int i) -> auto& { return at(i); }, load,

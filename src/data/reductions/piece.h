@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/ids.h"
 
 namespace tessel::reductions {
 
@@ -17,7 +18,7 @@ struct Piece {
   struct Label {
     std::int64_t bin = 0;
     std::int32_t reduction = 0;  // Among those delivered together.
-    std::int32_t source = 0;     // Any tile of the node.
+    TileId source = 0;           // Any tile of the node.
     std::int32_t first = -1;     // The first of consecutive offsets, or -1 if they are listed.
     std::int32_t count = 0;
   };

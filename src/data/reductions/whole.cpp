@@ -39,11 +39,11 @@ void Whole::begin(bool replicated) {
   for (int i = 0; i < tiles; ++i) operation_.identity(states_.data() + i * stride_);
 }
 
-void Whole::add(const kernel::Context& context, int tile, const Elements& elements) {
+void Whole::add(const kernel::Context& context, TileId tile, const Elements& elements) {
   operation_.reducer->accumulate(&context, state(tile), elements.inputs, elements.count);
 }
 
-void Whole::append(const kernel::Context& context, int tile, const char* next) {
+void Whole::append(const kernel::Context& context, TileId tile, const char* next) {
   operation_.reducer->combine(&context, state(tile), next, 1);
 }
 

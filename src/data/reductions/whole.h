@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/ids.h"
 #include "comm/collectives/team.h"
 #include "data/reductions/operation.h"
 
@@ -22,11 +23,11 @@ class Whole {
   /// every worker gives all the elements to its first tile, and no round is needed.
   void begin(bool replicated = false);
 
-  char* state(int tile) { return states_.data() + (tile - first_tile_) * stride_; }
+  char* state(TileId tile) { return states_.data() + (tile - first_tile_) * stride_; }
   /// The Accumulate stage.
-  void add(const kernel::Context& context, int tile, const Elements& elements);
+  void add(const kernel::Context& context, TileId tile, const Elements& elements);
   /// Appends the state of the elements that come next, such as those of a slab's closed lanes.
-  void append(const kernel::Context& context, int tile, const char* state);
+  void append(const kernel::Context& context, TileId tile, const char* state);
 
   /// The tiles' states are complete, and will ride in the team's next round.
   void end();
@@ -47,7 +48,7 @@ class Whole {
   collectives::Team* team_;
   Operation operation_;
   std::vector<Operation> parts_;
-  int first_tile_;
+  TileId first_tile_;
   std::size_t stride_;
   Buffer states_;
   bool replicated_ = false;

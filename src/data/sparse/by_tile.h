@@ -3,6 +3,8 @@
 #include <array>
 #include <unordered_map>
 
+#include "base/ids.h"
+
 namespace tessel::sparse {
 
 /// A value for each tile that has been asked about. Set-up asks once for each nonzero, and mostly
@@ -13,7 +15,7 @@ class ByTile {
   ByTile() = default;
   ByTile(const ByTile&) = delete;
 
-  Value& operator[](int tile) {
+  Value& operator[](TileId tile) {
     auto*& entry = recent_[unsigned(tile) % recent_.size()];
     if (!entry || entry->first != tile) [[unlikely]]
       entry = &*all_.try_emplace(tile).first;

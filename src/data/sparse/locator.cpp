@@ -42,7 +42,7 @@ void Locator::find_owner(std::int64_t position, Run& run) {
   run = {line + last_box_.low[last], line + last_box_.high[last], last_owner_};
 }
 
-const dense::Blocks& Locator::blocks_of(int tile) {
+const dense::Blocks& Locator::blocks_of(TileId tile) {
   std::optional<dense::Blocks>& blocks = blocks_[tile];
   if (!blocks) blocks = addressable_blocks(layout_.box(tile));
   return *blocks;

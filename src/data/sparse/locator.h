@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/ids.h"
 #include "comm/scatter/leaves.h"
 #include "data/dense/blocks.h"
 #include "data/dense/layout.h"
@@ -23,7 +24,7 @@ class Locator {
  public:
   explicit Locator(const dense::Layout& layout);
 
-  int owner(std::int64_t position) {
+  TileId owner(std::int64_t position) {
     const std::int64_t line = line_of(position);
     Run& run = recent_[line & (recent_.size() - 1)];
     if (!run.contains(position)) find_owner(position, run);
@@ -44,7 +45,7 @@ class Locator {
   /// Consecutive positions with one owner, and if their address is known, in one block.
   struct Run {
     std::int64_t first = 0, end = 0;
-    int owner = 0;
+    TileId owner = 0;
     Address address = kUnknown;
     bool contains(std::int64_t position) const { return position >= first && position < end; }
   };
@@ -53,7 +54,7 @@ class Locator {
   std::int64_t line_of(std::int64_t position) const {
     return std::int64_t((double(position) + 0.5) * per_line_);
   }
-  const dense::Blocks& blocks_of(int tile);
+  const dense::Blocks& blocks_of(TileId tile);
   void find_owner(std::int64_t position, Run& run);
   void find_address(std::int64_t position, Run& run);
 

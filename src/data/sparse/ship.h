@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/ids.h"
 #include "comm/collectives/team.h"
 #include "data/sparse/entries.h"
 
@@ -17,11 +18,11 @@ std::vector<EntryList> ship(collectives::Team& team, std::size_t element_bytes,
 
 /// Bytes from one tile to another.
 struct Letter {
-  int from = 0, to = 0;
+  TileId from = 0, to = 0;
   Bytes bytes;
 
   template <class Value>
-  static Letter of(int from, int to, std::span<const Value> values) {
+  static Letter of(TileId from, TileId to, std::span<const Value> values) {
     const auto bytes = std::as_bytes(values);
     return {from, to, Bytes(bytes.begin(), bytes.end())};
   }

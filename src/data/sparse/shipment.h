@@ -6,6 +6,7 @@
 #include <map>
 #include <utility>
 
+#include "base/ids.h"
 #include "comm/collectives/all_to_all.h"
 #include "comm/transport/message_reader.h"
 #include "data/sparse/entries.h"
@@ -44,7 +45,7 @@ struct Packed {
 /// Knows beforehand how much each sender has for each bin, so it stores entries in their places.
 class Receiver {
  public:
-  Receiver(collectives::Run own_tiles, std::size_t element_bytes, int bins_per_tile,
+  Receiver(collectives::TileRun own_tiles, std::size_t element_bytes, int bins_per_tile,
            const std::vector<collectives::Parcel>& notices)
       : element_bytes_(element_bytes),
         first_bin_(std::size_t(own_tiles.begin) * bins_per_tile),

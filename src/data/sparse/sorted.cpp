@@ -130,7 +130,7 @@ void deal(Team& team, EntryList list, Sorted& sorted) {
   Bins bins(list.size());
   for_each_piece(
       list, earlier, sorted.count, sorted.longest_whole_row(team.tiles()), team.tiles(),
-      [&](const Run& piece, int tile) { std::fill_n(&bins[piece.begin], piece.size(), tile); });
+      [&](const Run& piece, TileId tile) { std::fill_n(&bins[piece.begin], piece.size(), tile); });
   sorted.tiles = ship(team, element_bytes, only(std::move(list)), std::move(bins));
 
   const std::int64_t held = sorted.held();

@@ -22,7 +22,7 @@ class Words {
  public:
   Words(Team& team, std::size_t words, bool divisible, int salt)
       : team_(team), words_(words), divisible_(divisible), salt_(salt), result_(words) {
-    for (int tile = team.own_tiles().begin; tile < team.own_tiles().end; ++tile)
+    for (TileId tile = team.own_tiles().begin; tile < team.own_tiles().end; ++tile)
       for (std::size_t word = 0; word < words; ++word) states_.push_back(leaf(tile, word, salt));
   }
 
@@ -77,7 +77,7 @@ TEST(Tree, FoldingAnyRunLeavesItsCover) {
     for (int begin = 0; begin < tiles; ++begin)
       for (int end = begin + 1; end <= tiles; ++end)
         ASSERT_EQ(Fold::of_tiles({begin, end}, tiles).outputs(),
-                  cover(collectives::Run{begin, end}, tiles));
+                  cover(collectives::TileRun{begin, end}, tiles));
 }
 
 TEST(Round, FollowsTheFixedTreeWhateverThePlacementAndSize) {
@@ -134,7 +134,7 @@ TEST(Scan, GroupsEarlierTilesByTheTreeAlone) {
   for (const Crew& crew : assorted_crews()) {
     run_workers(crew, [](Team& team) {
       Words words(team, 1, true, 0);
-      const collectives::Run own = team.own_tiles();
+      const collectives::TileRun own = team.own_tiles();
       std::vector<std::uint64_t> before(own.size(), 7);
       Field field = words.field();
       field.result = reinterpret_cast<std::byte*>(before.data());

@@ -99,7 +99,7 @@ void sweep(Team& team, const Layout& layout, const std::vector<Box>& boxes, bool
 
 std::vector<Box> own_boxes(Team& team, const Layout& layout) {
   std::vector<Box> boxes;
-  for (int tile = team.own_tiles().begin; tile < team.own_tiles().end; ++tile)
+  for (TileId tile = team.own_tiles().begin; tile < team.own_tiles().end; ++tile)
     boxes.push_back(layout.box(tile));
   if (layout.is_replicated()) boxes[0] = layout.box(0);
   return boxes;

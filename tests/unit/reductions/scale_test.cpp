@@ -72,7 +72,7 @@ int64_t count_keys(Team& team, int64_t touched) {
   std::vector<int64_t> keys(std::min<int64_t>(touched, 2048));
   for (int64_t done = 0; done < touched; done += keys.size()) {
     std::iota(keys.begin(), keys.end(), done);
-    keyed.add(context, team.rank(), {.count = std::ssize(keys)}, keys.data());
+    keyed.add(context, team.own_tiles().begin, {.count = std::ssize(keys)}, keys.data());
   }
   const Keyed::Delivery delivery{&keyed, &target};
   Keyed::deliver(team, {&delivery, 1});

@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/ids.h"
 #include "base/job/host.h"
 #include "comm/collectives/tiles.h"
 
@@ -19,7 +20,7 @@ class Recorder : public job::Host {
  public:
   /// Snapshots go to `to`/ITERATION/TILE/KEY, and lines to `to`/log. `from` is one iteration's
   /// directory, or empty.
-  Recorder(collectives::Run tiles, std::filesystem::path from, std::filesystem::path to)
+  Recorder(collectives::TileRun tiles, std::filesystem::path from, std::filesystem::path to)
       : tiles_(tiles), from_(std::move(from)), to_(std::move(to)) {}
 
   std::optional<std::vector<job::SavedImage>> restore() override {
@@ -72,7 +73,7 @@ class Recorder : public job::Host {
   void running(std::int64_t) override { restored_.clear(); }
 
  private:
-  collectives::Run tiles_;
+  collectives::TileRun tiles_;
   std::filesystem::path from_, to_;
   std::list<std::string> restored_;
   std::map<std::tuple<int, std::uint64_t, std::uint64_t>, std::filesystem::path> stored_;

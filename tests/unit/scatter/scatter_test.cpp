@@ -39,7 +39,7 @@ std::vector<Root> pattern_of(int tile, int tiles, int owners) {
 
 SharedPlan plan_of(Team& team, auto pattern, std::size_t typical_bytes = 8) {
   std::vector<Leaves> leaves;
-  for (int tile = team.own_tiles().begin; tile < team.own_tiles().end; ++tile)
+  for (TileId tile = team.own_tiles().begin; tile < team.own_tiles().end; ++tile)
     leaves.emplace_back(pattern(tile));
   return std::make_shared<Plan>(team, std::move(leaves), typical_bytes);
 }
@@ -89,7 +89,7 @@ std::map<Index, Value> expected_totals(int owner, int first, int size, int tiles
 template <class Value>
 void check_reduce(Team& team, const SharedPlan& plan, const Combiner& combiner, auto pattern,
                   auto combine) {
-  const collectives::Run own = team.own_tiles();
+  const collectives::TileRun own = team.own_tiles();
   Reduce reduce(plan, combiner);
   for (int use = 0; use < 5; ++use) {
     reduce.begin(Last::still_wanted);
@@ -113,7 +113,7 @@ void check_reduce(Team& team, const SharedPlan& plan, const Combiner& combiner, 
 
 void check_fetch(Team& team, const SharedPlan& plan, auto pattern) {
   using Element = std::array<int, 3>;
-  const collectives::Run own = team.own_tiles();
+  const collectives::TileRun own = team.own_tiles();
   Fetch fetch(plan, sizeof(Element));
   for (int use = 0; use < 4; ++use) {
     fetch.begin();

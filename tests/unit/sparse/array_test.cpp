@@ -22,7 +22,7 @@ struct Held {
 
 std::vector<Held> all_of(Team& team, const Sorted& sorted) {
   std::vector<Held> own;
-  for (int tile = team.own_tiles().begin; const EntryList& list : sorted.tiles) {
+  for (TileId tile = team.own_tiles().begin; const EntryList& list : sorted.tiles) {
     list.for_each([&](Key key, const std::byte* value) {
       own.push_back({key, *reinterpret_cast<const double*>(value), tile});
     });

@@ -61,7 +61,7 @@ Draft rows_by_block(std::span<const Run> runs, Locator& locator, std::int64_t bl
 }
 
 Draft draft_home(EntryList list, Nonzeros& nonzeros, Side side, const dense::Layout& layout,
-                 int tile) {
+                 TileId tile) {
   Locator locator(layout);
   const std::int64_t blocks = addressable_blocks(layout.box(tile)).count();
   if (side == Side::rows) return rows_by_block(list.runs(), locator, blocks);
@@ -146,7 +146,7 @@ scatter::Leaves assign_slots(Numbering numbering, const dense::Layout& layout, S
 
 /// The last few blocks that have nonzeros, and no slot of another tile's position.
 std::vector<std::int64_t> interior_blocks(const Draft& home, const Nonzeros& nonzeros,
-                                          const scatter::Leaves& slots, int tile) {
+                                          const scatter::Leaves& slots, TileId tile) {
   // They are copied, so there should be no more than take as long as a message on a network does.
   constexpr std::size_t kMostBlocks = 4, kEnoughNonzeros = 40'000;
   const auto own = std::ranges::find(slots.owners, tile, &scatter::Leaves::Owner::tile);
@@ -170,7 +170,7 @@ std::vector<std::int64_t> interior_blocks(const Draft& home, const Nonzeros& non
 
 }  // namespace
 
-Shard build_shard(const Placement& placement, int tile, EntryList home, EntryList guests,
+Shard build_shard(const Placement& placement, TileId tile, EntryList home, EntryList guests,
                   const std::vector<std::int64_t>& cut, Slots& slots) {
   const std::optional<Side> side = home_of(placement.policy);
   const bool by_rows = side == Side::rows;

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/ids.h"
 #include "data/sparse/assembly/panels.h"
 #include "data/sparse/locator.h"
 #include "data/sparse/placing/placement.h"
@@ -30,7 +31,7 @@ struct Slots {
 
 /// Files the entries of a tile's two bins. `cut` lists, in order, the rows that may have entries on
 /// other tiles too; it matters only to a placement without a home.
-Shard build_shard(const Placement& placement, int tile, EntryList home, EntryList guests,
+Shard build_shard(const Placement& placement, TileId tile, EntryList home, EntryList guests,
                   const std::vector<std::int64_t>& cut, Slots& slots);
 
 }  // namespace tessel::sparse

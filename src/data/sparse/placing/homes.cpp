@@ -24,7 +24,8 @@ constexpr double kEvenness = 1.2;
 
 /// How many entries a worker has at the positions of a tile.
 struct Holding {
-  int tile, holder;
+  TileId tile;
+  Rank holder;
   std::int64_t count;
 };
 
@@ -37,7 +38,8 @@ struct Load {
 
 /// Some of a holder's entries of one `home`, counted from its first there, and who takes them in.
 struct Diversion {
-  int holder, home, host;
+  Rank holder;
+  TileId home, host;
   std::int64_t first, count;
 };
 
@@ -49,13 +51,13 @@ std::vector<Holding> send_all_home(Team& team, const Sorted& matrix, Side side,
   for (Locator locator(layout); const EntryList& list : matrix.tiles) {
     if (side == Side::columns && layout.tiles() > 1) {
       for (std::int64_t column : list.columns()) {
-        const int owner = locator.owner(column);
+        const TileId owner = locator.owner(column);
         *next++ = bin_of(owner, kHome);
         ++counts[owner];
       }
     } else {
       for (const EntryList::Run& run : list.runs()) {
-        const int owner = layout.tiles() > 1 ? locator.owner(run.row) : 0;
+        const TileId owner = layout.tiles() > 1 ? locator.owner(run.row) : TileId(0);
         next = std::fill_n(next, run.size(), bin_of(owner, kHome));
         counts[owner] += run.size();
       }
@@ -113,7 +115,8 @@ class Lines {
   /// `count` places from `start` on. They are room if there is no holder.
   struct Segment {
     std::int64_t start, count;
-    int tile, holder = -1;
+    TileId tile;
+    Rank holder = -1;
     std::int64_t first = 0;  // Among the holder's entries of that tile.
   };
 
@@ -167,7 +170,7 @@ std::vector<Diversion> divert_excess(Team& team, std::span<const Load> loads,
   Lines lines(team, collectives::sum_of_all(team, own[0]));
 
   std::ranges::stable_sort(holdings, {}, &Holding::tile);
-  for (int tile = team.own_tiles().begin; const Load& load : loads) {
+  for (TileId tile = team.own_tiles().begin; const Load& load : loads) {
     const std::int64_t spare = std::max<std::int64_t>(0, room(load, most));
     lines.add({std::exchange(next[1], next[1] + spare), spare, tile});
     for (std::int64_t left = load.quota;
@@ -204,7 +207,7 @@ Bins send_home(Team& team, const Sorted& matrix, Side side, const dense::Layout&
   const std::vector<Holding> holdings = send_all_home(team, matrix, side, layout, bins);
   const double cost = element_cost(layout.region().size(), team.tiles());
   std::vector<Load> loads;
-  for (int tile = team.own_tiles().begin; tile < team.own_tiles().end; ++tile)
+  for (TileId tile = team.own_tiles().begin; tile < team.own_tiles().end; ++tile)
     loads.push_back({.sweeps = cost * double(layout.box(tile).size())});
   for (const Holding& holding : holdings)
     loads[holding.tile - team.own_tiles().begin].count += holding.count;

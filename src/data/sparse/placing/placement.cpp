@@ -68,7 +68,7 @@ Estimate estimate(Team& team, const Sorted& matrix, const std::array<SlotSample,
   const std::optional<Side> home = home_of(policy);
   Locator homes(*layouts[index(home.value_or(Side::rows))]);
   const auto tile_of = [&](Key key, std::size_t number) {
-    return home ? homes.owner(position_of(key, *home)) : int(clusters[number]);
+    return home ? homes.owner(position_of(key, *home)) : TileId(clusters[number]);
   };
   for (const SlotSample& sample : samples)
     if (sample.side() != home)

@@ -21,7 +21,7 @@ class SlotSample {
     auto operator<=>(const Slot&) const = default;
   };
   /// Where an entry would go, given its key and its number among this worker's.
-  using TileOf = std::function<int(Key, std::size_t)>;
+  using TileOf = std::function<TileId(Key, std::size_t)>;
 
   SlotSample(const Sorted& matrix, Side side, int tiles);
 

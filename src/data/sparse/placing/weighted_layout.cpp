@@ -116,9 +116,10 @@ double most_work(collectives::Team& team, const Layout& layout,
   std::vector<int> owners;
   for (Locator locator(layout); std::int64_t position : positions)
     owners.push_back(locator.owner(position));
-  const collectives::Run own = team.own_tiles();
+  const collectives::TileRun own = team.own_tiles();
   std::vector<std::int64_t> points(own.size());
-  for (const int tile : deliver_each(team, owners, [&](int tile) { return team.owner_of(tile); }))
+  for (const TileId tile :
+       deliver_each(team, owners, [&](TileId tile) { return team.owner_of(tile); }))
     ++points[tile - own.begin];
   double most = 0;
   for (int i = 0; i < own.size(); ++i)

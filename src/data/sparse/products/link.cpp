@@ -19,7 +19,7 @@ Link::Link(collectives::Team& team, dense::SharedLayout shared_layout,
         team, sizes.empty() ? 0 : (sizes.size() - 1) * scatter::kBlock + sizes.back()));
     return;
   }
-  for (int tile = team.own_tiles().begin; const scatter::Leaves& of_tile : slots) {
+  for (TileId tile = team.own_tiles().begin; const scatter::Leaves& of_tile : slots) {
     for (const auto& [owner, begin, end] : of_tile.owners)
       if (owner != tile) remote_slots += end - begin;
     owners.emplace_back(layout->box(tile++));

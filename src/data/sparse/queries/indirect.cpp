@@ -84,7 +84,7 @@ struct Front {
 /// The first key of each tile that has any.
 std::vector<Front> fronts_of(Team& team, const Sorted& sorted) {
   std::vector<Front> own;
-  for (int tile = team.own_tiles().begin; const EntryList& list : sorted.tiles) {
+  for (TileId tile = team.own_tiles().begin; const EntryList& list : sorted.tiles) {
     if (!list.empty()) own.push_back({list.front(), tile, list.back().row});
     ++tile;
   }
@@ -95,7 +95,7 @@ std::vector<Front> fronts_of(Team& team, const Sorted& sorted) {
 
 void look_up(Team& team, const Sorted& source, const std::function<void(const Want&)>& ask) {
   const std::size_t bytes = size_of(source.element);
-  const int first_tile = team.own_tiles().begin;
+  const TileId first_tile = team.own_tiles().begin;
   const auto fronts = fronts_of(team, source);
   struct Wanted {
     std::vector<Key> keys;
@@ -142,7 +142,7 @@ void look_up(Team& team, const Sorted& source, const std::function<void(const Wa
 
 std::vector<EntryList> fetch_rows(Team& team, const Sorted& source,
                                   const std::function<std::vector<std::int64_t>(int)>& rows_for) {
-  const int first_tile = team.own_tiles().begin;
+  const TileId first_tile = team.own_tiles().begin;
   const auto fronts = fronts_of(team, source);
   std::vector<Letter> requests, replies;
   for (int tile = 0; tile < team.own_tiles().size(); ++tile) {

@@ -20,7 +20,7 @@ bool is_a_run_of_one_tile(std::span<const Root> roots) {
                            }) == roots.end();
 }
 
-std::vector<bool> owned_by_others(std::span<const Root> roots, collectives::Run own) {
+std::vector<bool> owned_by_others(std::span<const Root> roots, collectives::TileRun own) {
   std::vector<bool> remote;
   for (std::size_t i = 0; i < roots.size(); ++i) {
     if (own.contains(roots[i].tile)) continue;
