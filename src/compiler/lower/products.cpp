@@ -148,6 +148,22 @@ class ProductLowering {
                  {std::move(lanes), apply(Op::subtract, Type::integer(), {position, first})});
   }
 
+  bool may_fail(const Expr& expr) const {
+    return !is_safe_anywhere(builder_, expr) || may_stray(builder_, expr, summed_) ||
+           may_stray(builder_, expr, site_.space) || !has_plain_subscripts(expr);
+  }
+
+  /// Whether the vector is evaluated. Asking if the mask holds anywhere costs a round, so that is
+  /// done only for a vector that could fail.
+  Expr is_wanted() {
+    const Expr uniform = uniform_guard(site_);
+    if (same(uniform, site_.guard) ||
+        std::ranges::none_of(vector_, [&](const Expr& part) { return may_fail(part); }))
+      return uniform;
+    const Expr nowhere = lower_hazard_test(builder_, {site_.guard}, site_.space);
+    return negation(builder_.read(builder_.hold(nowhere)));
+  }
+
   /// Finds the largest parts that follow only one side. Each is evaluated all along that side, so
   /// one that the program `guards` must be safe there.
   bool find_parts(const Expr& expr, bool guards) {
@@ -164,9 +180,7 @@ class ProductLowering {
     const bool is_uniform = !of_vector && !uses(expr, site_.space.indices);
     if (is_uniform && !names_array(expr)) return true;
     if (contains(expr, [](const Expr& part) { return part.op == Op::reduce; })) return false;
-    if (guards && (!is_safe_anywhere(builder_, expr) || may_stray(builder_, expr, summed_) ||
-                   may_stray(builder_, expr, site_.space) || !has_plain_subscripts(expr)))
-      return false;
+    if ((guards || (of_scale && site_.is_guarded())) && may_fail(expr)) return false;
     std::vector<Expr>& parts = of_scale ? scale_ : vector_;
     if (std::ranges::none_of(parts, [&](const Expr& known) { return same(known, expr); }))
       parts.push_back(expr);
@@ -236,7 +250,7 @@ class ProductLowering {
 
   /// Emits the product, and returns an array that holds its result.
   ArrayId emit_lanes(const std::optional<Expr>& first) {
-    const Expr guard = uniform_guard(site_);
+    const Expr guard = is_wanted();
     const auto lowered = [&](const std::vector<Expr>& parts, const Space& space) {
       const Expr value = lower_value(builder_, in_lanes(parts, first), {space, guard});
       return select(guard, value, zero(value.type));

@@ -31,7 +31,7 @@ class StoreQuery {
   /// statement of its own.
   void emit() const {
     if (const auto term = added_term())
-      return lower_scatter(builder_, domain_, target_, *term, Scattering::add);
+      return lower_scatter(builder_, domain_, target_, *term, Scattering::add_once);
     if (const auto banded = with_diagonal()) return banded->emit();
     StoreQuery rest = *this;
     SparseSums sums(builder_);
@@ -68,7 +68,9 @@ class StoreQuery {
       return std::ranges::any_of(target_.operands,
                                  [&](const Expr& e) { return is_variable(e, index); });
     };
-    if (!builder_.program.arrays[array_].starts_sparse ||
+    const Array& array = builder_.program.arrays[array_];
+    // Stores that wait cannot keep the sign of a zero in only one part of a complex number.
+    if (!array.starts_sparse || (array.info.keeps_zero_signs && target_.type.is_complex()) ||
         space_.indices.size() >= target_.operands.size() ||
         !std::ranges::all_of(space_.indices, is_subscript) ||
         (sum.op != Op::add && sum.op != Op::subtract) || !same(sum.operands[0], target_))

@@ -34,15 +34,30 @@ Expr position_stored(const Builder& builder, const Expr& target) {
   return checked_position(builder, array.region, target.operands, quoted(array.info), target.span);
 }
 
+/// Whether the term must leave a stored -0 as it is. By IEEE only -0 does, but where indices may
+/// meet, the manual says that any zero does.
+Expr adds_nothing(const Expr& term, Scattering how) {
+  const Expr is_zero = apply(Op::equal, Type::boolean(), {term, zero(term.type)});
+  if (how != Scattering::add_once || !term.type.is_float()) return is_zero;
+  const Expr one = apply(Op::convert, term.type, {integer(1)});
+  const Expr sign = builtin("copysign", term.type, {one, term});
+  return both(is_zero, apply(Op::less, Type::boolean(), {sign, zero(term.type)}));
+}
+
 void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& site,
                   Scattering how) {
   const Array array = builder.program.arrays[array_of(target)];
-  const bool adds = how == Scattering::add || how == Scattering::add_to_zeros;
+  const bool adds = how != Scattering::store && how != Scattering::store_in_zeros;
   const bool replaces = how == Scattering::store_in_zeros || how == Scattering::add_to_zeros;
-  const Expr position = select(site.guard, position_stored(builder, target), integer(-1));
-  // An element that is not stored is +0, and stays so if -0 is added to it.
-  if (adds && array.info.keeps_zero_signs && builder.may_be_sparse.contains(array_of(target)))
+  Expr position = position_stored(builder, target);
+  if (adds && array.info.keeps_zero_signs && builder.may_be_sparse.contains(array_of(target))) {
+    position =
+        builtin("min", Type::integer(),
+                {position, select(adds_nothing(value, how), integer(-1), integer(INT64_MAX))});
+    // An element that is not stored is +0, and stays so if -0 is added to it.
     value = apply(Op::add, value.type, {zero(value.type), value});
+  }
+  position = select(site.guard, std::move(position), integer(-1));
   builder.program.arrays[array_of(target)].info.is_queried |= replaces;
   if (replaces || array.starts_sparse)
     return builder.emit_sweep(

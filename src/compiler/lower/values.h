@@ -80,6 +80,7 @@ void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr targ
 enum class Scattering {
   store,
   add,
+  add_once,        // No two indices meet.
   store_in_zeros,  // Once all is read, the target is cleared and becomes sparse.
   add_to_zeros,
 };
