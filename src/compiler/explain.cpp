@@ -160,7 +160,7 @@ class Explainer {
   }
 
   void describe(const Array& array) {
-    if (is_brief_ && is_temporary(array.info)) return;
+    if (is_brief_ && array.info.is_temporary) return;
     const plan::Array& info = array.info;
     std::string how = info.is_operator
                           ? "an operator: placed and stored by the counts of its nonzeros"
@@ -238,7 +238,7 @@ class Explainer {
                                    : !sweep.ordered && is_aligned(program_, *read, sweep.region);
         if (array.product)
           needs.insert("takes the product with " + name(*array.product) + " block by block");
-        else if (is_table(*read) && read->name.find(kFollowed) == std::string::npos)
+        else if (is_table(*read) && !std::ranges::count(extents_of(*read), Extent::followed))
           needs.insert("each tile holds a whole copy of " + name(array_of(*read)));
         else if (sweep.ordered && sweep.region.rank() > 1)
           needs.insert("an extra exchange deals " + name(array_of(*read)) + " out in index order");

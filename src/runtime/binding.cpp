@@ -141,9 +141,9 @@ void Binding::refuse_strays(std::span<Instance* const> arrays) const {
                               to_string(region)),
        .labels = {{operand.span, ""}},
        .notes = notes,
-       .help = operand.writes && !is_temporary(array)
+       .help = operand.writes && !array.is_temporary
                    ? ""
-                   : tree::cure_for_reading_outside(!is_temporary(array), !notes.empty(),
+                   : tree::cure_for_reading_outside(!array.is_temporary, !notes.empty(),
                                                     first->index[0] < 0)});
 }
 

@@ -9,9 +9,7 @@ PickedCells::PickedCells(const plan::Operand& operand, const dense::Affine& indi
     : indices_(indices), before_(operand.before), after_(operand.after) {
   const int along = indices.sweep_rank - 1, last = array.rank - 1;
   const std::int64_t slope = indices.slope[last][along];
-  constexpr std::int64_t kLongest = plan::Operand::kLongestKnownStep;
-  follows_row_ =
-      slope == 0 || (array.ranges[last].stride == 1 && -kLongest <= slope && slope <= kLongest);
+  follows_row_ = slope == 0 || (array.ranges[last].stride == 1 && plan::is_near(slope));
   for (int a = 0; a < last; ++a) follows_row_ &= indices.slope[a][along] == 0;
   step_ = follows_row_ ? slope : before_ + 1 + after_;
 }

@@ -18,7 +18,7 @@ std::string storage_reason(const plan::Array& array, const std::optional<sparse:
 void note_storage(Worker& worker) {
   for (const auto& [serial, instance] : worker.instances.all()) {
     const plan::Array& array = worker.plan.arrays[instance->declared_as];
-    if (is_temporary(array) || instance->version() == instance->version_read) continue;
+    if (array.is_temporary || instance->version() == instance->version_read) continue;
     const bool was_noted = worker.storage_reasons.contains(instance->declared_as);
     if (instance->is_sparse())
       worker.storage_reasons[instance->declared_as] =

@@ -72,12 +72,8 @@ void merge_successor(const tree::Program& source, tree::Block& body, const Expr&
     const VariableId local = declare->variable;
     if (declare->value ? count_uses(rest, own) > 0 : !fills_alike(rest, local, parameter)) continue;
     stmt->node = tree::Assign{parameter, declare->value.value_or(parameter)};
-    for_each_statement(body, [&](tree::Stmt& any) {
-      for_each_expression(any, [&](Expr& expr) {
-        rewrite(expr, [&](Expr& part) {
-          if (is_variable(part, local)) part.id = own.value;
-        });
-      });
+    rewrite(body, [&](Expr& part) {
+      if (is_variable(part, local)) part.id = own.value;
     });
   }
 }

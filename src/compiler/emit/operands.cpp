@@ -49,11 +49,11 @@ void Operands::note(const Expr& element, bool writes, bool guarded) {
 }
 
 void Operands::assign(Use& use) {
-  constexpr std::int64_t kFarthest = 16;
   const plan::Access wanted = access(use.element);
   std::vector<int> anywhere;
-  for (int d = 0; d < std::ssize(use.element.name); ++d)
-    if (use.element.name[d] != kFollowed) anywhere.push_back(d);
+  const std::vector<Extent> extents = extents_of(use.element);
+  for (int d = 0; d < std::ssize(extents); ++d)
+    if (extents[d] != Extent::followed) anywhere.push_back(d);
   const bool dense_rows = writer_.program.arrays[wanted.array].region.axes.back().unit_stride;
   for (std::uint32_t i = 0; dense_rows && i < operands_.size(); ++i) {
     plan::Operand& operand = operands_[i];
@@ -64,7 +64,7 @@ void Operands::assign(Use& use) {
     const std::int64_t centre = operand.access.subscripts.back().offset.constant;
     if (__builtin_sub_overflow(std::exchange(constant, centre), centre, &distance)) continue;
     if (moved != operand.access || use.guarded != operand.guarded || !anywhere.empty() ||
-        !operand.anywhere.empty() || use.writes || distance < -kFarthest || distance > kFarthest)
+        !operand.anywhere.empty() || use.writes || !plan::is_near(distance))
       continue;
     operand.reads = true;
     operand.before = std::max(operand.before, -distance);
@@ -74,7 +74,7 @@ void Operands::assign(Use& use) {
   }
   use.reference = {std::uint32_t(operands_.size())};
   operands_.push_back({wanted, use.reads, use.writes, 0, 0, use.guarded, use.element.span, anywhere,
-                       stage_, use.element.name.starts_with(kPacked)});
+                       stage_, std::ranges::count(extents, Extent::packed) > 0});
 }
 
 Operands::Reference Operands::find(const Expr& element) const {
@@ -105,8 +105,7 @@ std::optional<std::int64_t> Operands::known_step(std::uint32_t operand) const {
     return std::nullopt;
   const plan::Integer factor = access.subscripts.back().factors.back();
   const Axis along = writer_.program.arrays[access.array].region.axes.back();
-  constexpr std::int64_t kLongest = plan::Operand::kLongestKnownStep;
-  if (factor.slot || factor.constant < -kLongest || factor.constant > kLongest) return std::nullopt;
+  if (factor.slot || !plan::is_near(factor.constant)) return std::nullopt;
   if (factor.constant == 0) return 0;
   if (along.unit_stride && region_.axes.back().unit_stride) return factor.constant;
   // If any subscript falls between strides, the runtime spreads the elements out in a copy.

@@ -135,7 +135,7 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
     case Op::logical_and: case Op::logical_or: return lazy(expr, element);
     case Op::select: return fmt::format("({} ? {} : {})", operand(0), operand(1), operand(2));
     case Op::convert:
-      if (expr.type.is_integer() && expr.operands[0].type.is_float())
+      if (is_truncation(expr))
         return fmt::format("tk::float_to_integer<{}>(k, {})", type(expr.type), operand(0));
       return generic("convert");
     case Op::builtin:
@@ -281,15 +281,10 @@ std::string Writer::skip_idle_trips(const tree::Loop& loop) {
   const tree::Block constants(loop.body.begin(), loop.body.end() - 1);
   const auto changed = effects.of(tree::Stmt{*test}).variables.written;
   const auto read = effects.of(test->condition).variables.read;
-  bool is_slow = std::ranges::none_of(changed, [&](VariableId id) { return read.contains(id); });
-  for (const tree::Stmt& stmt : loop.body)
-    for_each_expression(stmt, [&](const Expr& expr) {
-      is_slow |=
-          calls_extern(program, expr) || contains(expr, [&](const Expr& part) {
-            return part.op == Op::call && has_open_loop(program.source, tree::FunctionId(part.id));
-          });
-    });
-  if (is_slow) return "";
+  const Effects all = effects.of(tree::Stmt{loop});
+  if (std::ranges::none_of(changed, [&](VariableId id) { return read.contains(id); }) ||
+      all.calls_extern || all.has_open_loop)
+    return "";
   return fmt::format(
       "if ({0}_trip % {1} == 0 && {0}_trip + {1} <= {0}_range.count) {{\nint64_t any = 0;\n"
       "const tk::Context* const context = k.context;\n#pragma GCC unroll 4\n"

@@ -2,6 +2,8 @@
 // work out which box of an array each tile needs.
 #pragma once
 
+#include <algorithm>
+
 #include <span>
 
 #include "compiler/ir/program.h"
@@ -14,6 +16,8 @@ struct Term {
   std::optional<Expr> rest;
 
   bool is(std::int64_t value) const { return !rest && constant == value; }
+  bool is_near() const { return !rest && plan::is_near(constant); }
+  bool is_normal() const { return !rest || rest->op == Op::variable; }
   Expr expr() const;
 };
 
@@ -24,6 +28,9 @@ struct Affine {
 
   /// The dimensions whose factors may not be zero.
   std::vector<int> dimensions() const;
+  bool is_normal() const {
+    return offset.is_normal() && std::ranges::all_of(factors, &Term::is_normal);
+  }
   Expr expr(const Program& program, std::span<const VariableId> indices) const;
 };
 

@@ -22,8 +22,12 @@ bool overlap(const Touched<Thing>& left, const Touched<Thing>& right) {
          std::ranges::any_of(right.written, [&](Thing thing) { return left.has(thing); });
 }
 
-bool is_truncation(const Expr& expr) {
-  return expr.op == Op::convert && expr.type.is_integer() && expr.operands[0].type.is_float();
+/// Of the operation itself, unless it reads an array or calls a pure function.
+void add_operation(Effects& effects, const Expr& part) {
+  if (part.op == Op::variable) effects.variables.read.emplace(part.id);
+  effects.can_fail |= part.op == Op::nonzero || part.op == Op::within;
+  effects.truncates |= is_truncation(part);
+  effects.calls_extern |= part.op == Op::extern_call;
 }
 
 void forget(Effects& effects, VariableId local) {
@@ -53,13 +57,9 @@ bool is_barrier(const Statement& statement, std::set<Label> inside = {}) {
 /// Adds the pure functions that `caller` calls, directly or not.
 void add_callees(const tree::Program& source, tree::FunctionId caller,
                  std::set<tree::FunctionId>& callees) {
-  for_each_statement(source.functions[caller].body, [&](const tree::Stmt& stmt) {
-    for_each_expression(stmt, [&](const Expr& expr) {
-      walk(expr, [&](const Expr& part) {
-        if (part.op == Op::call && callees.emplace(part.id).second)
-          add_callees(source, tree::FunctionId(part.id), callees);
-      });
-    });
+  walk(source.functions[caller].body, [&](const Expr& part) {
+    if (part.op == Op::call && callees.emplace(part.id).second)
+      add_callees(source, tree::FunctionId(part.id), callees);
   });
 }
 
@@ -71,36 +71,6 @@ bool is_recursive(const tree::Program& source, tree::FunctionId function) {
   return callees.contains(function);
 }
 
-bool has_open_loop(const tree::Program& source, tree::FunctionId function) {
-  std::set<tree::FunctionId> reached{function};
-  add_callees(source, function, reached);
-  bool found = is_recursive(source, function);
-  for (tree::FunctionId id : reached)
-    for_each_statement(source.functions[id].body, [&](const tree::Stmt& stmt) {
-      const auto* loop = std::get_if<tree::Loop>(&stmt.node);
-      found |= (loop && loop->condition) || std::holds_alternative<tree::Break>(stmt.node);
-    });
-  return found;
-}
-
-bool calls_extern(const Program& program, const Expr& expr) {
-  if (program.source.externs.empty()) return false;
-  bool found = false;
-  std::set<tree::FunctionId> reached;
-  const auto search = [&](const Expr& whole) {
-    found |= contains(whole, [](const Expr& part) { return part.op == Op::extern_call; });
-  };
-  search(expr);
-  walk(expr, [&](const Expr& part) {
-    if (part.op == Op::call && reached.emplace(part.id).second)
-      add_callees(program.source, tree::FunctionId(part.id), reached);
-  });
-  for (tree::FunctionId id : reached)
-    for_each_statement(program.source.functions[id].body,
-                       [&](const tree::Stmt& stmt) { for_each_expression(stmt, search); });
-  return found;
-}
-
 void Effects::merge(const Effects& other) {
   merge_into(variables, other.variables);
   merge_into(arrays, other.arrays);
@@ -110,6 +80,8 @@ void Effects::merge(const Effects& other) {
   settles |= other.settles;
   can_fail |= other.can_fail;
   truncates |= other.truncates;
+  calls_extern |= other.calls_extern;
+  has_open_loop |= other.has_open_loop;
   reads_files |= other.reads_files;
   visible |= other.visible;
   barrier |= other.barrier;
@@ -147,15 +119,13 @@ bool always_readable(const Program& program, const Expr& element, const Region& 
 
 void EffectAnalysis::add(Effects& effects, const Expr& expr) {
   walk(expr, [&](const Expr& part) {
-    if (part.op == Op::variable) effects.variables.read.emplace(part.id);
+    add_operation(effects, part);
     if (part.op == Op::element) add_read(effects, array_of(part));
     if (part.op == Op::extern_call && program_.source.externs[part.id].entry)
       effects.can_fail = true;
-    if (is_table(part) && part.name.empty())
+    if (is_table(part) && extents_of(part).empty())
       effects.can_fail = true;  // Its checks are yet to come.
     if (part.op == Op::call) effects.merge(of(tree::FunctionId(part.id)));
-    if (part.op == Op::nonzero || part.op == Op::within) effects.can_fail = true;
-    effects.truncates |= is_truncation(part);
   });
 }
 
@@ -266,16 +236,13 @@ const Effects& EffectAnalysis::of(tree::FunctionId function) {
   add_callees(program_.source, function, reached);
   for (tree::FunctionId id : reached) {
     const tree::Function& callee = program_.source.functions[id];
-    effects.can_fail |= is_recursive(program_.source, id);
+    if (is_recursive(program_.source, id)) effects.can_fail = effects.has_open_loop = true;
+    walk(callee.body, [&](const Expr& part) { add_operation(effects, part); });
     for_each_statement(callee.body, [&](const tree::Stmt& stmt) {
-      if (std::holds_alternative<tree::Fail>(stmt.node)) effects.can_fail = true;
-      for_each_expression(stmt, [&](const Expr& expr) {
-        walk(expr, [&](const Expr& part) {
-          if (part.op == Op::variable) effects.variables.read.emplace(part.id);
-          if (part.op == Op::nonzero || part.op == Op::within) effects.can_fail = true;
-          effects.truncates |= is_truncation(part);
-        });
-      });
+      const auto* loop = std::get_if<tree::Loop>(&stmt.node);
+      effects.can_fail |= std::holds_alternative<tree::Fail>(stmt.node);
+      effects.has_open_loop |=
+          (loop && loop->condition) || std::holds_alternative<tree::Break>(stmt.node);
     });
     for (const tree::Stmt& stmt : callee.body) forget_locals(effects, stmt);
     for (VariableId parameter : callee.parameters) forget(effects, parameter);

@@ -24,6 +24,8 @@ struct Effects {
   bool settles = false;         // May settle a layout, which depends on those settled before.
   bool can_fail = false;
   bool truncates = false;  // Converts a float to an integer, which a hasty loop does faster.
+  bool calls_extern = false;
+  bool has_open_loop = false;  // In a function: one whose trips are not counted beforehand.
   bool reads_files = false;
   bool visible = false;  // Prints, writes a file or ends the program.
   bool barrier = false;  // Control may leave, or the job may be saved, so nothing moves past it.
@@ -72,11 +74,6 @@ std::vector<Region> regions_laid_out(const Program& program, const Statement& st
 
 /// Whether a pure function can come to call itself. If so it can fail, by going too deep.
 bool is_recursive(const tree::Program& source, tree::FunctionId function);
-
-/// Whether it, or a function that it calls, has a loop whose trips are not counted beforehand.
-bool has_open_loop(const tree::Program& source, tree::FunctionId function);
-/// Directly, or through functions.
-bool calls_extern(const Program& program, const Expr& expr);
 
 /// Whether reading the element can never be an error.
 bool always_readable(const Program& program, const Expr& element, const Region& region);

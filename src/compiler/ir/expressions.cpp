@@ -131,6 +131,14 @@ std::optional<double> real_constant(const Expr& expr) {
   return expr.type.kind == Type::Kind::f32 ? read(0.0f) : read(0.0);
 }
 
+std::vector<Extent> extents_of(const Expr& element) {
+  std::vector<Extent> extents;
+  for (const std::byte extent : element.value) extents.push_back(Extent(extent));
+  return extents;
+}
+
+void add_extent(Expr& table, Extent extent) { table.value.push_back(std::byte(extent)); }
+
 bool same(const Expr& left, const Expr& right) {
   return left.op == right.op && left.op != Op::reduce && left.id == right.id &&
          left.value == right.value && left.name == right.name && left.type == right.type &&
@@ -159,6 +167,24 @@ bool uses(const Expr& expr, std::span<const VariableId> variables) {
   return contains(expr, [&](const Expr& part) {
     return part.op == Op::variable && std::ranges::count(variables, VariableId(part.id)) > 0;
   });
+}
+
+void walk(const tree::Block& code, const std::function<void(const Expr&)>& visit) {
+  for_each_statement(code, [&](const tree::Stmt& stmt) {
+    for_each_expression(stmt, [&](const Expr& expr) { walk(expr, visit); });
+  });
+}
+
+void rewrite(tree::Block& code, const std::function<void(Expr&)>& change) {
+  for_each_statement(code, [&](tree::Stmt& stmt) {
+    for_each_expression(stmt, [&](Expr& expr) { rewrite(expr, change); });
+  });
+}
+
+bool contains(const tree::Block& code, const std::function<bool(const Expr&)>& wanted) {
+  bool found = false;
+  walk(code, [&](const Expr& part) { found = found || wanted(part); });
+  return found;
 }
 
 bool names_array(const Expr& expr) {

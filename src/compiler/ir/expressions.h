@@ -43,9 +43,32 @@ bool is_variable(const Expr& expr, VariableId id);
 inline bool is_lazy(const Expr& expr) {
   return expr.op == Op::select || expr.op == Op::logical_and || expr.op == Op::logical_or;
 }
-/// Once it is lowered, a table starts at the element that its subscripts name. Its `name` has one
-/// of these for each dimension: it spans none of that, all of it, or all of it without any gaps.
-constexpr char kFollowed = '-', kAnywhere = '*', kPacked = '=';
+/// The operands that are evaluated whenever the expression is.
+template <class AnyExpr>
+auto sure_operands(AnyExpr& expr) {
+  return std::span(expr.operands).first(is_lazy(expr) ? 1 : expr.operands.size());
+}
+
+/// Whether it converts a float to an integer.
+inline bool is_truncation(const Expr& expr) {
+  return expr.op == Op::convert && expr.type.is_integer() && expr.operands[0].type.is_float();
+}
+
+/// Whether a pass may copy such a value freely, as into a variable of its own.
+inline bool is_small(const Type& type) { return size_of(type) <= 64; }
+
+/// How much of one of its array's dimensions a table spans.
+enum class Extent : std::uint8_t {
+  followed,  // Only the element that its subscript names.
+  whole,
+  packed,  // All of it, and with no gaps between rows.
+};
+
+/// Once it is lowered, a table starts at the element that its subscripts name, and has an extent
+/// for each of them. Nothing else has any.
+std::vector<Extent> extents_of(const Expr& element);
+void add_extent(Expr& table, Extent extent);
+
 using tree::is_table;
 inline ArrayId array_of(const Expr& element) { return ArrayId(element.id); }
 
@@ -60,6 +83,12 @@ void rewrite(Expr& expr, const std::function<void(Expr&)>& change);
 
 bool contains(const Expr& expr, const std::function<bool(const Expr&)>& wanted);
 bool uses(const Expr& expr, std::span<const VariableId> variables);
+
+// The same for all the expressions of some scalar code.
+void walk(const tree::Block& code, const std::function<void(const Expr&)>& visit);
+void rewrite(tree::Block& code, const std::function<void(Expr&)>& change);
+bool contains(const tree::Block& code, const std::function<bool(const Expr&)>& wanted);
+
 bool names_array(const Expr& expr);           // Has an element or a reduction.
 bool has_plain_subscripts(const Expr& expr);  // Each of its elements' is just a variable.
 

@@ -55,20 +55,16 @@ bool can_loop_in_lanes(const Program& program, const Expr& call) {
   if (call.op != Op::call) return false;
   const tree::FunctionId id(call.id);
   const tree::Function& function = program.source.functions[id];
-  const auto shape = has_open_loop(program.source, id) ? single_open_loop(function) : std::nullopt;
+  EffectAnalysis analysis(program);
+  const Effects& effects = analysis.of(id);
+  const auto shape = effects.has_open_loop ? single_open_loop(function) : std::nullopt;
   const auto is_plain = [](const Type& type) {
     return type.is_integer() || type.is_float() || type == Type::boolean();
   };
-  if (!shape || !is_plain(function.result) || EffectAnalysis(program).of(id).can_fail ||
-      calls_extern(program, {.op = Op::call, .id = call.id}))
+  if (!shape || !is_plain(function.result) || effects.can_fail || effects.calls_extern)
     return false;
-  bool calls_open_loop = false;
-  for_each_statement(function.body, [&](const tree::Stmt& stmt) {
-    for_each_expression(stmt, [&](const Expr& expr) {
-      calls_open_loop |= contains(expr, [&](const Expr& part) {
-        return part.op == Op::call && has_open_loop(program.source, tree::FunctionId(part.id));
-      });
-    });
+  const bool calls_open_loop = contains(function.body, [&](const Expr& part) {
+    return part.op == Op::call && analysis.of(tree::FunctionId(part.id)).has_open_loop;
   });
   return !calls_open_loop && std::ranges::all_of(shape->variables, [&](VariableId variable) {
     return is_plain(program.source.variables[variable].type);

@@ -177,6 +177,7 @@ struct If {
 struct Repeat {
   Block body;
   bool iterate = false;
+  bool is_rotated = false;  // It starts with what ended the trip before.
 };
 struct Scope {
   Label label;
@@ -290,7 +291,7 @@ struct Statement {
                Assemble, Clear, Traversal, MultiplyMatrices>
       node;
   Span span;
-  std::string remark;  // Why a pass left it so, for `tessel explain`.
+  std::string remark;  // Only for `tessel explain` to show: why it is as it is.
 
   template <class Node>
   Node* as() {

@@ -78,10 +78,8 @@ class Verifier {
     if (expr.op != Op::element) return;
     require(std::ssize(expr.operands) == program_.arrays[array_of(expr)].info.rank,
             "an element has the wrong rank");
-    auto plain = [](const Term& term) { return !term.rest || term.rest->op == Op::variable; };
     for (const Affine& subscript : subscripts_of(program_, expr, rank))
-      require(plain(subscript.offset) && std::ranges::all_of(subscript.factors, plain),
-              "a subscript is not in normal form");
+      require(subscript.is_normal(), "a subscript is not in normal form");
   }
 
   void require(bool holds, std::string_view what) const {

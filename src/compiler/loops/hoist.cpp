@@ -17,7 +17,7 @@ enum class Level { call, row, index };
 class Hoister {
  public:
   Hoister(const ir::Program& program, int rank, Pipeline& pipeline, Nest& nest)
-      : program_(program), pipeline_(pipeline), nest_(nest) {
+      : effects_(program), pipeline_(pipeline), nest_(nest) {
     for (int d = 0; d < rank; ++d)
       levels_[program.indices[d].value] = d + 1 < rank ? Level::row : Level::index;
     for (const Instruction& instruction : nest.per_index)
@@ -51,7 +51,7 @@ class Hoister {
   }
 
   Level level_of(const Expr& expr) {
-    Level level = calls_extern(program_, expr) ? Level::index : Level::call;
+    Level level = effects_.of(expr).calls_extern ? Level::index : Level::call;
     ir::walk(expr, [&](const Expr& part) {
       if (part.op == Op::variable && levels_.contains(part.id))
         level = std::max(level, levels_.at(part.id));
@@ -61,20 +61,17 @@ class Hoister {
 
   /// Moves out the largest parts that change less often than `level`, and are sure to be evaluated.
   void lift_parts(Expr& expr, Level level) {
-    constexpr std::size_t kLargestCopy = 64;
     if (level == Level::call || expr.operands.empty()) return;
     const Level own = level_of(expr);
-    const bool moves = own < level && size_of(expr.type) <= kLargestCopy;
-    for (Expr& operand :
-         std::span(expr.operands).first(ir::is_lazy(expr) ? 1 : expr.operands.size()))
-      lift_parts(operand, moves ? own : level);
+    const bool moves = own < level && ir::is_small(expr.type);
+    for (Expr& operand : ir::sure_operands(expr)) lift_parts(operand, moves ? own : level);
     if (!moves) return;
     const Expr local = pipeline_.new_local(expr.type);
     levels_[local.id] = own;
     code_at(own).push_back({Let{std::exchange(expr, local)}, local});
   }
 
-  const ir::Program& program_;
+  ir::EffectAnalysis effects_;
   Pipeline& pipeline_;
   Nest& nest_;
   std::map<std::uint32_t, Level> levels_;  // Of indices and locals.

@@ -12,7 +12,7 @@ namespace {
 
 /// The innermost such call that is sure to be evaluated.
 Expr* find_call(const ir::Program& program, Expr& expr) {
-  for (Expr& operand : std::span(expr.operands).first(ir::is_lazy(expr) ? 1 : expr.operands.size()))
+  for (Expr& operand : ir::sure_operands(expr))
     if (Expr* found = find_call(program, operand)) return found;
   return ir::can_loop_in_lanes(program, expr) ? &expr : nullptr;
 }

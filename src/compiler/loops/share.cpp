@@ -11,12 +11,7 @@
 namespace tessel::loops {
 namespace {
 
-constexpr std::size_t kLeastNodes = 12, kLargestCopy = 64;
-
-/// `int(x)` has a branch inside, which hides its repeats from the C++ compiler.
-bool truncates(const Expr& expr) {
-  return expr.op == ir::Op::convert && expr.type.is_integer() && expr.operands[0].type.is_float();
-}
+constexpr std::size_t kLeastNodes = 12;
 
 class Sharer {
  public:
@@ -65,7 +60,8 @@ class Sharer {
             (i == 2 && values_[value.operands[1]].sure.contains(inner)))
           value.sure.insert(inner);
     }
-    if ((value.nodes >= kLeastNodes || truncates(expr)) && size_of(expr.type) <= kLargestCopy)
+    // `int(x)` has a branch inside, which hides its repeats from the C++ compiler.
+    if ((value.nodes >= kLeastNodes || ir::is_truncation(expr)) && ir::is_small(expr.type))
       value.sure.insert(known->second);
     values_.push_back(std::move(value));
     return known->second;

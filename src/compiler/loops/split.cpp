@@ -15,12 +15,11 @@ using ir::Op;
 
 /// Less work than this costs no more in a scalar loop than a column does.
 constexpr std::size_t kLeastVectorWork = 12;
-constexpr std::size_t kLargestColumnValue = 64;
 
 class Splitter {
  public:
   Splitter(const ir::Program& program, Pipeline& pipeline, const Nest& nest)
-      : program_(program), pipeline_(pipeline), nest_(nest), effects_(program) {}
+      : pipeline_(pipeline), nest_(nest), effects_(program) {}
 
   std::vector<Nest> run() {
     std::size_t vector_work = 0;
@@ -48,13 +47,13 @@ class Splitter {
 
  private:
   /// Whether the operation itself, whatever its operands, runs one index at a time.
-  bool is_scalar_operation(const Expr& expr) const {
+  bool is_scalar_operation(const Expr& expr) {
     if (expr.op == Op::builtin) return expr.name == "remainder" && expr.type.is_float();
     if (expr.op != Op::call) return expr.op == Op::extern_call;
-    return ir::has_open_loop(program_.source, tree::FunctionId(expr.id)) ||
-           ir::calls_extern(program_, {.op = Op::call, .id = expr.id});
+    const ir::Effects& callee = effects_.of(tree::FunctionId(expr.id));
+    return callee.has_open_loop || callee.calls_extern;
   }
-  bool is_scalar(const Expr& expr) const {
+  bool is_scalar(const Expr& expr) {
     return ir::contains(expr, [&](const Expr& part) { return is_scalar_operation(part); });
   }
   static std::size_t work_of(const Expr& expr) {
@@ -69,13 +68,11 @@ class Splitter {
   /// Gives each scalar operation that is sure to be evaluated, and each of its operands, a local.
   void isolate_scalar_parts(Expr& expr, const std::optional<Expr>& mask) {
     const auto name = [&](Expr& part) {
-      if (part.operands.empty() || size_of(part.type) > kLargestColumnValue) return;
+      if (part.operands.empty() || !ir::is_small(part.type)) return;
       const Expr local = pipeline_.new_local(part.type);
       code_.push_back({Let{std::exchange(part, local)}, local, mask});
     };
-    for (Expr& operand :
-         std::span(expr.operands).first(ir::is_lazy(expr) ? 1 : expr.operands.size()))
-      isolate_scalar_parts(operand, mask);
+    for (Expr& operand : ir::sure_operands(expr)) isolate_scalar_parts(operand, mask);
     if (!is_scalar_operation(expr)) return;
     std::ranges::for_each(expr.operands, name);
     name(expr);
@@ -138,8 +135,7 @@ class Splitter {
     const Instruction& definition = code_[at];
     const std::optional<std::size_t> overwriter = part_that_overwrites(at);
     if (!definition.as<Let>() && overwriter.value_or(part) >= part) return place(at, part);
-    if (size_of(local.type) > kLargestColumnValue || local.type.kind == Type::Kind::table)
-      return false;
+    if (!ir::is_small(local.type) || local.type.kind == Type::Kind::table) return false;
     const Expr wide = ir::as_column(local);
     if (!spilled_.contains(local.id)) {
       if (holders.empty()) place(at, *overwriter);
@@ -167,7 +163,6 @@ class Splitter {
     return std::nullopt;
   }
 
-  const ir::Program& program_;
   Pipeline& pipeline_;
   const Nest& nest_;
   ir::EffectAnalysis effects_;

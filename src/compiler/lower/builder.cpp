@@ -15,10 +15,7 @@ bool makes_stride(const Expr& expr) { return expr.op == Op::builtin && expr.name
 
 bool has_strides(const tree::Program& source) {
   bool found = false;
-  auto search = [&](const tree::Stmt& stmt) {
-    for_each_expression(stmt, [&](const Expr& expr) { found |= contains(expr, makes_stride); });
-  };
-  for_each_body(source, [&](const tree::Block& body) { for_each_statement(body, search); });
+  for_each_body(source, [&](const tree::Block& body) { found |= contains(body, makes_stride); });
   return found;
 }
 

@@ -25,9 +25,7 @@ std::optional<tree::ArrayId> returned_array(const tree::Function& function) {
 
 ArrayId StatementLowering::array_of_unknown_shape(tree::ArrayId source) {
   const tree::Array& declared = source_.arrays[source];
-  plan::Array info{declared.name, declared.element, declared.rank, declared.factors};
-  info.span = declared.span;
-  Array array{info, builder_.unknown_region(declared.rank),
+  Array array{info_of(declared), builder_.unknown_region(declared.rank),
               builder_.read(builder_.new_variable("", Type::integer())),
               builder_.new_variable("", declared.element)};
   array.is_declared_sparse = builder_.new_variable("", Type::boolean());

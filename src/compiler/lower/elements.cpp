@@ -26,14 +26,11 @@ Expr has_indices(const Builder& builder, const Region& region) {
 /// An affine read fetches the box around its indices, which for `table[i * k]` with a border can be
 /// far larger than the table. A stride that is known only at run time may be any size.
 bool may_stride_far_outside(const Builder& builder, const Expr& element, const Site& site) {
-  constexpr std::int64_t kLongestStride = 16;
   if (constant_of(builder.program.arrays[array_of(element)].border) == int(Border::none))
     return false;
   for (const Expr& subscript : element.operands)
     if (const auto affine = affine_in(subscript, site.space.indices))
-      for (const Term& factor : affine->factors)
-        if (factor.rest || factor.constant < -kLongestStride || factor.constant > kLongestStride)
-          return true;
+      if (!std::ranges::all_of(affine->factors, &Term::is_near)) return true;
   return false;
 }
 
@@ -127,7 +124,7 @@ bool normalise_subscripts(Builder& builder, Expr& element, const Site& site) {
     subscripts.push_back(std::move(*affine));
   }
   auto hoist = [&](Term& term) {
-    if (!term.rest || term.rest->op == Op::variable) return;
+    if (term.is_normal()) return;
     if (EffectAnalysis(builder.program).of(*term.rest).can_fail)
       term.rest = select(has_indices(builder, site.space.region), *term.rest, integer(0));
     term.rest = builder.read(builder.hold(*term.rest));

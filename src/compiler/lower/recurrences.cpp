@@ -29,13 +29,12 @@ class Interchange {
   int last() const { return space_.region.rank() - 1; }
 
   /// An array that lives for one trip, and so only in a register.
-  ArrayId new_local(const tree::Array& declared, const Region& rows) {
-    const plan::Array info{declared.name, declared.element, last(), {last()}};
+  ArrayId new_local(const plan::Array& info, const Region& rows) {
     const ArrayId id = builder_.new_array({info, rows, integer(int(Border::none))});
     locals_.insert(id);
     const Space row{{space_.indices.begin(), space_.indices.end() - 1}, rows};
     tasks_.push_back(
-        {Store{builder_.at_index(id, row), zero(declared.element), false}, {}, builder_.span});
+        {Store{builder_.at_index(id, row), zero(info.element), false}, {}, builder_.span});
     return id;
   }
 
@@ -82,8 +81,6 @@ class Interchange {
   }
 
  private:
-  static constexpr std::int64_t kFarthest = 16;
-
   bool is_local(const Expr& element) const { return locals_.contains(array_of(element)); }
   const Array& array(const Expr& element) const {
     return builder_.program.arrays[array_of(element)];
@@ -97,13 +94,10 @@ class Interchange {
   /// Whether a sweep can evaluate the operation by itself.
   bool is_simple(const Expr& part) const {
     if (part.op != Op::element) return part.op != Op::reduce;
-    const auto is_short = [](const Term& factor) {
-      return !factor.rest && -kFarthest <= factor.constant && factor.constant <= kFarthest;
-    };
     return !tree::is_table(part) && !builder_.may_be_sparse.contains(array_of(part)) &&
            std::ranges::all_of(part.operands, [&](const Expr& subscript) {
              const auto affine = affine_in(subscript, space_.indices);
-             return affine && std::ranges::all_of(affine->factors, is_short) &&
+             return affine && std::ranges::all_of(affine->factors, &Term::is_near) &&
                     !EffectAnalysis(builder_.program).of(subscript).can_fail;
            });
   }
@@ -125,8 +119,7 @@ class Interchange {
       return std::nullopt;
     const auto affine = affine_in(element.operands.back(), space_.indices);
     const bool is_shift = affine && affine->dimensions() == std::vector{last()} &&
-                          affine->factors.back().is(1) && !affine->offset.rest &&
-                          std::abs(double(affine->offset.constant)) <= kFarthest;
+                          affine->factors.back().is(1) && affine->offset.is_near();
     return is_shift ? std::optional(affine->offset.constant) : std::nullopt;
   }
   bool is_along_rows(const Expr& element) const { return lag_of(element).has_value(); }
@@ -199,7 +192,8 @@ std::optional<VariableId> StatementLowering::lower_recurrence(const tree::Loop& 
     }
     if (const auto* local = std::get_if<tree::DeclareArray>(&stmt.node)) {
       if (!is_over_rows(rename(local->region))) return false;
-      current_->arrays[local->array] = sweep->new_local(source_.arrays[local->array], *rows);
+      current_->arrays[local->array] =
+          sweep->new_local(info_of(source_.arrays[local->array]), *rows);
       return true;
     }
     const auto& store = std::get<tree::Parallel>(stmt.node);
@@ -215,7 +209,7 @@ std::optional<VariableId> StatementLowering::lower_recurrence(const tree::Loop& 
     Expr target = element(builder_.program, array(store.array), {}, stmt.span);
     for (const Expr& subscript : store.subscripts) target.operands.push_back(renamed(subscript));
     const auto& mask = store.domain.mask;
-    return !calls_extern(builder_.program, value) &&
+    return !EffectAnalysis(builder_.program).of(value).calls_extern &&
            sweep->add(target, value, mask.empty() ? std::nullopt : std::optional(renamed(mask[0])));
   };
   const bool is_taken = std::ranges::all_of(loop.body, take) && sweep;

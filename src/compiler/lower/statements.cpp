@@ -83,15 +83,23 @@ tree::Text StatementLowering::text(tree::Text pieces) {
   return pieces;
 }
 
+plan::Array StatementLowering::info_of(const tree::Array& declared) {
+  return {.name = declared.name.empty() ? "a temporary array" : declared.name,
+          .element = declared.element,
+          .rank = declared.rank,
+          .factors = declared.factors,
+          .span = declared.span,
+          .is_temporary = declared.name.empty()};
+}
+
 /// A Measure names an array before its declaration, so this makes the entry if there is none.
 ArrayId StatementLowering::array(tree::ArrayId source) {
   for (const Activation* activation : {current_, &main_})
     if (const auto found = activation->arrays.find(source); found != activation->arrays.end())
       return found->second;
   const tree::Array& declared = source_.arrays[source];
-  plan::Array info{declared.name.empty() ? "a temporary array" : declared.name, declared.element,
-                   declared.rank, declared.factors, declared.storage};
-  info.span = declared.span;
+  plan::Array info = info_of(declared);
+  info.storage = declared.storage;
   info.size_origins = declared.size_origins;
   // [0..rows, 0..columns] is as good a way to declare a matrix as [Rows, Columns].
   if (declared.rank == 2 &&

@@ -2,9 +2,9 @@
 #include <algorithm>
 
 #include "compiler/ir/affine.h"
+#include "compiler/ir/effects.h"
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/walk.h"
-#include "compiler/passes/join_sweeps.h"
 #include "compiler/passes/passes.h"
 
 namespace tessel::passes {
@@ -26,7 +26,7 @@ std::vector<std::pair<ArrayId, Shift>> shifted_reads(const Program& program, con
     bool near = true;
     for (int d = 0; d < rank; ++d) {
       near = near && !__builtin_sub_overflow((*shift)[d], (*origin)[d], &(*shift)[d]) &&
-             -kWidestGhost <= (*shift)[d] && (*shift)[d] <= kWidestGhost;
+             plan::is_near((*shift)[d]);
     }
     if (near) reads.emplace_back(array_of(*read), std::move(*shift));
   }

@@ -82,7 +82,7 @@ class Arrangement {
       const auto shift = shift_of(program_, *read, sweep_.region.rank());
       if (!shift || is_table(*read) || !can_pass_between_stages(*target)) return false;
       for (int d = 0; const std::int64_t distance : *shift) {
-        if (distance < -kWidestGhost || distance > kWidestGhost) return false;
+        if (!plan::is_near(distance)) return false;
         dependence.distance[d++] = dependence.reads_result ? distance : -distance;
       }
       dependences_.push_back(dependence);

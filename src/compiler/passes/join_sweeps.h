@@ -4,9 +4,6 @@
 
 namespace tessel::passes {
 
-/// A shift beyond this is fetched like any other box, not kept as ghosts.
-constexpr std::int64_t kWidestGhost = 16;
-
 /// Adds the one task of `next` to `sweep`, if some pipeline of them gives what doing them one after
 /// the other does. Returns false, having changed nothing, if none does.
 bool join(const ir::Program& program, ir::EffectAnalysis& effects, ir::Sweep& sweep,

@@ -32,7 +32,9 @@ class Rotation {
       for (Block* inner : blocks_of(*statement))
         if (rotate_one(*inner, liveness)) return true;
       auto* loop = statement->as<Repeat>();
-      if (const auto start = loop ? rotate(loop->body, liveness) : std::nullopt) {
+      if (!loop || loop->is_rotated) continue;
+      if (const auto start = rotate(loop->body, liveness)) {
+        loop->is_rotated = true;
         block.insert(statement, *start);
         return true;
       }
@@ -46,7 +48,7 @@ class Rotation {
     const auto head = std::ranges::find_if(body, [](const Statement& s) {
       return !s.as<Scalar>() && !only_exits(s) && !s.as<Declare>() && !s.as<Prepare>();
     });
-    if (head == body.end() || !head->as<Sweep>() || head->remark == kRotated) return std::nullopt;
+    if (head == body.end() || !head->as<Sweep>()) return std::nullopt;
     auto tail = body.end();
     while (--tail != head && !can_move(body, tail, *head)) continue;
     if (tail == head) return std::nullopt;
@@ -72,7 +74,6 @@ class Rotation {
           leave->insert(leave->begin(), moved);
     const auto head_at = head - body.begin();
     body.insert(body.erase(tail), keep.begin(), keep.end());
-    moved.remark = kRotated;
     body.insert(body.begin() + head_at, moved);
     return assignment(due, boolean(false), moved.span);
   }
@@ -89,7 +90,7 @@ class Rotation {
     const bool simple =
         !contains(std::get<Store>(sweep->tasks[0].work).value, [&](const Expr& part) {
           return part.op == Op::call || part.op == Op::extern_call ||
-                 (part.op == Op::variable && size_of(part.type) > kLargestCopy) ||
+                 (part.op == Op::variable && !is_small(part.type)) ||
                  (part.op == Op::element && (program_.arrays[array_of(part)].product ||
                                              !is_aligned(program_, part, sweep->region)));
         });
@@ -114,9 +115,6 @@ class Rotation {
   static Statement assignment(Expr target, Expr value, Span span) {
     return {Scalar{{tree::Assign{std::move(target), std::move(value)}, span}}, span};
   }
-
-  static constexpr std::string_view kRotated = "moved here from the end of the trip before";
-  static constexpr std::size_t kLargestCopy = 64;
 
   Program& program_;
   Procedure& procedure_;

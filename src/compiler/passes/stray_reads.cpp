@@ -16,9 +16,7 @@ void add_reads_outside_branches(const Expr& expr, ArrayId array, std::vector<Exp
   if (expr.op == Op::element && array_of(expr) == array &&
       std::ranges::none_of(reads, [&](const Expr& read) { return same(read, expr); }))
     reads.push_back(expr);
-  for (const Expr& operand :
-       std::span(expr.operands).first(is_lazy(expr) ? 1 : expr.operands.size()))
-    add_reads_outside_branches(operand, array, reads);
+  for (const Expr& operand : sure_operands(expr)) add_reads_outside_branches(operand, array, reads);
 }
 
 }  // namespace

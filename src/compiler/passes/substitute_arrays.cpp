@@ -160,16 +160,13 @@ class Substitution {
   /// The value at the element's subscripts, unless its own would leave the normal form.
   std::optional<Expr> value_at(const Expr& value, const Expr& element, int rank) const {
     const auto indices = std::span(program_.indices).first(rank);
-    const auto is_plain = [](const Term& term) {
-      return !term.rest || term.rest->op == Op::variable;
-    };
     bool is_normal = true;
     Expr moved = at_indices(program_, value, element.operands);
     rewrite(moved, [&](Expr& part) {
       for (Expr& subscript :
            part.op == Op::element ? std::span(part.operands) : std::span<Expr>()) {
         const Affine affine = affine_in(subscript, indices).value();
-        is_normal &= is_plain(affine.offset) && std::ranges::all_of(affine.factors, is_plain);
+        is_normal &= affine.is_normal();
         subscript = affine.expr(program_, indices);
       }
     });
@@ -179,7 +176,6 @@ class Substitution {
   /// The share of its array that a read at a stride, or of a slice, evidently takes at most.
   std::optional<double> share_read(const Expr& read, int rank) const {
     constexpr double kSlice = 1.0 / 16;
-    constexpr std::int64_t kLongest = plan::Operand::kLongestKnownStep;
     double share = 1;
     std::set<int> followed;
     for (const Affine& subscript : subscripts_of(program_, read, rank)) {
@@ -189,9 +185,7 @@ class Substitution {
         continue;
       }
       const Term& factor = subscript.factors[dimensions[0]];
-      if (dimensions.size() > 1 || factor.rest || factor.constant < -kLongest ||
-          factor.constant > kLongest)
-        return std::nullopt;
+      if (dimensions.size() > 1 || !factor.is_near()) return std::nullopt;
       share /= std::abs(factor.constant);
       followed.insert(dimensions[0]);
     }

@@ -31,15 +31,13 @@ struct Array {
   Span span;
   bool is_queried = false;                // Some step wants its entries, if it is stored sparsely.
   std::vector<std::string> size_origins;  // As in files::Declared.
-  bool keeps_zero_signs =
-      false;  // The program could tell -0 from +0, so -0 is stored like a nonzero.
+  bool keeps_zero_signs = false;          // The program could tell -0 from +0, so -0 is stored.
+  bool is_temporary = true;               // The compiler made it, and `name` is a phrase.
 };
 
-/// The compiler's own arrays are named by a phrase.
-inline bool is_temporary(const Array& array) { return array.name.find(' ') != std::string::npos; }
 /// For messages.
 inline std::string quoted(const Array& array) {
-  return is_temporary(array) ? array.name : "`" + array.name + "`";
+  return array.is_temporary ? array.name : "`" + array.name + "`";
 }
 
 /// A stretch of a large state: a row of parts, each of which combines by itself.

@@ -51,14 +51,15 @@ struct Access {
   bool operator==(const Access&) const = default;
 };
 
+/// Whether a shift or a stride is short. Ghosts serve only such shifts, and a kernel may take for
+/// granted only such a step along its rows. What lies further off is copied, perhaps thinly.
+constexpr bool is_near(std::int64_t distance) { return -16 <= distance && distance <= 16; }
+
 /// What a kernel sees through one kernel::View.
 ///
 /// Elements that are neighbours along the array's last dimension are adjacent in the view, and no
 /// two views overlap unless they are of one array.
 struct Operand {
-  /// A kernel may take for granted a step along its rows that is a literal of at most this size.
-  static constexpr std::int64_t kLongestKnownStep = 16;
-
   Access access;
   bool reads = false;
   /// A written operand has the anchor's subscripts, in an array over the anchor's region.

@@ -102,9 +102,8 @@ void check_rows(Context& context, const syntax::Assign& assign, Span span) {
   const Nest& nest = context.nests.back();
   const Region whole =
       multiply_regions({Region::whole(nest.region->box), Region::whole(row.box)}, span);
-  const ArrayId rows =
-      declare_array(context, {fmt::format("the rows of {}", written.name.text), span},
-                    *context.program.externs[call.id].entry, whole, {}, Storage::sparse);
+  const ArrayId rows = declare_array(context, {"", span}, *context.program.externs[call.id].entry,
+                                     whole, {}, Storage::sparse);
   context.program.arrays[rows].factors = {nest.region->rank(), row.rank()};
   emit(context, tree::Assemble{domain_of(nest), rows, std::move(call)}, span);
 
