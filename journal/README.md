@@ -52,6 +52,7 @@ Start with [where the main job stands](the-main-job.md).
 | [Without etcd](without-etcd.md), [spares and saves](spares-and-saves.md) | A fixed order of succession; no save waits for a spare |
 | [Stragglers](stragglers.md) | Gauges against the median machine, and a swap when it has paid |
 | [Outputs in pieces](outputs-in-pieces.md) | A result may stay on the machines |
+| [One allocator](one-allocator.md) | Dense arrays, sparse vectors and arriving checkpoints share one list of huge pages |
 
 ## Last: other people's code
 | Entry | Outcome |

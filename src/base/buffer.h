@@ -3,16 +3,15 @@
 #include <cstddef>
 #include <utility>
 
+#include "base/large_memory.h"
+
 namespace tessel {
 
-/// Memory for elements, aligned to 64 bytes.
-///
-/// Large buffers are mapped lazily on huge pages, and start at staggered offsets so that the
-/// streams of one loop do not fall in the same cache sets. Those freed lately are used again, which
-/// makes an array that is declared in a loop cheap. Throws std::bad_alloc.
+/// Memory for elements, aligned to 64 bytes. Large buffers start at staggered offsets, so that the
+/// streams of one loop do not fall in the same cache sets. Throws std::bad_alloc.
 class Buffer {
  public:
-  enum class Start { zeros, anything };
+  using Start = Contents;
 
   Buffer() = default;
   Buffer(std::size_t bytes, Start start);

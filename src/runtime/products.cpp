@@ -61,6 +61,8 @@ Products::Prepared& Products::prepared_for(Instance& matrix) {
     return found->second;
   forget_stale(matrix.serial);
   std::shared_ptr<const sparse::Operator> made = make_operator(matrix);
+  // Assembly needs several times the operator's memory, which one that changes will need again.
+  if (!descriptions_.contains(matrix.declared_as)) release_free_memory();
   if (const std::int64_t nonzeros = made->counts().formats.nonzeros(); nonzeros > most_nonzeros_) {
     most_nonzeros_ = nonzeros;
     imbalance_ = made->imbalance();

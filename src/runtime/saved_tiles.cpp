@@ -19,19 +19,11 @@ bool is_saved(const dense::Array& array, TileId tile) { return !array.layout().b
 template <class Label>
 job::Snapshot::Piece piece_of(std::uint64_t key, std::uint64_t version, const dense::Patch& patch,
                               const dense::Box& box, const Label& label) {
-  job::Snapshot::Piece piece{key, version, box.size() * patch.element_bytes + sizeof label};
-  piece.copy_to = [&](std::span<std::byte> into) {
-    pack(patch, box, into.data());
-    std::memcpy(into.last(sizeof label).data(), &label, sizeof label);
-  };
-  constexpr std::int64_t kLongRow = 16;
-  const int last = box.rank - 1;
-  if (last < 0 || patch.step[last] != 1 || box.extent(last) < kLongRow) return piece;
-  piece.for_each_run = [&](const auto& visit) {
-    for_each_row(patch, box, visit);
-    visit(std::as_bytes(std::span(&label, 1)));
-  };
-  return piece;
+  return {key, version, box.size() * patch.element_bytes + sizeof label, [&](const ByteSink& sink) {
+            constexpr std::size_t kRunBytes = 2 << 10;  // Stays in the nearest cache.
+            pack(patch, box, kRunBytes, sink);
+            sink(std::as_bytes(std::span(&label, 1)));
+          }};
 }
 
 template <class Label>

@@ -75,8 +75,8 @@ struct Control {
 
 job::Snapshot::Piece piece_of(Key key, std::uint64_t version, std::string bytes) {
   const std::size_t size = bytes.size();
-  return {key, version, size, [bytes = std::move(bytes)](std::span<std::byte> into) {
-            std::memcpy(into.data(), bytes.data(), bytes.size());
+  return {key, version, size, [bytes = std::move(bytes)](const ByteSink& sink) {
+            sink(std::as_bytes(std::span(bytes)));
           }};
 }
 
@@ -143,9 +143,9 @@ void add_entries(job::Snapshot& snapshot, const Instance& instance) {
     snapshot.images[tile].pieces.push_back(
         {first_key_of(instance), waiting ? instance.version() | kWaiting : instance.version(),
          list.image_bytes() + (waiting ? waiting->image_bytes(tile) : 0),
-         [&list, &waiting, tile](std::span<std::byte> into) {
-           list.write_image(into);
-           if (waiting) waiting->write_image(tile, into.subspan(list.image_bytes()));
+         [&list, &waiting, tile](const ByteSink& sink) {
+           list.write_image(sink);
+           if (waiting) waiting->write_image(tile, sink);
          }});
     ++tile;
   }

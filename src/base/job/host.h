@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/byte_sink.h"
 #include "base/job/job.h"
 
 namespace tessel::job {
@@ -29,9 +30,8 @@ struct Passes {
 struct Snapshot {
   struct Piece {
     std::uint64_t key = 0, version = 0, bytes = 0;
-    std::function<void(std::span<std::byte>)> copy_to;  // Valid until `end_iteration` returns.
-    /// If set, it gives the same bytes where they lie, run by run, which is faster for many.
-    std::function<void(const std::function<void(std::span<const std::byte>)>&)> for_each_run;
+    /// Gives the bytes in order, in runs of any length. Valid until `end_iteration` returns.
+    std::function<void(const ByteSink&)> write_to;
   };
   struct Image {
     int tile = 0;

@@ -143,7 +143,8 @@ Write receive_write(const FileDescriptor& socket, Landing& landing) {
   Write write{header.iteration, header.offset, header.count};
   write.checks.resize(header.checks);
   receive_all(socket, std::as_writable_bytes(std::span(write.checks)));
-  auto [bytes, owner] = landing.take(header.bytes);
+  std::shared_ptr<std::byte[]> owner = landing.take(header.bytes);
+  const std::span bytes(owner.get(), header.bytes);
   receive_all(socket, bytes);
   for (const Write::Check& check : write.checks) {
     expect(check.offset <= bytes.size() && check.bytes <= bytes.size() - check.offset &&

@@ -1,35 +1,24 @@
 #include "cluster/checkpoint/landing.h"
 
-#include "cluster/checkpoint/copy.h"
+#include "base/errors.h"
+#include "base/large_memory.h"
 
 namespace tessel::checkpoint {
 
-Landing::Room Landing::take(std::size_t bytes) {
-  std::lock_guard lock(mutex_);
-  if (!slab_ || used_ + bytes > slab_->bytes().size()) {
-    slab_.reset();
-    slab_ = next_slab();
-    used_ = 0;
-  }
-  used_ += bytes;
-  return {slab_->bytes().subspan(used_ - bytes, bytes), slab_};
-}
-
-std::shared_ptr<Pages> Landing::next_slab() {
-  constexpr int kMostSlabs = 8;
-  std::unique_lock lock(pool_->mutex);
-  if (pool_->free.empty() && pool_->made < kMostSlabs) {
-    pool_->free.push_back(std::make_unique<Pages>(Write::kMaxBytes));
-    ++pool_->made;
-  }
-  pool_->returned.wait(lock, [this] { return !pool_->free.empty(); });
-  Pages* slab = pool_->free.back().release();
-  pool_->free.pop_back();
-  return {slab, [pool = pool_](Pages* used) {
-            std::lock_guard lock(pool->mutex);
-            pool->free.emplace_back(used);
-            pool->returned.notify_one();
+std::shared_ptr<std::byte[]> Landing::take(std::size_t bytes) try {
+  std::unique_lock lock(budget_->mutex);
+  budget_->returned.wait(lock, [&] { return budget_->bytes_left >= bytes; });
+  budget_->bytes_left -= bytes;
+  lock.unlock();
+  return {reinterpret_cast<std::byte*>(allocate_large(bytes, Contents::anything)),
+          [bytes, budget = budget_](std::byte* memory) {
+            free_large(memory, bytes);
+            const std::lock_guard lock(budget->mutex);
+            budget->bytes_left += bytes;
+            budget->returned.notify_all();
           }};
+} catch (const std::bad_alloc&) {
+  throw WorldError("cannot map memory for a checkpoint");
 }
 
 }  // namespace tessel::checkpoint

@@ -3,9 +3,6 @@
 #include <condition_variable>
 #include <memory>
 #include <mutex>
-#include <vector>
-
-#include "cluster/checkpoint/pages.h"
 
 namespace tessel::checkpoint {
 
@@ -13,27 +10,16 @@ namespace tessel::checkpoint {
 /// little of it, so that the network goes at the disk's pace. Any thread may use it.
 class Landing {
  public:
-  struct Room {
-    std::span<std::byte> bytes;
-    std::shared_ptr<const void> owner;  // The room is given back when this is dropped.
-  };
-
-  /// Up to `Write::kMaxBytes`, in whole pages. Waits while all is in use.
-  Room take(std::size_t bytes);
+  /// Starts on a page. Waits while all is in use.
+  std::shared_ptr<std::byte[]> take(std::size_t bytes);
 
  private:
-  struct Pool {
+  struct Budget {
     std::mutex mutex;
     std::condition_variable returned;
-    std::vector<std::unique_ptr<Pages>> free;
-    int made = 0;
+    std::size_t bytes_left = 32 << 20;
   };
-  std::shared_ptr<Pages> next_slab();
-
-  std::shared_ptr<Pool> pool_ = std::make_shared<Pool>();
-  std::mutex mutex_;
-  std::shared_ptr<Pages> slab_;  // Small writes share one, and so its huge pages.
-  std::size_t used_ = 0;
+  std::shared_ptr<Budget> budget_ = std::make_shared<Budget>();
 };
 
 }  // namespace tessel::checkpoint

@@ -5,7 +5,7 @@
 #include <span>
 #include <string_view>
 
-#include "base/huge_pages.h"
+#include "base/large_memory.h"
 #include "base/rounding.h"
 #include "cluster/checkpoint/record.h"
 
@@ -25,7 +25,7 @@ struct Part {
   std::uint32_t index = 0;  // Within its piece.
   std::uint64_t key = 0;
   std::uint64_t offset = 0, bytes = 0, hash = 0;
-  std::uint64_t unpacked_bytes = 0;  // Of its whole piece, if that is stored as in packing.h.
+  std::uint64_t unpacked_bytes = 0;  // Of its whole piece, which is stored as in packing.h.
   TESSEL_FIELDS(tile, index, key, offset, bytes, hash, unpacked_bytes)
 };
 

@@ -6,16 +6,12 @@
 
 namespace tessel::checkpoint {
 
-/// Mapped memory that starts on a huge page. A disk takes a huge page in one request, where small
-/// pages need one request a megabyte: see journal/checkpoint-speed.md.
+/// Part of a memory file, mapped so that it can lie on huge pages. A disk takes a huge page in one
+/// request, where small pages need one request a megabyte: see journal/checkpoint-speed.md.
 class Pages {
  public:
-  static constexpr std::size_t kHugeBytes = 2 << 20;
-
   Pages() = default;
-  /// Private zeros.
-  explicit Pages(std::size_t bytes);
-  /// A stretch of a memory file, from a multiple of `kHugeBytes`.
+  /// `offset` is a whole number of huge pages. Throws a WorldError.
   Pages(int file, std::uint64_t offset, std::size_t bytes);
   Pages(Pages&& other) noexcept { *this = std::move(other); }
   Pages& operator=(Pages&& other) noexcept;

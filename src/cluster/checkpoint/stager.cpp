@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
 #include "cluster/checkpoint/streamer.h"
 
 namespace tessel::checkpoint {
@@ -55,23 +54,15 @@ class Origins {
 /// Returns the piece's parts. `memory` has room for `packing::bound` of it, from `offset` on.
 std::vector<Part> copy_piece(int tile, const job::Snapshot::Piece& piece,
                              std::span<std::byte> memory, std::uint64_t offset) {
-  const bool packs = piece.for_each_run && piece.bytes >= kPageBytes;
-  Streamer::Result stored{piece.bytes};
-  if (packs) {
-    Streamer streamer(&memory[offset]);
-    piece.for_each_run([&](std::span<const std::byte> run) { streamer.add(run); });
-    stored = streamer.finish();
-  } else if (piece.bytes > 0) {
-    piece.copy_to(memory.subspan(offset, piece.bytes));
-  }
+  Streamer streamer(&memory[offset]);
+  piece.write_to([&](std::span<const std::byte> run) { streamer.add(run); });
+  const Streamer::Result stored = streamer.finish();
 
   std::vector<Part> parts;
-  for (std::uint64_t at = 0; at == 0 || at < stored.bytes; at += kMaxPartBytes) {
-    Part& part = parts.emplace_back(Part{tile, std::uint32_t(parts.size()), piece.key, offset + at,
-                                         std::min(kMaxPartBytes, stored.bytes - at)});
-    part.hash =
-        packs ? stored.hashes[part.index] : hash_bytes(memory.subspan(part.offset, part.bytes));
-    part.unpacked_bytes = packs ? piece.bytes : 0;
+  for (std::uint64_t at = 0; const std::uint64_t hash : stored.hashes) {
+    parts.push_back({tile, std::uint32_t(parts.size()), piece.key, offset + at,
+                     std::min(kMaxPartBytes, stored.bytes - at), hash, piece.bytes});
+    at += kMaxPartBytes;
   }
   return parts;
 }
@@ -194,7 +185,7 @@ std::vector<job::SavedImage> Stager::images(const Parcel& loaded, TileRun tiles)
     std::span<const std::byte>& bytes = pieces.back().bytes;
     bytes = {bytes.data(), bytes.size() + part.bytes};
     const bool is_last = i + 1 == loaded.parts.size() || loaded.parts[i + 1].index == 0;
-    if (is_last && part.unpacked_bytes > 0) bytes = unpack(bytes, part.unpacked_bytes);
+    if (is_last) bytes = unpack(bytes, part.unpacked_bytes);
   }
   return images;
 }

@@ -59,7 +59,8 @@ Streamer::Result Streamer::finish() {
   std::memcpy(packed_.data() + in_packed_, block_.data(), in_block_);
   in_packed_ += in_block_;
   while (in_packed_ > 0) drain(std::min(in_packed_, kDrainBytes));
-  if (result_.bytes % kMaxPartBytes != 0) result_.hashes.push_back(hasher_.value());
+  if (result_.bytes % kMaxPartBytes != 0 || result_.bytes == 0)
+    result_.hashes.push_back(hasher_.value());
   std::atomic_thread_fence(std::memory_order_seq_cst);  // Such stores are not ordered otherwise.
   return std::move(result_);
 }

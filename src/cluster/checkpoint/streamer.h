@@ -17,7 +17,7 @@ class Streamer {
  public:
   struct Result {
     std::uint64_t bytes = 0;
-    std::vector<std::uint64_t> hashes;  // Of each part.
+    std::vector<std::uint64_t> hashes;  // Of each part. There is at least one.
   };
 
   /// `into` starts on a cache line, and has room for `packing::bound` of all that is added.

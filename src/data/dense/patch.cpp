@@ -1,6 +1,8 @@
 #include "data/dense/patch.h"
 
+#include <algorithm>
 #include <cstring>
+#include <vector>
 
 namespace tessel::dense {
 namespace {
@@ -36,6 +38,21 @@ void copy_nest(const char* from, char* to, const Loop* loops, int depth, std::si
   } else {
     copy_runs<0>(from, to, loop, run_bytes);
   }
+}
+
+/// Cuts `box` until its elements fit in `run`.
+void pack_by_halves(const Patch& from, const Box& box, std::span<std::byte> run,
+                    const ByteSink& sink) {
+  if (const std::size_t bytes = box.size() * from.element_bytes; bytes <= run.size()) {
+    pack(from, box, run.data());
+    return sink(run.first(bytes));
+  }
+  int d = 0;
+  while (box.extent(d) == 1) ++d;
+  Box first = box, second = box;
+  first.high[d] = second.low[d] = box.low[d] + box.extent(d) / 2;
+  pack_by_halves(from, first, run, sink);
+  pack_by_halves(from, second, run, sink);
 }
 
 constexpr Point kForwards = {1, 1, 1, 1, 1, 1};
@@ -83,12 +100,17 @@ void unpack(const void* from, const Patch& to, const Box& box) {
   copy(Patch::packed(from, box, to.element_bytes), to, box);
 }
 
-void for_each_row(const Patch& from, const Box& box,
-                  const std::function<void(std::span<const std::byte>)>& visit) {
+void pack(const Patch& from, const Box& box, std::size_t run_bytes, const ByteSink& sink) {
   if (box.empty()) return;
-  const std::size_t bytes = box.extent(box.rank - 1) * from.element_bytes;
+  const int last = box.rank - 1;
+  const std::size_t row_bytes = last < 0 ? 0 : box.extent(last) * from.element_bytes;
+  if (row_bytes < run_bytes / 16 || from.step[last] != 1) {
+    std::vector<std::byte> run(std::min<std::size_t>(
+        box.size() * from.element_bytes, std::max<std::size_t>(run_bytes, from.element_bytes)));
+    return pack_by_halves(from, box, run, sink);
+  }
   for_each_row(box, [&](const Point& row) {
-    visit({reinterpret_cast<const std::byte*>(from.at(row)), bytes});
+    sink({reinterpret_cast<const std::byte*>(from.at(row)), row_bytes});
   });
 }
 

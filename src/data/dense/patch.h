@@ -5,6 +5,7 @@
 
 #include <cstddef>
 
+#include "base/byte_sink.h"
 #include "data/dense/box.h"
 
 namespace tessel::dense {
@@ -32,9 +33,9 @@ void copy(const Patch& from, const Patch& to, const Box& box);
 /// Copies them to, or from, row-major order without gaps.
 void pack(const Patch& from, const Box& box, void* to);
 void unpack(const void* from, const Patch& to, const Box& box);
-/// Shows `visit` the bytes that `pack` would give, a row at a time. Rows must have no gaps.
-void for_each_row(const Patch& from, const Box& box,
-                  const std::function<void(std::span<const std::byte>)>& visit);
+/// Gives `sink` the same bytes: long rows where they lie, and short ones gathered into runs of
+/// about `run_bytes`.
+void pack(const Patch& from, const Box& box, std::size_t run_bytes, const ByteSink& sink);
 /// Sets them all to the element at `value`.
 void fill(const Patch& to, const Box& box, const void* value);
 

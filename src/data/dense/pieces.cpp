@@ -38,29 +38,15 @@ fs::path folder_of(const files::Location& location, const files::Declared& decla
   return fs::path(location.path + ".pieces").filename() / dataset;
 }
 
-/// Shows `visit` the box's elements in row-major order, about a megabyte at a time.
-void for_each_run(const Tile& tile, const Box& box,
-                  const std::function<void(std::span<const std::byte>)>& visit) {
-  constexpr std::size_t kRunBytes = 1 << 20;
-  Bytes waiting;
-  for_each_row(tile.patch, box, [&](std::span<const std::byte> row) {
-    if (row.size() >= kRunBytes / 4) return visit(row);  // Then all rows are that long.
-    waiting.insert(waiting.end(), row.begin(), row.end());
-    if (waiting.size() < kRunBytes) return;
-    visit(waiting);
-    waiting.clear();
-  });
-  if (!waiting.empty()) visit(waiting);
-}
-
 WrittenTile write_tile(const fs::path& folder, const Tile& tile, const Box& box, const Type& type,
                        Durability durability) {
+  constexpr std::size_t kRunBytes = 2 << 20;  // Each is a write of its own.
   const files::Element element = files::element_of(type);
   WrittenTile written{tile.number, box};
   const files::Declared declared{files::kPieceDataset, type, written.place().count};
   Hasher hasher(hash_text(to_string(type) + files::to_string(declared.shape)));
   Bytes buffer;
-  for_each_run(tile, box, [&](std::span<const std::byte> run) {
+  pack(tile.patch, box, kRunBytes, [&](std::span<const std::byte> run) {
     const std::int64_t count = run.size() / element.bytes;
     for (std::int64_t done = 0, step = 1 + (256 << 10) / element.bytes; done < count;
          done += step) {
@@ -77,7 +63,7 @@ WrittenTile write_tile(const fs::path& folder, const Tile& tile, const Box& box,
                      {.dense = true, .earlier_contents = "", .removes_earlier = false});
   files::Writer writer(location, declared, draft.address());
   std::int64_t done = 0;
-  for_each_run(tile, box, [&](std::span<const std::byte> run) {
+  pack(tile.patch, box, kRunBytes, [&](std::span<const std::byte> run) {
     writer.write_run(done, run.size() / element.bytes, run.data());
     done += run.size() / element.bytes;
   });

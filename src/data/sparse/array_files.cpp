@@ -36,7 +36,6 @@ std::optional<Sorted> read_entries(collectives::Team& team, const files::Locatio
       !is_mostly_zero(collectives::sum_of_all(team, expected), shape))
     return std::nullopt;
 
-  const Recycling recycling;
   EntryList list(size_of(declared.element));
   dense::together(team, [&] {
     reader->read_entries(share, [&](const files::Entries& batch) {

@@ -162,13 +162,19 @@ std::size_t EntryList::image_bytes() const {
          values_.size();
 }
 
-void EntryList::write_image(std::span<std::byte> image) const {
+void EntryList::write_image(const ByteSink& sink) const {
   const std::size_t run_count = runs_.size();
-  auto next = image.begin();
-  for (const std::span<const std::byte> part :
-       {std::span<const std::byte>(std::as_bytes(std::span(&run_count, 1))), std::as_bytes(runs()),
-        std::as_bytes(columns()), std::span(values_)})
-    next = std::ranges::copy(part, next).out;
+  sink(std::as_bytes(std::span(&run_count, 1)));
+  sink(std::as_bytes(runs()));
+  sink(std::as_bytes(columns()));
+  sink(values_);
+}
+
+Bytes EntryList::image() const {
+  Bytes image;
+  image.reserve(image_bytes());
+  write_image([&](auto run) { image.insert(image.end(), run.begin(), run.end()); });
+  return image;
 }
 
 EntryList EntryList::from_image(std::span<const std::byte> image, std::size_t element_bytes) {

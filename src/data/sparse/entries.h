@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/byte_sink.h"
 #include "base/copying.h"
 #include "base/types/type.h"
 #include "data/dense/affine.h"
@@ -163,7 +164,8 @@ class EntryList {
 
   /// The list as plain bytes, and back. An image whose counts do not fit it is a WorldError.
   std::size_t image_bytes() const;
-  void write_image(std::span<std::byte> image) const;
+  void write_image(const ByteSink& sink) const;
+  Bytes image() const;
   static EntryList from_image(std::span<const std::byte> image, std::size_t element_bytes);
 
  private:

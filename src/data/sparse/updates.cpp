@@ -195,14 +195,13 @@ std::size_t Updates::image_bytes(int tile) const {
          values.size();
 }
 
-void Updates::write_image(int tile, std::span<std::byte> image) const {
+void Updates::write_image(int tile, const ByteSink& sink) const {
   const auto& [positions, values, runs] = tiles[tile];
   const std::int64_t head[] = {std::int64_t(collisions), turns, std::ssize(runs)};
-  auto next = image.begin();
-  for (const std::span<const std::byte> part :
-       {std::span<const std::byte>(std::as_bytes(std::span(head))), std::as_bytes(std::span(runs)),
-        std::as_bytes(std::span(positions)), std::span(values)})
-    next = std::ranges::copy(part, next).out;
+  sink(std::as_bytes(std::span(head)));
+  sink(std::as_bytes(std::span(runs)));
+  sink(std::as_bytes(std::span(positions)));
+  sink(values);
 }
 
 void Updates::add_tile_from(std::span<const std::byte> image, std::size_t element_bytes) {

@@ -40,7 +40,7 @@ struct Updates {
 
   /// One tile's share as plain bytes, and back.
   std::size_t image_bytes(int tile) const;
-  void write_image(int tile, std::span<std::byte> image) const;
+  void write_image(int tile, const ByteSink& sink) const;
   void add_tile_from(std::span<const std::byte> image, std::size_t element_bytes);
 };
 

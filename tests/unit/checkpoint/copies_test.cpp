@@ -57,17 +57,12 @@ class Copies : public testing::Test {
       for (int tile : {2 * worker, 2 * worker + 1}) {
         auto& pieces = snapshot.images.emplace_back(tile).pieces;
         for (const auto& [key, value] : state_[tile]) {
-          pieces.push_back({key, value.version, value.bytes.size(), [&value](auto into) {
-                              std::ranges::copy(std::as_bytes(std::span(value.bytes)),
-                                                into.begin());
+          const auto bytes = std::as_bytes(std::span(value.bytes));
+          const std::size_t step = key % 2 == 1 ? bytes.size() : 3001;
+          pieces.push_back({key, value.version, bytes.size(), [=](const ByteSink& sink) {
+                              for (std::size_t at = 0; at < bytes.size(); at += step)
+                                sink(bytes.subspan(at, std::min(step, bytes.size() - at)));
                             }});
-          if (key % 2 == 1) continue;
-          pieces.back().for_each_run = [bytes =
-                                            std::as_bytes(std::span(value.bytes))](auto& visit) {
-            for (std::size_t at = 0; at < bytes.size(); at += 3001) {
-              visit(bytes.subspan(at, std::min<std::size_t>(3001, bytes.size() - at)));
-            }
-          };
         }
       }
       Parcel parcel = stagers_[worker].stage(iteration, snapshot);

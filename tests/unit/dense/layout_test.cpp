@@ -174,15 +174,5 @@ TEST(Array, AlignsRowsThatHaveGhostsAndPacksThoseThatHaveNone) {
   EXPECT_EQ(plain.tile(0).patch.step[0], 100);
 }
 
-TEST(Buffer, IsZeroedEvenWhenItIsUsedAgain) {
-  for (std::size_t bytes : {100, 100'000, 5'000'000}) {
-    for (int use = 0; use < 3; ++use) {
-      const Buffer buffer(bytes, Buffer::Start::zeros);
-      EXPECT_EQ(std::count(buffer.data(), buffer.data() + bytes, 0), std::ptrdiff_t(bytes));
-      std::memset(buffer.data(), 1, bytes);
-    }
-  }
-}
-
 }  // namespace
 }  // namespace tessel::dense

@@ -14,7 +14,9 @@ std::vector<std::int64_t> carry(Keepsakes& from, std::int64_t logged, Keepsakes&
   std::deque<std::vector<std::byte>> memory;
   job::SavedImage saved{0, {{.key = 4}}};
   for (const auto& piece : image.pieces) {
-    piece.copy_to(memory.emplace_back(piece.bytes));
+    piece.write_to([&bytes = memory.emplace_back()](auto run) {
+      bytes.insert(bytes.end(), run.begin(), run.end());
+    });
     saved.pieces.push_back({piece.key, memory.back()});
   }
   std::vector<std::int64_t> numbers;

@@ -50,9 +50,9 @@ class Recorder : public job::Host {
           std::filesystem::create_hard_link(stored->second, file);
           continue;
         }
-        std::string bytes(piece.bytes, '\0');
-        piece.copy_to(std::as_writable_bytes(std::span(bytes)));
-        std::ofstream(file) << bytes;
+        std::ofstream out(file);
+        piece.write_to(
+            [&](auto run) { out.write(reinterpret_cast<const char*>(run.data()), run.size()); });
       }
     }
   }

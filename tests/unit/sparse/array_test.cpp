@@ -55,9 +55,7 @@ TEST(SparseArray, IsTheSameAfterBeingAnOperatorADenseArrayOrAnImage) {
       array.as_operator(team, registry);
       Sorted sorted = array.sorted(team);
       for (EntryList& list : sorted.tiles) {
-        Bytes image(list.image_bytes());
-        list.write_image(image);
-        list = EntryList::from_image(image, sizeof(double));
+        list = EntryList::from_image(list.image(), sizeof(double));
       }
       EXPECT_TRUE(all_of(team, sorted) == expected);
 

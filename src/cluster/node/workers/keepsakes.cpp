@@ -1,7 +1,5 @@
 #include "cluster/node/workers/keepsakes.h"
 
-#include <cstring>
-
 #include "base/encoding.h"
 
 namespace tessel::node {
@@ -11,9 +9,8 @@ constexpr std::uint64_t kFirstKey = ~std::uint64_t{0} << 32;
 constexpr std::size_t kSealedBytes = 16 << 10;
 
 job::Snapshot::Piece piece_of(std::uint64_t key, std::uint64_t version, const std::string& bytes) {
-  return {key, version, bytes.size(), [&bytes](std::span<std::byte> into) {
-            std::memcpy(into.data(), bytes.data(), bytes.size());
-          }};
+  return {key, version, bytes.size(),
+          [&bytes](const ByteSink& sink) { sink(std::as_bytes(std::span(bytes))); }};
 }
 
 template <class T>

@@ -80,7 +80,6 @@ std::string describe_layout(const dense::Layout& layout) {
 Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
                    std::optional<Policy> forced)
     : element_bytes_(size_of(matrix.element)) {
-  const Recycling recycling;
   const bool has_huge = has_huge_entries(matrix);
   Placement placement = place(team, matrix, registry, forced);
   policy_ = placement.policy;

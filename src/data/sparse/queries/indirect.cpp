@@ -162,8 +162,7 @@ std::vector<EntryList> fetch_rows(Team& team, const Sorted& source,
         run = std::ranges::lower_bound(run, list.runs().end(), row, {}, &EntryList::Run::row);
       if (run->row == row) rows.append(list, *run);
     }
-    rows.write_image(
-        replies.emplace_back(request.to, request.from, Bytes(rows.image_bytes())).bytes);
+    replies.emplace_back(request.to, request.from, rows.image());
   }
   std::vector fetched(team.own_tiles().size(), EntryList(size_of(source.element)));
   for (const Letter& reply : deliver(team, std::move(replies))) {
