@@ -83,4 +83,13 @@ to 900, no process reported a race, a bad address or undefined behaviour. Not ev
 
 That fork was a real hazard, since the child could inherit a lock that another thread held. A dead zygote is now replaced by running the program
 afresh (2fd360e). With that change the storms pass under TSan, and the storms and cuts under ASan; the whole suite was not run again under either.
-The failed cut had the right answer, but a process was still there 120 s after the job. Why is not known, and it has not been seen again.
+The failed cut had the right answer, but a process was still there 120 s after the job. It has not been seen again, so the cause is inferred: a coordinator whose
+client has once been silent for 5 s stays for `ticks::long_linger` after the job, in case the client was only frozen. That is 120 s, exactly as long as the test waits,
+and a sanitized client at such a load can well be silent for so long. The wait is meant.
+
+## What the suite left behind
+A `slurmstepd` once outlived the suite. Tests find their processes by a mark in the environment, and that daemon's has none, so one whose `slurmd` had been
+killed was never found. It is now known by the log that it holds open. And `scripts/test` runs under a subreaper (`tests/support/leaves_nothing.py`), which inherits every orphan and fails the run if there is one.
+
+Three tests once failed together at a load of 1,300, with false alarms, during 46 s in which the kernel blocked all listing of network interfaces. UCX listed them
+in every worker of every epoch, which would have made new workers look frozen; that too is inferred, as the spell could not be brought back. TCP no longer goes through UCX, and only a node or a client lists them, as it starts.

@@ -12,7 +12,7 @@ from expectations import Expectations
 from support import events_in
 
 HERE = Path(__file__).parent
-PROGRAMS = [path for path in sorted(HERE.glob("*/*.tsl")) if path.parent.name != "lib"]
+PROGRAMS = [path for path in sorted(HERE.rglob("*.tsl")) if "lib" not in path.relative_to(HERE).parts]
 MORE_TILES_THAN_ELEMENTS = 120
 
 

@@ -114,9 +114,14 @@ class Tessel:
         mark, found = self.environment["TESSEL_TEST_MARK"].encode(), {}
         for path in Path("/proc").glob("[0-9]*"):
             with suppress(OSError):
-                if mark in (path / "environ").read_bytes():
-                    found[int(path.name)] = (path / "comm").read_text().strip()
+                name = (path / "comm").read_text().strip()
+                if mark in (path / "environ").read_bytes() or (name == "slurmstepd" and self._has_open(path)):
+                    found[int(path.name)] = name
         return found
+
+    def _has_open(self, process):
+        """Slurm's step daemon writes its title over its environment, but keeps its log open here."""
+        return any(Path(os.readlink(fd)).is_relative_to(self.directory) for fd in (process / "fd").iterdir())
 
     def kill_all(self):
         while living := self.processes():
