@@ -6,7 +6,7 @@
 #include "base/kernel/rows.h"
 #include "comm/collectives/setup.h"
 #include "data/sparse/convert.h"
-#include "data/sparse/queries/indirect.h"
+#include "data/sparse/queries/look_up.h"
 #include "data/sparse/queries/matrix_product.h"
 #include "runtime/operand.h"
 #include "runtime/patterns.h"

@@ -6,7 +6,7 @@
 
 #include "comm/collectives/setup.h"
 #include "data/dense/transfer.h"
-#include "data/sparse/queries/indirect.h"
+#include "data/sparse/queries/look_up.h"
 #include "runtime/operand.h"
 #include "runtime/survey.h"
 

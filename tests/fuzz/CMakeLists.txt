@@ -3,8 +3,8 @@
 #     -DTESSEL_SANITIZE=fuzzer-no-link,address,undefined
 #   ninja -C build/fuzz files_fuzz && build/fuzz/bin/files_fuzz CORPUS_DIRECTORY
 
-# workers_fuzz takes only these files of `reductions` and `sparse`: Clang 14 cannot compile them all.
-set(formats reductions/piece.cpp sparse/entries.cpp sparse/large_vector.cpp sparse/ship.cpp)
+# workers_fuzz takes only these files of `sparse`: Clang 14 cannot compile them all.
+set(formats sparse/entries.cpp sparse/large_vector.cpp)
 list(TRANSFORM formats PREPEND ${PROJECT_SOURCE_DIR}/src/data/)
 add_library(tessel_workers STATIC ${formats})
 target_link_libraries(tessel_workers PUBLIC tessel_dense)

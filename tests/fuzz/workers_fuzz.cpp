@@ -6,8 +6,7 @@
 
 #include "base/errors.h"
 #include "comm/collectives/framing.h"
-#include "data/reductions/piece.h"
-#include "data/sparse/ship.h"
+#include "comm/scatter/piece.h"
 #include "data/sparse/shipment.h"
 
 namespace {
@@ -34,14 +33,16 @@ void routed_parcels(const Bytes& message, int ranks) {
 }
 
 void pieces(const Bytes& message, std::size_t bytes) {
-  const std::vector<std::size_t> state_bytes{bytes, 8, 1 << 20};
-  std::vector<reductions::Piece> pieces;
-  reductions::decode(message, state_bytes, pieces);
-  for (const reductions::Piece& piece : pieces) {
-    touch(piece.states, piece.label.count * state_bytes[piece.label.reduction]);
+  const scatter::PieceFormat format{{1 << 30, 1}, {bytes, 8, 1 << 20}};
+  std::vector<scatter::Piece> pieces;
+  format.read(message, pieces);
+  std::size_t total = 0;
+  for (const scatter::Piece& piece : pieces) {
+    touch(piece.elements, piece.label.count * format.element_bytes[piece.label.reduction]);
     if (!piece.is_dense()) touch(piece.offsets, piece.label.count * sizeof *piece.offsets);
+    total += format.bytes_of(piece);
   }
-  if (reductions::encoded_size(pieces, state_bytes) != message.size()) std::abort();
+  if (total != message.size()) std::abort();
 }
 
 /// A notice may claim any amount of memory, so those here are small. Parcels are words that are
@@ -66,15 +67,14 @@ void shipment(FuzzedDataProvider& input, std::size_t element_bytes) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   FuzzedDataProvider input(data, size);
-  const int kind = input.ConsumeIntegralInRange(0, 5), number = input.ConsumeIntegralInRange(0, 24);
+  const int kind = input.ConsumeIntegralInRange(0, 4), number = input.ConsumeIntegralInRange(0, 24);
   const auto message = [&] { return input.ConsumeRemainingBytes<std::byte>(); };
   try {
     if (kind == 0) routed_parcels(message(), number);
     if (kind == 1) collectives::read_gathered(message(), number);
     if (kind == 2) pieces(message(), number);
     if (kind == 3) touch(sparse::EntryList::from_image(message(), number));
-    if (kind == 4) sparse::Letter::in(message());
-    if (kind == 5) shipment(input, number);
+    if (kind == 4) shipment(input, number);
   } catch (const WorldError&) {
   }
   return 0;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "comm/collectives/forwarding.h"
 #include "comm/collectives/framing.h"
-#include "comm/collectives/routes.h"
 
 namespace tessel::collectives {
 namespace {
@@ -11,42 +11,21 @@ namespace {
 using transport::Buffer;
 using Label = RoutedParcel::Label;
 
-void send_items(transport::Endpoint& endpoint, Rank to, transport::Tag tag,
-                std::span<const RoutedParcel> items) {
-  std::size_t bytes = 0;
-  for (const RoutedParcel& item : items) bytes += sizeof(Label) + item.label.carried_bytes();
-  Buffer message = endpoint.allocate(to, bytes);
-  std::byte* at = message.data();
-  for (const RoutedParcel& item : items) {
-    std::memcpy(at, &item.label, sizeof(Label));
-    at = std::copy_n(item.bytes, item.label.carried_bytes(), at + sizeof(Label));
+struct ParcelFormat {
+  Rank rank_of(const RoutedParcel& item) const { return item.label.to; }
+  std::size_t bytes_of(const RoutedParcel& item) const {
+    return sizeof(Label) + item.label.carried_bytes();
   }
-  endpoint.send(to, tag, std::move(message));
-}
+  void write(const RoutedParcel& item, std::byte* to) const {
+    std::memcpy(to, &item.label, sizeof(Label));
+    std::copy_n(item.bytes, item.label.carried_bytes(), to + sizeof(Label));
+  }
+  void read(std::span<const std::byte> message, std::vector<RoutedParcel>& items) const {
+    read_routed(message, ranks, items);
+  }
 
-/// Passes items on to whoever in the stage's group looks after their ranks, and replaces them with
-/// those that this worker looks after. Their bytes then lie in the messages returned.
-std::vector<Buffer> forward(Team& team, const Stage& stage, transport::Tag tag,
-                            std::vector<RoutedParcel>& items) {
-  const auto destination = [](const RoutedParcel& item) -> std::size_t { return item.label.to; };
-  std::ranges::stable_sort(items, {}, destination);
-  const Run customers = stage.customers();
-  auto next = items.begin();
-  for (int customer = customers.begin; customer < customers.end; ++customer) {
-    const Share ranks = share_of(stage.group, customer, team.size());
-    const auto end = std::ranges::lower_bound(next, items.end(), ranks.end, {}, destination);
-    send_items(team.endpoint(), customer, tag, {std::exchange(next, end), end});
-  }
-  items.clear();
-  std::vector<Buffer> messages;
-  for (int subgroup = 0; subgroup < std::ssize(stage.subgroups); ++subgroup) {
-    const Run suppliers = stage.suppliers_in(subgroup);
-    for (int supplier = suppliers.begin; supplier < suppliers.end; ++supplier)
-      read_routed(messages.emplace_back(team.endpoint().receive(supplier, tag)).bytes(),
-                  team.size(), items);
-  }
-  return messages;
-}
+  int ranks;
+};
 
 }  // namespace
 
@@ -64,7 +43,8 @@ void all_to_all(Team& team, std::span<const ParcelView> parcels,
   }
 
   std::vector<Buffer> messages;
-  for (const Stage& stage : team.routes().stages()) messages = forward(team, stage, routed, items);
+  for (const Stage& stage : team.routes().stages())
+    messages = forward(team, stage, routed, ParcelFormat{team.size()}, items);
 
   for (const auto& [label, bytes] : items) {
     const Buffer message =

@@ -168,24 +168,44 @@ std::span<const Moves::Move> Moves::of_group(std::size_t group) const {
 
 void Moves::run(std::size_t group, const Combiner& combiner, char* const* rows,
                 char* subject) const {
-  thread_local Buffer scratch;
-  const std::size_t bytes = combiner.element_bytes;
-  // The gap keeps equal indices of different registers out of one cache set.
-  const std::size_t stride = (register_elements_ * bytes / kLine + 5) * kLine;
-  scratch.reserve(scratch_registers_ * stride);
-  const auto find = [&](const Operand& operand) -> Elements {
-    char* const row = operand.row >= 0 ? rows[operand.row]
-                      : operand.row == register_row(0)
-                          ? subject
-                          : scratch.data() + (~operand.row - 1) * stride;
-    if (operand.is_listed) return {row, &lists_[operand.first]};
-    return {row + operand.first * bytes};
-  };
-  for (const auto& [action, count, from, to] : of_group(group)) {
-    if (action == Action::copy) copy(find(to), find(from), count, bytes);
-    if (action == Action::append) append(combiner, find(to), find(from), count, to.row == from.row);
-    if (action == Action::zero) std::memset(find(to).start, 0, count * bytes);
+  const Mover mover(combiner, rows, subject, scratch_registers_, register_elements_);
+  for (const Move& move : of_group(group)) {
+    const auto selection = [&](const Operand& operand) -> Selection {
+      if (operand.is_listed) return {operand.row, 0, {&lists_[operand.first], move.count}};
+      return {operand.row, operand.first};
+    };
+    mover.add(move.action, selection(move.from), selection(move.to), move.count);
   }
+}
+
+Mover::Mover(const Combiner& combiner, char* const* rows, char* subject, int registers,
+             Index elements)
+    : combiner_(combiner),
+      rows_(rows),
+      subject_(subject),
+      // The gap keeps equal indices of different registers out of one cache set.
+      stride_((elements * combiner.element_bytes / kLine + 5) * kLine) {
+  thread_local Buffer scratch;
+  scratch.reserve(registers * stride_);
+  scratch_ = scratch.data();
+}
+
+void Mover::add(Moves::Action action, const Selection& from, const Selection& to,
+                std::size_t count) const {
+  using enum Moves::Action;
+  const std::size_t bytes = combiner_.element_bytes;
+  const auto find = [&](const Selection& selection) -> Elements {
+    char* const row = selection.row >= 0 ? rows_[selection.row]
+                      : selection.row == register_row(0)
+                          ? subject_
+                          : scratch_ + (~selection.row - 1) * stride_;
+    return {row + selection.first * bytes,
+            selection.list.empty() ? nullptr : selection.list.data()};
+  };
+  if (count == 0) return;
+  if (action == copy) scatter::copy(find(to), find(from), count, bytes);
+  if (action == append) scatter::append(combiner_, find(to), find(from), count, to.row == from.row);
+  if (action == zero) std::memset(find(to).start, 0, count * bytes);
 }
 
 }  // namespace tessel::scatter

@@ -88,4 +88,19 @@ class Moves {
   Index register_elements_ = 0;
 };
 
+/// Makes moves at once. A thread may have only one at a time, since they share their scratch.
+class Mover {
+ public:
+  /// `subject` is register 0, and each of the other `registers` has room for so many `elements`.
+  Mover(const Combiner& combiner, char* const* rows, char* subject, int registers, Index elements);
+  void add(Moves::Action action, const Selection& from, const Selection& to,
+           std::size_t count) const;
+
+ private:
+  const Combiner& combiner_;
+  char* const* rows_;
+  char *subject_, *scratch_;
+  std::size_t stride_;
+};
+
 }  // namespace tessel::scatter

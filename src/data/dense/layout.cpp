@@ -195,6 +195,26 @@ Box Layout::box(TileId tile) const {
   return box;
 }
 
+std::int64_t Layout::size_before(TileId tile) const {
+  Box box = region_.box();
+  if (tile == tiles()) return box.size();
+  std::int64_t before = 0;
+  for (int node = 0; tile > 0;) {
+    const Cut& cut = cuts_[node];
+    if (tile < cut.left_tiles) {
+      box.high[cut.dimension] = cut.position;
+      node += 1;
+    } else {
+      before += box.size();
+      box.low[cut.dimension] = cut.position;
+      before -= box.size();
+      node += cut.left_tiles;
+      tile -= cut.left_tiles;
+    }
+  }
+  return before;
+}
+
 void Layout::for_each_overlap(const Box& box,
                               const std::function<void(TileId, const Box&)>& visit) const {
   const Box inside = intersection(box, region_.box());

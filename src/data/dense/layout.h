@@ -65,6 +65,8 @@ class Layout {
   std::vector<Departure> departures() const;
 
   Box box(TileId tile) const;
+  /// How many positions the tiles before this one have. It may be the one after the last.
+  std::int64_t size_before(TileId tile) const;
   /// The tile that has `position`, or the nearest if it is outside the region.
   TileId owner(const Point& position) const {
     int first = 0;

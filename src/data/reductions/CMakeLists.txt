@@ -1,1 +1,1 @@
-tessel_component(reductions tessel_dense tessel_collectives tessel_plan)
+tessel_component(reductions tessel_dense tessel_scatter tessel_plan)

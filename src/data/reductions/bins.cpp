@@ -2,29 +2,37 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 namespace tessel::reductions {
 
-Bins::Bins(dense::SharedLayout layout) : layout_(std::move(layout)), first_key_{0}, first_bin_{0} {
-  for (TileId tile = 0; tile < layout_->tiles(); ++tile) {
-    const std::int64_t keys = layout_->box(tile).size();
-    first_key_.push_back(first_key_.back() + keys);
-    first_bin_.push_back(first_bin_.back() + dense::divide_up(keys, kKeys));
-  }
+Bins::Bins(dense::SharedLayout layout)
+    : layout_(std::move(layout)), keys_(layout_->region().size()) {
+  count_ = first_bin(layout_->tiles());
+  if (layout_->tiles() > kMostIndexedTiles) return;
+  for (TileId tile = 0; tile <= layout_->tiles(); ++tile) first_bins_.push_back(first_bin(tile));
   index_segments();
 }
 
-TileId Bins::tile_of(std::int64_t bin) const {
-  return static_cast<int>(std::ranges::upper_bound(first_bin_, bin) - first_bin_.begin()) - 1;
+/// The second term grows with each tile that has a key, which makes room for its last, short bin.
+std::int64_t Bins::first_bin(TileId tile) const {
+  if (tile < std::ssize(first_bins_)) return first_bins_[tile];
+  const std::int64_t before = layout_->size_before(tile);
+  return before / kKeys + std::min<std::int64_t>(tile, before);
 }
 
-void Bins::find_stretches(std::int64_t bin, std::vector<Stretch>& stretches) const {
-  const TileId tile = tile_of(bin);
-  const std::int64_t first = (bin - first_bin_[tile]) * kKeys,
-                     count = std::min(kKeys, keys_in(tile) - first);
-  if (layout_->is_ordered()) return stretches.assign({{first_key_[tile] + first, count, 0}});
+Piece::Label Bins::label(std::int64_t bin) const {
+  const TileId tile = *std::ranges::partition_point(std::views::iota(0, layout_->tiles()),
+                                                    [&](int t) { return first_bin(t + 1) <= bin; });
+  return {.owner = tile, .block = std::int32_t(bin - first_bin(tile))};
+}
+
+void Bins::find_stretches(const Piece::Label& bin, std::vector<Stretch>& stretches) const {
+  const dense::Box all = layout_->region().box(), box = layout_->box(bin.owner);
+  const std::int64_t first = bin.block * kKeys, count = std::min(kKeys, box.size() - first);
+  if (count > 0 && layout_->is_ordered())
+    return stretches.assign({{all.offset_of(box.low) + first, count, 0}});
   stretches.clear();
-  const dense::Box all = layout_->region().box(), box = layout_->box(tile);
   for (std::int64_t done = 0; done < count; done += stretches.back().count) {
     const dense::Point start = box.position_at(first + done);
     const std::int64_t rest_of_row = box.high[box.rank - 1] - start[box.rank - 1];
@@ -37,13 +45,13 @@ void Bins::index_segments() {
   const dense::Box all = layout_->region().box();
   std::int64_t rows = 0;
   for (TileId tile = 0; tile < layout_->tiles(); ++tile) {
-    if (keys_in(tile) == 0) continue;
-    std::int64_t located = first_bin_[tile] * kKeys;
+    const dense::Box box = layout_->box(tile);
+    if (box.empty()) continue;
+    std::int64_t located = first_bin(tile) * kKeys;
     if (layout_->is_ordered()) {
-      segments_.push_back({first_key_[tile + 1], located - first_key_[tile]});
+      segments_.push_back({all.offset_of(box.low) + box.size(), located - all.offset_of(box.low)});
       continue;
     }
-    const dense::Box box = layout_->box(tile);
     const std::int64_t length = box.extent(box.rank - 1);
     if ((rows += box.size() / length) > kMostRows) {
       segments_ = std::vector<Segment>();
@@ -66,12 +74,16 @@ void Bins::index_segments() {
 
 void Bins::locate_by_layout(std::span<std::int64_t> keys) const {
   const dense::Box all = layout_->region().box();
-  TileId tile = 0;  // A key is often near the one before.
-  dense::Box box = layout_->box(tile);
+  dense::Box box = layout_->box(0);  // A key is often near the one before.
+  std::int64_t located = 0;
   for (std::int64_t& key : keys) {
     const dense::Point position = all.position_at(key);
-    if (!box.contains(position)) box = layout_->box(tile = layout_->owner(position));
-    key = first_bin_[tile] * kKeys + box.offset_of(position);
+    if (!box.contains(position)) {
+      const TileId tile = layout_->owner(position);
+      box = layout_->box(tile);
+      located = first_bin(tile) * kKeys;
+    }
+    key = located + box.offset_of(position);
   }
 }
 

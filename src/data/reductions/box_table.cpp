@@ -61,11 +61,14 @@ class BoxTable : public Table {
     std::int64_t last_bin = -1;
     const auto add_stretch = [&](std::int64_t begin, std::int64_t length) {
       for (const std::int64_t end = begin + length; begin < end;) {
-        const std::int64_t bin = bins_->first_bin(tile) + begin / Bins::kKeys;
+        const std::int64_t bin = begin / Bins::kKeys;
         const auto first = static_cast<std::int32_t>(begin % Bins::kKeys);
         const std::int64_t count = std::min(end - begin, Bins::kKeys - first);
         if (bin != std::exchange(last_bin, bin))
-          pieces.push_back({{.bin = bin, .first = dense ? first : -1}, offsets, states});
+          pieces.push_back(
+              {{.owner = tile, .block = std::int32_t(bin), .first = dense ? first : -1},
+               offsets,
+               states});
         pieces.back().label.count += count;
         if (!dense)
           for (std::int64_t i = 0; i < count; ++i) *offsets++ = first + i;

@@ -6,6 +6,7 @@
 
 #include "comm/collectives/packing.h"
 #include "comm/collectives/setup.h"
+#include "comm/scatter/one_off.h"
 #include "comm/transport/message_reader.h"
 #include "data/dense/box.h"
 
@@ -64,95 +65,68 @@ void carry_in_order(collectives::Team& team, const Operation& operation, Lines l
   }
 }
 
-/// Deals runs to tiles by where they start, and brings their states back. On the way a run is its
-/// start and then its state.
-class Dealer {
- public:
-  Dealer(collectives::Team& team, std::size_t state_bytes, Lines lines)
-      : team_(team),
-        state_bytes_(state_bytes),
-        run_bytes_(sizeof(std::int64_t) + state_bytes),
-        per_tile_(dense::divide_up(lines.elements, team.tiles())) {}
-
-  std::vector<Runs> deal(std::vector<Runs>& runs) {
-    std::map<int, collectives::Bytes> by_rank;
-    for_each_run(runs, [&](int rank, std::int64_t start, char* state) {
-      collectives::Bytes& bytes = by_rank[rank];
-      bytes.resize(bytes.size() + run_bytes_);
-      std::byte* run = bytes.data() + bytes.size() - run_bytes_;
-      std::memcpy(run, &start, sizeof start);
-      std::memcpy(run + sizeof start, state, state_bytes_);
-    });
-    for (auto& [rank, bytes] : by_rank) parcels_.push_back({rank, std::move(bytes)});
-    parcels_ = collectives::all_to_all(team_, std::move(parcels_));
-
-    for (collectives::Parcel& parcel : parcels_) {
-      transport::expect_framed(parcel.bytes.size() % run_bytes_ == 0, kWhat);
-      for (std::size_t at = 0; at < parcel.bytes.size(); at += run_bytes_) {
-        Held& held = held_.emplace_back(0, parcel.bytes.data() + at + sizeof(std::int64_t));
-        std::memcpy(&held.start, &parcel.bytes[at], sizeof held.start);
-      }
-    }
-    std::ranges::sort(held_, {}, &Held::start);
-    std::vector<Runs> dealt(runs.size());
-    for (const auto [start, state] : held_) {
-      Runs& of_tile = dealt[start / per_tile_ - team_.own_tiles().begin];
-      of_tile.starts.push_back(start);
-      const char* first = reinterpret_cast<const char*>(state);
-      of_tile.states.insert(of_tile.states.end(), first, first + state_bytes_);
-    }
-    return dealt;
-  }
-
-  void bring_back(std::vector<Runs>& dealt, std::vector<Runs>& runs) {
-    auto held = held_.begin();
-    for_each_run(dealt, [&](int, std::int64_t, char* state) {
-      std::memcpy(held++->state, state, state_bytes_);
-    });
-    parcels_ = collectives::all_to_all(team_, std::move(parcels_));
-    std::map<int, transport::MessageReader> readers;
-    for (const auto& [rank, bytes] : parcels_) readers.try_emplace(rank, bytes, kWhat);
-    for_each_run(runs, [&](int rank, std::int64_t, char* state) {
-      const auto reader = readers.find(rank);
-      transport::expect_framed(reader != readers.end(), kWhat);
-      const std::byte* run = reader->second.take_bytes(run_bytes_).data();
-      std::memcpy(state, run + sizeof(std::int64_t), state_bytes_);
-    });
-  }
-
- private:
-  static constexpr const char* kWhat = "a scan's carry";
-
-  struct Held {
-    std::int64_t start;
-    std::byte* state;  // In `parcels_`.
-  };
-
-  /// Calls `visit(the rank to which it is dealt, start, state)`.
-  template <class Visit>
-  void for_each_run(std::vector<Runs>& runs, Visit visit) const {
-    for (auto& [starts, states] : runs)
-      for (std::size_t i = 0; i < starts.size(); ++i)
-        visit(team_.owner_of(static_cast<int>(starts[i] / per_tile_)), starts[i],
-              states.data() + i * state_bytes_);
-  }
-
-  collectives::Team& team_;
-  std::size_t state_bytes_, run_bytes_;
-  std::int64_t per_tile_;
-  std::vector<collectives::Parcel> parcels_;
-  std::vector<Held> held_;
+/// A run on its way to the tile that its start is dealt to, and back.
+struct DealtRun {
+  std::int64_t start;
+  char* state;
 };
+
+/// A request is some runs' starts and then their states. Its answer is their carries.
+void answer_in_order(collectives::Team& team, const Operation& operation, Lines lines,
+                     std::int64_t per_tile, std::span<collectives::Parcel> requests) {
+  const std::size_t bytes = operation.state_bytes(), run_bytes = sizeof(std::int64_t) + bytes;
+  std::vector<DealtRun> all;
+  for (collectives::Parcel& request : requests) {
+    transport::expect_framed(request.bytes.size() % run_bytes == 0, "a scan's runs");
+    const auto starts = request.as<std::int64_t>().first(request.bytes.size() / run_bytes);
+    char* state = reinterpret_cast<char*>(request.bytes.data()) + starts.size_bytes();
+    for (const std::int64_t start : starts)
+      all.push_back({start, std::exchange(state, state + bytes)});
+  }
+  std::ranges::sort(all, {}, &DealtRun::start);
+  std::vector<Runs> dealt(team.own_tiles().size());
+  for (const auto [start, state] : all) {
+    Runs& of_tile = dealt[start / per_tile - team.own_tiles().begin];
+    of_tile.starts.push_back(start);
+    of_tile.states.insert(of_tile.states.end(), state, state + bytes);
+  }
+  carry_in_order(team, operation, lines, dealt);
+  for (auto run = all.begin(); const auto& [starts, carries] : dealt)
+    for (std::size_t i = 0; i < starts.size(); ++i)
+      std::memcpy(run++->state, carries.data() + i * bytes, bytes);
+  for (auto& [rank, answer] : requests)
+    answer.erase(answer.begin(), answer.end() - answer.size() / run_bytes * bytes);
+}
 
 }  // namespace
 
 void find_carries(collectives::Team& team, const Operation& operation, Lines lines, bool in_order,
                   std::vector<Runs>& runs) {
   if (in_order) return carry_in_order(team, operation, lines, runs);
-  Dealer dealer(team, operation.state_bytes(), lines);
-  std::vector<Runs> dealt = dealer.deal(runs);
-  carry_in_order(team, operation, lines, dealt);
-  dealer.bring_back(dealt, runs);
+  const std::size_t bytes = operation.state_bytes();
+  const std::int64_t per_tile = dense::divide_up(lines.elements, team.tiles());
+  std::map<int, std::vector<DealtRun>> by_rank;
+  for (auto& [starts, states] : runs)
+    for (std::size_t i = 0; i < starts.size(); ++i)
+      by_rank[team.owner_of(starts[i] / per_tile)].push_back(
+          {starts[i], states.data() + i * bytes});
+
+  std::vector<collectives::Parcel> requests;
+  for (const auto& [rank, theirs] : by_rank) {
+    requests.push_back({rank, collectives::Bytes(theirs.size() * (sizeof(std::int64_t) + bytes))});
+    std::byte* next = requests.back().bytes.data();
+    for (const DealtRun& run : theirs)
+      next = std::ranges::copy(std::as_bytes(std::span(&run.start, 1)), next).out;
+    for (const DealtRun& run : theirs)
+      std::memcpy(std::exchange(next, next + bytes), run.state, bytes);
+  }
+  scatter::fetch_once(team, requests,
+                      std::bind_front(answer_in_order, std::ref(team), operation, lines, per_tile));
+  for (const auto& [rank, answer] : requests) {
+    transport::MessageReader carries(answer, "a scan's carries");
+    for (const DealtRun& run : by_rank[rank])
+      std::memcpy(run.state, carries.take_bytes(bytes).data(), bytes);
+  }
 }
 
 }  // namespace tessel::reductions

@@ -14,7 +14,9 @@ class FullTable : public Table {
  public:
   void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
     for (std::int64_t bin = 0; bin < bins_->count(); ++bin) {
-      bins_->find_stretches(bin, stretches_);
+      const Piece::Label label = bins_->label(bin);
+      bins_->find_stretches(label, stretches_);
+      if (stretches_.empty()) continue;
       const std::size_t keys = stretches_.back().offset + stretches_.back().count,
                         bytes = identity_.size();
       const std::size_t enough = 1 + keys * bytes / (bytes + kListingBytes);
@@ -22,7 +24,8 @@ class FullTable : public Table {
       if (changed_.empty()) continue;
       pieces.push_back(changed_.size() < enough ? listed_piece(arena)
                                                 : dense_piece(operation, keys, arena));
-      pieces.back().label.bin = bin;
+      pieces.back().label.owner = label.owner;
+      pieces.back().label.block = label.block;
     }
   }
 

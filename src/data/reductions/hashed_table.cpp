@@ -20,9 +20,9 @@ std::vector<Piece::Label> sort_by_bin(const Bins& bins, std::span<const std::int
     std::vector<std::uint32_t> order(located.size());
     std::iota(order.begin(), order.end(), 0);
     std::ranges::sort(order, {}, [&](std::uint32_t i) { return located[i]; });
-    for (std::uint32_t place = 0; place < order.size(); ++place) {
+    for (std::int64_t place = 0, last_bin = -1; place < std::ssize(order); ++place) {
       const std::int64_t bin = bin_of(located[order[place]]);
-      if (labels.empty() || labels.back().bin != bin) labels.push_back({.bin = bin});
+      if (std::exchange(last_bin, bin) != bin) labels.push_back(bins.label(bin));
       ++labels.back().count;
       places[order[place]] = place;
     }
@@ -32,8 +32,7 @@ std::vector<Piece::Label> sort_by_bin(const Bins& bins, std::span<const std::int
   for (const std::int64_t key : located) ++next[bin_of(key)];
   std::uint32_t place = 0;
   for (std::int64_t bin = 0; bin < bins.count(); ++bin) {
-    if (next[bin] > 0)
-      labels.push_back({.bin = bin, .count = static_cast<std::int32_t>(next[bin])});
+    if (next[bin] > 0) labels.emplace_back(bins.label(bin)).count = next[bin];
     const std::uint32_t count = std::exchange(next[bin], place);
     place += count;
   }

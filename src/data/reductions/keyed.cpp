@@ -2,11 +2,9 @@
 
 #include <algorithm>
 #include <numeric>
-#include <set>
 
 #include "base/copying.h"
-#include "comm/collectives/setup.h"
-#include "data/reductions/courier.h"
+#include "comm/collectives/routes.h"
 #include "data/reductions/table.h"
 
 namespace tessel::reductions {
@@ -15,7 +13,6 @@ namespace {
 /// A reduction along dimensions may be nearly local. From this much result for each worker, it pays
 /// to ask whether it is: whether nobody has more than a few owners to serve.
 constexpr double kAskFromBytes = 16 << 10;
-constexpr std::int64_t kFewOwners = 16;
 
 std::unique_ptr<Table> make_table(Table::Kind kind) {
   if (kind == Table::Kind::box) return make_box_table();
@@ -27,31 +24,26 @@ std::unique_ptr<Table> make_table(Table::Kind kind) {
 /// If a few workers owned all the keys, everyone would serve few owners, and flood them.
 bool is_large_and_spread(const Bins& bins, const Operation& operation, int workers) {
   if (double(bins.keys()) * operation.state_bytes() < kAskFromBytes * workers) return false;
-  const int tiles = bins.layout().tiles();
-  for (TileId tile = 0; tile < tiles; ++tile)
-    if (bins.keys_in(tile) > 2.0 * bins.keys() / tiles) return false;
+  constexpr int kProbes = 64;
+  const dense::Layout& layout = bins.layout();
+  for (int probe = 0; probe < kProbes; ++probe) {
+    const TileId tile =
+        layout.owner(layout.region().box().position_at(bins.keys() / kProbes * probe));
+    if (layout.box(tile).size() > 2.0 * bins.keys() / layout.tiles()) return false;
+  }
   return true;
 }
 
-bool all_serve_few(collectives::Team& team, const Courier& courier, std::span<const Piece> pieces) {
-  std::set<int> owners;
-  for (const Piece& piece : pieces) owners.insert(courier.owner_of(piece));
-  team.count_round();
-  return collectives::max_of_all(team, std::ssize(owners)) <= kFewOwners;
-}
-
 /// The sorted pieces whose label has `value` for `member`.
-template <class Value>
-std::span<const Piece> those_with(std::span<const Piece> pieces, Value Piece::Label::*member,
-                                  std::type_identity_t<Value> value) {
+std::span<const Piece> those_with(std::span<const Piece> pieces, auto member, std::int32_t value) {
   return std::ranges::equal_range(pieces, value, {},
-                                  [&](const Piece& piece) { return piece.label.*member; });
+                                  [&](const Piece& piece) -> int { return piece.label.*member; });
 }
 
 }  // namespace
 
 Keyed::Keyed(collectives::Team& team, Operation operation, std::optional<Operation> whole)
-    : team_(&team), operation_(operation), whole_(whole), merger_(std::make_unique<Merger>()) {}
+    : team_(&team), operation_(operation), whole_(whole) {}
 Keyed::Keyed(Keyed&&) noexcept = default;
 Keyed::~Keyed() = default;
 
@@ -85,30 +77,32 @@ void Keyed::deliver(collectives::Team& team, std::span<const Delivery> deliverie
   if (deliveries.empty()) return;
   Arena arena;
   std::vector<Piece> pieces, complete;
-  std::vector<Courier::Cargo> cargoes;
+  std::vector<scatter::Combiner> combiners;
   bool travels = false,
-       may_go_directly = collectives::has_several_stages(team.endpoint().placement());
+       is_nearly_local = collectives::has_several_stages(team.endpoint().placement());
   for (const auto [keyed, target] : deliveries) {
-    keyed->cut(static_cast<int>(cargoes.size()), arena, keyed->replicated_ ? complete : pieces);
-    cargoes.push_back({keyed->operation_, keyed->bins_.get()});
+    keyed->cut(static_cast<int>(combiners.size()), arena, keyed->replicated_ ? complete : pieces);
+    const Operation& operation = keyed->operation_;
+    combiners.push_back(operation.plan->at_owners ? scatter::Combiner{operation.state_bytes()}
+                                                  : operation.combiner());
     if (keyed->replicated_) continue;
     travels = true;
-    may_go_directly &=
-        keyed->by_dimensions_ && is_large_and_spread(*keyed->bins_, keyed->operation_, team.size());
+    is_nearly_local &=
+        keyed->by_dimensions_ && is_large_and_spread(*keyed->bins_, operation, team.size());
   }
 
-  Courier courier(team, std::move(cargoes), *deliveries.front().reduction->merger_, arena);
+  scatter::ReduceOnce reduce(team, std::move(combiners));
   if (travels) {
     team.count_round();
-    if (may_go_directly && all_serve_few(team, courier, pieces))
-      courier.carry_directly(pieces);
+    if (is_nearly_local)
+      reduce.run_nearly_local(pieces);
     else
-      courier.carry(pieces);
+      reduce.run(pieces);
   }
   pieces.insert(pieces.end(), complete.begin(), complete.end());
-  sort_pieces(pieces);
+  scatter::sort_pieces(pieces);
   for (int i = 0; i < std::ssize(deliveries); ++i)
-    deliveries[i].reduction->finalize(those_with(pieces, &Piece::Label::reduction, i),
+    deliveries[i].reduction->finalize(reduce, those_with(pieces, &Piece::Label::reduction, i),
                                       *deliveries[i].target);
 }
 
@@ -124,29 +118,35 @@ void Keyed::cut(int number, Arena& arena, std::vector<Piece>& pieces) {
   }
 }
 
-void Keyed::finalize(std::span<const Piece> pieces, dense::Array& target) {
+void Keyed::finalize(scatter::ReduceOnce& reduce, std::span<const Piece> pieces,
+                     dense::Array& target) {
   const std::size_t bytes = target.element_bytes();
   for (const dense::Tile& tile : target.tiles()) {
     if (tile.box.empty()) continue;
     // A copy of tile 0 can be filled here only if this worker has all the elements.
     const int number = replicated_ && target.layout().is_replicated() ? 0 : tile.number;
-    const std::int64_t keys = bins_->keys_in(number);
+    const std::int64_t keys = bins_->layout().box(number).size();
     if (keys == 0) continue;
     Buffer packed;
     if (target.format().has_ghosts()) packed.reserve(keys * bytes);
     char* results = packed.data() ? packed.data() : tile.patch.at(tile.box.low);
-    for (std::int64_t done = 0, bin = bins_->first_bin(number); done < keys;
-         done += Bins::kKeys, ++bin)
-      finalize_bin(those_with(pieces, &Piece::Label::bin, bin), std::min(Bins::kKeys, keys - done),
-                   results + done * bytes);
+    const auto of_tile = those_with(pieces, &Piece::Label::owner, number);
+    for (std::int64_t done = 0; done < keys; done += Bins::kKeys) {
+      const auto of_bin = those_with(of_tile, &Piece::Label::block, done / Bins::kKeys);
+      const std::int64_t count = std::min(Bins::kKeys, keys - done);
+      char* const to = results + done * bytes;
+      if (operation_.plan->at_owners)
+        reduce_records(of_bin, count, to);
+      else if (operation_.plan->exact)
+        finalize_exact_bin(of_bin, count, to);
+      else
+        finalize_bin(of_bin.empty() ? Piece() : reduce.combine(of_bin), count, to);
+    }
     if (packed.data()) dense::unpack(results, tile.patch, tile.box);
   }
 }
 
-void Keyed::finalize_bin(std::span<const Piece> pieces, std::int64_t keys, char* results) {
-  if (operation_.plan->at_owners) return reduce_records(pieces, keys, results);
-  if (operation_.plan->exact) return finalize_exact_bin(pieces, keys, results);
-  const Piece all = pieces.empty() ? Piece() : merger_->merge(operation_, pieces);
+void Keyed::finalize_bin(const Piece& all, std::int64_t keys, char* results) {
   const std::int64_t count = all.label.count;
   const std::size_t bytes = operation_.plan->result_bytes;
   if (count < keys) {
@@ -157,9 +157,9 @@ void Keyed::finalize_bin(std::span<const Piece> pieces, std::int64_t keys, char*
   }
   if (count == 0) return;
   if (all.is_dense())
-    return operation_.finalize(all.states, results + all.label.first * bytes, count);
+    return operation_.finalize(all.elements, results + all.label.first * bytes, count);
   scratch_.resize(std::max(scratch_.size(), count * bytes));
-  operation_.finalize(all.states, scratch_.data(), count);
+  operation_.finalize(all.elements, scratch_.data(), count);
   copy_to_places(results, scratch_.data(), all.offsets, count, bytes);
 }
 
@@ -177,7 +177,7 @@ void Keyed::reduce_records(std::span<const Piece> pieces, std::int64_t keys, cha
   for (const Piece& piece : pieces) {
     places.resize(piece.label.count);
     for (std::size_t i = 0; i < places.size(); ++i) places[i] = next[piece.offsets[i]]++;
-    copy_to_places(records.data(), piece.states, places.data(), piece.label.count, bytes);
+    copy_to_places(records.data(), piece.elements, places.data(), piece.label.count, bytes);
   }
   scratch_.resize(whole_->state_bytes());
   for (std::int64_t key = 0, first = 0; key < keys; first = next[key++]) {
@@ -194,7 +194,12 @@ void Keyed::finalize_exact_bin(std::span<const Piece> pieces, std::int64_t keys,
   if (!in_place) scratch_.resize(std::max(scratch_.size(), keys * operation_.state_bytes()));
   char* const states = in_place ? results : scratch_.data();
   operation_.identity(states, keys);
-  for (const Piece& piece : pieces) combine_into(operation_, states, 0, piece);
+  for (const auto& [label, offsets, elements] : pieces) {
+    if (label.first >= 0)
+      operation_.combine(states + label.first * operation_.state_bytes(), elements, label.count);
+    else
+      operation_.reducer->combine_at(operation_.context, states, offsets, elements, label.count);
+  }
   if (!in_place) operation_.finalize(states, results, keys);
 }
 

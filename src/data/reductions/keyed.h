@@ -5,18 +5,14 @@
 #include <span>
 #include <vector>
 
-#include "base/ids.h"
-#include "comm/collectives/team.h"
+#include "comm/scatter/one_off.h"
 #include "data/dense/array.h"
+#include "data/reductions/bins.h"
 #include "data/reductions/operation.h"
 
 namespace tessel::reductions {
 
-class Arena;
-class Bins;
-class Merger;
 class Table;
-struct Piece;
 
 /// A reduction by key or along dimensions, from the sweep that fills a table for each tile to the
 /// delivery of the results.
@@ -58,8 +54,8 @@ class Keyed {
   /// Appends the pieces of all this worker's tiles.
   void cut(int number, Arena& arena, std::vector<Piece>& pieces);
   /// Finalizes into this worker's tiles. Takes all of this reduction's pieces, sorted.
-  void finalize(std::span<const Piece> pieces, dense::Array& target);
-  void finalize_bin(std::span<const Piece> pieces, std::int64_t keys, char* results);
+  void finalize(scatter::ReduceOnce& reduce, std::span<const Piece> pieces, dense::Array& target);
+  void finalize_bin(const Piece& all, std::int64_t keys, char* results);
   void reduce_records(std::span<const Piece> pieces, std::int64_t keys, char* results);
   void finalize_exact_bin(std::span<const Piece> pieces, std::int64_t keys, char* results);
 
@@ -67,7 +63,6 @@ class Keyed {
   Operation operation_;
   std::optional<Operation> whole_;
   std::unique_ptr<Bins> bins_;
-  std::unique_ptr<Merger> merger_;
   bool replicated_ = false, by_dimensions_ = false;
   std::vector<std::unique_ptr<Table>> tables_;
   std::vector<char> scratch_;

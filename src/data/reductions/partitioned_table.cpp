@@ -83,7 +83,7 @@ class PartitionedTable : public Table {
         operation.reducer->combine_at(operation.context, states, offsets() + start,
                                       states_.data() + start * bytes, count);
       });
-      pieces.push_back({{.bin = std::int64_t(bin), .count = keys}, distinct, states});
+      pieces.push_back({label_of(bin, keys), distinct, states});
     }
   }
 
@@ -92,6 +92,12 @@ class PartitionedTable : public Table {
   static constexpr std::size_t kChunk = 64;
 
   std::uint16_t* offsets() const { return reinterpret_cast<std::uint16_t*>(offsets_.data()); }
+
+  Piece::Label label_of(std::size_t bin, std::size_t count) const {
+    Piece::Label label = bins_->label(bin);
+    label.count = count;
+    return label;
+  }
 
   /// Calls `visit(first slot, count)`.
   template <class Visit>
@@ -110,7 +116,7 @@ class PartitionedTable : public Table {
       std::copy_n(states_.data() + start * bytes, count * bytes, records + done * bytes);
       done += count;
     });
-    return {{.bin = std::int64_t(bin), .count = std::int32_t(length)}, listed, records};
+    return {label_of(bin, length), listed, records};
   }
 
   /// Replaces each offset by its place among the bin's `distinct` ones. Numbers run on from bin to

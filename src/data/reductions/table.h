@@ -8,7 +8,6 @@
 #include "data/dense/box.h"
 #include "data/reductions/bins.h"
 #include "data/reductions/operation.h"
-#include "data/reductions/piece.h"
 
 namespace tessel::reductions {
 

@@ -179,20 +179,15 @@ Bytes EntryList::image() const {
 
 EntryList EntryList::from_image(std::span<const std::byte> image, std::size_t element_bytes) {
   transport::MessageReader reader(image, "a list of entries");
-  const auto take = [&](auto& values, std::size_t count, std::size_t bytes_each) {
-    const auto bytes = reader.take_bytes(count, bytes_each);
-    values.resize(bytes.size() / sizeof values[0]);
-    std::ranges::copy(bytes, reinterpret_cast<std::byte*>(values.data()));
-  };
   EntryList list(element_bytes);
-  take(list.runs_, reader.take<std::size_t>(), sizeof(Run));
+  reader.copy_to(list.runs_, reader.take<std::size_t>(), sizeof(Run));
   std::size_t entries = 0;
   for (const Run& run : list.runs_) {
     reader.expect(run.begin <= run.end && entries <= run.end);
     entries = run.end;
   }
-  take(list.columns_, entries, sizeof(std::int64_t));
-  take(list.values_, entries, element_bytes);
+  reader.copy_to(list.columns_, entries, sizeof(std::int64_t));
+  reader.copy_to(list.values_, entries, element_bytes);
   return list;
 }
 

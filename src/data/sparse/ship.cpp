@@ -193,29 +193,4 @@ std::vector<EntryList> ship(Team& team, std::size_t element_bytes, std::vector<E
   return own;
 }
 
-Letter Letter::in(Bytes parcel) {
-  int address[2];
-  transport::expect_framed(parcel.size() >= sizeof address, "a letter between tiles");
-  const std::size_t size = parcel.size() - sizeof address;
-  std::memcpy(address, parcel.data() + size, sizeof address);
-  parcel.resize(size);
-  return {address[0], address[1], std::move(parcel)};
-}
-
-std::vector<Letter> deliver(Team& team, std::vector<Letter> letters) {
-  int address[2];
-  std::vector<Parcel> parcels;
-  for (Letter& letter : letters) {
-    address[0] = letter.from;
-    address[1] = letter.to;
-    const auto trailer = std::as_bytes(std::span(address));
-    letter.bytes.insert(letter.bytes.end(), trailer.begin(), trailer.end());
-    parcels.push_back({team.owner_of(letter.to), std::move(letter.bytes)});
-  }
-  letters.clear();
-  for (Parcel& parcel : collectives::all_to_all(team, std::move(parcels)))
-    letters.push_back(Letter::in(std::move(parcel.bytes)));
-  return letters;
-}
-
 }  // namespace tessel::sparse

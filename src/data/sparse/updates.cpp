@@ -206,17 +206,12 @@ void Updates::write_image(int tile, const ByteSink& sink) const {
 
 void Updates::add_tile_from(std::span<const std::byte> image, std::size_t element_bytes) {
   transport::MessageReader reader(image, "a list of stores");
-  const auto take = [&](auto& vector, std::size_t count, std::size_t bytes_each) {
-    const auto bytes = reader.take_bytes(count, bytes_each);
-    vector.resize(bytes.size() / sizeof vector[0]);
-    std::ranges::copy(bytes, reinterpret_cast<std::byte*>(vector.data()));
-  };
   collisions = reader.take<Collisions>();
   turns = reader.take<Turn>();
   auto& [positions, values, runs] = tiles.emplace_back();
-  take(runs, reader.take<std::size_t>(), sizeof(UpdateList::Run));
-  take(positions, runs.empty() ? 0 : runs.back().end, sizeof(std::int64_t));
-  take(values, positions.size(), element_bytes);
+  reader.copy_to(runs, reader.take<std::size_t>(), sizeof(UpdateList::Run));
+  reader.copy_to(positions, runs.empty() ? 0 : runs.back().end, sizeof(std::int64_t));
+  reader.copy_to(values, positions.size(), element_bytes);
 }
 
 Sorted apply_updates(collectives::Team& team, Sorted old, Updates updates, Zeros zeros) {

@@ -6,8 +6,7 @@
 #include "comm/collectives/exchange.h"
 #include "comm/collectives/framing.h"
 #include "comm/collectives/setup.h"
-#include "data/reductions/piece.h"
-#include "data/sparse/ship.h"
+#include "comm/scatter/piece.h"
 #include "data/sparse/shipment.h"
 #include "support/workers.h"
 
@@ -32,11 +31,10 @@ TEST(Garbled, CutMessagesAreRefused) {
   });
   expect_only_whole({8, 42, 0}, [](Message message) { collectives::read_gathered(message, 2); });
   expect_only_whole({0, 0, 0x1'ffff'ffff, 42, 3}, [](Message message) {  // One listed offset.
-    std::vector<reductions::Piece> pieces;
-    reductions::decode(message, std::vector<std::size_t>{8}, pieces);
+    std::vector<scatter::Piece> pieces;
+    scatter::PieceFormat{{1, 1}, {8}}.read(message, pieces);
   });
   expect_only_whole({1, 5, 0, 1, 7, 42}, [](Message image) { EntryList::from_image(image, 8); });
-  EXPECT_THROW(Letter::in(Bytes(7)), WorldError);
 }
 
 TEST(Garbled, ShippedEntriesMustBeThoseAnnounced) {

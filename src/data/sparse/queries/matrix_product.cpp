@@ -4,7 +4,7 @@
 #include <bit>
 #include <utility>
 
-#include "data/sparse/queries/indirect.h"
+#include "data/sparse/queries/look_up.h"
 
 namespace tessel::sparse {
 namespace {
@@ -48,58 +48,65 @@ class Accumulator {
 std::vector<Run> runs_of(const EntryList& list, std::span<const std::int64_t> rows) {
   std::vector<Run> runs;
   auto run = list.runs().begin();
-  for (const std::int64_t row : rows)
+  for (const std::int64_t row : rows) {
+    if (run != list.runs().end() && run->row < row)
+      run = std::ranges::lower_bound(run, list.runs().end(), row, {}, &Run::row);
     runs.push_back(run != list.runs().end() && run->row == row ? *run++ : Run{row});
+  }
   return runs;
 }
 
-std::vector<std::int64_t> rows_of(const EntryList& list) {
+/// The rows that any tile wants, in order.
+std::vector<std::int64_t> rows_of(const std::vector<Skeleton::Slots>& tiles) {
   std::vector<std::int64_t> rows;
-  for (const Run& run : list.runs()) rows.push_back(run.row);
-  return rows;
+  for (const Skeleton::Slots& slots : tiles)
+    rows.insert(rows.end(), slots.positions.begin(), slots.positions.end());
+  return tiles.size() == 1 ? rows : number_in_order(rows).positions;
 }
 
-/// What one tile multiplies.
-struct Share {
-  const EntryList& left;
-  const Skeleton::Slots& inner;  // Of the columns of `left`.
-  EntryList right;               // The rows at those slots.
+/// What one worker multiplies its tiles' entries by.
+struct Factor {
+  EntryList right;  // The rows that they meet.
   std::optional<EntryList> wanted;
+  Skeleton::Slots columns;  // Of the entries of `right`, and then of `wanted`.
+};
+
+/// What one tile multiplies.
+struct LeftTile {
+  const EntryList& entries;
+  const Skeleton::Slots &rows, &columns;
 };
 
 template <class Number>
-void multiply(const Share& share, EntryList& result) {
-  LargeVector<std::int64_t> reached(share.right.columns().begin(), share.right.columns().end());
-  if (share.wanted)
-    reached.insert(reached.end(), share.wanted->columns().begin(), share.wanted->columns().end());
-  const Skeleton::Slots columns = number_in_order(reached);
-  const std::vector<Run> rows = runs_of(share.right, share.inner.positions);
+void multiply(const LeftTile& left, const Factor& factor, EntryList& result) {
+  const Skeleton::Slots& columns = factor.columns;
+  const std::vector<Run> rows = runs_of(factor.right, left.columns.positions);
   const std::vector<Run> wanted =
-      share.wanted ? runs_of(*share.wanted, rows_of(share.left)) : std::vector<Run>();
-  const auto* lefts = reinterpret_cast<const Number*>(share.left.value(0));
-  const auto* rights = reinterpret_cast<const Number*>(share.right.value(0));
+      factor.wanted ? runs_of(*factor.wanted, left.rows.positions) : std::vector<Run>();
+  const auto* lefts = reinterpret_cast<const Number*>(left.entries.value(0));
+  const auto* rights = reinterpret_cast<const Number*>(factor.right.value(0));
 
   // Room that stays untouched costs nothing, and growing would copy.
   constexpr std::size_t kMostReserved = 1 << 26;
   std::size_t terms = 0;
-  for (const std::uint32_t slot : share.inner.numbers) terms += rows[slot].size();
-  if (result.empty() && !share.wanted) result.reserve(std::min(terms, kMostReserved));
+  for (const std::uint32_t slot : left.columns.numbers) terms += rows[slot].size();
+  if (result.empty() && !factor.wanted) result.reserve(std::min(terms, kMostReserved));
 
   Accumulator<Number> sums(columns.positions.size());
   const auto for_each_term = [&](const Run& run, auto visit) {
     for (std::size_t e = run.begin; e < run.end; ++e) {
-      const Run row = rows[share.inner.numbers[e]];
-      const Number factor = lefts[e];
+      const Run row = rows[left.columns.numbers[e]];
+      const Number scale = lefts[e];
       for (std::size_t f = row.begin; f < row.end; ++f)
-        visit(columns.numbers[f], factor * rights[f]);
+        visit(columns.numbers[f], scale * rights[f]);
     }
   };
   std::vector<std::int64_t> found;
   std::vector<Number> values;
-  for (auto keys = wanted.begin(); const Run& run : share.left.runs()) {
-    if (share.wanted) {
+  for (auto keys = wanted.begin(); const Run& run : left.entries.runs()) {
+    if (factor.wanted) {
       for (std::size_t f = keys->begin; f < keys->end; ++f)
-        sums.touch(columns.numbers[share.right.size() + f]);
+        sums.touch(columns.numbers[factor.right.size() + f]);
       ++keys;
       for_each_term(run,
                     [&](std::uint32_t column, Number term) { sums.add_if_touched(column, term); });
@@ -132,21 +139,21 @@ auto multiplier_for(const Type& element) {
 Sorted multiply(collectives::Team& team, Array& left, Array& right, const Shape& result,
                 Array* wanted) {
   const Sorted& lefts = left.sorted(team);
-  const std::vector<Skeleton::Slots>& inner =
-      left.skeleton()->slots(lefts, column_dimensions(left.shape()));
-  std::vector<EntryList> rights =
-      fetch_rows(team, right.sorted(team), [&](int tile) { return inner[tile].positions; });
-  std::vector<EntryList> keys;
-  if (wanted)
-    keys = fetch_rows(team, wanted->sorted(team),
-                      [&](int tile) { return rows_of(lefts.tiles[tile]); });
+  const Dimensions inner = column_dimensions(left.shape());
+  const auto& columns = left.skeleton()->slots(lefts, inner);
+  const auto& rows = left.skeleton()->lines(lefts, (1ul << left.shape().row_rank) - 1);
+  Factor factor{fetch_rows(team, right.sorted(team), rows_of(columns))};
+  LargeVector<std::int64_t> reached(factor.right.columns().begin(), factor.right.columns().end());
+  if (wanted) {
+    factor.wanted = fetch_rows(team, wanted->sorted(team), rows_of(rows));
+    reached.insert(reached.end(), factor.wanted->columns().begin(), factor.wanted->columns().end());
+  }
+  factor.columns = number_in_order(std::exchange(reached, {}));
 
   // A row that is shared between tiles comes out once from each, and is added up in their order.
   EntryList entries(size_of(left.element()));
-  for (std::size_t t = 0; t < rights.size(); ++t)
-    multiplier_for(left.element())({lefts.tiles[t], inner[t], std::move(rights[t]),
-                                    wanted ? std::optional(std::move(keys[t])) : std::nullopt},
-                                   entries);
+  for (std::size_t t = 0; t < rows.size(); ++t)
+    multiplier_for(left.element())({lefts.tiles[t], rows[t], columns[t]}, factor, entries);
   return sort_entries(team, result, left.element(), std::move(entries), adding(left.element()));
 }
 

@@ -1,4 +1,4 @@
-// Gathers from a sparse array. Positions are as in data/dense/indirect.h.
+// Reads a sparse array by key or by row. All are collective, and are a scatter::fetch_once.
 #pragma once
 
 #include "data/dense/array.h"
@@ -7,17 +7,16 @@
 namespace tessel::sparse {
 
 /// Stores the values at the keys that `ask` wants, side by side from the address that it gives.
-/// Each request goes to the one tile that could hold its key.
+/// Each request goes to the one worker that could hold its key.
 using Want = std::function<void(std::span<const Key>, char* places)>;
 void look_up(collectives::Team& team, const Sorted& source,
              const std::function<void(const Want&)>& ask);
 
-/// For each of this worker's tiles, counted from 0, all the entries in the rows that it asks for in
-/// rising order.
-std::vector<EntryList> fetch_rows(collectives::Team& team, const Sorted& source,
-                                  const std::function<std::vector<std::int64_t>(int)>& rows_for);
+/// All the entries in some rows, which rise.
+EntryList fetch_rows(collectives::Team& team, const Sorted& source,
+                     std::span<const std::int64_t> rows);
 
-/// target[i] = source at positions[i].
+/// target[i] = source at positions[i], which are as in data/dense/indirect.h.
 void gather(collectives::Team& team, const Sorted& source, const dense::Array& positions,
             dense::Array& target);
 

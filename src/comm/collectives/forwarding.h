@@ -1,0 +1,50 @@
+// The routing of every exchange whose receivers do not know beforehand what will come.
+#pragma once
+
+#include <vector>
+
+#include "comm/collectives/routes.h"
+#include "comm/collectives/team.h"
+
+namespace tessel::collectives {
+
+/// Runs one stage of some routes. It passes each item to whoever in the stage's group looks after
+/// the item's rank, and replaces `items` with those that this worker looks after, in the order of
+/// their suppliers. They point into the messages returned.
+///
+/// `format` has `rank_of(item)`, `bytes_of(item)`, `write(item, to)` and `read(message, items)`.
+template <class Item, class Format>
+std::vector<transport::Buffer> forward(Team& team, const Stage& stage, transport::Tag tag,
+                                       const Format& format, std::vector<Item>& items) {
+  transport::Endpoint& endpoint = team.endpoint();
+  const Run customers = stage.customers();
+  std::vector<std::vector<Item>> dealt(customers.size());
+  for (const Item& item : items)
+    dealt[holder_of(stage.group, format.rank_of(item), team.size()) - customers.begin].push_back(
+        item);
+  items.clear();
+
+  for (int turn = 0; turn < customers.size(); ++turn) {
+    const int place = (team.rank() + turn) % customers.size();  // Not everyone to one at once.
+    std::size_t bytes = 0;
+    for (const Item& item : dealt[place]) bytes += format.bytes_of(item);
+    transport::Buffer message = endpoint.allocate(customers.begin + place, bytes);
+    std::byte* next = message.data();
+    for (const Item& item : dealt[place]) {
+      format.write(item, next);
+      next += format.bytes_of(item);
+    }
+    endpoint.send(customers.begin + place, tag, std::move(message));
+  }
+
+  std::vector<transport::Buffer> messages;
+  for (int subgroup = 0; subgroup < std::ssize(stage.subgroups); ++subgroup) {
+    const Run suppliers = stage.suppliers_in(subgroup);
+    for (int supplier = suppliers.begin; supplier < suppliers.end; ++supplier)
+      transport::prefetch(messages.emplace_back(endpoint.receive(supplier, tag)).bytes());
+  }
+  for (const transport::Buffer& message : messages) format.read(message.bytes(), items);
+  return messages;
+}
+
+}  // namespace tessel::collectives

@@ -1,0 +1,169 @@
+#include "comm/scatter/one_off.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
+#include <tuple>
+
+#include "base/rounding.h"
+#include "comm/collectives/forwarding.h"
+#include "comm/collectives/setup.h"
+#include "comm/collectives/tree.h"
+#include "comm/scatter/combination.h"
+#include "comm/transport/message_reader.h"
+
+namespace tessel::scatter {
+namespace {
+
+using collectives::Parcel;
+
+constexpr std::size_t kHeavyElementBytes = 64 << 10;
+constexpr std::int64_t kFewOwners = 16;
+
+auto block_of(const Piece& piece) {
+  return std::tuple(piece.label.reduction, piece.label.owner, piece.label.block);
+}
+
+/// The offsets that any of the pieces has, in order.
+std::vector<Index> reached_by(std::span<const Piece> pieces) {
+  IndexSet reached;
+  reached.reset(Piece::kRoots);
+  for (const Piece& piece : pieces) {
+    if (piece.is_dense())
+      reached.insert_run(piece.label.first, piece.label.count);
+    else
+      for (std::int32_t i = 0; i < piece.label.count; ++i) reached.insert(piece.offsets[i]);
+  }
+  return reached.members();
+}
+
+/// Each piece, with its roots numbered by their places in `reached`. Piece i lies in row i.
+std::vector<Contribution> contributions_of(std::span<const Piece> pieces,
+                                           std::span<const Index> reached,
+                                           std::vector<Index>& lists) {
+  std::uint16_t places[Piece::kRoots];
+  for (std::size_t place = 0; place < reached.size(); ++place) places[reached[place]] = place;
+  std::size_t listed = 0;
+  for (const Piece& piece : pieces) listed += piece.is_dense() ? 0 : piece.label.count;
+  lists.resize(listed);
+  std::vector<Contribution> contributions;
+  for (Index* next = lists.data(); const Piece& piece : pieces) {
+    const std::size_t count = piece.label.count;
+    const Selection roots =
+        piece.is_dense() ? Selection{0, places[piece.label.first]} : Selection{0, 0, {next, count}};
+    for (std::size_t i = 0; i < roots.list.size(); ++i) *next++ = places[piece.offsets[i]];
+    contributions.push_back({piece.label.source, count, roots, {RowId(contributions.size())}});
+  }
+  return contributions;
+}
+
+}  // namespace
+
+void fetch_once(collectives::Team& team, std::vector<Parcel>& requests,
+                const std::function<void(std::span<Parcel>)>& answer) {
+  std::vector<Rank> asked;
+  for (const Parcel& request : requests) asked.push_back(request.rank);
+  std::vector<Parcel> received = collectives::all_to_all(team, std::move(requests));
+  answer(received);
+  requests = collectives::all_to_all(team, std::move(received));
+  transport::expect_framed(std::ranges::equal(requests, asked, {}, &Parcel::rank),
+                           "the answers to a fetch");
+}
+
+void sort_pieces(std::vector<Piece>& pieces) {
+  const auto order = [](const Piece& piece) {
+    return std::pair(block_of(piece), piece.label.source);
+  };
+  if (!std::ranges::is_sorted(pieces, {}, order)) std::ranges::stable_sort(pieces, {}, order);
+}
+
+ReduceOnce::ReduceOnce(collectives::Team& team, std::vector<Combiner> combiners)
+    : team_(team), combiners_(std::move(combiners)), format_{team.ownership()} {
+  for (const Combiner& combiner : combiners_)
+    format_.element_bytes.push_back(combiner.element_bytes);
+}
+
+void ReduceOnce::run(std::vector<Piece>& pieces) {
+  const transport::Tag tag = team_.endpoint().new_tag();
+  // One root's elements all meet in one worker, who may not hear from a whole machine if they are
+  // large.
+  std::optional<collectives::Routes> narrow;
+  if (std::ranges::max(format_.element_bytes) >= kHeavyElementBytes)
+    narrow = collectives::Routes::narrow(team_.size(), team_.rank());
+  for (const collectives::Stage& stage : (narrow ? *narrow : team_.routes()).stages()) {
+    combine_nodes(stage.subgroups[stage.own], pieces);
+    messages_ = collectives::forward(team_, stage, tag, format_, pieces);
+    arena_ = {};
+  }
+  team_.endpoint().flush();
+}
+
+void ReduceOnce::run_nearly_local(std::vector<Piece>& pieces) {
+  std::set<int> owners;
+  for (const Piece& piece : pieces) owners.insert(format_.rank_of(piece));
+  team_.count_round();
+  if (collectives::max_of_all(team_, std::ssize(owners)) > kFewOwners) return run(pieces);
+
+  combine_nodes({team_.rank(), team_.rank() + 1}, pieces);
+  std::map<int, collectives::Bytes> by_owner;
+  std::erase_if(pieces, [&](const Piece& piece) {
+    if (format_.rank_of(piece) == team_.rank()) return false;
+    collectives::Bytes& bytes = by_owner[format_.rank_of(piece)];
+    bytes.resize(bytes.size() + format_.bytes_of(piece));
+    format_.write(piece, std::span(bytes).last(format_.bytes_of(piece)).data());
+    return true;
+  });
+  for (auto& [owner, bytes] : by_owner) parcels_.push_back({owner, std::move(bytes)});
+  parcels_ = collectives::all_to_all(team_, std::move(parcels_));
+  for (const Parcel& parcel : parcels_) format_.read(parcel.bytes, pieces);
+}
+
+void ReduceOnce::combine_nodes(collectives::Run ranks, std::vector<Piece>& pieces) {
+  const collectives::TileRun tiles = team_.ownership().tiles_of(ranks);
+  if (tiles.size() == 1) return;
+  const collectives::Forest nodes = collectives::cover(tiles, team_.tiles());
+  sort_pieces(pieces);
+  auto kept = pieces.begin();
+  for (auto begin = pieces.begin(), end = begin; begin != pieces.end(); begin = end) {
+    const auto node =
+        std::ranges::upper_bound(nodes, begin->label.source, {}, &collectives::TileRun::end);
+    end = std::find_if(begin + 1, pieces.end(), [&](const Piece& piece) {
+      return !combiners_[piece.label.reduction].append || block_of(piece) != block_of(*begin) ||
+             piece.label.source >= node->end;
+    });
+    *kept++ = combine({begin, end}, [&](std::size_t bytes) { return arena_.make<char>(bytes); });
+  }
+  pieces.erase(kept, pieces.end());
+}
+
+Piece ReduceOnce::combine(std::span<const Piece> pieces) {
+  return combine(pieces, [&](std::size_t bytes) {
+    latest_.reserve(bytes);
+    return latest_.data();
+  });
+}
+
+Piece ReduceOnce::combine(std::span<const Piece> pieces,
+                          const std::function<char*(std::size_t)>& take) {
+  if (pieces.size() == 1) return pieces.front();
+  const std::vector<Index> reached = reached_by(pieces);
+  Piece all{pieces.front().label};
+  all.label.count = reached.size();
+  all.label.first = reached.back() - reached.front() < reached.size() ? int(reached.front()) : -1;
+
+  const Combiner& combiner = combiners_[all.label.reduction];
+  const std::size_t bytes = round_up(reached.size() * combiner.element_bytes, std::size_t{8});
+  char* const totals = take(bytes + (all.is_dense() ? 0 : reached.size() * sizeof *all.offsets));
+  auto* const offsets = reinterpret_cast<std::uint16_t*>(totals + bytes);
+  if (!all.is_dense()) std::ranges::copy(reached, offsets);
+
+  std::vector<Index> lists;
+  std::vector<char*> rows;
+  for (const Piece& piece : pieces) rows.push_back(const_cast<char*>(piece.elements));
+  run_combination(contributions_of(pieces, reached, lists), reached.size(), combiner, rows.data(),
+                  totals);
+  return {all.label, offsets, totals};
+}
+
+}  // namespace tessel::scatter

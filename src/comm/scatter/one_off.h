@@ -1,0 +1,56 @@
+// Fetching and reducing by a pattern that is used only once, so that a Plan would not repay its
+// making. Indices travel with the elements, along the team's routes. All calls are collective.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "comm/collectives/all_to_all.h"
+#include "comm/scatter/moves.h"
+#include "comm/scatter/piece.h"
+
+namespace tessel::scatter {
+
+/// Takes each request to its rank, where `answer` gets all that came, by sender, and replaces the
+/// bytes of each. Then the bytes of each of `requests`, which are in order of rank, are its answer.
+void fetch_once(collectives::Team& team, std::vector<collectives::Parcel>& requests,
+                const std::function<void(std::span<collectives::Parcel>)>& answer);
+
+/// Takes pieces to their owners: a reduce-scatter that keeps the order of the fixed tree.
+///
+/// After each stage of the routes a worker has all that its group had for some owners, and combines
+/// what makes up whole nodes of the tree. So however hot a root is, its owner gets only a few
+/// elements for it from each of a few workers.
+class ReduceOnce {
+ public:
+  /// A combiner for each reduction. The elements of one without `append` are only carried.
+  ReduceOnce(collectives::Team& team, std::vector<Combiner> combiners);
+
+  /// Replaces `pieces` with those that this worker owns, which last as long as this object.
+  void run(std::vector<Piece>& pieces);
+  /// The same. But for the price of a round it asks whether each worker has only a few owners to
+  /// serve, and if so sends straight to those.
+  void run_nearly_local(std::vector<Piece>& pieces);
+
+  /// `pieces` are all that some node of the tree has for one block, in order of source. The result
+  /// lasts until the next call. Not collective.
+  Piece combine(std::span<const Piece> pieces);
+
+ private:
+  Piece combine(std::span<const Piece> pieces, const std::function<char*(std::size_t)>& take);
+  void combine_nodes(collectives::Run ranks, std::vector<Piece>& pieces);
+
+  collectives::Team& team_;
+  std::vector<Combiner> combiners_;
+  PieceFormat format_;
+  Buffer latest_;
+  std::vector<transport::Buffer> messages_;
+  std::vector<collectives::Parcel> parcels_;
+  Arena arena_;
+};
+
+/// By reduction, then owner and block, then source.
+void sort_pieces(std::vector<Piece>& pieces);
+
+}  // namespace tessel::scatter

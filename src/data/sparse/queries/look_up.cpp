@@ -1,0 +1,217 @@
+#include "data/sparse/queries/look_up.h"
+
+#include <algorithm>
+#include <cstring>
+#include <map>
+
+#include "comm/collectives/setup.h"
+#include "comm/scatter/one_off.h"
+#include "comm/transport/message_reader.h"
+
+namespace tessel::sparse {
+namespace {
+
+using collectives::Parcel;
+using collectives::Team;
+using dense::Point;
+
+/// Calls `visit(number among this worker's tiles, position, key)` wherever `positions` names an
+/// element.
+void for_each_key(const dense::Array& positions, const Shape& shape, auto visit) {
+  if (shape.region.box().empty()) return;  // Any position is the stand-in for a failed check.
+  const std::int64_t columns = shape.column_region().size();
+  for (std::size_t t = 0; const dense::Tile& tile : positions.tiles()) {
+    const int last = tile.box.rank - 1;
+    for_each_row(tile.box, [&](Point at) {
+      for (; at[last] < tile.box.high[last]; ++at[last]) {
+        std::int64_t position;
+        std::memcpy(&position, tile.patch.at(at), sizeof position);
+        if (position >= 0) visit(t, at, Key{position / columns, position % columns});
+      }
+    });
+    ++t;
+  }
+}
+
+/// Finds keys in a sorted list. It looks first just after the last, so keys in order cost a merge.
+class Finder {
+ public:
+  /// The list has entries.
+  explicit Finder(const EntryList& list) : list_(list), front_(list.front()), back_(list.back()) {}
+
+  Key front() const { return front_; }
+  Key back() const { return back_; }
+  /// Whether no other tile could hold the key.
+  bool spans(Key key) const {
+    return (front_.row < key.row && key.row < back_.row) || (front_ <= key && key <= back_);
+  }
+
+  /// For a key that it spans.
+  [[gnu::always_inline]] const std::byte* operator()(Key key) {
+    const std::span<const EntryList::Run> runs = list_.runs();
+    const std::span<const std::int64_t> columns = list_.columns();
+    if (key.row != last_.row)
+      run_ =
+          search(runs, key.row > last_.row ? run_ : 0, runs.size(), key.row, &EntryList::Run::row);
+    const EntryList::Run& run = runs[run_];
+    const Key last = std::exchange(last_, key);
+    const bool goes_on = last.row == key.row && last.column <= key.column;
+    if (run.row != key.row) return nullptr;
+    entry_ = search(columns, goes_on ? entry_ : run.begin, run.end, key.column, std::identity());
+    return entry_ < run.end && columns[entry_] == key.column ? list_.value(entry_) : nullptr;
+  }
+
+ private:
+  /// The first from `begin` on that is not below `wanted`.
+  static std::size_t search(auto items, std::size_t begin, std::size_t end, std::int64_t wanted,
+                            auto key) {
+    for (int near = 0; near < 2; ++near, ++begin)
+      if (begin == end || std::invoke(key, items[begin]) >= wanted) return begin;
+    return std::ranges::lower_bound(items.begin() + begin, items.begin() + end, wanted, {}, key) -
+           items.begin();
+  }
+
+  const EntryList& list_;
+  Key front_, back_;
+  Key last_{-1, 0};
+  std::size_t run_ = 0, entry_ = 0;
+};
+
+/// The same in all of a worker's tiles.
+class OwnEntries {
+ public:
+  explicit OwnEntries(const Sorted& source) : bytes_(size_of(source.element)) {
+    for (const EntryList& list : source.tiles)
+      if (!list.empty()) finders_.emplace_back(list);
+    if (!finders_.empty()) recent_ = finders_.data();
+  }
+
+  /// Returns false if another worker may have the key. Otherwise it copies the value, if there is
+  /// one.
+  [[gnu::always_inline]] bool copy(Key key, void* to) {
+    if (!recent_) return false;
+    if (!recent_->spans(key)) {
+      if (key < finders_.front().front() || finders_.back().back() < key) return false;
+      recent_ = &*std::ranges::lower_bound(finders_, key, {}, &Finder::back);
+      if (!recent_->spans(key)) return true;
+    }
+    if (const std::byte* const found = (*recent_)(key))
+      with_size(bytes_, [&](auto size) { std::memcpy(to, found, size); });
+    return true;
+  }
+
+ private:
+  std::size_t bytes_;
+  std::vector<Finder> finders_;
+  Finder* recent_ = nullptr;
+};
+
+/// The keys of one worker's entries.
+struct Holding {
+  Key front, back;
+  std::int64_t rank;
+};
+
+/// Of each worker that has any.
+std::vector<Holding> holdings_of(Team& team, const Sorted& sorted) {
+  std::vector<Holding> own;
+  for (const EntryList& list : sorted.tiles)
+    if (!list.empty())
+      own = {{own.empty() ? list.front() : own[0].front, list.back(), team.rank()}};
+  return collectives::concatenate(team, own);
+}
+
+/// Those of some rising rows that have a key from `front` to `back`.
+std::span<const std::int64_t> between(std::span<const std::int64_t> rows, Key front, Key back) {
+  return {std::ranges::lower_bound(rows, front.row), std::ranges::upper_bound(rows, back.row)};
+}
+
+/// This worker's entries in some rows, which rise.
+EntryList entries_in(const Sorted& source, std::span<const std::int64_t> rows) {
+  EntryList found(size_of(source.element));
+  for (const EntryList& list : source.tiles) {
+    if (list.empty()) continue;
+    auto run = list.runs().begin();
+    for (const std::int64_t row : between(rows, list.front(), list.back())) {
+      if (run->row < row)
+        run = std::ranges::lower_bound(run, list.runs().end(), row, {}, &EntryList::Run::row);
+      if (run->row == row) found.append(list, *run);
+    }
+  }
+  return found;
+}
+
+}  // namespace
+
+void look_up(Team& team, const Sorted& source, const std::function<void(const Want&)>& ask) {
+  const std::size_t bytes = size_of(source.element);
+  const std::vector<Holding> holdings = holdings_of(team, source);
+  struct Wanted {
+    std::vector<Key> keys;
+    std::vector<void*> places;
+  };
+  std::map<int, Wanted> by_holder;
+  OwnEntries own(source);
+  ask([&](std::span<const Key> keys, char* places) {
+    std::memset(places, 0, keys.size() * bytes);
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      if (own.copy(keys[i], places + i * bytes)) continue;
+      const auto holder = std::ranges::lower_bound(holdings, keys[i], {}, &Holding::back);
+      if (holder == holdings.end() || keys[i] < holder->front) continue;
+      Wanted& wanted = by_holder[holder->rank];
+      wanted.keys.push_back(keys[i]);
+      wanted.places.push_back(places + i * bytes);
+    }
+  });
+
+  std::vector<Parcel> requests;
+  for (const auto& [rank, wanted] : by_holder) requests.push_back(Parcel::of(rank, wanted.keys));
+  scatter::fetch_once(team, requests, [&](std::span<Parcel> received) {
+    for (Parcel& request : received) {
+      const auto keys = request.as<Key>();
+      Bytes values(keys.size() * bytes);
+      for (std::size_t i = 0; i < keys.size(); ++i) own.copy(keys[i], &values[i * bytes]);
+      request.bytes = std::move(values);
+    }
+  });
+  for (const auto& [rank, answer] : requests) {
+    transport::MessageReader values(answer, "the answer to a look-up");
+    for (void* place : by_holder[rank].places)
+      std::memcpy(place, values.take_bytes(bytes).data(), bytes);
+  }
+}
+
+EntryList fetch_rows(Team& team, const Sorted& source, std::span<const std::int64_t> rows) {
+  std::vector<Parcel> requests;
+  for (const auto& [front, back, rank] : holdings_of(team, source)) {
+    const auto held = std::as_bytes(between(rows, front, back));
+    if (!held.empty()) requests.push_back({int(rank), Bytes(held.begin(), held.end())});
+  }
+  scatter::fetch_once(team, requests, [&](std::span<Parcel> received) {
+    for (Parcel& request : received) {
+      if (request.rank != team.rank())
+        request.bytes = entries_in(source, request.as<std::int64_t>()).image();
+    }
+  });
+  EntryList all(size_of(source.element));
+  for (const auto& [rank, answer] : requests) {
+    EntryList found = rank == team.rank() ? entries_in(source, rows)
+                                          : EntryList::from_image(answer, all.element_bytes());
+    if (all.empty())
+      all = std::move(found);
+    else
+      all.append(found);
+  }
+  return all;
+}
+
+void gather(Team& team, const Sorted& source, const dense::Array& positions, dense::Array& target) {
+  look_up(team, source, [&](const Want& want) {
+    for_each_key(positions, source.shape, [&](std::size_t t, const Point& at, Key key) {
+      want({&key, 1}, target.tiles()[t].patch.at(at));
+    });
+  });
+  target.mark_written();
+}
+
+}  // namespace tessel::sparse
