@@ -63,9 +63,8 @@ class Array {
 
   /// Whatever writes elements says so, on every worker, whether or not that worker stored any.
   void mark_written();
-  /// The same, but a checkpoint will store only what is then named to the next two.
+  /// The same, but a checkpoint will store only what is then named to `mark_box_written`.
   void mark_partly_written();
-  void mark_tile_written(int number) { mark_box_written(number, tile(number).box); }
   void mark_box_written(int number, const Box& box) {
     tiles_[number - owned_.first].changes.add(box, version_);
   }

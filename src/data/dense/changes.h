@@ -8,7 +8,7 @@
 
 namespace tessel::dense {
 
-/// A log of the boxes in which a tile has been written, one for each checkpoint that found a
+/// A log of the boxes in which a tile has been written, a few for each checkpoint that found a
 /// change.
 ///
 /// Boxes may overlap. But if each is stored when it appears, and they are copied back in order,
@@ -18,19 +18,20 @@ class Changes {
  public:
   struct Extent {
     Box box;
-    std::uint64_t version = 0;  // Of the array, at the latest write that the extent covers.
+    std::uint64_t version = 0;  // Of the array, when the extent was sealed.
   };
   static constexpr std::size_t kMostExtents = 4096;
 
   void add(const Box& box, std::uint64_t version);
 
-  /// Ends the newest extent, so that later writes begin another, and returns them all. Those that
+  /// Ends the open boxes, so that later writes begin others, and returns them all. Those that
   /// have not changed keep their places and versions.
   std::span<const Extent> seal(std::size_t element_bytes);
 
  private:
   std::vector<Extent> sealed_;
-  Extent open_;  // Version 0 if there has been no write since the last seal.
+  std::vector<Box> open_;  // What has been written since the last seal.
+  std::uint64_t version_ = 0;
 };
 
 }  // namespace tessel::dense

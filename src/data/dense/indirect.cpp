@@ -63,11 +63,29 @@ scatter::Combiner combining_words(auto combine) {
           }};
 }
 
-/// Says which tiles a scatter has written, and passes tile 0's on if the target is replicated.
+/// A box that has all of a tile's `roots`: the planes from the first to the last, or if those are
+/// one, its rows, and so on.
+Box box_around(const Tile& tile, std::span<const Index> roots) {
+  if (roots.empty()) return {.rank = 1};
+  const auto [least, greatest] = std::ranges::minmax(roots);
+  Box box = tile.box;
+  std::int64_t first = least, last = greatest;
+  for (int d = 0; d < box.rank; ++d) {
+    const std::int64_t step = tile.patch.step[d];
+    box.high[d] = box.low[d] + last / step + 1;
+    box.low[d] += first / step;
+    if (box.extent(d) > 1) break;
+    first %= step;
+    last %= step;
+  }
+  return box;
+}
+
+/// Says where a scatter has written, and passes tile 0's on if the target is replicated.
 void finish_stores(Team& team, Array& target, auto roots_of_tile) {
   target.mark_partly_written();
-  for (int i = 0; i < target.owned().count; ++i)
-    if (!roots_of_tile(i).empty()) target.mark_tile_written(target.owned().first + i);
+  for (int i = 0; const Tile& tile : target.tiles())
+    target.mark_box_written(tile.number, box_around(tile, roots_of_tile(i++)));
   replicate(team, target);
 }
 

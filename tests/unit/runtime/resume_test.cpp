@@ -175,6 +175,24 @@ TEST_F(Resume, AHistoryIsStoredOnceWhicheverWayItGrows) {
   expect_same_end_from_every_snapshot(8);
 }
 
+TEST_F(Resume, SoIsOneThatGrowsFromBothEndsOrByScatters) {
+  compile(R"(
+    var u: [0..70000] f64
+    var both_ends: [0..16, 0..70000] f64
+    var scattered, added: [0..8, 0..70000] f64 border 0
+    iterate k in 0..8 {
+      [i in 0..70000] u = random(k, i)
+      [i in 0..70000] both_ends[k, i] = u[i]
+      [i in 0..70000] both_ends[15 - k, i] = u[i] + 1
+      [i in 0..70000] scattered[k, (11 * i) % 70000] = u[i]
+      [i in 0..700] added[k, (i * i) % 70000] += u[i]
+    }
+    print "{sum(both_ends^2)} {sum(scattered * scattered@(1, 1))} {sum(added * added@(0, -1))}")");
+  const std::size_t layer = 560000, small = 20000;
+  for (int snapshot : {2, 5, 8}) EXPECT_LT(new_bytes(snapshot), 4 * layer + small);
+  expect_same_end_from_every_snapshot(8);
+}
+
 TEST_F(Resume, TheLastTripOfAPassIsSavedWhereLeastIsLive) {
   compile(R"(
     var model, step: [0..70000] f64
