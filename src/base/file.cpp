@@ -87,6 +87,12 @@ std::string read_file(const std::string& path) {
   return FileDescriptor::open(path, O_RDONLY).read_to_end();
 }
 
+std::string read_or_nothing(const std::string& path) try {
+  return read_file(path);
+} catch (const WorldError&) {
+  return {};
+}
+
 void sync_directory(const std::string& path) {
   const auto directory = FileDescriptor::open(path, O_RDONLY | O_DIRECTORY);
   // Some network file systems refuse, because their directories are always synced.

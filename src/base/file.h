@@ -51,6 +51,8 @@ class FileDescriptor {
 };
 
 std::string read_file(const std::string& path);
+/// Empty if it cannot be read.
+std::string read_or_nothing(const std::string& path);
 
 /// Makes the creations, renames and removals in a directory survive a power cut.
 void sync_directory(const std::string& path);

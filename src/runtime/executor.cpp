@@ -93,7 +93,7 @@ void Executor::execute(const plan::Call& call) {
   std::vector<SharedInstance> arguments;
   for (plan::ArrayId id : call.arguments) arguments.push_back(instances_.name(id));
 
-  Caller& caller = worker_.stack.emplace_back(Caller{
+  PendingCall& caller = worker_.stack.emplace_back(PendingCall{
       current_, Bytes(worker_.frame.at(call.slots_begin), worker_.frame.at(call.slots_end))});
   for (plan::ArrayId id : call.own_arrays) caller.arrays.push_back(std::move(instances_.name(id)));
   for (std::size_t i = 0; i < arguments.size(); ++i)
@@ -106,7 +106,7 @@ void Executor::execute(const plan::Return& result) {
     worker_.progress.next = plan::StepId(worker_.plan.steps.size());
     return;
   }
-  Caller caller = std::move(worker_.stack.back());
+  PendingCall caller = std::move(worker_.stack.back());
   worker_.stack.pop_back();
   const auto& call = std::get<plan::Call>(worker_.plan.steps[caller.call].action);
   SharedInstance returned = result.array ? instances_.name(*result.array) : nullptr;
@@ -298,13 +298,6 @@ void Executor::execute(const plan::Fail& fail) {
   fail_here({.code = "run", .message = worker_.frame.format(fail.text)});
 }
 
-void Executor::execute(const plan::Measure& measure) { run_step(worker_, measure); }
-void Executor::execute(const plan::Read& read) { run_step(worker_, read); }
-void Executor::execute(const plan::Write& write) { run_step(worker_, write); }
-void Executor::execute(const plan::TestPattern& test) { run_step(worker_, test); }
 void Executor::execute(const plan::ListPattern& list) { kept_[current_].list.run(worker_, list); }
-void Executor::execute(const plan::MultiplyMatrices& multiply) { run_step(worker_, multiply); }
-void Executor::execute(const plan::Assemble& assemble) { run_step(worker_, assemble); }
-void Executor::execute(const plan::Clear& clear) { run_step(worker_, clear); }
 
 }  // namespace tessel::runtime

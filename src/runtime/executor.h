@@ -61,15 +61,10 @@ class Executor {
   void execute(const plan::Multiply& multiply);
   void execute(const plan::Print& print);
   void execute(const plan::Fail& fail);
-  void execute(const plan::Measure& measure);
-  void execute(const plan::Read& read);
-  void execute(const plan::Write& write);
-  void execute(const plan::TestPattern& test);
   void execute(const plan::ListPattern& list);
   void execute(const plan::Traversal& traversal);
-  void execute(const plan::MultiplyMatrices& multiply);
-  void execute(const plan::Assemble& assemble);
-  void execute(const plan::Clear& clear);
+  /// The other kinds keep nothing from one time to the next.
+  void execute(const auto& step) { run_step(worker_, step); }
 
   template <class Indirect>
   void run_indirect(std::unique_ptr<Indirect>& kept, plan::ArrayId from, plan::ArrayId positions,

@@ -56,7 +56,7 @@ struct SavedInstance {
 /// The serial of each name's instance.
 using Names = std::vector<std::optional<std::uint64_t>>;
 
-struct SavedCaller {
+struct SavedCall {
   std::uint32_t call = 0;
   Bytes slots;
   Names arrays;
@@ -67,7 +67,7 @@ struct Control {
   Plain<Progress> progress;
   std::vector<SavedInstance> instances;
   Names names;
-  std::vector<SavedCaller> stack;
+  std::vector<SavedCall> stack;
   job::Inputs inputs;
   dense::WrittenFiles::State written;
   TESSEL_FIELDS(progress, instances, names, stack, inputs, written)
@@ -90,7 +90,7 @@ Names serials_of(std::span<const SharedInstance> instances) {
 std::vector<SavedInstance> describe_instances(Worker& worker, const plan::Iteration& iteration) {
   std::set<const Instance*> live;
   for (plan::ArrayId id : iteration.live) live.insert(worker.instances.name(id).get());
-  for (const Caller& caller : worker.stack)
+  for (const PendingCall& caller : worker.stack)
     for (const SharedInstance& instance : caller.arrays) live.insert(instance.get());
   std::set<const Instance*> named = live;  // The others are only kept by steps, to spare work.
   for (const SharedInstance& instance : worker.instances.names()) named.insert(instance.get());
@@ -114,7 +114,7 @@ std::vector<SavedInstance> describe_instances(Worker& worker, const plan::Iterat
 std::string encode_control(Worker& worker, std::vector<SavedInstance> instances) {
   Control control{{worker.progress}, std::move(instances), serials_of(worker.instances.names())};
   control.progress.value.earlier_rounds += worker.team.rounds();
-  for (const Caller& caller : worker.stack)
+  for (const PendingCall& caller : worker.stack)
     control.stack.push_back({caller.call.value, caller.slots, serials_of(caller.arrays)});
   control.inputs = worker.inputs.all();
   control.written = worker.written.snapshot(worker.progress.iterations);
@@ -210,7 +210,7 @@ void restore_names(Worker& worker, const Control& control) {
     return instances;
   };
   std::ranges::move(instances_of(control.names), worker.instances.names().begin());
-  for (const SavedCaller& caller : control.stack)
+  for (const SavedCall& caller : control.stack)
     worker.stack.push_back({plan::StepId(caller.call), caller.slots, instances_of(caller.arrays)});
 }
 

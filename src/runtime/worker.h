@@ -34,7 +34,7 @@ struct alignas(64) Workspace {
 };
 
 /// A call that has not yet returned, and what the function's slots and names held before it.
-struct Caller {
+struct PendingCall {
   plan::StepId call;
   Bytes slots;
   std::vector<SharedInstance> arrays;
@@ -85,7 +85,7 @@ struct Worker {
   Progress progress;
   Frame frame;
   Instances instances;
-  std::vector<Caller> stack;
+  std::vector<PendingCall> stack;
   dense::InputFiles inputs;
   dense::WrittenFiles written;
 

@@ -49,7 +49,7 @@ void serve_requests(std::string_view bytes) {
 
 void read_delivery(std::string_view bytes) {
   FileDescriptor sender, receiver = socket_with(bytes, sender);
-  static checkpoint::Landing buffer;
+  static checkpoint::ReceiveWindow buffer;
   try {
     while (true) checkpoint::bulk::receive_write(receiver, buffer);
   } catch (const WorldError&) {

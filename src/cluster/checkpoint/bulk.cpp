@@ -21,7 +21,7 @@ struct FetchRequest {
 };
 
 /// 0 is for ever.
-void set_patience(const FileDescriptor& socket, int option, long seconds) {
+void set_timeout(const FileDescriptor& socket, int option, long seconds) {
   timeval limit{seconds, 0};
   ::setsockopt(socket.get(), SOL_SOCKET, option, &limit, sizeof limit);
 }
@@ -88,12 +88,12 @@ FileDescriptor make_socket() {
 
 void call(const FileDescriptor& socket, const Dock& dock, Purpose purpose, const CopyName& copy) {
   sockaddr_in address = net::socket_address(net::Address::parse(dock.address));
-  set_patience(socket, SO_SNDTIMEO, 5);
+  set_timeout(socket, SO_SNDTIMEO, 5);
   while (::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 &&
          errno != EISCONN) {
     if (errno != EINTR) throw_errno("cannot reach " + dock.address + " for tiles");
   }
-  set_patience(socket, SO_SNDTIMEO, 0);
+  set_timeout(socket, SO_SNDTIMEO, 0);
   Hello hello{.purpose = purpose, .copy = copy};
   dock.token.copy(hello.token.data(), hello.token.size());
   send_value(socket, hello);
@@ -135,7 +135,7 @@ void Sender::lend(std::span<const std::byte> bytes) {
   }
 }
 
-Write receive_write(const FileDescriptor& socket, Landing& landing) {
+Write receive_write(const FileDescriptor& socket, ReceiveWindow& window) {
   constexpr std::uint64_t kMostChecks = 1 << 20, kLongestFile = std::uint64_t{1} << 46;
   auto header = receive_value<WriteHeader>(socket);
   expect(header.bytes > 0 && header.bytes <= Write::kMaxBytes && header.checks <= kMostChecks &&
@@ -143,7 +143,7 @@ Write receive_write(const FileDescriptor& socket, Landing& landing) {
   Write write{header.iteration, header.offset, header.count};
   write.checks.resize(header.checks);
   receive_all(socket, std::as_writable_bytes(std::span(write.checks)));
-  std::shared_ptr<std::byte[]> owner = landing.take(header.bytes);
+  std::shared_ptr<std::byte[]> owner = window.take(header.bytes);
   const std::span bytes(owner.get(), header.bytes);
   receive_all(socket, bytes);
   for (const Write::Check& check : write.checks) {
@@ -158,7 +158,7 @@ Write receive_write(const FileDescriptor& socket, Landing& landing) {
 std::unique_ptr<CopyReader> fetch_from(const Dock& dock, const CopyName& copy) {
   FileDescriptor socket = make_socket();
   call(socket, dock, Purpose::fetch, copy);
-  set_patience(socket, SO_RCVTIMEO, 30);
+  set_timeout(socket, SO_RCVTIMEO, 30);
   return std::make_unique<RemoteReader>(std::move(socket));
 }
 

@@ -11,7 +11,7 @@
 #include <chrono>
 
 #include "cluster/checkpoint/copy.h"
-#include "cluster/checkpoint/landing.h"
+#include "cluster/checkpoint/receive_window.h"
 
 namespace tessel::checkpoint::bulk {
 
@@ -43,8 +43,8 @@ class Sender {
   FileDescriptor inlet_, outlet_;
 };
 
-/// The write's bytes are in `landing`, and have been checked.
-Write receive_write(const FileDescriptor& socket, Landing& landing);
+/// The write's bytes are in `window`, and have been checked.
+Write receive_write(const FileDescriptor& socket, ReceiveWindow& window);
 
 std::unique_ptr<CopyReader> fetch_from(const Dock& dock, const CopyName& copy);
 /// Answers requests until the connection fails.

@@ -29,13 +29,13 @@ std::span<const Part> Manifest::parts_of(int tile) const {
           std::ranges::upper_bound(parts, tile, {}, &Part::tile)};
 }
 
-std::uint64_t Shelf::next(std::uint64_t bytes) const {
+std::uint64_t StagingCursor::next(std::uint64_t bytes) const {
   constexpr std::uint64_t kCacheLine = 64;
   const bool cut = bytes >= kMaxPartBytes || end_ - last_cut_ >= kMaxPartBytes;
   return round_up(end_, cut ? kPageBytes : kCacheLine);
 }
 
-void Shelf::add(const Part& part) {
+void StagingCursor::add(const Part& part) {
   if (part.offset % kPageBytes == 0) last_cut_ = part.offset;
   end_ = part.offset + part.bytes;
 }

@@ -49,7 +49,7 @@ struct Parcel {
 
 /// Places pieces one after another in staging memory. At least every other megabyte a part starts
 /// on a page, where a write may be cut.
-class Shelf {
+class StagingCursor {
  public:
   /// The most that a piece of `bytes` adds, with the gaps.
   static std::uint64_t room_for(std::uint64_t bytes) { return bytes + bytes / 128 + 64; }

@@ -16,14 +16,6 @@ struct Header {
   std::uint64_t hash = 0, serial = 0, bytes = 0;
 };
 
-std::string read_or_nothing(const std::string& path) {
-  try {
-    return read_file(path);
-  } catch (const WorldError&) {
-    return {};
-  }
-}
-
 }  // namespace
 
 SlotPair::SlotPair(std::filesystem::path stem) : stem_(std::move(stem)) {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cluster/checkpoint/streamer.h"
+#include "cluster/checkpoint/piece_encoder.h"
 
 namespace tessel::checkpoint {
 namespace {
@@ -52,11 +52,11 @@ class Origins {
 };
 
 /// Returns the piece's parts. `memory` has room for `packing::bound` of it, from `offset` on.
-std::vector<Part> copy_piece(int tile, const job::Snapshot::Piece& piece,
-                             std::span<std::byte> memory, std::uint64_t offset) {
-  Streamer streamer(&memory[offset]);
-  piece.write_to([&](std::span<const std::byte> run) { streamer.add(run); });
-  const Streamer::Result stored = streamer.finish();
+std::vector<Part> encode_piece(int tile, const job::Snapshot::Piece& piece,
+                               std::span<std::byte> memory, std::uint64_t offset) {
+  PieceEncoder encoder(&memory[offset]);
+  piece.write_to([&](std::span<const std::byte> run) { encoder.add(run); });
+  const PieceEncoder::Result stored = encoder.finish();
 
   std::vector<Part> parts;
   for (std::uint64_t at = 0; const std::uint64_t hash : stored.hashes) {
@@ -72,7 +72,7 @@ std::vector<Part> copy_piece(int tile, const job::Snapshot::Piece& piece,
 void Stager::reserve(std::uint64_t bytes) {
   constexpr std::uint64_t kWorthAHugePage = 128 << 10;
   if (bytes <= memory_.bytes().size()) return;
-  memory_ = Pages(file_, offset_, bytes);
+  memory_ = SharedMapping(file_, offset_, bytes);
   if (bytes >= kWorthAHugePage) memory_.make_huge();
 }
 
@@ -105,22 +105,23 @@ Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
   std::uint64_t most_bytes = 0;
   for (const job::Snapshot::Image& image : snapshot.images) {
     for (const job::Snapshot::Piece& piece : image.pieces) {
-      if (!unchanged(image.tile, piece)) most_bytes += Shelf::room_for(packing::bound(piece.bytes));
+      if (!unchanged(image.tile, piece))
+        most_bytes += StagingCursor::room_for(packing::bound(piece.bytes));
     }
   }
   reserve(whole_pages(most_bytes));
 
   Parcel parcel{iteration};
-  Shelf shelf;
+  StagingCursor cursor;
   decltype(known_) now_known;
   for (const job::Snapshot::Image& image : snapshot.images) {
     for (const job::Snapshot::Piece& piece : image.pieces) {
       const Known* same = unchanged(image.tile, piece);
       std::vector<Part> parts = same ? same->parts
-                                     : copy_piece(image.tile, piece, memory_.bytes(),
-                                                  shelf.next(packing::bound(piece.bytes)));
+                                     : encode_piece(image.tile, piece, memory_.bytes(),
+                                                    cursor.next(packing::bound(piece.bytes)));
       for (Part& part : parts) {
-        if (!same) shelf.add(part);
+        if (!same) cursor.add(part);
         parcel.parts.push_back(part);
         part.offset = Part::kKept;
       }
@@ -132,7 +133,7 @@ Parcel Stager::stage(std::int64_t iteration, const job::Snapshot& snapshot) {
     }
   }
   known_ = std::move(now_known);
-  parcel.bytes = shelf.bytes();
+  parcel.bytes = cursor.bytes();
   since_renewal_.bytes += parcel.bytes;
   return parcel;
 }
@@ -147,12 +148,12 @@ Parcel Stager::load(const CheckpointId& checkpoint, TileRun tiles,
       return true;
     });
   }
-  Shelf shelf;
+  StagingCursor cursor;
   for (Part& part : parcel.parts) {
-    part.offset = shelf.next(part.bytes);  // Only a piece's last part ends within a page.
-    shelf.add(part);
+    part.offset = cursor.next(part.bytes);  // Only a piece's last part ends within a page.
+    cursor.add(part);
   }
-  parcel.bytes = shelf.bytes();
+  parcel.bytes = cursor.bytes();
   reserve(parcel.bytes);
 
   std::size_t place = 0;  // Among the parts of its tile.

@@ -6,7 +6,7 @@
 #include "base/errors.h"
 #include "base/job/host.h"
 #include "cluster/checkpoint/copy.h"
-#include "cluster/checkpoint/pages.h"
+#include "cluster/checkpoint/shared_mapping.h"
 
 namespace tessel::checkpoint {
 
@@ -50,7 +50,7 @@ class Stager {
 
   int file_;
   std::uint64_t offset_;
-  Pages memory_;
+  SharedMapping memory_;
   std::vector<std::unique_ptr<std::byte[]>> unpacked_;  // What `images` leads to.
   struct {
     std::uint64_t parcels = 0, bytes = 0;

@@ -52,7 +52,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
     if (copy != guarded_.name) return;
     if (!std::exchange(receiving_, true)) start_writers(guarded_);
     start_thread([this, &socket = sockets_.emplace_back(std::move(connection))] {
-      while (true) guarded_.queue.push(bulk::receive_write(socket, landing_));
+      while (true) guarded_.queue.push(bulk::receive_write(socket, window_));
     });
   }
 
@@ -93,9 +93,9 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   }
 
   std::vector<Write> plan(int worker, const Staged& staged) {
-    std::shared_ptr<checkpoint::Pages>& memory = staging_[worker];
+    std::shared_ptr<checkpoint::SharedMapping>& memory = staging_[worker];
     if (!memory || memory->bytes().size() < staged.parcel.bytes) {
-      memory = std::make_shared<checkpoint::Pages>(
+      memory = std::make_shared<checkpoint::SharedMapping>(
           board_->descriptor(), Board::staging_offset(worker), staged.parcel.bytes);
     }
     std::lock_guard lock(planning_);
@@ -133,11 +133,12 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
 
   const Setting setting_;
   const Handlers handlers_;
-  checkpoint::Landing landing_;
+  checkpoint::ReceiveWindow window_;
   Copy own_, guarded_;
 
   std::shared_ptr<Board> board_;
-  std::vector<std::shared_ptr<checkpoint::Pages>> staging_;  // By worker; only its lane uses each.
+  std::vector<std::shared_ptr<checkpoint::SharedMapping>>
+      staging_;  // By worker; only its lane uses each.
   std::mutex planning_;
   std::optional<checkpoint::Planner> planner_;
   protocol::Pace pace_;

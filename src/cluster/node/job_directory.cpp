@@ -13,14 +13,6 @@
 namespace tessel::node {
 namespace {
 
-std::string read_or_nothing(const std::filesystem::path& path) {
-  try {
-    return read_file(path);
-  } catch (const WorldError&) {
-    return {};
-  }
-}
-
 void try_to_write(const std::filesystem::path& path, const std::string& contents) {
   try {
     write_file_atomically(path, contents, Durability::cached);

@@ -66,7 +66,7 @@ class Copies : public testing::Test {
         }
       }
       Parcel parcel = stagers_[worker].stage(iteration, snapshot);
-      auto pages = std::make_shared<Pages>(memory_.get(), worker * region, parcel.bytes);
+      auto pages = std::make_shared<SharedMapping>(memory_.get(), worker * region, parcel.bytes);
       std::ranges::move(planner_.add(parcel, pages->bytes(), pages), std::back_inserter(writes));
     }
     std::ranges::shuffle(writes, random_);

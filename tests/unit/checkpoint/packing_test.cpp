@@ -7,7 +7,7 @@
 #include <cstring>
 #include <random>
 
-#include "cluster/checkpoint/streamer.h"
+#include "cluster/checkpoint/piece_encoder.h"
 
 namespace tessel::checkpoint {
 namespace {
@@ -18,11 +18,11 @@ double round_trip(std::span<const std::byte> bytes, std::size_t run) {
     std::byte bytes[64];
   };
   std::vector<Line> memory(round_up(packing::bound(bytes.size()), 64) / 64);
-  Streamer streamer(memory[0].bytes);
+  PieceEncoder encoder(memory[0].bytes);
   for (std::size_t at = 0; at < bytes.size(); at += run) {
-    streamer.add(bytes.subspan(at, std::min(run, bytes.size() - at)));
+    encoder.add(bytes.subspan(at, std::min(run, bytes.size() - at)));
   }
-  const auto packed = std::as_bytes(std::span(memory)).first(streamer.finish().bytes);
+  const auto packed = std::as_bytes(std::span(memory)).first(encoder.finish().bytes);
   std::vector<std::byte> back(bytes.size());
   EXPECT_FALSE(packing::unpack(packed.first(packed.size() - 1), back));
   EXPECT_TRUE(packing::unpack(packed, back));

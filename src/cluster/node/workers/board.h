@@ -8,7 +8,7 @@
 
 #include "base/file.h"
 #include "cluster/checkpoint/manifest.h"
-#include "cluster/checkpoint/pages.h"
+#include "cluster/checkpoint/shared_mapping.h"
 #include "cluster/protocol/pacing.h"
 
 namespace tessel::node {
@@ -83,7 +83,7 @@ class Board {
 
   FileDescriptor file_;
   int workers_;
-  checkpoint::Pages memory_;
+  checkpoint::SharedMapping memory_;
   std::uint64_t addresses_end_;
 };
 

@@ -1,11 +1,11 @@
-#include "cluster/checkpoint/landing.h"
+#include "cluster/checkpoint/receive_window.h"
 
 #include "base/errors.h"
 #include "base/large_memory.h"
 
 namespace tessel::checkpoint {
 
-std::shared_ptr<std::byte[]> Landing::take(std::size_t bytes) try {
+std::shared_ptr<std::byte[]> ReceiveWindow::take(std::size_t bytes) try {
   std::unique_lock lock(budget_->mutex);
   budget_->returned.wait(lock, [&] { return budget_->bytes_left >= bytes; });
   budget_->bytes_left -= bytes;

@@ -13,7 +13,7 @@ namespace tessel::checkpoint {
 ///
 /// The packed bytes are gathered in a buffer that stays in the nearest cache, hashed there, and
 /// written past the caches. A plain copy and hash would also read the destination, twice.
-class Streamer {
+class PieceEncoder {
  public:
   struct Result {
     std::uint64_t bytes = 0;
@@ -21,7 +21,7 @@ class Streamer {
   };
 
   /// `into` starts on a cache line, and has room for `packing::bound` of all that is added.
-  explicit Streamer(std::byte* into) : into_(into) {}
+  explicit PieceEncoder(std::byte* into) : into_(into) {}
 
   void add(std::span<const std::byte> bytes);
   Result finish();

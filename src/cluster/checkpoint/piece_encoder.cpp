@@ -1,4 +1,4 @@
-#include "cluster/checkpoint/streamer.h"
+#include "cluster/checkpoint/piece_encoder.h"
 
 #include <algorithm>
 #include <atomic>
@@ -25,7 +25,7 @@ void copy_past_caches(std::byte* to, const std::byte* from, std::size_t bytes) {
 
 }  // namespace
 
-void Streamer::add(std::span<const std::byte> bytes) {
+void PieceEncoder::add(std::span<const std::byte> bytes) {
   while (!bytes.empty()) {
     std::size_t taken = std::min(bytes.size() / block_.size() * block_.size(), kStepBytes);
     if (in_block_ == 0 && taken > 0) {
@@ -40,12 +40,12 @@ void Streamer::add(std::span<const std::byte> bytes) {
   }
 }
 
-void Streamer::pack(std::span<const std::byte> blocks) {
+void PieceEncoder::pack(std::span<const std::byte> blocks) {
   in_packed_ = packing::pack(blocks, packed_.data() + in_packed_) - packed_.data();
   if (in_packed_ >= kDrainBytes) drain(kDrainBytes);
 }
 
-void Streamer::drain(std::size_t bytes) {
+void PieceEncoder::drain(std::size_t bytes) {
   static_assert(kMaxPartBytes % kDrainBytes == 0);
   copy_past_caches(into_ + result_.bytes, packed_.data(), bytes);
   hasher_.add(std::span(packed_).first(bytes));
@@ -55,7 +55,7 @@ void Streamer::drain(std::size_t bytes) {
   }
 }
 
-Streamer::Result Streamer::finish() {
+PieceEncoder::Result PieceEncoder::finish() {
   std::memcpy(packed_.data() + in_packed_, block_.data(), in_block_);
   in_packed_ += in_block_;
   while (in_packed_ > 0) drain(std::min(in_packed_, kDrainBytes));

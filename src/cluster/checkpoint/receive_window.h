@@ -8,7 +8,7 @@ namespace tessel::checkpoint {
 
 /// Memory for writes that have come from another machine and are not yet on the disk. There is
 /// little of it, so that the network goes at the disk's pace. Any thread may use it.
-class Landing {
+class ReceiveWindow {
  public:
   /// Starts on a page. Waits while all is in use.
   std::shared_ptr<std::byte[]> take(std::size_t bytes);
