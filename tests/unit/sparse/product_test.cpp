@@ -183,6 +183,19 @@ TEST(Product, IsRightUnderEveryPolicyAndItsBitsDependOnlyOnTheTiles) {
     }
 }
 
+TEST(Product, MeetsEveryFormatAmongTheAssortedMatrices) {
+  testing::run_workers({.workers = 1}, [](Team& team) {
+    FormatCounts all;
+    for (const Matrix& matrix : assorted_matrices()) {
+      dense::Registry registry(team.tiles());
+      all = all +
+            Operator(team, matrix.distribute(team), registry, Policy::with_rows).counts().formats;
+    }
+    for (int format = 0; format < kFormats; ++format)
+      EXPECT_GT(all.in_format[format], 0) << kFormatNames[format];
+  });
+}
+
 TEST(Product, GivesTheSameBitsThroughAggregators) {
   for (const Matrix& matrix : assorted_matrices()) {
     SCOPED_TRACE(matrix.name);

@@ -23,7 +23,7 @@ class Formats {
   explicit Formats(const Nonzeros& nonzeros) : minors_(nonzeros.minors.data()) {}
 
   void sort(std::span<const Line> lines) {
-    for (std::vector<Line>* format : {&dia, &sell, &csr, &dense, &coo}) format->clear();
+    for (std::vector<Line>& format : in_format) format.clear();
     for (std::size_t i = 0; i < lines.size();) {
       if (starts_a_band(lines.subspan(i))) {
         for (int k = 0; k < kLanes; ++k) dia.push_back(lines[i++]);
@@ -41,7 +41,9 @@ class Formats {
   }
 
   Panel panel;  // Without its pointers.
-  std::vector<Line> dia, sell, csr, dense, coo;
+  std::array<std::vector<Line>, kFormats> in_format;
+  std::vector<Line>&dia = in_format[kDia], &sell = in_format[kSell], &csr = in_format[kCsr],
+  &dense = in_format[kDense], &coo = in_format[kCoo];
 
  private:
   bool starts_a_band(std::span<const Line> lines) const {
@@ -206,8 +208,10 @@ void visit_panel(const Panel& panel, std::size_t bytes, const Panels::Visitor& v
 }  // namespace
 
 FormatCounts FormatCounts::operator+(const FormatCounts& other) const {
-  return {dia + other.dia,     sell + other.sell, csr + other.csr,
-          dense + other.dense, coo + other.coo,   bytes + other.bytes};
+  FormatCounts sum{in_format, bytes + other.bytes};
+  for (int format = 0; format < kFormats; ++format)
+    sum.in_format[format] += other.in_format[format];
+  return sum;
 }
 
 Panels::Panels(const Nonzeros& nonzeros, const Draft& draft)
@@ -215,8 +219,9 @@ Panels::Panels(const Nonzeros& nonzeros, const Draft& draft)
   if (draft.lines.empty()) return;
   const std::size_t count = size_of(draft.lines);
   // Both streams are as long as they could need to be. What is not touched is not in memory.
-  structure_ = Buffer(count * 2 * sizeof(std::uint32_t) + draft.panels() * sizeof(DiaBand),
-                      Buffer::Start::anything);
+  constexpr std::size_t kMostStructure = sizeof(DiaBand) + sizeof(std::uint32_t);  // A nonzero.
+  structure_ =
+      Buffer(count * kMostStructure + draft.panels() * sizeof(DiaBand), Buffer::Start::anything);
   values_ = Buffer(count * element_bytes_, Buffer::Start::anything);
   // In a graph without weights all values are equal. Then panels share theirs, which stay in cache.
   const bool shares_values = std::equal(nonzeros.values.begin() + element_bytes_,
@@ -234,9 +239,8 @@ Panels::Panels(const Nonzeros& nonzeros, const Draft& draft)
                 : write_minors<std::uint16_t>)(formats, nonzeros.minors.data(), structure);
     write_values(formats, nonzeros, values);
     if (!shares_values) values += size_of(draft[p]) * element_bytes_;
-    counts_ =
-        counts_ + FormatCounts{size_of(formats.dia), size_of(formats.sell), size_of(formats.csr),
-                               size_of(formats.dense), size_of(formats.coo)};
+    for (int format = 0; format < kFormats; ++format)
+      counts_.in_format[format] += size_of(formats.in_format[format]);
   }
   counts_.bytes =
       (structure - structure_.data()) + (values - values_.data()) + panels_.size() * sizeof(Panel);

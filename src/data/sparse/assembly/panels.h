@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <functional>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -12,11 +14,19 @@ namespace tessel::sparse {
 
 using kernel::Panel;
 
+/// The formats of kernel/spmv.h, in the order in which a panel stores them.
+enum Format { kDia, kSell, kCsr, kDense, kCoo, kFormats };
+inline constexpr const char* kFormatNames[] = {"bands (DIA)", "slices of 8 short lines (SELL)",
+                                               "long lines (CSR)", "dense lines",
+                                               "single entries (COO)"};
+static_assert(std::size(kFormatNames) == kFormats);
+
 /// How many nonzeros each format holds, and what they all take.
 struct FormatCounts {
-  std::int64_t dia = 0, sell = 0, csr = 0, dense = 0, coo = 0, bytes = 0;
+  std::array<std::int64_t, kFormats> in_format{};
+  std::int64_t bytes = 0;
 
-  std::int64_t nonzeros() const { return dia + sell + csr + dense + coo; }
+  std::int64_t nonzeros() const { return std::reduce(in_format.begin(), in_format.end()); }
   FormatCounts operator+(const FormatCounts& other) const;
 };
 
@@ -27,7 +37,7 @@ class Panels {
   Panels() = default;
   Panels(const Nonzeros& nonzeros, const Draft& draft);
 
-  /// A block is a panel of the draft as it was before it was cut into strips.
+  /// Each block of the tile has one panel, or if its lines were cut into strips, one for each.
   std::int64_t blocks() const { return std::ssize(panels_) / std::int64_t(strips_); }
   std::span<const Panel> of_block(std::int64_t block) const {
     return all().subspan(block * strips_, strips_);

@@ -144,16 +144,11 @@ std::string Operator::describe() const {
                       describe_layout(*rows_.layout), describe_layout(*columns_.layout));
   text += fmt::format("\na product sends {} values between tiles", counts_.remote_slots);
   text += fmt::format("\n{:.1f} bytes a nonzero, empty lines left out", formats.bytes / nonzeros);
-  const std::pair<std::int64_t, const char*> shares[] = {
-      {formats.dense, "dense lines"},
-      {formats.dia, "bands (DIA)"},
-      {formats.csr, "long lines (CSR)"},
-      {formats.sell, "slices of 8 short lines (SELL)"},
-      {formats.coo, "single entries (COO)"}};
-  for (const char* joint = ": "; const auto& [count, name] : shares)
-    if (count > 0)
-      text +=
-          fmt::format("{}{:.0f}% in {}", std::exchange(joint, "; "), 100 * count / nonzeros, name);
+  const char* joint = ": ";
+  for (int format = 0; format < kFormats; ++format)
+    if (const std::int64_t count = formats.in_format[format]; count > 0)
+      text += fmt::format("{}{:.0f}% in {}", std::exchange(joint, "; "), 100 * count / nonzeros,
+                          kFormatNames[format]);
   return text + "\n";
 }
 
