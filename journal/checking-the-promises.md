@@ -32,7 +32,7 @@ Campaigns on the way there, none with a wrong byte or line:
 
 | | Finding | Seeds | Now |
 |---|---|---|---|
-| 13 | **A machine that has come back is shown as a spare, but does not count until the next epoch.** So a second loss of a rack or a third paused the job for good, with enough healthy machines: it lacked a majority, or both copies of a tile. Or the job resumed without waiting for such a machine, with two copies in one rack, and said so | 60030, 60112, 60132 | **Open.** `docs/guarantees.md` states the defect, and `racks` weather can fail until the system is mended |
+| 13 | **A machine that has come back is shown as a spare, but does not count until the next epoch.** So a second loss of a rack or a third paused the job for good, with enough healthy machines: it lacked a majority, or both copies of a tile. Or the job resumed without waiting for such a machine, with two copies in one rack, and said so | 60030, 60112, 60132 | Fixed after this check: see [newcomers.md](newcomers.md) |
 | 14 | With no spare, a machine with a slow disk was taken for missing after a worker died: a pause of 6 s, with wrong advice | 60105, 60144 | Fixed in `11a250c` |
 
 Finding 12, below, is fixed: in 48 runs of `late` weather no job went back. The harness was wrong once: its racks `aabbc` left too few to keep two copies apart.

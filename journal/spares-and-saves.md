@@ -35,5 +35,4 @@ The simulator now also has slow machines, racks, the archive and `--accept-older
 15 from the [rule for stragglers](stragglers.md), four from a new schedule that erased the disks after a stop that was never confirmed, and one stop that did not say that the archive was behind.
 The million of commit 09ee5ce gave none: 4,938 simulated hours and 1,055,302 failures, and every job finished.
 
-Open: a machine that joins or returns is not voted *in*, and the pairs are not chosen again, until the next epoch. So "a third" is a third of the last epoch's machines, and a loss
-soon after others have returned can pause a job that has enough healthy machines.
+A machine that joins or returns was not voted *in*, and the pairs were not chosen again, until the next epoch. [newcomers.md](newcomers.md) mends that.

@@ -1,6 +1,6 @@
-"""Spin finds nothing wrong in any state of epochs.pml, and does find each bug that is planted in it.
+"""Spin finds nothing wrong in any state of the two models, and does find each bug that is planted in them.
 
-To see how a run goes wrong, go to its directory and type: spin OPTIONS -t -T epochs.pml
+To see how a run goes wrong, go to its directory and type: spin OPTIONS -t -T MODEL.pml
 """
 
 import re
@@ -35,15 +35,21 @@ PLANTED = {
     "PRUNES_EARLY": "an empty disk",
     "IGNORES_THE_WITNESS": "a client, and an old disk",
 }
+LINES = ["N=3 HOLDERS=2", "N=6 HOLDERS=3", "N=6 HOLDERS=4", "N=7 HOLDERS=5", "N=9 HOLDERS=5", "N=9 HOLDERS=6"]
+PLANTED_IN_LINES = {
+    "NEVER_RESEATS": "N=6 HOLDERS=3",
+    "IGNORES_VOTES": "N=6 HOLDERS=4",
+    "LISTS_NEWCOMERS_AT_ONCE": "N=6 HOLDERS=3",
+}
 
 
-def search(directory, settings):
-    shutil.copy(Path(__file__).with_name("epochs.pml"), directory)
+def search(directory, settings, model="epochs.pml"):
+    shutil.copy(Path(__file__).with_name(model), directory)
     options = [f"-D{setting}" for setting in settings.split()]
-    subprocess.run(["spin", *options, "-a", "epochs.pml"], cwd=directory, check=True)
+    subprocess.run(["spin", *options, "-a", model], cwd=directory, check=True)
     flags = ["-O1", "-w", "-fwrapv", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-DMEMLIM=2000"]
     subprocess.run(["cc", *flags, "-o", "pan", "pan.c"], cwd=directory, check=True)
-    return subprocess.run(["./pan", "-n", "-m1000", "-w22"], cwd=directory, capture_output=True, text=True).stdout
+    return subprocess.run(["./pan", "-n", "-m100000", "-w22"], cwd=directory, capture_output=True, text=True).stdout
 
 
 @pytest.mark.parametrize("world", WORLDS)
@@ -55,4 +61,16 @@ def test_no_state_breaks_a_promise(tmp_path, world):
 @pytest.mark.parametrize("bug", PLANTED)
 def test_a_planted_bug_is_caught(tmp_path, bug):
     said = search(tmp_path, f"{WORLDS[PLANTED[bug]]} BUG={bug}")
+    assert re.search("pan:1: assertion violated", said), said
+
+
+@pytest.mark.parametrize("line", LINES)
+def test_thirds_may_be_lost_in_turn(tmp_path, line):
+    said = search(tmp_path, line, "domains.pml")
+    assert "errors: 0" in said and not re.search("not completed|MEMLIM|too small", said), said
+
+
+@pytest.mark.parametrize("bug", PLANTED_IN_LINES)
+def test_a_bug_in_the_care_of_newcomers_is_caught(tmp_path, bug):
+    said = search(tmp_path, f"{PLANTED_IN_LINES[bug]} BUG={bug}", "domains.pml")
     assert re.search("pan:1: assertion violated", said), said

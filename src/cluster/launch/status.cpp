@@ -75,11 +75,8 @@ Json status_of(const fs::path& job_directory) {
   const protocol::Status status = live ? *live : recorded_status(ledger);
   Json machines = Json::array();
   for (const auto& machine : status.machines) machines.push_back(machine_json(machine));
-  return {{"state", status.state},
-          {"reason", status.reason},
-          {"iteration", status.iteration},
-          {"saved", status.saved},
-          {"machines", machines}};
+  return {{"state", status.state}, {"reason", status.reason}, {"iteration", status.iteration},
+          {"saved", status.saved}, {"machines", machines},    {"joining", status.joining}};
 }
 
 std::string status_text(const Json& status) {
@@ -96,6 +93,7 @@ std::string status_text(const Json& status) {
         machine["coordinator"] ? "coordinator" : "", machine.value("scratch", ""));
     if (machine["slow"] != "") text += fmt::format("    slow: {}\n", machine.value("evidence", ""));
   }
+  for (const std::string name : status["joining"]) text += fmt::format("  {:<16} joining\n", name);
   return text;
 }
 

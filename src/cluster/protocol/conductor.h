@@ -28,6 +28,8 @@ class Conductor {
   /// False if the epoch cannot go on without that machine.
   bool lose(const Peer& peer);
   void tick();
+  /// Brings the next save forward, to the end of the current iteration. See pacing.h.
+  void hasten();
   /// Makes one more save if that is quick, archives the latest, and then is `stopped`.
   void stop();
   /// Tells clients that the workers are computing, unless they have been told.
@@ -57,8 +59,6 @@ class Conductor {
   void introduce(std::vector<WorkerContact> workers);
   void commit(std::int64_t iteration);
   void release(const Report& recorded);
-  /// Brings the next save forward, to the end of the current iteration. See pacing.h.
-  void hasten();
   void retime(const Report& held);
 
   Post& post_;

@@ -89,7 +89,9 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   contacts_.insert(peer);
   if (!join.profile.caveat.empty()) audience_.tell({Event::Kind::notice, 0, join.profile.caveat});
   if (join.profile.resigned) stragglers_.bench(peer, *join.profile.resigned, now_);
-  followers_[peer] = {.profile = std::move(join.profile)};
+  followers_[peer] = {.profile = std::move(join.profile),
+                      .joining = conductor() || (occasion_ == Occasion::recovery && !pause_)};
+  if (leading()) leading()->followers_changed = true;
   post_.send(peer, make_beat());
   arrivals_.last = now_;
   if (occasion_ != Occasion::recovery && !pause_) arrivals_.last_of_first_wave = now_;
@@ -176,8 +178,17 @@ Beat Coordinator::make_beat() const {
 }
 
 void Coordinator::beat() {
-  Message beat = make_beat();
-  for (const auto& [peer, follower] : followers_) post_.send(peer, beat);
+  const Beat beat = make_beat();
+  Beat for_heirs = beat;
+  std::set<Peer> heirs;
+  if (const Conductor* epoch = conductor()) {
+    for (int seat : epoch->roster().heirs()) heirs.insert(epoch->roster().seats.at(seat).peer);
+    for (const auto& [peer, follower] : followers_) {
+      if (!epoch->has_seat(peer) && follower.unfit.empty()) for_heirs.newcomers.push_back(peer);
+    }
+  }
+  for (const auto& [peer, follower] : followers_)
+    post_.send(peer, heirs.contains(peer) ? for_heirs : beat);
   audience_.broadcast(beat);
 }
 
@@ -203,6 +214,10 @@ Status Coordinator::status() const {
                                                            : "recovering";
   for (const auto& [peer, follower] : followers_) {
     const Profile& profile = follower.profile;
+    if (follower.joining && !pause_) {
+      status.joining.push_back(profile.name);
+      continue;
+    }
     status.machines.push_back(
         {.name = profile.name,
          .scratch = profile.scratch,

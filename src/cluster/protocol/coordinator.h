@@ -3,7 +3,7 @@
 //   Preparing --- a majority has promised, and the tiles are there ---> Leading
 //       ^  |                                                            |  |
 //       |  '-- paused too long, or stopped --> Ending <-- finished -----'  |
-//       '------------------- a holder failed or is slow -------------------'
+//       '------------------- a holder failed or is slow, or newcomers ----'
 //
 // Starting a job is the same as recovering it. A pause is a preparation that lacks something.
 #pragma once
@@ -42,6 +42,7 @@ class Coordinator {
   Coordinator(Post& post, Mandate mandate);
 
   Claim claim() const;
+  Status status() const;
   /// Nothing until its followers have been told that the job is over.
   std::optional<Outcome> ended() const;
 
@@ -65,6 +66,11 @@ class Coordinator {
     Shortage shortage;
     bool resting = false;  // After trouble that keeps recurring, no epoch begins for a while.
   };
+  /// A new epoch that is planned for the sake of newcomers.
+  struct Reseating {
+    Ticks due = 0;
+    std::optional<std::int64_t> last_save;  // When it fell due. It waits for the next.
+  };
   struct Leading {
     Leading(Post& post, Audience& audience, const JobTerms& job, Choice choice, Ticks now)
         : conductor(post, audience, job, std::move(choice)), since(now) {}
@@ -73,6 +79,8 @@ class Coordinator {
     std::optional<Ticks> start_took;      // Until the first iteration was complete.
     std::deque<std::int64_t> iterations;  // At each of the last few seconds.
     bool stopping = false;
+    bool followers_changed = true;  // Since the newcomers were last reviewed.
+    std::optional<Reseating> reseating;
   };
   struct Ending {
     Outcome outcome;
@@ -100,6 +108,7 @@ class Coordinator {
     Profile profile;
     int silence = 0;
     Pulse pulse;
+    bool joining = false;  // It may not be counted on until a new epoch has saved.
     std::string unfit;
     bool pardonable = false;  // The job has run since it was found unfit, so try it if need be.
     int troubles = 0;         // That it has reported since the job last got further.
@@ -121,7 +130,6 @@ class Coordinator {
   void beat();
   Beat make_beat() const;
   void call_contacts();
-  Status status() const;
   void stop();
   void finish(Outcome outcome);
   void dismiss();
@@ -157,6 +165,11 @@ class Coordinator {
   void fail(Fault::Kind kind, const std::string& what);
   void end_epoch(const std::string& what);
 
+  // newcomers.cpp
+  void admit_newcomers(Leading& phase);
+  void review_newcomers(Leading& phase);
+  Ticks delay_of_reseating(const Leading& phase);
+
   // swapping.cpp
   void watch_for_stragglers(Leading& phase);
   std::optional<Slowness> judge(const Baseline& baseline, const Follower& follower) const;
@@ -185,6 +198,8 @@ class Coordinator {
   Setbacks setbacks_;
   Stragglers stragglers_;
   std::optional<Benched> resignation_;
+  int reseatings_in_a_row_ = 0;
+  Ticks last_reseating_ = 0;
   std::set<CheckpointId> damaged_;
   Consent consent_;
   Ticks consent_since_ = 0;

@@ -66,6 +66,31 @@ std::pair<int, int> exposure(const Machines& holders, const Machines& line) {
   return {in_one_domain, near};
 }
 
+/// Whether some contiguous third of the line has half of the voters, or more.
+bool one_third_can_outvote(const Machines& voters, const Machines& line) {
+  const std::set<const Profile*> votes(voters.begin(), voters.end());
+  const std::size_t third = line.size() / 3;
+  std::size_t inside = 0;
+  for (std::size_t end = 0; end < line.size(); ++end) {
+    inside += votes.contains(line[end]);
+    if (end >= third) inside -= votes.contains(line[end - third]);
+    if (2 * inside >= voters.size()) return true;
+  }
+  return false;
+}
+
+/// The number of domains that have half of the voters, or more.
+int domains_that_can_outvote(const Machines& voters) {
+  return std::ranges::count_if(count_by_domain(voters), [&](const auto& domain) {
+    return 2 * domain.second >= std::ssize(voters);
+  });
+}
+
+Machines joined(Machines first, const Machines& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
+
 }  // namespace
 
 bool natural_less(const std::string& one, const std::string& other) {
@@ -99,6 +124,15 @@ std::vector<int> choose_partners(const Machines& holders) {
   std::ranges::sort(line, comes_before, [&](int index) { return holders[index]; });
   for (int i = 0; i < count; ++i) partners[line[i]] = line[(i + count / 2) % count];
   return partners;
+}
+
+bool is_safer_with(const Machines& newcomers, const Machines& holders, const Machines& spares) {
+  const Machines voters = joined(holders, spares), all = joined(voters, newcomers);
+  Machines line = all;
+  put_in_line(line);
+  return exposure(choose_holders(all, std::ssize(holders), {}), line) < exposure(holders, line) ||
+         domains_that_can_outvote(all) < domains_that_can_outvote(voters) ||
+         one_third_can_outvote(voters, line);
 }
 
 std::string crowded_domain(const Machines& holders) {

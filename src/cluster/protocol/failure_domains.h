@@ -31,6 +31,10 @@ Machines choose_holders(const Machines& machines, int count, const Peer& favouri
 /// For each holder, the index of the holder that keeps the second copy of its tiles.
 std::vector<int> choose_partners(const Machines& holders);
 
+/// Whether a new epoch with `newcomers` could survive the loss of a domain, or of a contiguous
+/// third of the line, that would take both copies of a tile or the majority from the present one.
+bool is_safer_with(const Machines& newcomers, const Machines& holders, const Machines& spares);
+
 /// A domain that has both copies of some tile, or else the empty string.
 std::string crowded_domain(const Machines& holders);
 

@@ -75,7 +75,8 @@ void Coordinator::note_progress(Leading& phase) {
     }
     setbacks_.clear();
   }
-  if (phase.conductor.stopped()) stop();
+  if (phase.conductor.stopped()) return stop();
+  if (phase.conductor.computing()) admit_newcomers(phase);
 }
 
 /// A long kernel or a slow disk keeps some machine busy. If all are idle, each is waiting for
@@ -161,6 +162,7 @@ std::string Coordinator::cut_between(Follower& accuser, Follower& accused) {
 }
 
 void Coordinator::lose(Leading& phase, const Peer& peer, const std::string& what) {
+  phase.followers_changed = true;
   if (!phase.conductor.has_seat(peer)) return;
   if (!phase.conductor.lose(peer)) return end_epoch(what);
   audience_.tell({Event::Kind::notice, iteration_, what + "; it was a spare, so the job goes on"});

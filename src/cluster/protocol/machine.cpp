@@ -215,8 +215,10 @@ void Machine::coordinate(JobTerms job, std::uint32_t term) {
   for (const auto& [number, seat] : member_.roster().seats) mandate.contacts.insert(seat.peer);
   if (!mandate.contacts.empty()) {
     const bool one_is_lost = succession_ != "";
-    mandate.expected = std::min(last_beat_.followers, member_.roster().size()) - one_is_lost;
+    const int known = member_.roster().size() + std::ssize(last_beat_.newcomers);
+    mandate.expected = std::min(last_beat_.followers, known) - one_is_lost;
   }
+  mandate.contacts.insert(last_beat_.newcomers.begin(), last_beat_.newcomers.end());
   mandate.contacts.merge(seekers_);
   coordinator_ = std::make_unique<Coordinator>(world_.post, std::move(mandate));
   follow(coordinator_->claim());

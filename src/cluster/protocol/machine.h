@@ -31,6 +31,8 @@ class Machine {
   /// Once this is set, the node should flush its messages and exit.
   const std::optional<Outcome>& ended() const { return ended_; }
   bool coordinates() const { return coordinator_ != nullptr; }
+  /// Null unless this node coordinates.
+  const Coordinator* coordinator() const { return coordinator_.get(); }
 
  private:
   void answer(const Peer& from, const Call& call);

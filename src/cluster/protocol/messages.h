@@ -61,8 +61,9 @@ struct Beat {
   std::int64_t iteration = 0, saved = 0, logged_lines = 0;
   bool probe = false;  // All workers are waiting, so test the links between machines.
   bool computing = false;
-  int followers = 0;  // So that a successor knows how many to wait for.
-  TESSEL_FIELDS(claim, iteration, saved, logged_lines, probe, computing, followers)
+  int followers = 0;            // So that a successor knows how many to wait for.
+  std::vector<Peer> newcomers;  // For the heirs: whom to call besides those in the roster.
+  TESSEL_FIELDS(claim, iteration, saved, logged_lines, probe, computing, followers, newcomers)
 };
 /// A node's answer to a beat.
 struct Pulse {

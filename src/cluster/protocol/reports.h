@@ -84,7 +84,8 @@ struct Status {
   std::int64_t iteration = 0, saved = 0;
   std::vector<Machine> machines;
   std::optional<std::int64_t> at_stake;  // As in `Event`.
-  TESSEL_FIELDS(state, reason, iteration, saved, machines, at_stake)
+  std::vector<std::string> joining;      // Machines that the job cannot count on yet.
+  TESSEL_FIELDS(state, reason, iteration, saved, machines, at_stake, joining)
 };
 
 }  // namespace tessel::protocol

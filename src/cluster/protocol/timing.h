@@ -30,10 +30,11 @@ inline constexpr int before_probes = 10;   // All workers have waited so long: t
 inline constexpr int probe = 40;           // For the answer to such a test.
 inline constexpr int stall = 150;          // They have waited so long although the links work.
 inline constexpr int sustained = 80;       // A machine that is slow for so long is a straggler.
-inline constexpr int relapse = 80;    // If one shows so soon after a swap, the swap did not help.
-inline constexpr int bench = 600;     // Before one that was swapped out may replace another.
-inline constexpr int last_save = 50;  // For one more save before stopping.
-inline constexpr int linger = 100;    // For a client to come and hear how the job ended.
+inline constexpr int relapse = 80;  // If one shows so soon after a swap, the swap did not help.
+inline constexpr int bench = 600;   // Before one that was swapped out may replace another.
+inline constexpr int longest_before_reseating = 3000;  // For newcomers that keep coming and going.
+inline constexpr int last_save = 50;                   // For one more save before stopping.
+inline constexpr int linger = 100;  // For a client to come and hear how the job ended.
 inline constexpr int long_linger =
     1200;  // The same, if one went silent and may be frozen or cut off.
 

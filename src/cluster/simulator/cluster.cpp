@@ -140,6 +140,17 @@ void Cluster::start_client(protocol::Consent consent) {
   note(client->peer() + " starts as the client");
 }
 
+bool Cluster::all_are_listed() const {
+  return std::ranges::any_of(hosts, [&](const Host& asked) {
+    if (!asked.up() || !asked.node->machine.coordinator()) return false;
+    const protocol::Status status = asked.node->machine.coordinator()->status();
+    return status.state == "running" && std::ranges::all_of(hosts, [&](const Host& host) {
+             return host.up() && std::ranges::count(status.machines, host.node->peer(),
+                                                    &protocol::Status::Machine::address) > 0;
+           });
+  });
+}
+
 void Cluster::slow_down(int host, std::optional<protocol::Resource> resource) {
   using protocol::Resource;
   note(fmt::format("host {} is slow in {}", host, resource ? name_of(*resource) : "nothing"));

@@ -75,6 +75,8 @@ class Cluster {
   void start_client(protocol::Consent consent = {});
   /// The hosts that hold tiles in the last epoch that was proposed, by seat.
   const std::vector<int>& holders() const { return holders_; }
+  /// Whether a running job's `status` lists the living node of every host.
+  bool all_are_listed() const;
   /// Makes one of a host's resources much slower, or with nothing, none of them.
   void slow_down(int host, std::optional<protocol::Resource> resource);
   void kill_nodes(bool power_cut);

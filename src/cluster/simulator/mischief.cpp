@@ -73,13 +73,35 @@ void Mischief::lasting_fault() {
 
 void Mischief::slow_down() { cluster_.slow_down(pick_host(), any_resource()); }
 
-void Mischief::destroy_a_domain() {
+std::vector<int> Mischief::pick_domain() {
   const int count = std::ssize(cluster_.hosts), third = count / 3;
   const int first = clock_.below(count - third + 1);
   const std::string rack = cluster_.hosts[first].domain;
+  std::vector<int> hosts;
   for (int host = 0; host < count; ++host) {
     if (rack.empty() ? first <= host && host < first + third : cluster_.hosts[host].domain == rack)
-      kill_node(host);
+      hosts.push_back(host);
+  }
+  return hosts;
+}
+
+void Mischief::destroy_a_domain() {
+  for (int host : pick_domain()) kill_node(host);
+}
+
+void Mischief::take_a_domain_away() {
+  const std::vector<int> hosts = pick_domain();
+  const int how = clock_.below(4);
+  if (how == 0) {
+    std::vector<int> others{Cluster::kClientHost};
+    for (int host = 0; host < std::ssize(cluster_.hosts); ++host) {
+      if (std::ranges::count(hosts, host) == 0) others.push_back(host);
+    }
+    return cut(hosts, others, true);
+  }
+  for (int host : hosts) {
+    how == 1 ? freeze_node(host) : kill_node(host);
+    if (how == 2) cluster_.hosts[host].drive.platter = {};
   }
 }
 

@@ -22,6 +22,8 @@ class Mischief {
   void slow_down();
   /// Kills a rack for good, or if there are no labels, a contiguous third of the hosts.
   void destroy_a_domain();
+  /// Cuts off, freezes, kills or erases such a domain, until `relent`.
+  void take_a_domain_away();
   /// Remembers every disk, for a later rollback.
   void back_up();
   /// Undoes all that can be undone. Dead nodes are left to the caller.
@@ -30,6 +32,7 @@ class Mischief {
  private:
   /// The coordinator's, more often than its share.
   int pick_host();
+  std::vector<int> pick_domain();
   protocol::Resource any_resource();
   void later(Action undo);
   void kill_node(int host);

@@ -10,7 +10,9 @@ namespace {
 using namespace std::chrono_literals;
 using EventKind = protocol::Event::Kind;
 
-enum class Kind { lasting, stormy, reckless, divided, muted, slow, shaken, late, moved };
+enum class Kind { lasting, stormy, reckless, divided, muted, slow, shaken, late, moved, racks };
+
+bool loses_domains(Kind kind) { return kind == Kind::shaken || kind == Kind::racks; }
 
 Shape draw_shape(Clock& clock, Kind kind) {
   protocol::JobTerms job{.processes = 1 + clock.below(9),
@@ -21,7 +23,7 @@ Shape draw_shape(Clock& clock, Kind kind) {
     job.machines = 2;
     job.spares = 3 + clock.below(3);
   }
-  if (kind == Kind::shaken) {
+  if (loses_domains(kind)) {
     job.machines = 2 + clock.below(8);
     job.spares = (job.machines + 1) / 2 + clock.below(6);
     job.processes += job.machines;
@@ -91,6 +93,7 @@ class Schedule {
     if (kind_ == Kind::divided) play_division();
     if (kind_ == Kind::slow) play_straggler();
     if (kind_ == Kind::shaken) play_loss_of_a_domain();
+    if (kind_ == Kind::racks) play_domains_in_turn();
     if (kind_ == Kind::late) play_late_restart();
     if (kind_ == Kind::moved) play_move();
     if (kind_ == Kind::reckless && !finished()) play_giving_up();
@@ -100,7 +103,7 @@ class Schedule {
 
   /// Racks, if there are any, are uneven, have up to a third of the hosts, and ignore their names.
   void add_hosts(int count) {
-    const bool labelled = kind_ == Kind::shaken ? clock_.one_in(2) : clock_.one_in(4);
+    const bool labelled = loses_domains(kind_) ? clock_.one_in(2) : clock_.one_in(4);
     std::map<int, int> sizes;
     for (int host = 0; host < count; ++host) {
       int rack = clock_.below(3);
@@ -128,6 +131,32 @@ class Schedule {
     if (!finished()) mischief_.destroy_a_domain();
     run_for(60s);
     if (cluster_.events[EventKind::paused] > 0) throw Violation("the job paused with spares");
+  }
+
+  /// Each is lost as soon as `status` lists all the machines again.
+  void play_domains_in_turn() {
+    await_a_save();
+    for (int round = 0; round < 4 && !finished(); ++round) {
+      cluster_.workshop.iteration_time = 1s;
+      mischief_.take_a_domain_away();
+      run_for(7s);
+      cluster_.workshop.iteration_time = 100ms;
+      const int saves = cluster_.events[EventKind::saved];
+      await([&] { return cluster_.events[EventKind::saved] > saves; }, "a save");
+      cluster_.workshop.iteration_time = 1s;
+      mischief_.relent();
+      run_the_command();
+      run_for(100ms);
+      await([&] { return cluster_.all_are_listed(); }, "the machines that came back");
+      if (cluster_.events[EventKind::paused] > 0) throw Violation("the job paused with spares");
+    }
+    play_calm();
+  }
+
+  void await(const std::function<bool()>& condition, std::string_view what) {
+    for (const Time end = clock_.now() + 120s; !condition() && !finished(); run_for(20ms)) {
+      if (clock_.now() > end) throw Violation(fmt::format("the job waits in vain for {}", what));
+    }
   }
 
   void play_late_restart() {
@@ -226,9 +255,9 @@ class Schedule {
 Verdict run_schedule(std::uint64_t seed, std::ostream* trace) {
   const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
   const Verdict first = Schedule(seed, kind, trace).run();
-  const std::map<std::uint64_t, Kind> seconds{{3, Kind::divided}, {13, Kind::muted},
-                                              {5, Kind::slow},    {15, Kind::shaken},
-                                              {7, Kind::late},    {17, Kind::moved}};
+  const std::map<std::uint64_t, Kind> seconds{
+      {3, Kind::divided}, {13, Kind::muted}, {5, Kind::slow}, {15, Kind::shaken},
+      {7, Kind::late},    {17, Kind::moved}, {9, Kind::racks}};
   if (!first.violation.empty() || !seconds.contains(seed % 20)) return first;
   Verdict second = Schedule(seed, seconds.at(seed % 20), trace).run();
   second.finished &= first.finished;

@@ -6,14 +6,16 @@
 //   reckless   the same, but disks are lost faster than copies are made; the job may pause, and
 //              must then finish after `--accept-older`
 //
-// Three seeds in ten then play a second schedule, of a kind that those reach too seldom or never:
+// Seven seeds in twenty then play a second schedule, of a kind that those reach too seldom or
+// never:
 //
 //   divided    the network splits so that either side could go on, if it did not need a majority
 //   muted      only the workers' network is cut, for good; a spare must take over without a pause
 //   slow       one machine is slow for good; a spare must take over without a failure
 //   shaken     a rack or a third of the machines is lost for good; it must finish without a pause
-//   late       all is restarted with `--accept-older`, and some machines come late; nothing may be
-//   lost moved      the job is stopped and all disks are erased; it must go on from its archive
+//   racks      such domains are lost in turn, each once the last is back; it must never pause
+//   late       all restarts with `--accept-older`, some machines late; nothing may be lost
+//   moved      the job is stopped and all disks are erased; it must go on from its archive
 //
 // In each, a `Referee` checks the promises at every step.
 #pragma once

@@ -4,14 +4,16 @@
 namespace tessel::simulator {
 namespace {
 
-/// Four machines and three spares. Seats 0 and 2 hold the same tiles.
+/// Four machines and three spares. `pair` has both copies of the first tiles.
 class Consent : public testing::Test, protected Rehearsal {
  protected:
   Consent() : Rehearsal(4, 3) { get_further(); }
 
   void get_further() {
     for (int i = 0; i < 3; ++i) ASSERT_TRUE(await(Kind::saved));
-    pair = {cluster.holders()[0], cluster.holders()[2]};
+    const int first = cluster.holders()[0];
+    const int partner = cluster.hosts[first].node->machine.member().roster().partner_of(0);
+    pair = {first, cluster.holders()[partner]};
   }
   void lose_the_pair() {
     for (int host : pair) kill(host);

@@ -45,6 +45,81 @@ TEST(Domains, AThirdOfTheSurvivorsMayBeLostAfterSparesHaveTakenSeats) {
   }
 }
 
+void bring_all_back(Rehearsal& job) {
+  for (int host = 0; host < std::ssize(job.cluster.hosts); ++host) job.cluster.start_node(host);
+  for (int step = 0; step < 6000 && !job.cluster.all_are_listed(); ++step) job.run_for(10ms);
+}
+
+TEST(Domains, AnotherThirdMayBeLostAsSoonAsTheFirstIsListedAgain) {
+  for (auto [machines, spares] : {std::pair(2, 1), {3, 3}, {4, 2}, {6, 3}, {6, 6}}) {
+    const int third = (machines + spares) / 3, last = machines + spares - third;
+    for (int first = 0; first <= last; ++first) {
+      for (int second = 0; second <= last; ++second) {
+        Rehearsal job(machines, spares, "", first);
+        ASSERT_TRUE(job.await(Kind::saved));
+        lose_a_row(job, first, third);
+        ASSERT_TRUE(goes_on(job));
+        for (int host = first; host < first + third; ++host)
+          job.cluster.hosts[host].drive.platter = {};
+        bring_all_back(job);
+        job.cluster.client->kill(false);  // So that half of the votes are not enough.
+        lose_a_row(job, second, third);
+        const Epoch before = job.cluster.referee.saving_epoch();
+        const auto is_lost = [&](int host) { return !job.cluster.hosts[host].up(); };
+        const bool holder_is_lost = std::ranges::any_of(job.cluster.holders(), is_lost);
+        job.run_for(10s);
+        ASSERT_TRUE(!holder_is_lost || job.cluster.referee.saving_epoch() > before)
+            << machines << " + " << spares << ": " << first << " and then " << second;
+      }
+    }
+  }
+}
+
+TEST(Domains, ANewcomerThatMakesNothingSaferRestartsNoWorker) {
+  Rehearsal job(12, 2);
+  ASSERT_TRUE(job.await(Kind::saved));
+  job.cluster.add_host();
+  bring_all_back(job);
+  EXPECT_TRUE(job.cluster.all_are_listed());
+  EXPECT_FALSE(job.await(Kind::resumed, 20s));
+}
+
+TEST(Domains, ANewcomerRelievesARackThatHasBothCopies) {
+  Rehearsal job(4, 0, "aaab");
+  ASSERT_TRUE(job.await(Kind::saved));
+  const int newcomer = job.cluster.add_host("b");
+  bring_all_back(job);
+  EXPECT_EQ(std::ranges::count(job.cluster.holders(), newcomer), 1);
+  EXPECT_EQ(job.cluster.events[Kind::failed], 0);
+}
+
+TEST(Domains, ASuccessorWaitsForANewcomerThatHasNoSeat) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Rehearsal job(6, 1, "abcabca", seed);
+    ASSERT_TRUE(job.await(Kind::saved));
+    const int newcomer = job.cluster.add_host("d");
+    bring_all_back(job);
+    job.run_for(1s);
+    ASSERT_EQ(job.cluster.events[Kind::resumed], 0);
+    job.kill(job.coordinator());
+    ASSERT_TRUE(job.await(Kind::resumed));
+    EXPECT_EQ(job.cluster.hosts[newcomer].node->machine.member().roster().size(), 7);
+  }
+}
+
+TEST(Domains, ASpareThatKeepsComingAndGoingRestartsTheWorkersEverMoreSeldom) {
+  Rehearsal job(2, 1);
+  ASSERT_TRUE(job.await(Kind::saved));
+  for (int round = 0; round < 100; ++round) {
+    const int spare = 3 - job.cluster.holders()[0] - job.cluster.holders()[1];
+    if (spare != job.coordinator()) job.kill(spare);
+    job.run_for(1s);
+    job.cluster.start_node(spare);
+    job.run_for(4s);
+  }
+  EXPECT_LE(job.cluster.events[Kind::resumed], 6);
+}
+
 TEST(Domains, AnyOfSomeUnevenRacksMayBeLostWhateverTheNames) {
   for (std::string racks : {"aaaaabbbccd", "abcabcabcabc", "abbbbbcccca", "aaaaaabbbbccc"}) {
     for (int machines = 2; machines <= 6; ++machines) {

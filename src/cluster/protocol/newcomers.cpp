@@ -1,0 +1,67 @@
+// A leading coordinator's care of machines that have joined, or come back, during its epoch.
+//
+// Such a newcomer can take a lost machine's ranks, but it does not vote, and the holders were
+// paired without it. Mostly that does no harm, and the workers are left alone. If the epoch would
+// not survive the loss of a domain or a third of the machines that are there now, and a new one
+// would, that is begun after the next save. tests/model/domains.pml checks this rule.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/protocol/coordinator.h"
+#include "cluster/protocol/failure_domains.h"
+#include "cluster/protocol/timing.h"
+
+namespace tessel::protocol {
+
+void Coordinator::review_newcomers(Leading& phase) {
+  Machines holders, spares, newcomers;
+  std::set<std::string_view> kernels;
+  for (auto& [peer, follower] : followers_) {
+    follower.joining = false;
+    if (!phase.conductor.has_seat(peer)) continue;
+    kernels.insert(follower.profile.kernel);
+    (phase.conductor.is_holder(peer) ? holders : spares).push_back(&follower.profile);
+  }
+  for (const auto& [peer, follower] : followers_) {
+    // A straggler may have been too slow to promise, and would be so again.
+    const bool is_able = follower.unfit.empty() && !stragglers_.slowness_of(peer, now_);
+    if (is_able && kernels.insert(follower.profile.kernel).second)
+      newcomers.push_back(&follower.profile);
+  }
+  if (!job_.saves || newcomers.empty() || !is_safer_with(newcomers, holders, spares))
+    return phase.reseating.reset();
+  for (const Profile* newcomer : newcomers) followers_.at(newcomer->peer).joining = true;
+  if (!phase.reseating) phase.reseating = {.due = now_ + delay_of_reseating(phase)};
+}
+
+/// A rack comes back over some time, and a bad machine comes back again and again. So each
+/// reseating in a row waits twice as long, beginning with what a restart costs.
+Coordinator::Ticks Coordinator::delay_of_reseating(const Leading& phase) {
+  if (now_ - last_reseating_ > 2 * ticks::longest_before_reseating) reseatings_in_a_row_ = 0;
+  const Ticks restart = std::max<Ticks>(phase.start_took.value_or(0), ticks::beat);
+  return std::min<Ticks>(restart << std::min(reseatings_in_a_row_, 16),
+                         ticks::longest_before_reseating);
+}
+
+void Coordinator::admit_newcomers(Leading& phase) {
+  if (std::exchange(phase.followers_changed, false)) review_newcomers(phase);
+  if (!phase.reseating || now_ < phase.reseating->due || phase.stopping) return;
+  const std::int64_t saved = phase.conductor.saved().value_or(0);
+  if (!phase.reseating->last_save) {
+    phase.reseating->last_save = saved;
+    phase.conductor.hasten();
+  }
+  if (saved == phase.reseating->last_save) return;
+
+  audience_.tell({Event::Kind::notice, saved,
+                  fmt::format("restarting the workers at iteration {}, so that the machines that "
+                              "have joined can vote and keep copies",
+                              saved)});
+  ++reseatings_in_a_row_;
+  last_reseating_ = now_;
+  phase_ = Preparing{};
+  prepare();
+}
+
+}  // namespace tessel::protocol
