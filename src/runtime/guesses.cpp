@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "comm/collectives/setup.h"
+#include "runtime/saved_tiles.h"
 
 namespace tessel::runtime {
 namespace {
@@ -39,7 +40,7 @@ SharedInstance Guesses::compute(const plan::Guess& guess) {
       take_step_();
     worker_.traps.settle();
     SharedInstance result = worker_.instances.name(end->array.value());
-    worker_.instances.for_writing(*result);
+    worker_.instances.for_writing(*result).mark_written();  // Its version names the distances.
     clean_up();
     return result;
   } catch (const UserError&) {
@@ -48,10 +49,10 @@ SharedInstance Guesses::compute(const plan::Guess& guess) {
   }
 }
 
-std::optional<Guesses::Guessed> Guesses::try_guess(const plan::Guess& guess) {
+SharedInstance Guesses::try_guess(const plan::Guess& guess) {
   Record& record = records_[guess.entry];
   const Instance& instance = worker_.instances[guess.array];
-  if (record.saves_to_skip-- > 0 || !instance.dense || instance.sparse) return std::nullopt;
+  if (record.saves_to_skip-- > 0 || !instance.dense || instance.sparse) return nullptr;
 
   worker_.traps.settle();  // The program's own errors must not be taken for the guess's.
   const auto began = std::chrono::steady_clock::now();
@@ -62,22 +63,21 @@ std::optional<Guesses::Guessed> Guesses::try_guess(const plan::Guess& guess) {
     // It met a NaN, say, or lacks memory. The program itself asked for none of this.
     worker_.traps.forget();
     record.saves_to_skip = std::numeric_limits<std::int64_t>::max();
-    return std::nullopt;
+    return nullptr;
   }
-  if (storage->dense->layout() != instance.dense->layout()) return std::nullopt;
-  const Distances distances(*instance.dense, *storage->dense);
+  if (storage->dense->layout() != instance.dense->layout()) return nullptr;
+  const double bytes_spared = bytes_spared_by(*storage->dense, *instance.dense);
   const std::chrono::duration<double> taken = std::chrono::steady_clock::now() - began;
 
   const Trial all =
-      collectives::combine_all(worker_.team, Trial{distances.bytes_spared(), taken.count()}, merge);
+      collectives::combine_all(worker_.team, Trial{bytes_spared, taken.count()}, merge);
   const int machines = worker_.team.endpoint().placement().machines();
   // The first gap is 0, since a first trial is slow: it plans its messages and gets its memory.
   if (all.bytes_spared / machines * kSecondsToSaveAByte > all.seconds)
     record = {};
   else
     record = {record.next_gap, 4 * record.next_gap + 1};
-  if (all.bytes_spared <= 0) return std::nullopt;
-  return Guessed{std::move(storage), distances};
+  return all.bytes_spared > 0 ? storage : nullptr;
 }
 
 }  // namespace tessel::runtime

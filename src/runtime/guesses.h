@@ -4,7 +4,6 @@
 #include <functional>
 #include <map>
 
-#include "runtime/saved_tiles.h"
 #include "runtime/worker.h"
 
 namespace tessel::runtime {
@@ -17,12 +16,8 @@ class Guesses {
   Guesses(Worker& worker, std::function<void()> take_step)
       : worker_(worker), take_step_(std::move(take_step)) {}
 
-  struct Guessed {
-    SharedInstance storage;  // Of the distances.
-    Distances distances;
-  };
-  /// Nothing if the array is better saved as it is.
-  std::optional<Guessed> try_guess(const plan::Guess& guess);
+  /// Null if the array is better saved as it is.
+  SharedInstance try_guess(const plan::Guess& guess);
 
   /// The guess's own array. Throws a UserError if computing it fails.
   SharedInstance compute(const plan::Guess& guess);

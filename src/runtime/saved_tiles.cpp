@@ -1,10 +1,14 @@
 // A piece is the elements of a box in row-major order, and then a label: the box, or for distances,
-// which cover their tile, a Distances::Label.
+// which cover their tile, a DistanceLabel.
 #include "runtime/saved_tiles.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <cmath>
 #include <cstring>
+#include <numbers>
+#include <utility>
 
 #include "base/errors.h"
 
@@ -16,14 +20,17 @@ using Word = std::uint64_t;
 /// A copy of a replicated array is saved only by the tile that owns it.
 bool is_saved(const dense::Array& array, TileId tile) { return !array.layout().box(tile).empty(); }
 
+constexpr std::size_t kRunBytes = 2 << 10;  // Stays in the nearest cache.
+
+struct DistanceLabel {
+  /// Taken off every distance. It absorbs a factor that is a power of two, as solvers scale by.
+  Word bias = 0;
+  Word checksum = 0;  // Of the array's own values.
+};
+
 template <class Label>
-job::Snapshot::Piece piece_of(std::uint64_t key, std::uint64_t version, const dense::Patch& patch,
-                              const dense::Box& box, const Label& label) {
-  return {key, version, box.size() * patch.element_bytes + sizeof label, [&](const ByteSink& sink) {
-            constexpr std::size_t kRunBytes = 2 << 10;  // Stays in the nearest cache.
-            pack(patch, box, kRunBytes, sink);
-            sink(std::as_bytes(std::span(&label, 1)));
-          }};
+std::uint64_t bytes_of(const dense::Patch& patch, const dense::Box& box) {
+  return box.size() * patch.element_bytes + sizeof(Label);
 }
 
 template <class Label>
@@ -37,8 +44,7 @@ Label label_of(const job::SavedImage::Piece& piece) {
 template <class Label>
 void unpack_piece(const job::SavedImage::Piece& piece, const dense::Tile& tile,
                   const dense::Box& box) {
-  TESSEL_CHECK(tile.box.contains(box) &&
-                   piece.bytes.size() == box.size() * tile.patch.element_bytes + sizeof(Label),
+  TESSEL_CHECK(tile.box.contains(box) && piece.bytes.size() == bytes_of<Label>(tile.patch, box),
                "a saved tile has the wrong size");
   unpack(piece.bytes.data(), tile.patch, box);
 }
@@ -62,23 +68,67 @@ void for_each_row_of_both(const dense::Tile& one, const dense::Tile& other, Visi
   });
 }
 
-/// The usual difference between the exponents of two tiles' elements, in its place in a double.
-Word bias_between(const dense::Tile& values, const dense::Tile& guess) {
-  constexpr int kSamples = 15, kMantissaBits = 52;
-  std::int64_t differences[kSamples];
-  for (int i = 0; i < kSamples; ++i) {
-    const dense::Point at = values.box.position_at(values.box.size() * (2 * i + 1) / kSamples / 2);
-    const Word difference = *reinterpret_cast<const Word*>(values.patch.at(at)) -
-                            *reinterpret_cast<const Word*>(guess.patch.at(at));
-    differences[i] = std::int64_t(difference + (Word{1} << kMantissaBits) / 2) >> kMantissaBits;
-  }
-  std::ranges::sort(differences);
-  return Word(differences[kSamples / 2]) << kMantissaBits;
-}
-
 // 0, -1, 1, -2 ... become 0, 1, 2, 3 ..., so that a small distance has few bits whatever its sign.
 Word zigzag(Word word) { return word << 1 ^ -(word >> 63); }
 Word unzigzag(Word word) { return word >> 1 ^ -(word & 1); }
+
+/// What a sample of a tile says of its guess.
+struct Fit {
+  Word bias = 0;  // The usual difference between their exponents, in its place in a double.
+  double bits_spared = 0;  // For each word.
+};
+
+Fit fit_of(const dense::Tile& values, const dense::Tile& guess) {
+  constexpr int kSamples = 63, kMantissaBits = 52;
+  // What checkpoint/packing.h takes for a double, less what it adds to a typical distance.
+  constexpr double kBreakEvenBits = 57 - 3;
+  std::vector<Word> differences;
+  for (int i = 1; i <= kSamples; ++i) {
+    // Steps of the golden ratio fall in step with no dimension.
+    const double share = std::fmod(i * std::numbers::phi, 1);
+    const dense::Point at = values.box.position_at(std::int64_t(share * values.box.size()));
+    const Word value = *reinterpret_cast<const Word*>(values.patch.at(at));
+    if (value != 0)  // Zeros take no room either way.
+      differences.push_back(value - *reinterpret_cast<const Word*>(guess.patch.at(at)));
+  }
+  if (differences.empty()) return {};
+  std::ranges::sort(differences, {}, [](Word word) { return std::int64_t(word); });
+  const Word median = differences[differences.size() / 2];
+  Fit fit{(median + (Word{1} << kMantissaBits) / 2) >> kMantissaBits << kMantissaBits};
+  for (const Word difference : differences)
+    fit.bits_spared += (kBreakEvenBits - std::bit_width(zigzag(difference - fit.bias))) / kSamples;
+  return fit;
+}
+
+/// Returns the sum of the values.
+Word subtract(const Word* values, const Word* guessed, Word bias, std::size_t count,
+              Word* __restrict distances) {
+  Word sum = 0;
+  for (std::size_t i = 0; i < count; ++i) {
+    sum += values[i];
+    distances[i] = zigzag(values[i] - guessed[i] - bias);
+  }
+  return sum;
+}
+
+void write_distances(const dense::Tile& tile, const dense::Tile& guess, const ByteSink& sink) {
+  DistanceLabel label{fit_of(tile, guess).bias};
+  std::array<Word, kRunBytes / sizeof(Word)> run;
+  std::size_t filled = 0;
+  const auto flush = [&] { sink(std::as_bytes(std::span(run).first(std::exchange(filled, 0)))); };
+  for_each_row_of_both(
+      tile, guess, [&](const Word* values, const Word* guessed, std::size_t count) {
+        label.checksum *= 3;
+        for (std::size_t done = 0, length; done < count; done += length) {
+          length = std::min(count - done, run.size() - filled);
+          label.checksum +=
+              subtract(values + done, guessed + done, label.bias, length, &run[filled]);
+          if ((filled += length) == run.size()) flush();
+        }
+      });
+  flush();
+  sink(std::as_bytes(std::span(&label, 1)));
+}
 
 }  // namespace
 
@@ -86,8 +136,15 @@ void add_tiles(job::Snapshot& snapshot, std::uint64_t first_key, dense::Array& a
   for (job::Snapshot::Image& image : snapshot.images) {
     if (!is_saved(array, image.tile) || array.element_bytes() == 0) continue;
     const dense::Patch& patch = array.tile(image.tile).patch;
-    for (Word key = first_key; const auto& [box, version] : array.seal_changes(image.tile))
-      image.pieces.push_back(piece_of(key++, version, patch, box, box));
+    for (Word key = first_key;
+         const dense::Changes::Extent& extent : array.seal_changes(image.tile)) {
+      const auto write = [&patch, &box = extent.box](const ByteSink& sink) {
+        pack(patch, box, kRunBytes, sink);
+        sink(std::as_bytes(std::span(&box, 1)));
+      };
+      image.pieces.push_back(
+          {key++, extent.version, bytes_of<dense::Box>(patch, extent.box), write});
+    }
   }
 }
 
@@ -103,45 +160,37 @@ void restore_tiles(std::span<const job::SavedImage> images, std::uint64_t first_
   }
 }
 
-Distances::Distances(const dense::Array& array, dense::Array& guess) : distances_(guess) {
-  // What checkpoint/packing.h takes for a double, less what it adds to a typical distance.
-  constexpr double kBreakEvenBits = 57 - 3;
-  guess.mark_written();
+double bytes_spared_by(const dense::Array& guess, const dense::Array& array) {
+  double bytes = 0;
   for (const dense::Tile& tile : array.tiles()) {
-    Label& label = labels_.emplace_back();
     if (!is_saved(array, tile.number)) continue;
-    const Word bias = label.bias = bias_between(tile, guess.tile(tile.number));
-    for_each_row_of_both(tile, guess.tile(tile.number), [&](Word* values, Word* other, auto count) {
-      Word sum = 0;
-      for (std::int64_t i = 0; i < count; ++i) {
-        sum += values[i];
-        other[i] = zigzag(values[i] - other[i] - bias);
-      }
-      label.checksum = 3 * label.checksum + sum;
-      if (values[count / 2] != 0)  // Zeros take no room either way.
-        bytes_spared_ += count * (kBreakEvenBits - std::bit_width(other[count / 2])) / 8;
-    });
+    const double words = tile.box.size() * array.element_bytes() / sizeof(Word);
+    bytes += words * fit_of(tile, guess.tile(tile.number)).bits_spared / 8;
+  }
+  return bytes;
+}
+
+void add_distances(job::Snapshot& snapshot, std::uint64_t first_key, const dense::Array& array,
+                   std::shared_ptr<const dense::Array> guess) {
+  for (job::Snapshot::Image& image : snapshot.images) {
+    if (!is_saved(array, image.tile)) continue;
+    const dense::Tile& tile = array.tile(image.tile);
+    image.pieces.push_back({first_key, guess->version(),
+                            bytes_of<DistanceLabel>(tile.patch, tile.box),
+                            [&tile, guess](const ByteSink& sink) {
+                              write_distances(tile, guess->tile(tile.number), sink);
+                            }});
   }
 }
 
-void Distances::add_to(job::Snapshot& snapshot, std::uint64_t first_key) const {
-  for (const Label* label = labels_.data(); job::Snapshot::Image & image : snapshot.images) {
-    const dense::Tile& tile = distances_.tile(image.tile);
-    if (is_saved(distances_, image.tile))
-      image.pieces.push_back(
-          piece_of(first_key, distances_.version(), tile.patch, tile.box, *label));
-    ++label;
-  }
-}
-
-void Distances::restore(std::span<const job::SavedImage> images, std::uint64_t first_key,
-                        const dense::Array& guess, dense::Array& array) {
+void restore_distances(std::span<const job::SavedImage> images, std::uint64_t first_key,
+                       const dense::Array& guess, dense::Array& array) {
   array.mark_written();
   for (const job::SavedImage& image : images) {
     for (const job::SavedImage::Piece& piece : pieces_from(image, first_key)) {
       const dense::Tile& tile = array.tile(image.tile);
-      const auto label = label_of<Label>(piece);
-      unpack_piece<Label>(piece, tile, tile.box);
+      const auto label = label_of<DistanceLabel>(piece);
+      unpack_piece<DistanceLabel>(piece, tile, tile.box);
       Word checksum = 0;
       for_each_row_of_both(tile, guess.tile(image.tile),
                            [&](Word* values, Word* other, auto count) {

@@ -1,12 +1,12 @@
 #include "runtime/snapshot.h"
 
-#include <list>
 #include <set>
 
 #include "base/encoding.h"
 #include "base/errors.h"
 #include "comm/collectives/setup.h"
 #include "runtime/file_steps.h"
+#include "runtime/saved_tiles.h"
 
 namespace tessel::runtime {
 namespace {
@@ -223,31 +223,28 @@ SavedInstance& entry_of(std::vector<SavedInstance>& instances, const Instance& i
   return *std::ranges::find(instances, instance.serial, &SavedInstance::serial);
 }
 
-void add_distances(job::Snapshot& snapshot, Worker& worker, const plan::Iteration& iteration,
-                   Guesses& guesses, std::vector<SavedInstance>& instances) {
-  const auto storage = std::make_shared<std::list<Guesses::Guessed>>();
-  snapshot.memory = storage;
+void add_guessed(job::Snapshot& snapshot, Worker& worker, const plan::Iteration& iteration,
+                 Guesses& guesses, std::vector<SavedInstance>& instances) {
   for (const plan::Guess& guess : iteration.guesses) {
     const Instance& instance = worker.instances[guess.array];
     SavedInstance::Values& values = entry_of(instances, instance).values;
     if (values != SavedInstance::Values::in_tiles || has_other_names(worker, guess.array)) continue;
-    auto guessed = guesses.try_guess(guess);
+    const SharedInstance guessed = guesses.try_guess(guess);
     if (!guessed) continue;
-    storage->push_back(std::move(*guessed));
-    storage->back().distances.add_to(snapshot, first_key_of(instance));
+    add_distances(snapshot, first_key_of(instance), *instance.dense, {guessed, &*guessed->dense});
     values = SavedInstance::Values::in_distances;
   }
 }
 
-void restore_distances(Worker& worker, Guesses& guesses, std::vector<SavedInstance> instances,
-                       std::span<const job::SavedImage> images) {
+void restore_guessed(Worker& worker, Guesses& guesses, std::vector<SavedInstance> instances,
+                     std::span<const job::SavedImage> images) {
   const plan::Step& step = worker.plan.steps[plan::StepId(worker.progress.next.value - 1)];
   for (const plan::Guess& guess : std::get<plan::Iteration>(step.action).guesses) {
     Instance& instance = worker.instances[guess.array];
     if (entry_of(instances, instance).values != SavedInstance::Values::in_distances) continue;
     const SharedInstance guessed = guesses.compute(guess);
     dense::Array& array = worker.instances.for_writing(instance);
-    Distances::restore(images, first_key_of(instance), *guessed->dense, array);
+    restore_distances(images, first_key_of(instance), *guessed->dense, array);
     dense::replicate(worker.team, array);
   }
 }
@@ -262,7 +259,7 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration, Gu
     snapshot.images.push_back({tile, {piece_of(kHeaderKey, now, header)}});
 
   std::vector<SavedInstance> instances = describe_instances(worker, iteration);
-  add_distances(snapshot, worker, iteration, guesses, instances);
+  add_guessed(snapshot, worker, iteration, guesses, instances);
   if (worker.team.rank() == 0) {
     const dense::Registry& registry = worker.instances.registry();
     std::vector<job::Snapshot::Piece>& pieces = snapshot.images.front().pieces;
@@ -316,7 +313,7 @@ void restore(Worker& worker, std::span<const job::SavedImage> images, Guesses& g
       restore_entries(worker, instance, images);
     if (saved.values == SavedInstance::Values::in_file) read_input(worker, instance, saved.file);
   }
-  restore_distances(worker, guesses, control.instances, images);
+  restore_guessed(worker, guesses, control.instances, images);
 }
 
 }  // namespace tessel::runtime

@@ -39,7 +39,6 @@ struct Snapshot {
   };
   std::vector<Image> images;
   Passes passes;
-  std::shared_ptr<const void> memory;  // What pieces lie in, other than the program's own arrays.
 };
 
 /// A tile's image, read back and verified.
