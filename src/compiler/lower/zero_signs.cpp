@@ -116,9 +116,14 @@ class Search {
         return add(variables_[VariableId(expr.id)], shown);
       case Op::field:
         return visit(expr.operands[0], shown ? only(expr.id) : kNone);
-      case Op::call:
+      case Op::call: {
+        const Function& function = program_.functions[FunctionId(expr.id)];
         add(functions_[FunctionId(expr.id)], shown);
-        return pass(expr.operands, program_.functions[FunctionId(expr.id)].parameters);
+        pass(expr.operands, function.parameters);
+        for (std::size_t i = function.parameters.size(); const ArrayId table : function.tables)
+          visit(expr.operands.at(i++), arrays_[table]);
+        return;
+      }
       case Op::reduce: {
         const Reduce& use = expr.reduce[0];
         add(reductions_[use.reduction], shown);
@@ -137,8 +142,8 @@ class Search {
   }
 
   void pass(const std::vector<Expr>& arguments, const std::vector<VariableId>& parameters) {
-    for (std::size_t i = 0; i < arguments.size(); ++i)
-      visit(arguments[i], variables_[parameters[i]]);
+    for (std::size_t i = 0; i < parameters.size(); ++i)
+      visit(arguments.at(i), variables_[parameters[i]]);
   }
 
   void equate(ArrayId one, ArrayId other) {
