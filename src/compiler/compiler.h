@@ -7,6 +7,7 @@
 #include "compiler/emit/generate.h"
 #include "compiler/ir/program.h"
 #include "compiler/lower/lower.h"
+#include "compiler/sizes.h"
 
 namespace tessel::compiler {
 
@@ -38,8 +39,8 @@ job::Executable compile_and_build(const tree::Program& program, Options options,
 enum class Detail { brief, all };
 
 /// What was fused, what is stored how, and what communicates, by source line.
-std::string explain(const Compiled& compiled, Detail detail);
-std::string explain_json(const Compiled& compiled);
+std::string explain(const Compiled& compiled, Detail detail, const Settings& settings = {});
+std::string explain_json(const Compiled& compiled, const Settings& settings = {});
 
 /// The IR after lowering and after each pass that changes it, and then the loop nests.
 std::string dump_ir(const tree::Program& program, Options options);

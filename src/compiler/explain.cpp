@@ -87,7 +87,7 @@ class Explainer {
   Explainer(const Program& program, Detail detail)
       : program_(program), is_brief_(detail == Detail::brief) {}
 
-  std::string run() && {
+  std::string run(const std::vector<Warning>& warnings) && {
     text_ += "Arrays\n";
     for (const Procedure& procedure : program_.procedures)
       if (!procedure.is_guess) describe_arrays(procedure.body);
@@ -97,7 +97,6 @@ class Explainer {
                            : fmt::format("\nSteps of `{}`\n", program_.procedures[id].name);
       describe(program_.procedures[id].body);
     }
-    const std::vector<Warning> warnings = find_slow_paths(program_);
     if (!warnings.empty()) text_ += "\nWarnings\n";
     for (const Warning& warning : warnings) {
       say(warning.span, warning.problem);
@@ -397,11 +396,11 @@ class Explainer {
 
 }  // namespace
 
-std::string explain(const Compiled& compiled, Detail detail) {
-  return Explainer(compiled.program, detail).run();
+std::string explain(const Compiled& compiled, Detail detail, const Settings& settings) {
+  return Explainer(compiled.program, detail).run(find_slow_paths(compiled.program, settings));
 }
 
-std::string explain_json(const Compiled& compiled) {
+std::string explain_json(const Compiled& compiled, const Settings& settings) {
   const Program& program = compiled.program;
   auto loops = nlohmann::json::array();
   for (const Procedure& procedure : program.procedures) list_loops(program, procedure.body, loops);
@@ -409,7 +408,7 @@ std::string explain_json(const Compiled& compiled) {
   add_cost(program, program.procedures[kMain].body, whole);
   nlohmann::json all{{"loops", loops}, {"rounds", whole.rounds}, {"passes", whole.passes}};
   auto& warnings = all["warnings"] = nlohmann::json::array();
-  for (const auto& [span, problem, cure] : find_slow_paths(program))
+  for (const auto& [span, problem, cure] : find_slow_paths(program, settings))
     warnings.push_back(
         {{"line", line_of(program.source.sources, span)}, {"problem", problem}, {"cure", cure}});
   return all.dump(2) + "\n";

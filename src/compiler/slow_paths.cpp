@@ -1,5 +1,7 @@
 #include "compiler/slow_paths.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/overloaded.h"
@@ -14,120 +16,302 @@ namespace {
 
 using namespace ir;
 
-class Finder {
+// Prices, in nanoseconds on one core. They need only be right within a factor of two.
+constexpr double kVectorOperation = 0.02, kScalarOperation = 0.1;
+constexpr double kCachedByte = 0.005, kMemoryByte = 0.04, kCacheBytes = 8 << 20;
+constexpr double kFreshMemory = 5;     // So many passes, to have the system hand over its pages.
+constexpr double kFarElement = 2;      // One that has a cache line to itself.
+constexpr double kSortedElement = 20;  // One that is listed and sorted, or asked of its owner.
+constexpr double kStep = 500;          // Setting up a sweep or an exchange, however small.
+constexpr double kNonzeros = 1e5;      // A guess, for any pattern.
+constexpr double kLeastShare = 0.22, kLeastWaste = 2e6;
+
+class Pricer {
  public:
-  explicit Finder(const Program& program) : program_(program), effects_(program) {}
+  Pricer(const Program& program, const Settings& settings)
+      : program_(program), sizes_(program, settings) {}
 
   std::vector<Warning> run() && {
-    for (ProcedureId id : program_.procedures.ids())
-      if (!program_.procedures[id].is_guess) search(program_.procedures[id].body, nullptr);
-    return std::move(warnings_);
+    for (const Procedure& procedure : program_.procedures)
+      if (!procedure.is_guess) price(procedure.body);
+    std::vector<Warning> warnings;
+    for (const auto& [warning, price] : wastes_)
+      if (price >= std::max(kLeastWaste, kLeastShare * total_)) warnings.push_back(warning);
+    return warnings;
   }
 
  private:
-  /// `changing` has what the innermost loop around the block writes, if there is one.
-  void search(const Block& block, const Effects* changing) {
-    for (const Statement& statement : block) {
-      if (const auto* loop = statement.as<Repeat>()) {
-        const Effects inside = effects_.of(statement);
-        search(loop->body, &inside);
-        continue;
-      }
-      const auto* branch = statement.as<If>();
-      if (branch && branch->asks == If::Asks::if_first_trip) continue;
-      if (branch && branch->asks != If::Asks::the_program) {
-        search(branch->asks == If::Asks::if_less_moves ? branch->otherwise : branch->then,
-               changing);
-        continue;
-      }
-      for (const Block* inner : blocks_of(statement)) search(*inner, changing);
-      if (changing) judge(statement, *changing);
+  void pay(double price) { total_ += times_ * price; }
+
+  void waste(double price, Span span, std::string problem, std::string cure) {
+    pay(price);
+    auto known = std::ranges::find_if(
+        wastes_, [&](const auto& w) { return w.first.span == span && w.first.cure == cure; });
+    if (known == wastes_.end())
+      known = wastes_.insert(known, {{span, std::move(problem), std::move(cure)}, 0});
+    known->second += times_ * price;
+  }
+
+  void price(const Block& block, double times = 1) {
+    const double outer = std::exchange(times_, times_ * times);
+    for (const Statement& statement : block)
+      std::visit([&](const auto& node) { price(node, statement.span); }, statement.node);
+    times_ = outer;
+  }
+
+  void price(const auto&, Span) {}
+  void price(const Scope& scope, Span) { price(scope.body); }
+
+  void price(const Repeat& loop, Span span) {
+    const std::optional<Span> outer = std::exchange(loop_, span);
+    price(loop.body, sizes_.trips(loop.range));
+    loop_ = outer;
+  }
+
+  /// Of two branches that mean the same, only the likelier counts.
+  void price(const If& branch, Span) {
+    using enum If::Asks;
+    if (branch.asks == if_first_trip) return;
+    if (branch.asks == the_program) return price(branch.then, 0.5), price(branch.otherwise, 0.5);
+    const bool is_other =
+        branch.asks == if_less_moves || (branch.asks == if_table_fits && !tables_fit(branch.then));
+    price(is_other ? branch.otherwise : branch.then);
+  }
+
+  bool tables_fit(const Block& block) const {
+    constexpr double kMostElements = 1 << 21;  // About what kernel::can_look_up allows 8 tiles.
+    const Sweep* sweep = nullptr;
+    for (const Statement& statement : block) sweep = sweep ? sweep : statement.as<Sweep>();
+    for (const Expr* read : sweep ? elements_read(sweep->tasks[0]) : std::vector<const Expr*>()) {
+      double held = 1;
+      for (int d = 0; const Extent extent : extents_of(*read))
+        held *= (++d, extent == Extent::followed) ? 1 : sizes_.extent(array(*read).region, d - 1);
+      if (held > std::max(kMostElements, sizes_.size(sweep->region) / 4)) return false;
+    }
+    return true;
+  }
+
+  void price_step() {
+    if (!loop_) return;
+    waste(kStep, *loop_, "a trip does so little that starting its steps takes much of its time",
+          "more processes will not help; do the work of several trips in one statement, or move "
+          "the loop into a function that each index calls");
+  }
+
+  void price(const Round&, Span) { price_step(); }
+
+  void price(const Scalar& scalar, Span span) {
+    const double price = kScalarOperation * operations({scalar.code});
+    if (price < 100 * kStep) return pay(price);
+    waste(price, span, "this is scalar code, which every process runs in full",
+          "write it as a parallel statement or a reduction over a region");
+  }
+
+  void price(const Declare& declare, Span span) {
+    const Array& made = program_.arrays[declare.array];
+    if (!loop_ || declare.overwritten || made.starts_sparse || made.info.is_queried) return;
+    waste(3 * traffic(made), span,
+          "each trip fills " + quoted(made.info) + " with zeros, stores some of it, and reads all",
+          "give every element its value in one statement, or compute it where it is used");
+  }
+
+  void price(const Gather& gather, Span span) {
+    price_step();
+    waste(kSortedElement * sizes_.size(program_.arrays[gather.target].region), span,
+          quoted(program_.arrays[gather.source].info) +
+              " is too large for each tile to hold, so its owners are asked for each element",
+          "make the statement's own index its first subscript, or look up in a smaller array");
+  }
+
+  void price(const Scatter& scatter, Span) {
+    price_step();
+    pay(kFarElement * sizes_.size(program_.arrays[scatter.values].region));
+  }
+
+  void price(const Traversal&, Span) { pay(kFarElement * kNonzeros); }
+
+  void price(const ListPattern&, Span span) {
+    if (!loop_) return;
+    waste(kSortedElement * kNonzeros, span,
+          "the nonzeros are listed afresh on each trip, for ten to a hundred products' time",
+          "keep computed subscripts, borders and checks out of this statement, or move it out of "
+          "the loop");
+  }
+
+  void price(const Multiply& multiply, Span) {
+    constexpr double kEntriesInALine = 20;
+    price_step();
+    pay(kEntriesInALine *
+        sizes_.size(program_.arrays[program_.products[multiply.product].result].region));
+  }
+
+  void price(const Fourier& transform, Span) {
+    pay(kSortedElement * sizes_.size(program_.arrays[transform.source].region));
+  }
+
+  void price(const Recurrence& recurrence, Span span) { price(recurrence.sweep, span); }
+
+  void price(const Sweep& sweep, Span) {
+    price_step();
+    std::set<ArrayId> seen;
+    for (const Task& task : sweep.tasks) {
+      double work = 0;
+      for (const Expr* value : values_of(task)) work += operations(*value);
+      pay(work * kVectorOperation * sizes_.size(sweep.region));
+      price_mask(sweep, task, work * kVectorOperation);
+      std::vector<const Expr*> elements = elements_read(task);
+      if (const auto* store = std::get_if<Store>(&task.work); store && store->kept)
+        elements.push_back(&store->target);
+      for (const Expr* element : elements)
+        if (seen.insert(array_of(*element)).second) price_access(sweep, task, *element);
+      std::visit([&](const auto& kind) { price(kind, sweep, task.span); }, task.work);
     }
   }
 
-  void warn(Span span, std::string problem, std::string cure) {
-    if (std::ranges::none_of(warnings_,
-                             [&](const Warning& w) { return w.span == span && w.cure == cure; }))
-      warnings_.push_back({span, std::move(problem), std::move(cure)});
-  }
-  std::string name(const Expr& element) const {
-    return quoted(program_.arrays[array_of(element)].info);
-  }
-
-  void judge(const Statement& statement, const Effects& changing) {
-    if (const auto* sweep = statement.as<Sweep>())
-      for (const Task& task : sweep->tasks) judge(*sweep, task, changing);
-    if (statement.as<ListPattern>())
-      warn(statement.span,
-           "the nonzeros are listed afresh on each trip, for ten to a hundred products' time",
-           "keep computed subscripts, borders and checks out of this statement, or move it out of "
-           "the loop");
-    const auto* round = statement.as<Round>();
-    if (round && std::ranges::all_of(round->reductions, [&](ReductionId id) {
-          return program_.reductions[id].picks_element;
-        }))
-      warn(statement.span, "a whole round is spent on telling every process one element",
-           "read the element inside the parallel statement that uses it, or copy the array to a "
-           "small array before the loop");
+  /// A mask that reads no array could have been the region's bounds. Half is taken to be false.
+  void price_mask(const Sweep& sweep, const Task& task, double each) {
+    const auto* lines = std::get_if<Lines>(&task.work);
+    const Expr* mask = task.mask ? &*task.mask : lines ? &lines->inputs.back() : nullptr;
+    if (!mask || mask->type != Type::boolean() || names_array(*mask) ||
+        !uses(*mask, program_.indices))
+      return;
+    const double half = each * sizes_.size(sweep.region) / 2;
+    pay(-half);
+    waste(half, task.span, "every index is visited, also where the mask is false",
+          "leave those indices out of the region, or compare the last index itself with a bound");
   }
 
-  void judge(const Sweep& sweep, const Task& task, const Effects& changing) {
-    if (const auto* fold = std::get_if<Fold>(&task.work)) judge(sweep, task, *fold);
-    for (const Expr* read : elements_read(task))
-      if (is_shifted_at_run_time(*read, sweep))
-        warn(task.span,
-             "the shift of " + name(*read) +
-                 " is not known beforehand, so each tile copies what it reads",
-             "make it a number, or a `let` of one, of at most 16");
-    const Expr* target = target_of(task);
-    if (target && is_moving_column(*target, sweep, changing))
-      warn(task.span,
-           "each trip stores a column of " + name(*target) + ", whose elements lie far apart",
-           "put the loop's dimension first; or, if no row reads another, leave only plain parallel "
-           "statements in the loop, so that it can move inside them");
+  void price_access(const Sweep& sweep, const Task& task, const Expr& element) {
+    const Array& named = array(element);
+    const double count = sizes_.size(sweep.region);
+    if (named.product || is_table(element)) return;
+    pay(traffic(named) * std::min(1.0, count / std::max(1.0, sizes_.size(named.region))));
+    const std::vector<Affine> subscripts = subscripts_of(program_, element, sweep.region.rank());
+    const bool steps_over_rows =
+        std::any_of(subscripts.begin(), subscripts.end() - 1,
+                    [](const Affine& subscript) { return !subscript.factors.back().is(0); });
+    if (steps_over_rows && bytes(named) > kCacheBytes / 8 &&
+        sizes_.extent(named.region, named.region.rank() - 1) >= 8)
+      waste(
+          kFarElement * count, task.span,
+          "this goes down the columns of " + quoted(named.info) + ", whose elements lie far apart",
+          "put the dimension that varies fastest last; or, in a loop along rows that do not read "
+          "one another, leave only plain parallel statements");
+    if (named.region.axes == sweep.region.axes && is_far_shift(subscripts))
+      waste(2 * traffic(named), task.span,
+            "the shift of " + quoted(named.info) +
+                " is long or is not known beforehand, so a tile may copy all that it reads",
+            "make it a number, or a `let` of one, of at most 16");
+    if (sweep.ordered && sweep.region.rank() > 1)
+      waste(traffic(named), task.span,
+            "the reduction takes its elements in order, which may need them dealt out anew",
+            "declare it `commutative`, if it is");
   }
 
-  void judge(const Sweep& sweep, const Task& task, const Fold& fold) {
+  static bool is_far_shift(const std::vector<Affine>& subscripts) {
+    for (int d = 0; d < std::ssize(subscripts); ++d)
+      if (subscripts[d].dimensions() != std::vector{d} || !subscripts[d].factors[d].is(1))
+        return false;
+    return !std::ranges::all_of(subscripts, &Term::is_near, &Affine::offset);
+  }
+
+  void price(const auto&, const Sweep&, Span) {}
+
+  void price(const Fold& fold, const Sweep& sweep, Span span) {
     const Reduction& use = program_.reductions[fold.reduction];
     const tree::Reduction& steps = program_.source.reductions[use.declaration];
-    if (sweep.ordered && sweep.region.rank() > 1)
-      warn(task.span,
-           "`" + steps.name + "` takes its elements in order, which may need them dealt out anew",
-           "declare it `commutative`, if it is");
-    if (!has_flat_state(program_.source, steps) && !sifting_test(steps) && use.strands.empty() &&
-        !use.picks_element && !program_.source.sources[steps.span.file].library)
-      warn(task.span, "`" + steps.name + "` takes one element at a time",
-           "keep its state to 16 numbers, or guard all of `accumulate` by one cheap `if`");
+    const double work = operations(steps.accumulate) * sizes_.size(sweep.region);
+    if (sifting_test(steps)) return;
+    if (has_flat_state(program_.source, steps) || updates_densely(program_.source, steps) ||
+        !use.strands.empty() || program_.source.sources[steps.span.file].library)
+      return pay(kVectorOperation * work);
+    waste(kScalarOperation * work, span, "`" + steps.name + "` takes one element at a time",
+          "keep its state to 16 numbers, or guard all of `accumulate` by one cheap `if`");
   }
 
-  bool is_shifted_at_run_time(const Expr& read, const Sweep& sweep) const {
-    const int rank = sweep.region.rank();
-    if (is_table(read) || program_.arrays[array_of(read)].region.axes != sweep.region.axes)
-      return false;
-    bool is_far = false;
-    for (int d = 0; const Affine& subscript : subscripts_of(program_, read, rank)) {
-      if (subscript.dimensions() != std::vector{d} || !subscript.factors[d].is(1)) return false;
-      is_far |= subscript.offset.rest || std::abs(double(subscript.offset.constant)) > 16;
-      ++d;
+  void price(const Group&, const Sweep& sweep, Span) { pay(sizes_.size(sweep.region)); }
+
+  void price(const Lines& lines, const Sweep& sweep, Span span) {
+    const Reduction& use = program_.reductions[lines.reduction];
+    const tree::Reduction& steps = program_.source.reductions[use.declaration];
+    const Array& results = program_.arrays[use.target];
+    const double count = sizes_.size(sweep.region), lines_count = sizes_.size(results.region);
+    const double work = operations(steps.accumulate) * count;
+    const bool is_along = !std::ranges::count(lines.kept, sweep.region.rank() - 1);
+    if (is_along && !lines.is_scan && sizes_.extent(sweep.region, sweep.region.rank() - 1) < 32)
+      waste(kScalarOperation * work, span, "its lines are too short to be taken in vectors",
+            "declare the array with the reduced dimension first");
+    else
+      pay(kVectorOperation * work);
+    if (!lines.is_scan)
+      waste(lines_count * (size_of(program_.source.variables[steps.state].type) * kCachedByte +
+                           operations(steps.finalize) * kVectorOperation),
+            span, "starting and finishing each line's state costs more than its elements",
+            "take the row as a small array, as in `f(x[i, Time])`, or make the state smaller");
+    if (results.info.is_temporary || (lines.is_scan && bytes(results) > kCacheBytes))
+      waste((loop_ ? 1 : kFreshMemory) * traffic(results), span,
+            fmt::format("all {:.3g} results of `{}` are stored, and read back by another pass",
+                        lines_count, steps.name),
+            "write this and what uses its results as one function with a loop, for each index");
+  }
+
+  void price(const Append& append, const Sweep& sweep, Span span) {
+    const double price = kSortedElement * sizes_.size(sweep.region);
+    if (!loop_ || !append.position) return pay(append.position ? price : 0);
+    waste(price, span,
+          "the stores to " + quoted(program_.arrays[append.array].info) + " are listed and sorted",
+          "build it once, outside the loop, or apply it without storing it");
+  }
+
+  double operations(const Expr& expr) {
+    double count = expr.op == Op::divide                            ? 4
+                   : expr.op == Op::builtin && expr.type.is_float() ? 8
+                   : expr.op == Op::element                         ? 1
+                                                                    : !expr.operands.empty();
+    if (const tree::FunctionId callee(expr.id); expr.op == Op::call) {
+      if (functions_.emplace(callee, 0).second)
+        functions_[callee] = operations(program_.source.functions[callee].body);
+      count = functions_[callee];
     }
-    return is_far;
+    for (const Expr& operand :
+         std::span(expr.operands).first(expr.op == Op::element ? 0 : expr.operands.size()))
+      count += operations(operand);
+    return count;
   }
 
-  bool is_moving_column(const Expr& target, const Sweep& sweep, const Effects& changing) const {
-    const auto subscripts = subscripts_of(program_, target, sweep.region.rank());
-    const Affine& last = subscripts.back();
-    return last.dimensions().empty() && !subscripts.front().dimensions().empty() &&
-           last.offset.rest &&
-           changing.variables.written.contains(VariableId(last.offset.rest->id));
+  double operations(const tree::Block& code) {
+    double count = 0;
+    for (const tree::Stmt& stmt : code) {
+      for_each_expression(stmt, [&](const Expr& expr) { count += operations(expr); });
+      if (const auto* branch = std::get_if<tree::If>(&stmt.node))
+        count += (operations(branch->then) + operations(branch->otherwise)) / 2;
+      if (const auto* loop = std::get_if<tree::Loop>(&stmt.node))
+        count += sizes_.trips(loop->counter ? std::optional(loop->counter->range) : std::nullopt) *
+                 operations(loop->body);
+    }
+    return count;
+  }
+
+  const Array& array(const Expr& element) const { return program_.arrays[array_of(element)]; }
+  double bytes(const Array& of) const { return sizes_.size(of.region) * size_of(of.info.element); }
+  /// The price of one pass over the array.
+  double traffic(const Array& of) const {
+    return bytes(of) * (bytes(of) > kCacheBytes ? kMemoryByte : kCachedByte);
   }
 
   const Program& program_;
-  EffectAnalysis effects_;
-  std::vector<Warning> warnings_;
+  const Sizes sizes_;
+  std::map<tree::FunctionId, double> functions_;  // Their counts of operations.
+  std::optional<Span> loop_;                      // The innermost around what is being priced,
+  double times_ = 1;                              // and how often that runs.
+  double total_ = 0;
+  std::vector<std::pair<Warning, double>> wastes_;
 };
 
 }  // namespace
 
-std::vector<Warning> find_slow_paths(const Program& program) { return Finder(program).run(); }
+std::vector<Warning> find_slow_paths(const Program& program, const Settings& settings) {
+  return Pricer(program, settings).run();
+}
 
 }  // namespace tessel::compiler

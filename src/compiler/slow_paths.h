@@ -1,9 +1,10 @@
+// The warnings of `tessel explain`.
 #pragma once
 
 #include <string>
 #include <vector>
 
-#include "compiler/ir/program.h"
+#include "compiler/sizes.h"
 
 namespace tessel::compiler {
 
@@ -12,7 +13,9 @@ struct Warning {
   std::string problem, cure;
 };
 
-/// The statements in loops that cost several times what they look like, each with what to write.
-std::vector<Warning> find_slow_paths(const ir::Program& program);
+/// Prices each step that the compiler has left in the program, roughly, and notes the part of the
+/// price that a loop written by hand would not pay. It warns of each such part that is a large
+/// share of the whole. So a statement is judged by what became of it, and not by how it is spelt.
+std::vector<Warning> find_slow_paths(const ir::Program& program, const Settings& settings);
 
 }  // namespace tessel::compiler

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include <filesystem>
 #include <map>
 
 #include "comm/collectives/setup.h"
@@ -36,19 +37,22 @@ std::int64_t peak_memory_bytes() {
   return std::int64_t{usage.ru_maxrss} * 1024;
 }
 
-/// The step's lines in the first of its files, or in the first that the user wrote.
+/// The step's lines, under the first file that has any. The program's own comes first.
 void locate(const plan::Plan& plan, const plan::Step& step, job::StepProfile& profile) {
-  if (step.spans.empty()) return;
-  const auto own = std::ranges::find_if(
-      step.spans, [&](const Span& span) { return !plan.sources[span.file].library; });
-  const FileId file = (own == step.spans.end() ? step.spans.front() : *own).file;
-  std::map<int, std::string_view> lines;
+  std::map<std::tuple<bool, FileId, int>, std::string_view> lines;
   for (const Span& span : step.spans)
-    if (span.file == file) lines[line_of(plan.sources, span)] = line_text(plan.sources, span);
-  profile.file = plan.sources[file].name;
-  for (const auto& [number, text] : lines) {
-    profile.lines.push_back(number);
-    profile.source.emplace_back(text);
+    lines[{plan.sources[span.file].library, span.file, line_of(plan.sources, span)}] =
+        line_text(plan.sources, span);
+  for (const auto& [place, text] : lines) {
+    const auto& [is_library, file, number] = place;
+    const std::filesystem::path name = plan.sources[file].name;
+    if (profile.file.empty()) profile.file = name;
+    if (profile.file == name) {
+      profile.lines.push_back(number);
+      profile.source.emplace_back(text);
+    } else if (!is_library) {
+      profile.elsewhere.push_back(name.filename().string() + ":" + std::to_string(number));
+    }
   }
 }
 

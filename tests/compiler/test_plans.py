@@ -234,23 +234,42 @@ def test_a_compiler_that_is_too_old_is_no_bug_in_tessel(tessel, tmp_path):
     assert "cannot compile C++20" in result.stderr
 
 
+SLOW = """param lag = 2
+var place: [Grid] (int, int)
+var row: [0..n] f64
+reduction last(x: f64) { state { n, value: f64 }
+  accumulate { n += 1; value = x }
+  combine(right) { if right.n > 0 { state = right } }
+  finalize { return value } }
+"""
+
+
+def warnings_of(tessel, body, n):
+    program = tessel.write(in_loop(body, GRID + SLOW) + "print total")
+    return json.loads(tessel("explain", program, "--set", f"n={n}", "--json").stdout)["warnings"]
+
+
 @pytest.mark.parametrize(
     "body, problem",
     [
         ("a = b@(lag, 0) + a", "is not known beforehand"),
-        ("b += a[k, 0]; total += a[k, 1]", "one element"),
-        ("for t in 0..n { [r in 0..n] a[r, t] = a[r - 1, t - 1] }", "stores a column"),
-        ("a += 1; total += last(a)", "commutative"),
+        ("for t in 0..n * n { a[0, t % n] += a[1, 2] }", "does so little"),
+        ("for t in 0..n { [r in 0..n] a[r, t] = a[r - 1, t - 1] }", "down the columns"),
+        ("[(i, j) in Grid] a += b[j, i]", "down the columns"),
+        ("total += last(a)", "takes its elements in order"),
+        ("[(i, j) in Grid where (i * j) % 7 == 0] a = exp(sin(a) * cos(b))", "where the mask is false"),
+        ("[(i, j) in Grid] a = b[place[i, j]]", "asked for each element"),
+        ("var e: [Grid] f64; [(i, j) in [0..n by 3, 0..n]] e = b; a += e", "with zeros"),
+        ("for t in 0..n * n { total = sin(total + t) }; a += total", "scalar code"),
     ],
 )
-def test_a_slow_path_is_warned_of_with_its_cure(tessel, body, problem):
-    more = """param lag = 2
-reduction last(x: f64) { state { n, value: f64 }
-  accumulate { n += 1; value = x }
-  combine(right) { if right.n > 0 { state = right } }
-  finalize { return value } }"""
-    warnings = explained(tessel, in_loop(body, GRID + more) + "print total").split("Warnings")[1]
-    assert problem in warnings and "help:" in warnings
+def test_a_slow_path_is_warned_of_with_its_cure_if_it_matters(tessel, body, problem):
+    assert any(problem in warning["problem"] and warning["cure"] for warning in warnings_of(tessel, body, 3000))
+    assert warnings_of(tessel, body, 4) == []
+
+
+def test_a_slow_path_that_is_a_small_share_of_the_work_is_not_warned_of(tessel):
+    assert warnings_of(tessel, "[i in 0..n] row += a[i, 0]; a = exp(sin(a) * cos(b))", 3000) == []
 
 
 def test_the_main_job_takes_no_slow_path(tessel):

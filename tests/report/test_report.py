@@ -78,6 +78,20 @@ def test_the_profile_tells_costs_by_source_line(tessel):
 
 
 @needs_chromium
+def test_the_profile_lists_every_line_of_a_fused_loop(tessel):
+    tessel.write("fn total<R>(x: [R] f64) -> f64 = sum(x)", "sums.tsl")
+    program = tessel.write("""import "sums.tsl"
+var a, b: [0..100000] f64
+iterate k in 0..20 {
+  let c = a * 2 + k
+  b += c
+  a = sin(b)
+  if total(a) == 1 { break }
+}""")
+    table = tessel("run", program, "--profile").stderr
+    assert re.search(r"4  let c.*\s+5 \+b \+= c\s+6 \+a = sin\(b\)\s+\+sums.tsl:1", table), table
+
+
 def test_a_finished_job(tessel):
     tessel("run", tessel.write(PROGRAM), "-n", 3, "--profile", "--job", "job", "--output", "out")
     seen = view(tessel, "job")

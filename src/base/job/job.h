@@ -77,11 +77,13 @@ struct Job {
 struct StepProfile {
   std::string kind, file;
   std::vector<int> lines;
-  std::vector<std::string> source;  // The text of each of those lines.
+  std::vector<std::string> source;     // The text of each of those lines.
+  std::vector<std::string> elsewhere;  // Lines of other files, each as "file:line".
   std::int64_t calls = 0;
   double mean_s = 0, max_s = 0, waiting_s = 0;  // Over processes; `waiting_s` is a mean.
   std::int64_t messages = 0, sent_bytes = 0;    // Of all processes.
-  TESSEL_FIELDS(kind, file, lines, source, calls, mean_s, max_s, waiting_s, messages, sent_bytes)
+  TESSEL_FIELDS(kind, file, lines, source, elsewhere, calls, mean_s, max_s, waiting_s, messages,
+                sent_bytes)
 };
 
 /// The figures of the `finished` event, taken over all processes.

@@ -177,7 +177,8 @@ struct If {
 struct Repeat {
   Block body;
   bool iterate = false;
-  bool is_rotated = false;  // It starts with what ended the trip before.
+  std::optional<Expr> range;  // Of its counter, if it has one. Only for `tessel explain`.
+  bool is_rotated = false;    // It starts with what ended the trip before.
 };
 struct Scope {
   Label label;

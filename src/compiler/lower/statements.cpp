@@ -328,7 +328,10 @@ void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& lo
   builder_.changing = arrays_from(changing_);
   current_->loops.push_back(labels);
   ++builder_.loop_depth;
-  scope(labels.after, [&] { builder_.emit(Repeat{builder_.collect(trip), counted}); });
+  scope(labels.after, [&] {
+    builder_.emit(Repeat{builder_.collect(trip), counted,
+                         loop.counter ? std::optional(range) : std::nullopt});
+  });
   current_->loops.pop_back();
   --builder_.loop_depth;
   counted_loop_ = outer_counted;

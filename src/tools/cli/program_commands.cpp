@@ -49,7 +49,8 @@ ExitStatus explain_program(const ExplainOptions& options) {
   if (options.kernels) show(compiler::dump_kernels(compiled));
   if (options.kernels) return ExitStatus::done;
   const auto detail = options.all ? compiler::Detail::all : compiler::Detail::brief;
-  show(options.json ? compiler::explain_json(compiled) : compiler::explain(compiled, detail));
+  show(options.json ? compiler::explain_json(compiled, program.parameters)
+                    : compiler::explain(compiled, detail, program.parameters));
   const bool has_inputs = !options.program.input_directory.empty() || !program.bindings.empty();
   if (has_inputs && !options.json) return survey(options, compiled);
   return ExitStatus::done;

@@ -61,6 +61,8 @@ void add_row(std::string& table, const job::StepProfile& row, double total_s, Ma
         fmt::format("{:5} {}{}\n", row.lines[i], i > 0 ? '+' : ' ',
                     shortened(i < row.source.size() ? row.source[i] : "", margins.source_width));
   }
+  for (const std::string& line : row.elsewhere)
+    table += fmt::format("{:{}}      +{}\n", "", margins.indent, line);
 }
 
 std::string balance(const std::vector<double>& busy_s) {
@@ -81,9 +83,10 @@ std::string evenness(const job::Summary& summary) {
 }  // namespace
 
 std::vector<job::StepProfile> by_source_line(const job::Summary& summary) {
-  std::map<std::pair<std::string, std::vector<int>>, std::vector<const job::StepProfile*>> groups;
+  using Lines = std::tuple<std::string, std::vector<int>, std::vector<std::string>>;
+  std::map<Lines, std::vector<const job::StepProfile*>> groups;
   for (const auto& step : summary.steps)
-    if (step.calls > 0) groups[{step.file, step.lines}].push_back(&step);
+    if (step.calls > 0) groups[{step.file, step.lines, step.elsewhere}].push_back(&step);
   std::vector<job::StepProfile> rows;
   for (const auto& [place, steps] : groups) {
     job::StepProfile& row = rows.emplace_back(*steps[0]);

@@ -1,0 +1,85 @@
+#include "compiler/sizes.h"
+
+#include <charconv>
+
+#include "compiler/ir/constants.h"
+#include "compiler/ir/effects.h"
+#include "compiler/ir/expressions.h"
+#include "compiler/ir/walk.h"
+
+namespace tessel::compiler {
+
+using namespace ir;
+
+Sizes::Sizes(const Program& program, const Settings& settings) : program_(program) {
+  for (const Parameter& parameter : program.parameters) {
+    const auto setting = settings.find(program.source.variables[parameter.given].name);
+    const std::string text = setting == settings.end() ? "" : setting->second;
+    std::int64_t value = 0;
+    std::from_chars(text.data(), text.data() + text.size(), value);
+    if (text.empty() && parameter.declared.required) continue;
+    values_[parameter.is_set] = boolean(!text.empty());
+    if (program.source.variables[parameter.given].type == Type::integer())
+      values_[parameter.given] = integer(value);
+  }
+  std::map<VariableId, int> writers;
+  std::vector<const tree::Declare*> declarations;
+  for_each_statement(program, [&](const Statement& statement) {
+    if (!blocks_of(statement).empty()) return;
+    for (VariableId id : EffectAnalysis(program).of(statement).variables.written) ++writers[id];
+    if (const auto* scalar = statement.as<Scalar>())
+      declarations.push_back(std::get_if<tree::Declare>(&scalar->code.node));
+  });
+  for (const tree::Declare* declare : declarations) {
+    if (!declare || !declare->value || writers[declare->variable] > 1) continue;
+    Expr value = resolved(*declare->value);
+    if (is_whole_constant(value) || value.type.kind == Type::Kind::region)
+      values_[declare->variable] = std::move(value);
+  }
+}
+
+Expr Sizes::resolved(Expr expr) const {
+  rewrite(expr, [&](Expr& part) {
+    if (part.op == Op::variable && values_.contains(VariableId(part.id)))
+      part = values_.at(VariableId(part.id));
+    else if (part.op == Op::select && constant_of(part.operands[0]))
+      part = Expr(part.operands[*constant_of(part.operands[0]) ? 1 : 2]);
+    else if (part.op == Op::builtin && part.name == "range_count" && count(part.operands[0], 0))
+      part = integer(*count(part.operands[0], 0));
+    fold_constants(part);
+  });
+  return expr;
+}
+
+std::optional<double> Sizes::count(const Expr& region, int dimension) {
+  if (region.op == Op::axis) return count(region.operands[0], region.id);
+  if (region.op == Op::range) {
+    const auto low = constant_of(region.operands[0]), high = constant_of(region.operands[1]);
+    return low && high ? std::optional(std::max(0.0, double(*high) - *low)) : std::nullopt;
+  }
+  // Other than a product, it moves or trims a range, which leaves that about as long.
+  for (const Expr& factor : region.operands) {
+    if (factor.type.kind != Type::Kind::region) continue;
+    if (dimension < factor.type.length) return count(factor, dimension);
+    dimension -= factor.type.length;
+  }
+  return std::nullopt;
+}
+
+double Sizes::extent(const Region& region, int dimension) const {
+  constexpr double kGuess = 1000;
+  return count(resolved(variable(program_, region.variable)), dimension).value_or(kGuess);
+}
+
+double Sizes::size(const Region& region) const {
+  double size = 1;
+  for (int d = 0; d < region.rank(); ++d) size *= extent(region, d);
+  return size;
+}
+
+double Sizes::trips(const std::optional<Expr>& range) const {
+  constexpr double kGuess = 30;
+  return range ? count(resolved(*range), 0).value_or(kGuess) : kGuess;
+}
+
+}  // namespace tessel::compiler

@@ -1,0 +1,33 @@
+// How large a program's regions are likely to be, before it runs.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "compiler/ir/program.h"
+
+namespace tessel::compiler {
+
+using Settings = std::map<std::string, std::string>;  // Parameters' values, as the user wrote them.
+
+/// Follows the definitions of regions back to the parameters. Where a size depends on anything
+/// else, such as an input, it guesses. So it suits advice, and no decision that could change a
+/// result.
+class Sizes {
+ public:
+  Sizes(const ir::Program& program, const Settings& settings);
+
+  double extent(const ir::Region& region, int dimension) const;
+  double size(const ir::Region& region) const;
+  /// Of a loop over this range, or of one that has none.
+  double trips(const std::optional<ir::Expr>& range) const;
+
+ private:
+  ir::Expr resolved(ir::Expr expr) const;
+  static std::optional<double> count(const ir::Expr& region, int dimension);
+
+  const ir::Program& program_;
+  std::map<ir::VariableId, ir::Expr> values_;  // Those that are numbers or regions.
+};
+
+}  // namespace tessel::compiler
