@@ -37,7 +37,9 @@ twice. Every difference was one of those above or a mistake in the oracle. No on
 **GCC's fault** looks like its bug 114375: a vectorised load under a mask ignores a permutation of the fields. It needs an element of several fields, read under a
 condition, whose address is known outside that condition, as with a moving pointer. We first thought `-fno-tree-sink` a cure, since it mended the failing
 loop; but it broke others, which index with `a[k]` and had been safe because the address sank into the branch. So the two loops that moved pointers are
-kept scalar, and **nothing rules the fault out elsewhere**: that is why half of the complex programs are built with optimisation.
+kept scalar. That ruled nothing out elsewhere, and no flag turns off just this transformation: `-fno-tree-loop-if-convert` would make every loop with an `if`, `min` or
+`exp` scalar. So `compiler/build.cpp` now reads the vectoriser's own report (a cost within the noise of a 4 s build), and uses that flag for just those translation units in
+which a masked load was vectorised as part of a group.
 
 **Wrong guesses.** The first 1,500 programs looked broad, but `explain` showed that hardly any reached a prepared product or a pipeline of stencils. Themes
 aimed at those found a wrong answer in three of their first sixty programs. And NumPy is not always the fixed point: its complex product fuses multiply-adds for

@@ -17,8 +17,11 @@ example hid the band under a background of 1e-15 (wave.md), a trick that no user
 - The C++ compiler folds `1e-300 * 1e-10` with its own IEEE arithmetic. Kernels in this mode are built with `-frounding-math`, under which it folds
   only exact operations.
 
-**What is left.** An *exact* subnormal result of constants alone, such as `0.5^1060`, may still be folded by the C++ compiler, and so be kept in a
-compiled program and flushed in the interpreter. It is the same on every process. ARM detects a tiny result before rounding and x86 after, so the two
+- It still folds *exact* subnormal results, such as `0.5^1060`, and the checker folds numbers too. So the checker flushes every literal that it makes, and each operation
+  of `base/kernel/scalar.h` flushes a result that `__builtin_constant_p` says was folded.
+
+**What is left.** GCC settles that question before it unrolls loops. Long integer powers are hidden from it, but a user's own loop of at most 16 trips, on
+constants alone, could still fold to an exact subnormal. Hiding every literal would close that, but `x / 2` would then be a true division in every stencil. ARM detects a tiny result before rounding and x86 after, so the two
 could differ on a result that rounds up to the least normal number; only x86 was tested.
 
 `bench/everyday/versus.py` passes the option for the three programs whose twins flush, since those programs may not be respelt, and

@@ -33,9 +33,9 @@ const Words kFlags = {"-std=c++2a",         "-O3",     "-ffp-contract=off", "-fn
                       "-fno-trapping-math", "-fwrapv", "-fopenmp-simd",     "-fno-exceptions",
                       "-fno-rtti",          "-fPIC",   "-fno-plt",          "-w"};
 
-/// Flags that change only speed, and that not every compiler has.
+/// Flags that not every compiler has, and that those without them do not need.
 const Words kOptionalFlags = {"-fno-loop-unroll-and-jam", "-fno-tree-pre", "-mmove-max=512",
-                              "-mstore-max=512"};
+                              "-mstore-max=512", "-fdump-tree-vect"};
 
 Words levels_for([[maybe_unused]] Processors processors) {
 #ifdef __x86_64__
@@ -47,7 +47,8 @@ Words levels_for([[maybe_unused]] Processors processors) {
 Words flags_for(const emit::Source& source, const std::string& level) {
   Words flags = kFlags;
   // Otherwise the compiler would work out 1e-300 * 1e-10 itself, and keep the subnormal result.
-  if (source.subnormals == Subnormals::flushed) flags.push_back("-frounding-math");
+  if (source.subnormals == Subnormals::flushed)
+    flags.insert(flags.end(), {"-frounding-math", "-DTESSEL_FLUSH_SUBNORMALS"});
   // The first processor of each level, since GCC knows the levels' own names only from version 11.
   static const std::map<std::string, std::string> kProcessors = {
       {"x86-64-v2", "nehalem"}, {"x86-64-v3", "haswell"}, {"x86-64-v4", "skylake-avx512"}};
@@ -146,6 +147,15 @@ fs::path make_private_folder() {
                   why));
 }
 
+/// Whether a line of the report has `start`, and after it a masked load.
+bool names_masked_load(std::string_view report, std::string_view start) {
+  for (std::size_t at = 0; (at = report.find(".MASK_LOAD", at)) != report.npos; ++at) {
+    const std::size_t line = report.rfind('\n', at) + 1;
+    if (report.substr(line, at - line).find(start) != report.npos) return true;
+  }
+  return false;
+}
+
 /// A folder that holds the kernel headers, and is removed with all that is built in it.
 class BuildFolder {
  public:
@@ -173,9 +183,7 @@ class BuildFolder {
     for (std::size_t i = 0; i < units.size(); ++i) {
       const std::string stem = folder_ / fmt::format("{}-{}", level, i);
       write_file_atomically(stem + ".cpp", units[i], Durability::cached);
-      Words words = flags;
-      words.insert(words.end(), {"-I", folder_, "-pipe", "-c", stem + ".cpp", "-o", stem + ".o"});
-      compilations.push_back(std::async(std::launch::async, [this, words] { run(words); }));
+      compilations.push_back(std::async(std::launch::async, [=, this] { compile(stem, flags); }));
       link.push_back(stem + ".o");
     }
     for (auto& compilation : compilations) compilation.get();
@@ -185,6 +193,28 @@ class BuildFolder {
   }
 
  private:
+  /// GCC's bug 114375, in releases before 13.3: when it vectorises several conditional loads as
+  /// one, such as both parts of a complex number, it forgets to put them in the order of their use.
+  /// No flag turns off just that, and no spelling is safe, since GCC itself moves loads into
+  /// branches. So we read the vectoriser's report, and rebuild such a unit with its branches left
+  /// in place.
+  void compile(const std::string& stem, Words words) const {
+    words.insert(words.end(), {"-I", folder_, "-pipe", "-c", stem + ".cpp", "-o", stem + ".o"});
+    const auto report_has = [&](const std::string& kind, std::string_view start) {
+      const std::string path = stem + ".report";
+      Words reporting = words;
+      reporting.push_back(kind + "=" + path);
+      run(reporting);
+      return fs::exists(path) && names_masked_load(read_file(path), start);
+    };
+    // The detailed report is ten times as long, and few units have any masked load.
+    if (!report_has("-fdump-tree-vect", "") ||
+        !report_has("-fdump-tree-vect-details", "vectorizing SLP node"))
+      return;
+    words.push_back("-fno-tree-loop-if-convert");
+    run(words);
+  }
+
   /// The compiler's words go to a file: they would mean nothing to a user.
   void run(Words words) const {
     words.insert(words.begin(), compiler_);
@@ -192,7 +222,8 @@ class BuildFolder {
     if (result.end.succeeded()) return;
     if (result.end.signal != 0) throw WorldError("the C++ compiler " + result.end.describe());
     const auto is_unknown = [&](const std::string& word) {
-      return std::ranges::count(kOptionalFlags, word) &&
+      const auto is_like = [&](const std::string& flag) { return word.starts_with(flag); };
+      return std::ranges::any_of(kOptionalFlags, is_like) &&
              result.output.find(word) != std::string::npos;
     };
     if (std::erase_if(words, is_unknown) > 0) return run({words.begin() + 1, words.end()});

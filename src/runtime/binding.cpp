@@ -137,7 +137,7 @@ void Binding::refuse_strays(std::span<Instance* const> arrays) const {
   worker_.traps.raise(
       {.code = "run",
        .message = fmt::format("the index {} is outside {}, whose region is {}",
-                              dense::to_string(first->index, region.rank), quoted(array),
+                              dense::to_string(first->index, region.rank), operand.name,
                               to_string(region)),
        .labels = {{operand.span, ""}},
        .notes = notes,

@@ -77,10 +77,26 @@ inline T remainder(T x, T y) {
 /// Has the divisor's sign. A divisor of zero gives NaN.
 template <Float T>
 inline T remainder(T x, T y) {
-  const T rest = T(__builtin_fmod(x, y));
+  const T rest = flushed_if_constant(T(__builtin_fmod(x, y)));
   if (rest == 0) return copysign(T(0), y);
   return (rest < 0) != (y < 0) ? rest + y : rest;
 }
+
+namespace detail {
+template <Number T>
+inline T by_squaring(T x, uint64_t exponent) {
+  T result = convert<T>(1);
+#ifdef TESSEL_FLUSH_SUBNORMALS
+  // GCC would unroll and fold a long power too late for `flushed_if_constant` to see it.
+  if (exponent > 8) __asm__("" : "+m"(result));
+#endif
+  for (; exponent != 0; exponent >>= 1) {
+    if (exponent & 1) result = multiply(result, x);
+    x = multiply(x, x);
+  }
+  return result;
+}
+}  // namespace detail
 
 /// By repeated squaring, so `x^2` is exactly `x * x`. A negative power is the reciprocal of the
 /// positive one; of an integer other than 1 or -1 it is 0.
@@ -93,12 +109,14 @@ inline T power(T x, Exponent exponent) {
   if constexpr (Integer<T>)
     if (exponent < 0 && x != 1 && x != -1) return 0;
   const T one = convert<T>(1);
-  T result = one;
-  for (uint64_t rest = uint64_t(abs(int64_t(exponent))); rest != 0; rest >>= 1) {
-    if (rest & 1) result = multiply(result, x);
-    x = multiply(x, x);
-  }
-  return exponent < 0 ? divide(one, result) : result;
+  const uint64_t count = uint64_t(abs(int64_t(exponent)));
+  const T result = detail::by_squaring(x, count);
+  if (exponent >= 0) return result;
+  // 10.0^320 overflows, but 10.0^-320 is a subnormal number. Short powers are spared the test.
+  if constexpr (Float<T>)
+    if (exponent < -16 && abs(result) == T(__builtin_inf()))
+      return detail::by_squaring(divide(one, x), count);
+  return divide(one, result);
 }
 
 template <Real T>

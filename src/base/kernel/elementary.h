@@ -18,6 +18,16 @@ template <Float T>
 constexpr T kLargeExponent = sizeof(T) == 4 ? 88 : 709;
 }  // namespace detail
 
+inline float power(float x, float y) { return sleef_pow(x, y); }
+/// SLEEF overflows within 2e-6 of the largest double, so an infinity is checked as a square.
+inline double power(double x, double y) {
+  using namespace detail;
+  const double plain = sleef_pow(x, y);
+  const uint64_t is_doubtful = 0 - uint64_t(is_inf(plain) & (x != 0));
+  const double root = pow_of_large(from_bits<double>(bits_of(abs(x)) & is_doubtful), y / 2);
+  return from_bits<double>((bits_of(copysign(root * root, plain)) & is_doubtful) |
+                           (bits_of(plain) & ~is_doubtful));
+}
 template <Float T>
 inline T log1p(T x) {
   const bool large = x > T(0x1p120);

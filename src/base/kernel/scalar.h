@@ -92,17 +92,31 @@ inline T divide(T x, T y) {
 
 // Floats follow IEEE 754.
 
+/// Under `flush subnormals` the processor flushes what it computes. But the C++ compiler works out
+/// an exact operation on constants by itself, and would keep a subnormal result.
+template <class T>
+inline T flushed_if_constant(T x) {
+#ifdef TESSEL_FLUSH_SUBNORMALS
+  if constexpr (Float<T>) {
+    constexpr T kLeastNormal = sizeof(T) == 4 ? __FLT_MIN__ : __DBL_MIN__;
+    if (__builtin_constant_p(x) && x > -kLeastNormal && x < kLeastNormal)
+      return T(__builtin_copysign(0, x));
+  }
+#endif
+  return x;
+}
+
 template <Float T>
 inline T negate(T x) {
   return -x;
 }
 template <Float T>
 inline T add(T x, T y) {
-  return x + y;
+  return flushed_if_constant(x + y);
 }
 template <Float T>
 inline T subtract(T x, T y) {
-  return x - y;
+  return flushed_if_constant(x - y);
 }
 /// GCC 12.2 fuses products with alternating sums and differences, as in complex arithmetic, even
 /// under -ffp-contract=off. The barrier stops that, so every product that is added goes through
@@ -110,14 +124,14 @@ inline T subtract(T x, T y) {
 template <Float T>
 inline T multiply(T x, T y) {
 #if __has_builtin(__builtin_assoc_barrier)
-  return __builtin_assoc_barrier(x * y);
+  return __builtin_assoc_barrier(flushed_if_constant(x * y));
 #else
-  return x * y;
+  return flushed_if_constant(x * y);
 #endif
 }
 template <Float T>
 inline T divide(T x, T y) {
-  return x / y;
+  return flushed_if_constant(x / y);
 }
 
 template <Float T>
@@ -126,15 +140,16 @@ inline Complex<T> negate(Complex<T> x) {
 }
 template <Float T>
 inline Complex<T> add(Complex<T> x, Complex<T> y) {
-  return {x.re + y.re, x.im + y.im};
+  return {add(x.re, y.re), add(x.im, y.im)};
 }
 template <Float T>
 inline Complex<T> subtract(Complex<T> x, Complex<T> y) {
-  return {x.re - y.re, x.im - y.im};
+  return {subtract(x.re, y.re), subtract(x.im, y.im)};
 }
 template <Float T>
 inline Complex<T> multiply(Complex<T> x, Complex<T> y) {
-  return {multiply(x.re, y.re) - multiply(x.im, y.im), multiply(x.re, y.im) + multiply(x.im, y.re)};
+  return {subtract(multiply(x.re, y.re), multiply(x.im, y.im)),
+          add(multiply(x.re, y.im), multiply(x.im, y.re))};
 }
 
 /// Smith's method, which does not overflow where |y| squared would.
@@ -144,7 +159,7 @@ inline Complex<T> divide(Complex<T> x, Complex<T> y) {
   const T large = wide ? y.re : y.im, small = wide ? y.im : y.re;
   const T ratio = small == 0 ? T(0) : small / large, scale = large + multiply(small, ratio);
   const T re = multiply(x.re, ratio), im = multiply(x.im, ratio);
-  return {(wide ? x.re + im : re + x.im) / scale, (wide ? x.im - re : im - x.re) / scale};
+  return {divide(wide ? x.re + im : re + x.im, scale), divide(wide ? x.im - re : im - x.re, scale)};
 }
 
 namespace detail {
@@ -180,9 +195,9 @@ inline To convert(From x) {
   if constexpr (__is_same(To, bool)) {
     return !(x == From{});
   } else if constexpr (ComplexNumber<To> && ComplexNumber<From>) {
-    return {decltype(To::re)(x.re), decltype(To::im)(x.im)};
+    return {convert<decltype(To::re)>(x.re), convert<decltype(To::im)>(x.im)};
   } else if constexpr (ComplexNumber<To>) {
-    return {decltype(To::re)(x), 0};
+    return {flushed_if_constant(decltype(To::re)(x)), 0};
   } else if constexpr (ComplexNumber<From>) {
     return convert<To>(x.re);
   } else if constexpr (Integer<To> && Float<From>) {
@@ -193,7 +208,7 @@ inline To convert(From x) {
   } else if constexpr (Float<To> && __is_same(From, int64_t) && !detail::kVectorsConvertInt64) {
     return detail::from_halves<To>(x);
   } else {
-    return To(x);
+    return flushed_if_constant(To(x));
   }
 }
 

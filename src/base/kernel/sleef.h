@@ -48,25 +48,25 @@ namespace tessel::kernel {
   TESSEL_OVERLOAD(name, double, "Sleef_cinz_" #symbol "d", #accuracy, operands, "vbroadcastsd", 2, 4, 8); \
   TESSEL_OVERLOAD(name, float, "Sleef_cinz_" #symbol "f", #accuracy, operands, "vbroadcastss", 4, 8, 16)
 
-// A function that is wanted only for rare arguments; all others are passed as 0, and give anything.
-// A loop with a branch around a call would not vectorise, so the call is always made, to a stub
-// that returns at once if every lane is 0.
+// A function that is wanted only for rare arguments; for all others the first is passed as 0, and
+// gives anything. A loop with a branch around a call would not vectorise, so the call is always
+// made, to a stub that returns at once if every lane is 0.
 #ifdef __AVX2__
-#define TESSEL_RARE_FORM(symbol, level, lanes, test, form)                                  \
-  TESSEL_STUB("tessel_rare_" #symbol #level,                                                \
+#define TESSEL_RARE_FORM(symbol, operands, level, lanes, test, form)                                      \
+  TESSEL_STUB("tessel_rare_" #symbol #level,                                                              \
               test "\njnz 1f\nret\n1: jmp *Sleef_cinz_" #symbol "d" #lanes "_u10" form "@GOTPCREL(%rip)") \
-  TESSEL_FORM("tessel_rare_" #symbol, v, level, lanes, "tessel_rare_" #symbol #level)
-#define TESSEL_RARE(name, symbol)                                                                     \
-  TESSEL_STUB("tessel_rare_" #symbol, "vmovq %xmm0, %rax\ntest %rax, %rax\n"                          \
-              "jnz " TESSEL_SCALAR("Sleef_cinz_" #symbol "d", "u10") "\nret")                         \
-  TESSEL_RARE_FORM(symbol, b, 2, "vptest %xmm0, %xmm0", "sse2")                                       \
-  TESSEL_RARE_FORM(symbol, c, 4, "vptest %ymm0, %ymm0", "avx")                                        \
-  TESSEL_RARE_FORM(symbol, d, 4, "vptest %ymm0, %ymm0", "avx")                                        \
-  TESSEL_RARE_FORM(symbol, e, 8, "vptestmq %zmm0, %zmm0, %k1\nkortestb %k1, %k1", "avx512fnofma")     \
-  TESSEL_PURE double name(double) noexcept __asm__("tessel_rare_" #symbol)
+  TESSEL_FORM("tessel_rare_" #symbol, operands, level, lanes, "tessel_rare_" #symbol #level)
+#define TESSEL_RARE(name, symbol, operands)                                                                 \
+  TESSEL_STUB("tessel_rare_" #symbol, "vmovq %xmm0, %rax\ntest %rax, %rax\n"                                \
+              "jnz " TESSEL_SCALAR("Sleef_cinz_" #symbol "d", "u10") "\nret")                               \
+  TESSEL_RARE_FORM(symbol, operands, b, 2, "vptest %xmm0, %xmm0", "sse2")                                   \
+  TESSEL_RARE_FORM(symbol, operands, c, 4, "vptest %ymm0, %ymm0", "avx")                                    \
+  TESSEL_RARE_FORM(symbol, operands, d, 4, "vptest %ymm0, %ymm0", "avx")                                    \
+  TESSEL_RARE_FORM(symbol, operands, e, 8, "vptestmq %zmm0, %zmm0, %k1\nkortestb %k1, %k1", "avx512fnofma") \
+  TESSEL_PURE double name(TESSEL_OPERANDS_##operands(double)) noexcept __asm__("tessel_rare_" #symbol)
 #else
-#define TESSEL_RARE(name, symbol) \
-  inline double name(double x) { return x == 0 ? x : sleef_##symbol(x); } static_assert(true)
+#define TESSEL_RARE(name, symbol, operands) \
+  inline double name(double x, auto... y) { return x == 0 ? x : sleef_##symbol(x, y...); } static_assert(true)
 #endif
 // clang-format on
 
@@ -78,8 +78,8 @@ TESSEL_SLEEF(moderate_log1p, log1p, u10, v);
 TESSEL_SLEEF(cbrt, cbrt, u10, v);
 TESSEL_SLEEF(sleef_sin, sin, u10, v);
 TESSEL_SLEEF(sleef_cos, cos, u10, v);
-TESSEL_RARE(sin_of_large, sin);
-TESSEL_RARE(cos_of_large, cos);
+TESSEL_RARE(sin_of_large, sin, v);
+TESSEL_RARE(cos_of_large, cos, v);
 TESSEL_SLEEF(tan, tan, u10, v);
 TESSEL_SLEEF(asin, asin, u10, v);
 TESSEL_SLEEF(acos, acos, u10, v);
@@ -96,6 +96,7 @@ TESSEL_SLEEF(gamma, tgamma, u10, v);
 TESSEL_SLEEF(lgamma, lgamma, u10, v);
 TESSEL_SLEEF(atan2, atan2, u10, vv);
 TESSEL_SLEEF(hypot, hypot, u05, vv);
-TESSEL_SLEEF(power, pow, u10, vv);
+TESSEL_SLEEF(sleef_pow, pow, u10, vv);
+TESSEL_RARE(pow_of_large, pow, vv);
 
 }  // namespace tessel::kernel

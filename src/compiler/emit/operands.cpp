@@ -74,7 +74,8 @@ void Operands::assign(Use& use) {
   }
   use.reference = {std::uint32_t(operands_.size())};
   operands_.push_back({wanted, use.reads, use.writes, 0, 0, use.guarded, use.element.span, anywhere,
-                       stage_, std::ranges::count(extents, Extent::packed) > 0});
+                       stage_, std::ranges::count(extents, Extent::packed) > 0,
+                       writer_.program.quoted_as_written(use.element)});
 }
 
 Operands::Reference Operands::find(const Expr& element) const {

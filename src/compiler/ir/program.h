@@ -333,6 +333,16 @@ struct Program {
   std::map<VariableId, Axes> regions;  // What is known of each variable that holds one.
   /// For the number of each axis that counts a ListPattern's entries, the arrays of their indices.
   std::map<std::uint32_t, std::vector<ArrayId>> lists;
+  /// What the program calls the array that it reads or stores at each place, for messages. Once a
+  /// function is inlined, its array parameters have the names of the caller's arrays.
+  std::map<Span, std::string> names_as_written;
+
+  std::string quoted_as_written(const Expr& element) const {
+    const auto found = names_as_written.find(element.span);
+    return found != names_as_written.end() && !found->second.empty()
+               ? "`" + found->second + "`"
+               : quoted(arrays[ArrayId(element.id)].info);
+  }
 };
 
 }  // namespace tessel::ir

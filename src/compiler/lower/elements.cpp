@@ -149,10 +149,11 @@ Expr lower_element(Builder& builder, Expr element, const Site& site) {
   // knows which indices are really read.
   if (!site.is_guarded() || at_own_index(builder, element, site.space)) return element;
   const Array& array = builder.program.arrays[array_of(element)];
-  const Expr checked = select(
-      has_border(array, Border::none),
-      checked_position(builder, array.region, element.operands, quoted(array.info), element.span),
-      integer(0));
+  const Expr checked =
+      select(has_border(array, Border::none),
+             checked_position(builder, array.region, element.operands,
+                              builder.program.quoted_as_written(element), element.span),
+             integer(0));
   return after(checked, element);
 }
 

@@ -34,7 +34,7 @@ void gather_into(Builder& builder, ArrayId values, const Expr& element, const Si
   const Array source = builder.program.arrays[array_of(element)];
   const Expr position =
       checked_position(builder, source.region, fold_into(builder, source, element.operands),
-                       quoted(source.info), element.span);
+                       builder.program.quoted_as_written(element), element.span);
   const ArrayId positions = builder.materialise(
       "the subscripts of " + source.info.name, site.space,
       select(site.guard, unless_on_border(builder, element, position, integer(-1)), integer(-1)));

@@ -153,17 +153,6 @@ class ProductLowering {
            may_stray(builder_, expr, site_.space) || !has_plain_subscripts(expr);
   }
 
-  /// Whether the vector is evaluated. Asking if the mask holds anywhere costs a round, so that is
-  /// done only for a vector that could fail.
-  Expr is_wanted() {
-    const Expr uniform = uniform_guard(site_);
-    if (same(uniform, site_.guard) ||
-        std::ranges::none_of(vector_, [&](const Expr& part) { return may_fail(part); }))
-      return uniform;
-    const Expr nowhere = lower_hazard_test(builder_, {site_.guard}, site_.space);
-    return negation(builder_.read(builder_.hold(nowhere)));
-  }
-
   /// Finds the largest parts that follow only one side. Each is evaluated all along that side, so
   /// one that the program `guards` must be safe there.
   bool find_parts(const Expr& expr, bool guards) {
@@ -250,7 +239,9 @@ class ProductLowering {
 
   /// Emits the product, and returns an array that holds its result.
   ArrayId emit_lanes(const std::optional<Expr>& first) {
-    const Expr guard = is_wanted();
+    // All rows share the vector, so it is wanted if any row is.
+    const bool fails = std::ranges::any_of(vector_, [&](const Expr& e) { return may_fail(e); });
+    const Expr guard = fails ? lower_guard_anywhere(builder_, site_) : uniform_guard(site_);
     const auto lowered = [&](const std::vector<Expr>& parts, const Space& space) {
       const Expr value = lower_value(builder_, in_lanes(parts, first), {space, guard});
       return select(guard, value, zero(value.type));

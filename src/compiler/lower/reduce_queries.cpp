@@ -116,7 +116,10 @@ class ReduceQuery {
     if (is_possible_) space_ = {indices_, builder_.product(dimensions)};
     auto compute = [&] { emit_query(builder_, query(sparse_result)); };
     // A sparse result is computed before its statement's guard has been lowered.
-    const Expr is_needed = sparse_result ? boolean(true) : uniform_guard(outer_);
+    const bool may_fail = kept_ > 0 && !needs_guard_ && !has_plain_subscripts(expr_);
+    const Expr is_needed = sparse_result ? boolean(true)
+                           : may_fail    ? lower_guard_anywhere(builder_, outer_)
+                                         : uniform_guard(outer_);
     if (constant_of(is_needed) == 1) return compute(), result_;
     builder_.emit(If{builder_.hold(is_needed), builder_.collect(compute)});
     return result_;

@@ -46,7 +46,7 @@ Program StatementLowering::run() && {
 
 Expr StatementLowering::rename(Expr expr) {
   rewrite(expr, [&](Expr& part) {
-    if (part.op == Op::element) part.id = array(tree::ArrayId(part.id)).value;
+    if (part.op == Op::element) part.id = array_named(tree::ArrayId(part.id), part.span).value;
     if (part.op == Op::multiply && !part.type.is_integer())
       part = marked_product(builder_, std::move(part.operands[0]), std::move(part.operands[1]));
     if (part.op == Op::region_of) {
@@ -113,6 +113,15 @@ ArrayId StatementLowering::array(tree::ArrayId source) {
                          : declared.element.is_float() && lasts;
   info.is_operator = info.factors.size() > 1 && suits;
   return current_->arrays[source] = new_array(source, {std::move(info)});
+}
+
+ArrayId StatementLowering::array_named(tree::ArrayId source, Span place) {
+  const std::string& name = source_.arrays[source].name;
+  if (name.empty()) return array(source);
+  // A place stands for several arrays if it is in a function that was written out at its calls.
+  std::string& known = builder_.program.names_as_written.try_emplace(place, name).first->second;
+  if (known != name) known.clear();
+  return array(source);
 }
 
 ArrayId StatementLowering::new_array(tree::ArrayId source, Array array) {
@@ -249,7 +258,8 @@ void StatementLowering::lower(const tree::DeclareArray& declare) {
 
 void StatementLowering::lower(const tree::Parallel& parallel) {
   const tree::Domain domain = rename(parallel.domain);
-  Expr target = element(builder_.program, array(parallel.array), {}, builder_.span);
+  Expr target =
+      element(builder_.program, array_named(parallel.array, builder_.span), {}, builder_.span);
   for (const Expr& subscript : parallel.subscripts) target.operands.push_back(rename(subscript));
   if (parallel.adds_by_key)
     return lower_adding_by_key(builder_, domain, std::move(target), rename(parallel.value));

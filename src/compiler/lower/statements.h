@@ -54,6 +54,8 @@ class StatementLowering {
   static plan::Array info_of(const tree::Array& declared);
   ArrayId array(tree::ArrayId source);
   std::set<ArrayId> arrays_from(const std::set<tree::ArrayId>& sources) const;
+  /// Also records the name for messages about that place.
+  ArrayId array_named(tree::ArrayId source, Span place);
   ArrayId new_array(tree::ArrayId source, Array array);
   void bind(VariableId source, std::optional<Expr> value);
   void lower(const tree::Block& block);

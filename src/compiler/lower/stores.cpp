@@ -31,7 +31,8 @@ bool is_one_to_one(const Builder& builder, const Expr& target, const tree::Domai
 
 Expr position_stored(const Builder& builder, const Expr& target) {
   const Array& array = builder.program.arrays[array_of(target)];
-  return checked_position(builder, array.region, target.operands, quoted(array.info), target.span);
+  return checked_position(builder, array.region, target.operands,
+                          builder.program.quoted_as_written(target), target.span);
 }
 
 /// Whether the term must leave a stored -0 as it is. By IEEE only -0 does, but where indices may
@@ -120,10 +121,10 @@ void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr targ
   const auto is_sparse = [&](const Expr& part) {
     return part.op == Op::element && builder.may_be_sparse.contains(array_of(part));
   };
+  const bool keeps_signs =
+      !is_sparse(target) || builder.program.arrays[array_of(target)].info.keeps_zero_signs;
   const auto by_key = [&] {
     Expr sum = value;
-    const bool keeps_signs =
-        !is_sparse(target) || builder.program.arrays[array_of(target)].info.keeps_zero_signs;
     if (sum.op == Op::add && !type.is_integer() && keeps_signs)  // So that -0 stays.
       sum = apply(Op::subtract, type,
                   {sum.operands[0], apply(Op::subtract, type, {zero(type), sum.operands[1]})});
@@ -131,8 +132,9 @@ void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr targ
   };
   const Expr* total = value.op == Op::add || value.op == Op::subtract ? &value.operands[1] : &value;
   if (total->op == Op::convert) total = &total->operands[0];
-  if (total->op != Op::reduce || contains(*total, is_sparse) ||
-      !total->reduce[0].inputs[0].type.is_number())
+  // Stores that wait cannot keep the sign of a zero in only one part of a complex number.
+  if (total->op != Op::reduce || (type.is_complex() && is_sparse(target) && keeps_signs) ||
+      contains(*total, is_sparse) || !total->reduce[0].inputs[0].type.is_number())
     return by_key();
 
   tree::Reduce updates = total->reduce[0];

@@ -225,7 +225,8 @@ Expr Table::read(Builder& builder, Expr view, const Expr& element) const {
   std::vector<Expr> operands = {std::move(view)};
   for (int a = 0; const auto& followed : followed_) {
     const Expr position =
-        checked_position(builder, source.region, a, folded[a], quoted(source.info), element.span);
+        checked_position(builder, source.region, a, folded[a],
+                         builder.program.quoted_as_written(element), element.span);
     operands.push_back(!followed             ? position
                        : followed->is_inside ? integer(0)
                                              : after(position, integer(0)));
@@ -277,12 +278,13 @@ Expr Table::read_with_border(const Builder& builder, Expr view, const Expr& elem
       operands.insert(operands.end(), {position, count});
       continue;
     }
-    const Expr has_any{Op::nonzero,
-                       Type::integer(),
-                       element.span,
-                       {count},
-                       0,
-                       "this index is outside " + quoted(source.info) + ", which is empty"};
+    const Expr has_any{
+        Op::nonzero,
+        Type::integer(),
+        element.span,
+        {count},
+        0,
+        "this index is outside " + builder.program.quoted_as_written(element) + ", which is empty"};
     operands.push_back(
         after(has_any, builtin(kFolds.at(border), Type::integer(), {position, count})));
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "compiler/lower/hazards.h"
+
 namespace tessel::lower {
 namespace {
 
@@ -56,6 +58,13 @@ Expr uniform_guard(const Site& site) {
   if (!uses(guard, site.space.indices) && !names_array(guard)) return guard;
   return guard.op == Op::logical_and ? uniform_guard({site.space, guard.operands[0]})
                                      : boolean(true);
+}
+
+Expr lower_guard_anywhere(Builder& builder, const Site& site) {
+  if (same(uniform_guard(site), site.guard)) return site.guard;
+  const ArrayId mask = builder.materialise("a mask", site.space, site.guard);
+  const Expr nowhere = lower_hazard_test(builder, {builder.at_index(mask, site.space)}, site.space);
+  return builder.read(builder.hold(negation(nowhere)));
 }
 
 Space lower_space(Builder& builder, const tree::Domain& domain) {

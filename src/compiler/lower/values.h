@@ -25,6 +25,8 @@ Site masked(Builder& builder, Site site, const tree::Domain& domain);
 /// Those of the guard's conditions that are the same at every index, as far as the first that is
 /// not. They keep `if n > 0 then sum[R](x / n) else 0` from failing.
 Expr uniform_guard(const Site& site);
+/// A bool: whether the guard holds at any index. Unless it is uniform, that costs a round.
+Expr lower_guard_anywhere(Builder& builder, const Site& site);
 
 // elements.cpp
 

@@ -74,6 +74,7 @@ struct Operand {
   std::vector<int> anywhere;
   std::uint32_t stage = 0;  // The one that uses it.
   bool packed = false;      // All dimensions are `anywhere`, and the view has no gaps between rows.
+  std::string name;         // What messages call the array at `span`.
 };
 
 /// Runs a kernel::BlockKernel.

@@ -12,14 +12,6 @@ using Constant = std::optional<std::int64_t>;
 /// For a parameter that has no value yet. Large enough that `n / 4` is still a valid length.
 constexpr std::int64_t kPlaceholder = 16;
 
-Constant setting_of(Context& context, VariableId variable) {
-  const tree::Variable& declared = context.program.variables[variable];
-  if (!context.settings || !context.settings->contains(declared.name)) return std::nullopt;
-  context.program.fixed_settings[declared.name] = context.settings->at(declared.name);
-  return from_bytes<std::int64_t>(
-      parse_value(declared.name, Type::integer(), context.settings->at(declared.name)).data());
-}
-
 Constant pin(Context& context, VariableId variable, Span span) {
   const VariableFacts facts = context.variables[variable];
   if (facts.pinned) return facts.pinned;
@@ -27,7 +19,9 @@ Constant pin(Context& context, VariableId variable, Span span) {
   if (facts.passed_recursively || (!is_parameter && facts.origin != Origin::constant))
     return std::nullopt;
   context.lengths_may_vary |= is_parameter;
-  Constant value = facts.origin == Origin::launch ? setting_of(context, variable) : std::nullopt;
+  const std::string& name = context.program.variables[variable].name;
+  Constant value = facts.origin == Origin::launch ? setting_of(context, name) : std::nullopt;
+  if (value) context.program.fixed_settings[name] = context.settings->at(name);
   const auto depth = deeper(context, span);
   if (!value && facts.definition) value = demand_constant(context, *facts.definition);
   if (!value && !facts.definition && facts.origin == Origin::launch) value = kPlaceholder;
@@ -52,7 +46,8 @@ Constant of_operation(const Expr& value, Operand operand) {
   const Constant x = value.operands.empty() ? std::nullopt : operand(value.operands[0]);
   if (!x) return std::nullopt;
   Constant result;
-  if (value.op == Op::convert || value.op == Op::nonzero || value.op == Op::within) result = x;
+  if (value.op == Op::convert || value.op == Op::within || (value.op == Op::nonzero && *x != 0))
+    result = x;
   if (value.op == Op::negate) result = kernel::negate(*x);
   if (value.operands.size() == 2)
     if (const Constant y = operand(value.operands[1])) result = of_pair(value, *x, *y);
@@ -69,7 +64,20 @@ Constant count_of(Context& context, const Expr& range) {
   return *high > *low ? kernel::subtract(*high, *low) : 0;
 }
 
+Constant evaluate(const Context& context, const Expr& value, Constant VariableFacts::*known) {
+  if (!value.type.is_integer()) return std::nullopt;
+  if (value.op == Op::literal) return integer_literal(value);
+  if (value.op == Op::variable) return context.variables[VariableId(value.id)].*known;
+  return of_operation(value, [&](const Expr& part) { return evaluate(context, part, known); });
+}
+
 }  // namespace
+
+Constant setting_of(const Context& context, const std::string& name) {
+  if (!context.settings || !context.settings->contains(name)) return std::nullopt;
+  return from_bytes<std::int64_t>(
+      parse_value(name, Type::integer(), context.settings->at(name)).data());
+}
 
 Constant demand_constant(Context& context, const Expr& value) {
   if (!value.type.is_integer()) return std::nullopt;
@@ -82,10 +90,11 @@ Constant demand_constant(Context& context, const Expr& value) {
 }
 
 Constant written_constant(const Context& context, const Expr& value) {
-  if (!value.type.is_integer()) return std::nullopt;
-  if (value.op == Op::literal) return integer_literal(value);
-  if (value.op == Op::variable) return context.variables[VariableId(value.id)].written;
-  return of_operation(value, [&](const Expr& part) { return written_constant(context, part); });
+  return evaluate(context, value, &VariableFacts::written);
+}
+
+Constant launch_constant(const Context& context, const Expr& value) {
+  return evaluate(context, value, &VariableFacts::at_launch);
 }
 
 }  // namespace tessel::check

@@ -54,7 +54,8 @@ struct VariableFacts {
   Origin origin = Origin::constant;
   Numbers numbers;
   std::optional<Bounds> bounds;
-  std::optional<std::int64_t> written;  // Its value, if it is made of numbers alone.
+  std::optional<std::int64_t> written;    // Its value, if it is made of numbers alone.
+  std::optional<std::int64_t> at_launch;  // Its value, if it is made of numbers and `param`s.
   /// Of an integer or a region, if it is short: a constant's value, what the first caller passed
   /// as an argument, or a launch parameter's default.
   std::optional<Expr> definition;
@@ -94,6 +95,8 @@ struct Nest {
   std::optional<std::pair<Span, Span>> element_read;
   std::optional<Span> doubtful_read;  // An array read here, though declared over an outer region.
   std::optional<Span> twofold_read;   // An array read here, which suits an outer index as well.
+  std::optional<Span> plain_read;     // An array read at `indices` without subscripts.
+  bool spells_out_index = false;      // Some array has exactly `indices` as its subscripts.
 };
 
 /// What a function gives back: nothing, a value, or an array.

@@ -123,6 +123,7 @@ Expr check_subscript(Context& context, const Syntax& written) {
   if (array) require_subscript_count(context, *array, subscripts.size(), written);
   if (std::ranges::any_of(subscripts, [](const Expr& one) { return !one.type.is_integer(); }))
     return slice_of(context, base, std::move(subscripts), written.span);
+  if (array) note_subscripts(context, subscripts);
   if (array) return read_view(context, *array, std::move(subscripts), written.span);
   Expr value = std::get<Expr>(std::move(base));
   for (Expr& subscript : subscripts)
@@ -232,9 +233,12 @@ Entity dispatch(Context& context, const Syntax& written) {
 Entity check_entity(Context& context, const Syntax& written) {
   const auto depth = deeper(context, written.span);
   Entity entity = dispatch(context, written);
-  if (Expr* value = std::get_if<Expr>(&entity);
-      value && (value->op != Op::within && value->op != Op::nonzero))
-    value->span = written.span;
+  Expr* value = std::get_if<Expr>(&entity);
+  if (!value) return entity;
+  if (value->op != Op::within && value->op != Op::nonzero) value->span = written.span;
+  // Numbers are folded as they are checked, so this flushes every intermediate result too.
+  if (value->op == Op::literal && context.program.subnormals == Subnormals::flushed)
+    flush_subnormals(value->type, value->value.data());
   return entity;
 }
 

@@ -66,10 +66,13 @@ VariableId new_variable(Context& context, const syntax::Name& name, Type type, O
       facts.bounds = bounds_of(context, *value);
       facts.written = written_constant(context, *value);
     }
+    if (origin != Origin::argument) facts.at_launch = launch_constant(context, *value);
     if ((type.is_integer() || type.kind == Type::Kind::region) &&
         (origin == Origin::launch || node_count(*value) <= kLongestDefinition))
       facts.definition = *value;
   }
+  if (origin == Origin::launch && type.is_integer())
+    if (const auto set = setting_of(context, name.text)) facts.at_launch = set;
   context.variables.add(std::move(facts));
   return context.program.variables.add({name.text, std::move(type), name.span});
 }

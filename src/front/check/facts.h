@@ -35,6 +35,11 @@ Expr origin_of_range(const Context& context, Expr range);
 /// The value of an integer that is made of numbers and `let`s alone, whatever the launch settings.
 std::optional<std::int64_t> written_constant(const Context& context, const Expr& value);
 
+/// The same where `param`s may take part, under the present settings. It pins nothing, so the
+/// checked program may depend on it only after `demand_constant`.
+std::optional<std::int64_t> launch_constant(const Context& context, const Expr& value);
+/// What an integer `param` was set to at launch.
+std::optional<std::int64_t> setting_of(const Context& context, const std::string& name);
 /// The value of an integer, if the text and the launch settings fix it. Pins what it relies on.
 std::optional<std::int64_t> demand_constant(Context& context, const Expr& value);
 

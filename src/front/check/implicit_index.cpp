@@ -85,6 +85,7 @@ void note_doubt(Context& context, Nests nests, const Region& region, const Indic
   const Nests inner = nests.first(1), outer = nests.subspan(1);
   auto is_inner = [&](VariableId index) { return std::ranges::count(nest.indices, index) > 0; };
   if (nest.position != nest.indices || std::ranges::none_of(indices, is_inner)) return;
+  if (indices == nest.indices) nest.plain_read = span;
   const Indices by_names = match_by_names(nests, region);
   if (by_names != indices && !std::ranges::all_of(by_names, is_inner)) nest.doubtful_read = span;
   if (!match(outer, region).empty() &&
@@ -132,6 +133,10 @@ std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, 
   if (indices == nests[0]->position && ordering != nests.end())
     require_names_in_order(context, region, *(*ordering)->region, span);
   return read_variables(context, indices);
+}
+
+void note_subscripts(Context& context, std::span<const Expr> subscripts) {
+  for (Nest& nest : context.nests) nest.spells_out_index |= are_indices_of(nest, subscripts);
 }
 
 std::vector<VariableId> indices_over(const Nest& nest, const Expr& part) {

@@ -9,6 +9,9 @@ namespace tessel::check {
 std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, Span span,
                                       std::span<const Expr> shift = {});
 
+/// Notes that an array is read at these written subscripts.
+void note_subscripts(Context& context, std::span<const Expr> subscripts);
+
 /// The indices of `nest` that run over the named region `part`; none unless it is there once.
 std::vector<VariableId> indices_over(const Nest& nest, const Expr& part);
 

@@ -42,18 +42,12 @@ class OneIndex {
   std::set<ArrayId> declared, stored;
 
  private:
-  bool is_own_index(const std::vector<Expr>& subscripts) const {
-    return std::ranges::equal(subscripts, nest_.indices, [](const Expr& one, VariableId index) {
-      return one.op == Op::variable && one.id == index.value;
-    });
-  }
-
   void note(const tree::Stmt& statement) {
     is_independent_ &= match(
         statement.node,
         [&](const tree::Parallel& store) {
           stored.insert(store.array);
-          return store.domain.indices == nest_.indices && is_own_index(store.subscripts) &&
+          return store.domain.indices == nest_.indices && are_indices_of(nest_, store.subscripts) &&
                  !may_have_sparse_zeros(store.array);
         },
         [&](const tree::DeclareArray& declare) {
@@ -71,7 +65,7 @@ class OneIndex {
     const ArrayId array(expr.id);
     if (expr.op == Op::region_of) is_independent_ &= !declared.contains(array);
     if (expr.op == Op::element) {
-      const bool is_own = is_own_index(expr.operands);
+      const bool is_own = are_indices_of(nest_, expr.operands);
       const bool changes = stored.contains(array) || declared.contains(array);
       is_independent_ &= is_own || !changes;
       if (is_own && (changes || (covers_evidently(array) && !may_have_sparse_zeros(array))))

@@ -65,9 +65,12 @@ class Loader {
     module.syntax =
         syntax::parse(context_.program.sources, context_.program.sources.add(std::move(source)),
                       context_.diagnostics);
-    for (const syntax::Stmt& statement : module.syntax)
+    for (const syntax::Stmt& statement : module.syntax) {
       if (const auto* node = std::get_if<syntax::Import>(&statement.node))
         add_import(module, *node);
+      if (std::holds_alternative<syntax::FlushSubnormals>(statement.node))
+        context_.program.subnormals = Subnormals::flushed;
+    }
     if (needs_preludes) add_preludes(module);
     order.push_back(&module);
     return module;

@@ -212,6 +212,12 @@ Region check_masked_region(Context& context, const Syntax& bracket) {
 
 tree::Domain domain_of(const Nest& nest) { return {nest.indices, nest.region->box, nest.mask}; }
 
+bool are_indices_of(const Nest& nest, std::span<const Expr> subscripts) {
+  return std::ranges::equal(subscripts, nest.indices, [](const Expr& one, VariableId index) {
+    return one.op == Op::variable && one.id == index.value;
+  });
+}
+
 Expr index_seen(Context& context, const Nest& nest) {
   std::vector<Expr> index = read_variables(context, nest.indices);
   return index.size() == 1 ? index[0] : flatten(context, nest.region->box, std::move(index));

@@ -18,6 +18,7 @@ bool declares_indices_or_mask(const Context& context, const Syntax& bracket);
 Region check_masked_region(Context& context, const Syntax& bracket);
 
 tree::Domain domain_of(const Nest& nest);
+bool are_indices_of(const Nest& nest, std::span<const Expr> subscripts);
 /// What `accumulate` sees as `index`.
 Expr index_seen(Context& context, const Nest& nest);
 void add_mask(Nest& nest, Expr condition);

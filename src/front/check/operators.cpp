@@ -54,25 +54,40 @@ Expr checked_divisor(Expr divisor, Span span) {
   return with_span(std::move(check), span);
 }
 
-/// Integers wrap while the program runs, but nobody writes `6 * 10^24` to have it wrap.
-void require_no_overflow(const Context& context, Operation operation, const Expr& left,
-                         const Expr& right, const Type& type, Span span) {
-  const auto x = written_constant(context, left), y = written_constant(context, right);
-  if (!x || !y) return;
+bool overflows(Operation operation, std::int64_t x, std::int64_t y, const Type& type) {
   std::int64_t result = 0;
-  bool overflows = false;
-  if (operation == "+") overflows = __builtin_add_overflow(*x, *y, &result);
-  if (operation == "-") overflows = __builtin_sub_overflow(*x, *y, &result);
-  if (operation == "*") overflows = __builtin_mul_overflow(*x, *y, &result);
+  bool wraps = false;
+  if (operation == "+") wraps = __builtin_add_overflow(x, y, &result);
+  if (operation == "-") wraps = __builtin_sub_overflow(x, y, &result);
+  if (operation == "*") wraps = __builtin_mul_overflow(x, y, &result);
   if (operation == "^" || operation == "<<") {
-    const std::int64_t factor = operation == "^" ? *x : 2;
-    result = operation == "^" ? 1 : *x;
-    for (std::int64_t i = 0; i < std::min<std::int64_t>(*y, 64); ++i)
-      overflows |= __builtin_mul_overflow(result, factor, &result);
+    const std::int64_t factor = operation == "^" ? x : 2;
+    result = operation == "^" ? 1 : x;
+    for (std::int64_t i = 0; i < std::min<std::int64_t>(y, 64); ++i)
+      wraps |= __builtin_mul_overflow(result, factor, &result);
   }
-  if (overflows || (type.kind == Type::Kind::i32 && result != std::int32_t(result)))
-    throw Mistake("constant-overflow", span, "this number does not fit in {}", a_value_of(type))
-        .help(overflows ? "for a float, write `6e24` or `10.0^24`" : "use `int`");
+  return wraps || (type.kind == Type::Kind::i32 && result != std::int32_t(result));
+}
+
+/// Integers wrap while the program runs, but nobody writes `6 * 10^24` to have it wrap. Where a
+/// `param` takes part, a test may keep the program away, as in `if n < 19 { print 10^n }`. So then
+/// this gives an expression that fails only if it is reached.
+std::optional<Expr> catch_overflow(Context& context, Operation operation, const Expr& left,
+                                   const Expr& right, const Type& type, Span span) {
+  const auto x = launch_constant(context, left), y = launch_constant(context, right);
+  if (!x || !y || !overflows(operation, *x, *y, type)) return std::nullopt;
+  const std::string problem = "this number does not fit in " + a_value_of(type);
+  const std::string cure =
+      type == Type::integer() ? "for a float, write `6e24` or `10.0^24`" : "use `int`";
+  if (written_constant(context, left) && written_constant(context, right))
+    throw Mistake("constant-overflow", span, "{}", problem).help(cure);
+  for (const tree::Parameter& parameter : context.program.parameters)
+    if (const auto value = context.variables[parameter.variable].at_launch)
+      context.program.fixed_settings[context.program.variables[parameter.variable].name] =
+          std::to_string(*value);
+  Expr failure = make(Op::nonzero, type, list(zero_of(type)));
+  failure.name = problem + "; " + cure;
+  return failure;
 }
 
 Expr arithmetic(Op op, Expr left, Expr right, Span span) {
@@ -128,7 +143,9 @@ Expr on_scalars(Context& context, Operation operation, Expr left, Expr right, Sp
   auto type = common_type(left, right);
   if (!type || !(equality || type->is_number())) refuse(operation, left, right, span);
   if (operation == "/" && type->is_integer()) type = Type::real();
-  if (type->is_integer()) require_no_overflow(context, operation, left, right, *type, span);
+  if (type->is_integer())
+    if (auto failure = catch_overflow(context, operation, left, right, *type, span))
+      return std::move(*failure);
   if (operation == "^") return power(context, std::move(left), std::move(right), span);
   const bool on_bits =
       operation == "&" || operation == "|" || operation == "<<" || operation == ">>";

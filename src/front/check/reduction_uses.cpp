@@ -101,12 +101,17 @@ void refuse_likely_slips(const Context& context, const Nest& nest, const Expr& f
   // Whoever writes `x[j]` inside the reduction may well mean the statement's index by plain `x`.
   std::optional<Span> read;
   if (is_plain_fold && nest.uses_names) read = nest.twofold_read;
+  // The same in `let r = count[j in N](x[j] < x)`, where `x` would be what makes `r` an array.
+  const bool may_make_array = context.nests.size() > 1 && !context.nests.end()[-2].region;
+  if (!read && is_plain_fold && may_make_array && nest.spells_out_index) read = nest.plain_read;
   if (!read && find_free_index(context, fold)) read = nest.doubtful_read;
   if (read)
     throw Mistake("ambiguous-index", *read,
                   "{} could be read at the reduction's index or at the statement's",
                   quote(context, *read))
-        .help("name the indices, and give it a subscript");
+        .help(may_make_array ? "give it the reduction's index as a subscript; or for an array of "
+                               "results, write `[i in R] r = count[j in R](x[j] < x[i])`"
+                             : "name the indices, and give it a subscript");
 }
 
 /// A use, checked as if it were a fold.

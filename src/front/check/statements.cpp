@@ -102,7 +102,6 @@ void dispatch(Context& context, const syntax::Stmt& statement) {
           throw Mistake("misplaced", span,
                         "subnormals are flushed in a whole program, or not at all")
               .help("move this out of the braces");
-        context.program.subnormals = Subnormals::flushed;
       },
       [&](const auto& definition) {  // At the top level, these were seen before any statement.
         if (at_top_level(context)) return;
