@@ -79,10 +79,8 @@ void Executor::execute(const plan::Scalars& scalars) {
   if (worker_.note_trap()) worker_.traps.report();
 }
 
-void Executor::execute(const plan::Jump& jump) { worker_.progress.next = jump.target; }
-
-void Executor::execute(const plan::JumpUnless& jump) {
-  if (!worker_.frame.get<bool>(jump.condition)) worker_.progress.next = jump.target;
+void Executor::execute(const plan::Jump& jump) {
+  if (!jump.unless || !worker_.frame.get<bool>(*jump.unless)) worker_.progress.next = jump.target;
 }
 
 void Executor::execute(const plan::Call& call) {

@@ -41,7 +41,6 @@ class Executor {
   void take_step();
   void execute(const plan::Scalars& scalars);
   void execute(const plan::Jump& jump);
-  void execute(const plan::JumpUnless& jump);
   void execute(const plan::Call& call);
   void execute(const plan::Return& result);
   void execute(const plan::Iteration& iteration);

@@ -121,8 +121,7 @@ bool may_iterate_again(const Worker& worker) {
         std::holds_alternative<plan::Call>(action))
       return true;
     const auto* jump = std::get_if<plan::Jump>(&action);
-    if (const auto* branch = std::get_if<plan::JumpUnless>(&action))
-      next.push_back(branch->target.value);
+    if (jump && jump->unless) next.push_back(at + 1);
     if (!std::holds_alternative<plan::Return>(action))
       next.push_back(jump ? jump->target.value : at + 1);
   }

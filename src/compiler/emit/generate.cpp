@@ -101,11 +101,11 @@ class PlanWriter {
   }
 
   void write(const If& branch) {
-    const StepId test = add(plan::JumpUnless{writer_.slot(branch.condition)});
+    const StepId test = add(plan::Jump{.unless = writer_.slot(branch.condition)});
     write(branch.then);
     const std::optional<StepId> skip =
         branch.otherwise.empty() ? std::nullopt : std::optional(add(plan::Jump{}));
-    action<plan::JumpUnless>(test).target = here();
+    action<plan::Jump>(test).target = here();
     write(branch.otherwise);
     if (skip) action<plan::Jump>(*skip).target = here();
   }

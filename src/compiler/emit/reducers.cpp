@@ -115,6 +115,8 @@ class ReducerWriter {
                          .state_bytes = size_of(writer_.type_of(reduction_.state)),
                          .result_bytes = size_of(reduction_.result)};
     if (use_.form == Reduction::Form::whole) info.result = writer_.slot(use_.result);
+    for (VariableId input : reduction_.inputs)
+      info.input_bytes.push_back(size_of(column_type(writer_.type_of(input))));
     info.exact = is_exact(writer_.program.source, reduction_);
     info.result_is_state = gives_its_state(writer_.program.source, reduction_);
     info.can_fail = writer_.effects.of(use_.declaration).can_fail;

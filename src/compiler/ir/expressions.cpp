@@ -187,6 +187,11 @@ bool contains(const tree::Block& code, const std::function<bool(const Expr&)>& w
   return found;
 }
 
+bool uses(const tree::Block& code, std::span<const VariableId> variables) {
+  return contains(
+      code, [&](const Expr& part) { return part.op == Op::variable && uses(part, variables); });
+}
+
 bool names_array(const Expr& expr) {
   return contains(expr, [](const Expr& e) { return e.op == Op::element || e.op == Op::reduce; });
 }

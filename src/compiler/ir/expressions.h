@@ -88,6 +88,7 @@ bool uses(const Expr& expr, std::span<const VariableId> variables);
 void walk(const tree::Block& code, const std::function<void(const Expr&)>& visit);
 void rewrite(tree::Block& code, const std::function<void(Expr&)>& change);
 bool contains(const tree::Block& code, const std::function<bool(const Expr&)>& wanted);
+bool uses(const tree::Block& code, std::span<const VariableId> variables);
 
 bool names_array(const Expr& expr);           // Has an element or a reduction.
 bool has_plain_subscripts(const Expr& expr);  // Each of its elements' is just a variable.

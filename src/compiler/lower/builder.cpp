@@ -7,6 +7,7 @@
 #include "compiler/ir/affine.h"
 #include "compiler/ir/constants.h"
 #include "compiler/ir/walk.h"
+#include "compiler/lower/derived_reductions.h"
 
 namespace tessel::lower {
 namespace {
@@ -19,21 +20,6 @@ bool has_strides(const tree::Program& source) {
   return found;
 }
 
-/// reduction count(x: int) commutative { state { total: int }; ... }
-tree::ReductionId declare_count(Builder& builder) {
-  tree::Reduction count{.name = "a test that zeros stay zeros", .commutative = true};
-  const Type state = Type::tuple({Type::integer()});
-  count.inputs = {builder.new_local("x", Type::integer())};
-  count.state = builder.new_local("state", state);
-  count.right = builder.new_local("right", state);
-  count.result = Type::integer();
-  const Expr total = field(builder.read(count.state), 0);
-  count.accumulate = {{tree::Assign{total, add(total, builder.read(count.inputs[0]))}}};
-  count.combine = {{tree::Assign{total, add(total, field(builder.read(count.right), 0))}}};
-  count.finalize = {{tree::Return{total}}};
-  return builder.program.source.reductions.add(std::move(count));
-}
-
 }  // namespace
 
 Builder::Builder(tree::Program source) {
@@ -42,7 +28,7 @@ Builder::Builder(tree::Program source) {
   program.procedures.add({.name = "main"});
   for (std::size_t d = 0; d < program.indices.size(); ++d)
     program.indices[d] = new_local("i" + std::to_string(d), Type::integer());
-  count = declare_count(*this);
+  count = declare_sum(program.source, "a test that zeros stay zeros", {}, Type::integer());
 }
 
 Block Builder::collect(const std::function<void()>& build) {
@@ -71,6 +57,11 @@ void Builder::emit_sweep(const Space& space, Task task, std::optional<Expr> anch
   if (anchor && is_aligned(program, *anchor, space.region)) anchor.reset();
   task.span = span;
   emit(Sweep{space.region, std::move(anchor), ordered, {}, {std::move(task)}});
+}
+
+Space Builder::space_of_one() {
+  return {{new_local("", Type::integer())},
+          region(apply(Op::range, Type::region(1), {integer(0), integer(1)}))};
 }
 
 VariableId Builder::new_local(std::string name, Type type) {

@@ -37,6 +37,8 @@ class Builder {
                   bool ordered = false);
 
   void use_sweep_indices(const Space& space, Expr& expr) const;
+  /// For work that one tile does on behalf of all.
+  Space space_of_one();
 
   /// A variable that is not in the frame: an index, or a local of scalar code.
   VariableId new_local(std::string name, Type type);

@@ -12,22 +12,6 @@ Expr read(const tree::Program& program, VariableId id) {
   return {.op = Op::variable, .type = program.variables[id].type, .id = id.value};
 }
 
-tree::ReductionId declare_sum(tree::Program& program, const tree::Reduction& like,
-                              const Type& type) {
-  tree::Reduction sum{.name = like.name, .span = like.span, .commutative = true, .result = type};
-  sum.inputs = {program.variables.add({"x", type})};
-  sum.state = program.variables.add({"state", Type::tuple({type})});
-  sum.right = program.variables.add({"right", Type::tuple({type})});
-  const Expr total = field(read(program, sum.state), 0);
-  const auto adding = [&](Expr term) {
-    return tree::Block{{tree::Assign{total, apply(Op::add, type, {total, std::move(term)})}}};
-  };
-  sum.accumulate = adding(read(program, sum.inputs[0]));
-  sum.combine = adding(field(read(program, sum.right), 0));
-  sum.finalize = {{tree::Return{total}}};
-  return program.reductions.add(std::move(sum));
-}
-
 bool is_integer_sum(const tree::Program& program, const Expr& expr) {
   return expr.op == Op::reduce && expr.type.is_integer() &&
          is_sum(program.reductions[expr.reduce[0].reduction]);
@@ -39,24 +23,20 @@ void retype(tree::Program& program, Expr& sum, const Type& type) {
   const bool was_widened = term.op == Op::convert && type.kind == Type::Kind::i32;
   if (was_widened && term.operands[0].type == type) term = Expr(term.operands[0]);
   if (term.type != type) term = apply(Op::convert, type, {term});
-  use.reduction = declare_sum(program, tree::Reduction(program.reductions[use.reduction]), type);
+  const tree::Reduction& declared = program.reductions[use.reduction];
+  use.reduction = declare_sum(program, declared.name, declared.span, type);
   use.parameters.clear();
   sum.type = type;
 }
 
-void unify_in(tree::Program& program, tree::Block& block) {
-  const auto unify = [&](Expr& expr) {
-    if (is_integer_sum(program, expr) && expr.reduce[0].inputs[0].type != expr.type)
-      return retype(program, expr, Type(expr.type));
-    if (expr.op != Op::convert || expr.type.kind != Type::Kind::i32 ||
-        !is_integer_sum(program, expr.operands[0]))
-      return;
-    retype(program, expr.operands[0], expr.type);
-    expr = Expr(expr.operands[0]);
-  };
-  for_each_statement(block, [&](tree::Stmt& stmt) {
-    for_each_expression(stmt, [&](Expr& expr) { rewrite(expr, unify); });
-  });
+void unify_if_integer_sum(tree::Program& program, Expr& expr) {
+  if (is_integer_sum(program, expr) && expr.reduce[0].inputs[0].type != expr.type)
+    return retype(program, expr, Type(expr.type));
+  if (expr.op != Op::convert || expr.type.kind != Type::Kind::i32 ||
+      !is_integer_sum(program, expr.operands[0]))
+    return;
+  retype(program, expr.operands[0], expr.type);
+  expr = Expr(expr.operands[0]);
 }
 
 /// The same use of a reduction, which gives its state.
@@ -118,14 +98,6 @@ class InputFinder {
   std::vector<Expr> values;  // Of its inputs.
 };
 
-bool mentions(const tree::Block& block, VariableId variable) {
-  bool found = false;
-  for_each_statement(block, [&](const tree::Stmt& stmt) {
-    for_each_expression(stmt, [&](const Expr& expr) { found |= uses(expr, {&variable, 1}); });
-  });
-  return found;
-}
-
 /// Runs of equal elements come only from gaps in sparse arrays, which are dealt with by now.
 void redeclare(Builder& builder, Reduction& use, tree::Reduction steps) {
   steps.accumulate_run.reset();
@@ -134,6 +106,22 @@ void redeclare(Builder& builder, Reduction& use, tree::Reduction steps) {
 }
 
 }  // namespace
+
+tree::ReductionId declare_sum(tree::Program& program, std::string name, Span span,
+                              const Type& type) {
+  tree::Reduction sum{.name = name, .span = span, .commutative = true, .result = type};
+  sum.inputs = {program.variables.add({"x", type})};
+  sum.state = program.variables.add({"state", Type::tuple({type})});
+  sum.right = program.variables.add({"right", Type::tuple({type})});
+  const Expr total = field(read(program, sum.state), 0);
+  const auto adding = [&](Expr term) {
+    return tree::Block{{tree::Assign{total, apply(Op::add, type, {total, std::move(term)})}}};
+  };
+  sum.accumulate = adding(read(program, sum.inputs[0]));
+  sum.combine = adding(field(read(program, sum.right), 0));
+  sum.finalize = {{tree::Return{total}}};
+  return program.reductions.add(std::move(sum));
+}
 
 void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& inputs) {
   InputFinder finder(builder, use, inputs);
@@ -148,7 +136,7 @@ void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& 
   // An input that is now unused is part of a new one, unless it was never used.
   const tree::Block& before = builder.program.source.reductions[use.declaration].accumulate;
   for (std::size_t i = inputs.size(); i-- > 0;) {
-    if (mentions(steps.accumulate, steps.inputs[i]) || !mentions(before, steps.inputs[i]) ||
+    if (uses(steps.accumulate, {&steps.inputs[i], 1}) || !uses(before, {&steps.inputs[i], 1}) ||
         EffectAnalysis(builder.program).of(inputs[i]).can_fail)
       continue;
     steps.inputs.erase(steps.inputs.begin() + i);
@@ -178,8 +166,9 @@ void make_mask_an_input(Builder& builder, Reduction& use, std::vector<Expr>& inp
 }
 
 void unify_integer_sums(tree::Program& program) {
-  unify_in(program, program.main);
-  for (tree::Function& function : program.functions) unify_in(program, function.body);
+  const auto unify = [&](Expr& expr) { unify_if_integer_sum(program, expr); };
+  rewrite(program.main, unify);
+  for (tree::Function& function : program.functions) rewrite(function.body, unify);
 }
 
 std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr) {

@@ -7,6 +7,10 @@
 
 namespace tessel::lower {
 
+/// A plain sum, whose terms, state and result have one type.
+tree::ReductionId declare_sum(tree::Program& program, std::string name, Span span,
+                              const Type& type);
+
 /// Gives each sum of integers one type for its terms, its state and its result.
 ///
 /// That is `i32` if the result is at once narrowed to it: integers wrap, so the bits are the same,

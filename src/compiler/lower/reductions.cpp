@@ -5,9 +5,9 @@
 #include <numeric>
 #include <ranges>
 
-#include "compiler/ir/affine.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/lower/derived_reductions.h"
+#include "compiler/lower/loop_order.h"
 #include "compiler/lower/strands.h"
 #include "compiler/lower/values.h"
 
@@ -15,53 +15,6 @@ namespace tessel::lower {
 namespace {
 
 using Form = tree::Reduce::Form;
-
-/// The dimension of the space that each of the element's subscripts follows, or -1 for a constant
-/// one; nothing if two follow the same. Such an element can anchor the sweep.
-std::optional<std::vector<int>> dimensions_followed(const Expr& element,
-                                                    const std::vector<VariableId>& indices) {
-  std::vector<int> followed;
-  for (const Expr& subscript : element.operands) {
-    const auto affine = affine_in(subscript, indices);
-    if (!affine || affine->dimensions().size() > 1) return std::nullopt;
-    const int d = affine->dimensions().empty() ? -1 : affine->dimensions()[0];
-    // Tiles would meet a falling subscript's indices out of order.
-    if (d >= 0 && (affine->factors[d].rest || affine->factors[d].constant < 0)) return std::nullopt;
-    followed.push_back(d);
-  }
-  for (std::size_t d = 0; d < indices.size(); ++d)
-    if (std::ranges::count(followed, d) > 1) return std::nullopt;
-  return followed;
-}
-
-/// The first of the elements that follow the most dimensions, if that is at least `fewest`.
-const Expr* find_anchor(const std::vector<Expr>& values, const std::vector<VariableId>& indices,
-                        std::size_t fewest) {
-  const Expr* found = nullptr;
-  for (const Expr& value : values)
-    walk(value, [&](const Expr& part) {
-      const auto followed =
-          part.op == Op::element ? dimensions_followed(part, indices) : std::nullopt;
-      const std::size_t count = followed ? followed->size() - std::ranges::count(*followed, -1) : 0;
-      if (count < fewest) return;
-      found = &part;
-      fewest = count + 1;
-    });
-  return found;
-}
-
-/// How many of the elements jump through memory from one value of the index to the next.
-int count_strided(const std::vector<Expr>& values, VariableId index) {
-  int count = 0;
-  for (const Expr& value : values)
-    walk(value, [&](const Expr& part) {
-      count += part.op == Op::element && std::any_of(part.operands.begin(), part.operands.end() - 1,
-                                                     [&](const Expr& subscript) {
-                                                       return uses(subscript, {&index, 1});
-                                                     });
-    });
-  return count;
-}
 
 Expr as_real(Expr whole) { return apply(Op::convert, Type::real(), {std::move(whole)}); }
 
@@ -184,7 +137,19 @@ class ReduceLowering {
       dimensions.emplace_back(own.region, d++);
     }
 
-    const std::vector<int> order = loop_order(indices, dimensions, outer_count);
+    std::vector<int> order(indices.size());
+    std::iota(order.begin(), order.end(), 0);
+    if (outer_count > 0 && !keeps_all_ && std::ranges::any_of(all, names_array)) {
+      std::vector<bool> is_short;
+      for (const auto& [region, d] : dimensions)
+        is_short.push_back(builder_.known_count(region.axes[d]).value_or(kernel::kLanes) <
+                           kernel::kLanes);
+      const std::vector<int> wanted = order_in_memory(all, indices, is_short, outer_count);
+      const bool takes_any_order = declaration().commutative && reduce_.form == Form::fold;
+      const auto is_reduced = [&](int d) { return d >= outer_count; };
+      if (takes_any_order || std::ranges::is_sorted(wanted | std::views::filter(is_reduced)))
+        order = wanted;
+    }
     std::vector<std::pair<Region, int>> ordered;
     for (int d : order) {
       site_.space.indices.push_back(indices[d]);
@@ -193,35 +158,6 @@ class ReduceLowering {
     site_.space.region = builder_.product(ordered);
     for (int d = 0; d < std::ssize(order); ++d)
       (d < outer_count ? kept_ : reduced_).push_back(std::ranges::find(order, d) - order.begin());
-  }
-
-  /// That of an element that has all the dimensions. Failing one, the innermost is that along which
-  /// fewest elements are strided; if possible a long one, and an outer index, so that lanes are
-  /// separate results.
-  std::vector<int> loop_order(const std::vector<VariableId>& indices,
-                              const std::vector<std::pair<Region, int>>& dimensions,
-                              int outer_count) const {
-    std::vector<int> order(indices.size());
-    std::iota(order.begin(), order.end(), 0);
-    const auto all = values();
-    if (outer_count == 0 || keeps_all_ || std::ranges::none_of(all, names_array)) return order;
-    std::vector<int> wanted = order;
-    if (const Expr* anchor = find_anchor(all, indices, indices.size())) {
-      wanted = *dimensions_followed(*anchor, indices);
-      std::erase(wanted, -1);
-    } else {
-      const int innermost = std::ranges::min(order, {}, [&](int d) {
-        const auto& [region, axis] = dimensions[d];
-        const bool is_short =
-            builder_.known_count(region.axes[axis]).value_or(kernel::kLanes) < kernel::kLanes;
-        return std::tuple(count_strided(all, indices[d]), is_short, d >= outer_count, -d);
-      });
-      std::rotate(wanted.begin() + innermost, wanted.begin() + innermost + 1, wanted.end());
-    }
-    auto reduced = wanted;
-    std::erase_if(reduced, [&](int d) { return d < outer_count; });
-    const bool takes_any_order = declaration().commutative && reduce_.form == Form::fold;
-    return takes_any_order || std::ranges::is_sorted(reduced) ? wanted : order;
   }
 
   /// Runs where the data is, unless tiles would then meet the elements out of order.
@@ -347,28 +283,6 @@ class ReduceLowering {
   std::vector<Expr> inputs_;
 };
 
-/// reduction element(x) { state { found: bool; value }; ... }, which keeps its only input.
-tree::ReductionId declare_pick(Builder& builder, const Type& type) {
-  const Type state_type = Type::tuple({Type::boolean(), type});
-  tree::Reduction pick{.name = "element", .span = builder.span, .commutative = true};
-  pick.inputs = {builder.new_local("x", type)};
-  pick.state = builder.new_local("state", state_type);
-  pick.right = builder.new_local("right", state_type);
-  pick.result = type;
-  const Expr state = builder.read(pick.state), right = builder.read(pick.right);
-  const Expr found =
-      apply(Op::make_tuple, state_type, {boolean(true), builder.read(pick.inputs[0])});
-  pick.accumulate = {{tree::Assign{state, found}}};
-  pick.combine = {{tree::Assign{state, select(field(right, 0), right, state)}}};
-  pick.finalize = {{tree::Return{field(state, 1)}}};
-  return builder.program.source.reductions.add(std::move(pick));
-}
-
-Space space_of_one(Builder& builder) {
-  return {{builder.new_local("", Type::integer())},
-          builder.region(apply(Op::range, Type::region(1), {integer(0), integer(1)}))};
-}
-
 /// Whether the reduction's inputs, over its dimensions from `first` on, take at least `bytes`.
 Expr has_bytes(Builder& builder, const tree::Reduce& reduce, int first, double bytes) {
   const Region region = lower_space(builder, reduce.domain).region;
@@ -407,7 +321,7 @@ std::optional<Expr> lower_moving_less(Builder& builder, const Expr& expr, const 
   if (constant_of(pays) == 0) return std::nullopt;  // Then it can still share its round.
   const auto other_way = [&] {
     if (!gathers) return lower_reduce(builder, by_rows(builder, expr), site);
-    const Site one{space_of_one(builder), uniform_guard(site)};
+    const Site one{builder.space_of_one(), uniform_guard(site)};
     Expr result = ReduceLowering(builder, expr, one).as_one_line();
     result.operands = {integer(0)};
     return lower_single_element(builder, std::move(result));
@@ -451,20 +365,6 @@ std::optional<Expr> lower_spread_element(Builder& builder, const Expr& expr, con
   if (!strand || strand->shape.size() != read.subscripts.size()) return std::nullopt;
   const ArrayId parts = ReduceLowering(builder, whole, site).spread(*strand);
   return lower_value(builder, element(builder.program, parts, read.subscripts, expr.span), site);
-}
-
-Expr lower_single_element(Builder& builder, Expr element) {
-  const Site site{space_of_one(builder)};
-  normalise_subscripts(builder, element, site);
-  const VariableId result = builder.new_variable("element", element.type);
-  const ReductionId id =
-      builder.program.reductions.add({.declaration = declare_pick(builder, element.type),
-                                      .result = result,
-                                      .span = element.span,
-                                      .picks_element = true});
-  builder.emit_sweep(site.space, {Fold{id, {element}}}, element);
-  builder.emit(Round{{id}});
-  return builder.read(result);
 }
 
 }  // namespace tessel::lower

@@ -12,26 +12,11 @@ namespace {
 
 using namespace ir;
 
-int count_names(const tree::Block& block, VariableId variable) {
-  int count = 0;
-  for_each_statement(block, [&](const tree::Stmt& stmt) {
-    for_each_expression(stmt, [&](const Expr& expr) {
-      walk(expr, [&](const Expr& part) { count += is_variable(part, variable); });
-    });
-  });
-  return count;
-}
-
 int count_names(const tree::Program& program, VariableId variable) {
-  int count = count_names(program.main, variable);
-  for (const tree::Function& function : program.functions)
-    count += count_names(function.body, variable);
-  for (const tree::Reduction& reduction : program.reductions) {
-    for (const tree::Block* step :
-         {&reduction.identity, &reduction.accumulate, &reduction.combine, &reduction.finalize})
-      count += count_names(*step, variable);
-    if (reduction.accumulate_run) count += count_names(reduction.accumulate_run->body, variable);
-  }
+  int count = 0;
+  for_each_body(program, [&](const tree::Block& body) {
+    walk(body, [&](const Expr& part) { count += is_variable(part, variable); });
+  });
   return count;
 }
 

@@ -20,26 +20,6 @@ const Node* as(const tree::Stmt& stmt) {
   return std::get_if<Node>(&stmt.node);
 }
 
-void walk_expressions(const tree::Stmt& code, const std::function<void(const Expr&)>& visit) {
-  for_each_statement(code, [&](const tree::Stmt& stmt) {
-    for_each_expression(stmt, [&](const Expr& expr) { walk(expr, visit); });
-  });
-}
-
-void rewrite_expressions(tree::Block& block, const std::function<void(Expr&)>& change) {
-  for_each_statement(block, [&](tree::Stmt& stmt) {
-    for_each_expression(stmt, [&](Expr& expr) { rewrite(expr, change); });
-  });
-}
-
-bool names_any(const tree::Block& block, std::span<const VariableId> variables) {
-  bool found = false;
-  for_each_statement(block, [&](const tree::Stmt& stmt) {
-    for_each_expression(stmt, [&](const Expr& expr) { found |= uses(expr, variables); });
-  });
-  return found;
-}
-
 /// Whether running the block can matter to later code other than through `state`.
 bool leaks(const tree::Block& block, VariableId state) {
   std::set<VariableId> own{state};
@@ -100,10 +80,10 @@ class Narrowing {
   Code for_field(const tree::Block& block, std::uint32_t number) const {
     Code code = statements_on(block, number);
     if (!code) return code;
-    rewrite_expressions(*code, [&](Expr& expr) {
+    rewrite(*code, [&](Expr& expr) {
       if (is_wide_field(expr)) expr = counterpart(expr);
     });
-    return names_any(*code, wide_) ? Code() : code;
+    return uses(*code, wide_) ? Code() : code;
   }
 
   /// What the block does to each element of the state's only field.
@@ -123,7 +103,7 @@ class Narrowing {
         return {};
       }
     }
-    return names_any(code, wide_) ? Code() : code;
+    return uses(code, wide_) ? Code() : code;
   }
 
  private:
@@ -144,7 +124,7 @@ class Narrowing {
     tree::Block kept;
     for (const tree::Stmt& stmt : block) {
       std::set<std::uint32_t> fields;
-      walk_expressions(stmt, [&](const Expr& expr) {
+      walk(tree::Block{stmt}, [&](const Expr& expr) {
         if (is_wide_field(expr)) fields.insert(expr.id);
       });
       if (leaks({stmt}, wide_[0]) || (as<tree::Declare>(stmt) && !fields.empty())) return {};
@@ -168,11 +148,11 @@ class Narrowing {
   bool add_trip(tree::Loop loop, tree::Block& code) const {
     if (leaks(loop.body, wide_[0])) return false;
     const VariableId counter = loop.counter->variable;
-    rewrite_expressions(loop.body, [&](Expr& expr) {
+    rewrite(loop.body, [&](Expr& expr) {
       if (const Expr* array = subscripted_by(expr, counter); array && is_wide_field(*array))
         expr = counterpart(*array);
     });
-    if (names_any(loop.body, {&counter, 1})) return false;
+    if (uses(loop.body, {&counter, 1})) return false;
     if (has_continue(loop.body)) {
       loop.counter->range.operands[1] = integer(1);
       code.push_back({std::move(loop)});

@@ -322,8 +322,7 @@ Expr Table::fits(const Builder& builder) const {
 Expr lower_tables(Builder& builder, Expr call, const Site& site) {
   if (!site.is_scalar()) return CallOfTables(builder, site.space).lower(std::move(call));
   // Only a tile can hold a table, so one tile makes the call and tells the others.
-  const Space once{{builder.new_local("", Type::integer())},
-                   builder.region(apply(Op::range, Type::region(1), {integer(0), integer(1)}))};
+  const Space once = builder.space_of_one();
   call = CallOfTables(builder, once).lower(std::move(call));
   const ArrayId result = builder.materialise("the result of a call", once, std::move(call));
   return lower_single_element(builder,

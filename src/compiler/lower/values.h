@@ -104,6 +104,7 @@ Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site);
 /// If this is an element of a whole reduction's large result, leaves that spread over the tiles.
 std::optional<Expr> lower_spread_element(Builder& builder, const Expr& expr, const Site& site);
 
+// single_element.cpp
 /// Gives every process the value of one element, in a round that it can share with reductions.
 Expr lower_single_element(Builder& builder, Expr element);
 

@@ -51,8 +51,8 @@ TESSEL_MEMBERS(Sweep, region, rank, anchor, ordered, operands, columns, stages, 
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
                span, is_queried, size_origins, keeps_zero_signs, is_temporary)
 TESSEL_MEMBERS(Strand, offset, parts, part)
-TESSEL_MEMBERS(Reduction, name, commutative, state_bytes, result_bytes, lanes_bytes, strands,
-               at_owners, exact, result_is_state, can_fail, result, span)
+TESSEL_MEMBERS(Reduction, name, commutative, state_bytes, result_bytes, input_bytes, lanes_bytes,
+               strands, at_owners, exact, result_is_state, can_fail, result, span)
 TESSEL_MEMBERS(Product::RoundTrip, back, operands, between)
 TESSEL_MEMBERS(Product, matrix, transposed, reduction, lanes, vector_bytes, along, across, scales,
                sums_doubles, round_trip, inspected, repeats, is_regrouped, meets_zeros,
@@ -62,8 +62,7 @@ TESSEL_MEMBERS(Check, message, has_bounds, span, values)
 TESSEL_MEMBERS(TextPiece, literal, slot, type, format)
 TESSEL_MEMBERS(File, name, path)
 TESSEL_MEMBERS(Scalars, kernel)
-TESSEL_MEMBERS(Jump, target)
-TESSEL_MEMBERS(JumpUnless, condition, target)
+TESSEL_MEMBERS(Jump, target, unless)
 TESSEL_MEMBERS(Call, entry, slots_begin, slots_end, own_arrays, parameters, arguments, result)
 TESSEL_MEMBERS(Return, array)
 TESSEL_MEMBERS(Guess, array, entry, own_arrays)

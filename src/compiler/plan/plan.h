@@ -52,6 +52,7 @@ struct Reduction {
   std::string name;
   bool commutative = false;
   std::uint64_t state_bytes = 0, result_bytes = 0;
+  std::vector<std::uint32_t> input_bytes;  // Of one value in each column of inputs.
   /// If not 0, it accumulates in lanes inside a Compute stage. Lanes are opened and closed for each
   /// slab of blocks, and the slabs' states combine in order, so slabs may be visited in any order.
   std::uint32_t lanes_bytes = 0;
@@ -132,10 +133,7 @@ struct Scalars {
 
 struct Jump {
   StepId target;
-};
-struct JumpUnless {
-  Slot condition;
-  StepId target;
+  std::optional<Slot> unless;  // A bool. If it is true, the next step follows after all.
 };
 
 /// Enters a recursive function; all others were inlined. It first pushes the function's slots and
@@ -282,10 +280,10 @@ struct Write {
 };
 
 struct Step {
-  std::variant<Scalars, Jump, JumpUnless, Call, Return, Iteration, Declare, Release, Alias, Swap,
-               Settle, Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Gather, Scatter,
-               Multiply, Print, Fail, Measure, Read, Write, TestPattern, ListPattern, Assemble,
-               Clear, Traversal, MultiplyMatrices>
+  std::variant<Scalars, Jump, Call, Return, Iteration, Declare, Release, Alias, Swap, Settle,
+               Prepare, Sweep, StartHalo, Round, Deliver, Fourier, Gather, Scatter, Multiply, Print,
+               Fail, Measure, Read, Write, TestPattern, ListPattern, Assemble, Clear, Traversal,
+               MultiplyMatrices>
       action;
   std::vector<Span> spans;  // The statements whose work it does.
 };

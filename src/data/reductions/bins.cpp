@@ -8,10 +8,14 @@ namespace tessel::reductions {
 
 Bins::Bins(dense::SharedLayout layout)
     : layout_(std::move(layout)), keys_(layout_->region().size()) {
+  if (layout_->tiles() <= kMostIndexedTiles) {
+    first_bins_ = {0};
+    for (TileId tile = 0; tile < layout_->tiles(); ++tile)
+      first_bins_.push_back(first_bins_.back() +
+                            dense::divide_up(layout_->box(tile).size(), kKeys));
+    index_segments();
+  }
   count_ = first_bin(layout_->tiles());
-  if (layout_->tiles() > kMostIndexedTiles) return;
-  for (TileId tile = 0; tile <= layout_->tiles(); ++tile) first_bins_.push_back(first_bin(tile));
-  index_segments();
 }
 
 /// The second term grows with each tile that has a key, which makes room for its last, short bin.

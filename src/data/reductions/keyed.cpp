@@ -14,11 +14,20 @@ namespace {
 /// to ask whether it is: whether nobody has more than a few owners to serve.
 constexpr double kAskFromBytes = 16 << 10;
 
+Table::Kind kind_for(const Operation& operation, const Table::Shape& shape) {
+  if (shape.whole) return Table::Kind::strand;
+  if (!shape.dimensions->empty()) return Table::Kind::box;
+  // A direct table may take this much for each element, and a little besides.
+  constexpr double kBytesPerElement = 32, kFreeBytes = 16 << 10;
+  const bool is_small = double(shape.bins->keys()) * operation.state_bytes() <=
+                        kFreeBytes + kBytesPerElement * shape.elements.size();
+  return is_small && !operation.plan->at_owners ? Table::Kind::direct : Table::Kind::sorted;
+}
+
 std::unique_ptr<Table> make_table(Table::Kind kind) {
   if (kind == Table::Kind::box) return make_box_table();
   if (kind == Table::Kind::strand) return make_strand_table();
-  if (kind == Table::Kind::partitioned) return make_partitioned_table();
-  return kind == Table::Kind::direct ? make_direct_table() : make_hashed_table();
+  return kind == Table::Kind::direct ? make_direct_table() : make_sorted_table();
 }
 
 /// If a few workers owned all the keys, everyone would serve few owners, and flood them.
@@ -55,7 +64,7 @@ void Keyed::begin(dense::SharedLayout target, const Source& source) {
   for (std::size_t i = 0; i < tables_.size(); ++i) {
     const Table::Shape shape{bins_.get(), source.boxes[i], &source.dimensions,
                              operation_.plan->at_owners ? std::nullopt : whole_};
-    const Table::Kind kind = Table::kind_for(operation_, shape);
+    const Table::Kind kind = kind_for(operation_, shape);
     if (shape.elements.empty()) {
       tables_[i].reset();
       continue;

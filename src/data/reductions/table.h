@@ -15,11 +15,10 @@ namespace tessel::reductions {
 class Table {
  public:
   enum class Kind {
-    box,          // Keys are dimensions of the sweep: a state for each that the tile has.
-    direct,       // Keys are computed, and few beside the tile's elements: a place for each.
-    partitioned,  // They are more than the elements, and states are small: one for each element.
-    hashed,       // They are more still, or states are large: a state for each key that occurs.
-    strand,       // Keys are the parts of an array in the one state of a whole reduction.
+    box,     // Keys are dimensions of the sweep: a state for each that the tile has.
+    direct,  // Keys are computed, and few beside the tile's elements: a place for each.
+    sorted,  // They are far more than the elements: a state for each key that occurs.
+    strand,  // Keys are the parts of an array in the one state of a whole reduction.
   };
   struct Shape {
     const Bins* bins;
@@ -28,7 +27,6 @@ class Table {
     std::optional<Operation> whole;
   };
 
-  static Kind kind_for(const Operation& operation, const Shape& shape);
   virtual ~Table() = default;
 
   virtual Kind kind() const = 0;
@@ -43,8 +41,7 @@ class Table {
 
 std::unique_ptr<Table> make_box_table();
 std::unique_ptr<Table> make_direct_table();
-std::unique_ptr<Table> make_partitioned_table();
-std::unique_ptr<Table> make_hashed_table();
+std::unique_ptr<Table> make_sorted_table();
 std::unique_ptr<Table> make_strand_table();
 
 }  // namespace tessel::reductions

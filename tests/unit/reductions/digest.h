@@ -65,8 +65,10 @@ inline reductions::Operation digest_operation() {
              int64_t count) {
             for (int64_t i = 0; i < count; ++i) at(left, slots[i]).append(at(right, i));
           }};
-  static const plan::Reduction plan{
-      .name = "digest", .state_bytes = sizeof(Digest), .result_bytes = sizeof(Digest)};
+  static const plan::Reduction plan{.name = "digest",
+                                    .state_bytes = sizeof(Digest),
+                                    .result_bytes = sizeof(Digest),
+                                    .input_bytes = {8}};
   static Digest frame;
   static const Context context{reinterpret_cast<char*>(&frame)};
   return {&plan, &reducer, &context};

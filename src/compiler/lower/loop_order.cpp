@@ -1,0 +1,73 @@
+#include "compiler/lower/loop_order.h"
+
+#include <numeric>
+
+#include "compiler/ir/affine.h"
+
+namespace tessel::lower {
+namespace {
+
+/// How many of the elements jump through memory from one value of the index to the next.
+int count_strided(const std::vector<Expr>& values, VariableId index) {
+  int count = 0;
+  for (const Expr& value : values)
+    walk(value, [&](const Expr& part) {
+      count += part.op == Op::element && std::any_of(part.operands.begin(), part.operands.end() - 1,
+                                                     [&](const Expr& subscript) {
+                                                       return uses(subscript, {&index, 1});
+                                                     });
+    });
+  return count;
+}
+
+}  // namespace
+
+std::optional<std::vector<int>> dimensions_followed(const Expr& element,
+                                                    const std::vector<VariableId>& indices) {
+  std::vector<int> followed;
+  for (const Expr& subscript : element.operands) {
+    const auto affine = affine_in(subscript, indices);
+    if (!affine || affine->dimensions().size() > 1) return std::nullopt;
+    const int d = affine->dimensions().empty() ? -1 : affine->dimensions()[0];
+    // Tiles would meet a falling subscript's indices out of order.
+    if (d >= 0 && (affine->factors[d].rest || affine->factors[d].constant < 0)) return std::nullopt;
+    followed.push_back(d);
+  }
+  for (std::size_t d = 0; d < indices.size(); ++d)
+    if (std::ranges::count(followed, d) > 1) return std::nullopt;
+  return followed;
+}
+
+const Expr* find_anchor(const std::vector<Expr>& values, const std::vector<VariableId>& indices,
+                        std::size_t fewest) {
+  const Expr* found = nullptr;
+  for (const Expr& value : values)
+    walk(value, [&](const Expr& part) {
+      const auto followed =
+          part.op == Op::element ? dimensions_followed(part, indices) : std::nullopt;
+      const std::size_t count = followed ? followed->size() - std::ranges::count(*followed, -1) : 0;
+      if (count < fewest) return;
+      found = &part;
+      fewest = count + 1;
+    });
+  return found;
+}
+
+std::vector<int> order_in_memory(const std::vector<Expr>& values,
+                                 const std::vector<VariableId>& indices,
+                                 const std::vector<bool>& is_short, int kept) {
+  std::vector<int> order(indices.size());
+  if (const Expr* anchor = find_anchor(values, indices, indices.size())) {
+    order = *dimensions_followed(*anchor, indices);
+    std::erase(order, -1);
+    return order;
+  }
+  std::iota(order.begin(), order.end(), 0);
+  const auto innermost = std::ranges::min_element(order, {}, [&](int d) {
+    return std::tuple(count_strided(values, indices[d]), is_short[d], d >= kept, -d);
+  });
+  std::rotate(innermost, innermost + 1, order.end());
+  return order;
+}
+
+}  // namespace tessel::lower

@@ -1,0 +1,24 @@
+// Where a reduction's sweep runs, and in what order, follows from how its operands lie in memory.
+#pragma once
+
+#include "compiler/lower/builder.h"
+
+namespace tessel::lower {
+
+/// The dimension of the space that each of the element's subscripts follows, or -1 for a constant
+/// one; nothing if two follow the same. Such an element can anchor the sweep.
+std::optional<std::vector<int>> dimensions_followed(const Expr& element,
+                                                    const std::vector<VariableId>& indices);
+
+/// The first of the elements that follow the most dimensions, if that is at least `fewest`.
+const Expr* find_anchor(const std::vector<Expr>& values, const std::vector<VariableId>& indices,
+                        std::size_t fewest);
+
+/// The dimensions from outermost to innermost, as an element that has them all lists them. Failing
+/// one, the innermost is that along which fewest elements are strided; if possible not a short one,
+/// and among the first `kept`, so that lanes are separate results.
+std::vector<int> order_in_memory(const std::vector<Expr>& values,
+                                 const std::vector<VariableId>& indices,
+                                 const std::vector<bool>& is_short, int kept);
+
+}  // namespace tessel::lower
