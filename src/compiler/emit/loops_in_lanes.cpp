@@ -25,8 +25,7 @@ class LaneWriter {
     carried_.emplace_back("has_returned", Type::integer());
   }
 
-  /// A last group that is short repeats its last index. Lanes cannot fail, and what the arguments'
-  /// checks find is found again when the row is run.
+  /// A last group that is short repeats its last index.
   std::string write(const Expr& call, const std::string& arguments, const std::string& results) {
     std::string arrays, bound;
     for (const auto& [name, type] : carried_)

@@ -136,7 +136,9 @@ struct Task {
 /// array do so at the same subscripts, and no other stage stores to it.
 struct Sweep {
   Region region;
-  std::optional<Expr> anchor;  // An element. None means the region's own layout.
+  /// Each index runs on the tile that owns this element. With none, the region's own layout
+  /// decides.
+  std::optional<Expr> anchor;
   bool ordered = false;
   std::vector<plan::Skew> skews;  // By stage. None means one stage that follows the blocks.
   std::vector<Task> tasks;        // By rising stages.
@@ -320,7 +322,8 @@ struct Parameter {
 };
 
 struct Program {
-  /// Sources, variables, pure functions, reductions and externs. Its `main` and arrays are spent.
+  /// Sources, variables, pure functions, reductions and externs. Its `main` and its arrays have
+  /// been lowered, so nothing reads those any more.
   tree::Program source;
   std::array<VariableId, kernel::kMaxRank> indices;
   std::vector<Parameter> parameters;

@@ -13,10 +13,7 @@ Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, const 
     share_subexpressions(pipeline, nests.front());
     hoist_invariants(program, sweep.region.rank(), pipeline, nests.front());
     const bool has_columns = skew_of(sweep, tasks[0]) == plan::Skew{} && !runs_alone(tasks[0]);
-    if (!has_columns || order != Order::any) continue;
-    const std::vector<Nest> ahead = take_out_open_loops(program, pipeline, nests.front());
-    nests = split_loop(program, pipeline, nests.front());
-    nests.insert(nests.begin(), ahead.begin(), ahead.end());
+    if (has_columns && order == Order::any) nests = split_loop(program, pipeline, nests.front());
   }
   return pipeline;
 }

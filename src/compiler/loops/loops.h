@@ -29,10 +29,6 @@ void hoist_invariants(const ir::Program& program, int rank, Pipeline& pipeline, 
 /// Cuts the nest around what would keep the rest from vectorising, if that is worth some columns.
 std::vector<Nest> split_loop(const ir::Program& program, Pipeline& pipeline, const Nest& nest);
 
-/// Takes out of the nest its calls of functions with open loops, and gives the nests that must make
-/// them first.
-std::vector<Nest> take_out_open_loops(const ir::Program& program, Pipeline& pipeline, Nest& nest);
-
 std::string print(const ir::Program& program, const Pipeline& pipeline);
 
 }  // namespace tessel::loops

@@ -1,11 +1,13 @@
 // Loop fission. One operation that has no vector form makes its whole loop scalar, and so does a
 // check in a loop that overwrites its own input, since that cannot be run again to find what
-// failed. Such a nest is cut into several, which hand values on in columns.
+// failed. Such a nest is cut into several, which hand values on in columns. A call of a
+// function with an open loop gets a nest of its own, where several run side by side.
 #include <algorithm>
 #include <utility>
 
 #include "compiler/ir/columns.h"
 #include "compiler/ir/effects.h"
+#include "compiler/ir/open_loops.h"
 #include "compiler/loops/loops.h"
 
 namespace tessel::loops {
@@ -19,7 +21,7 @@ constexpr std::size_t kLeastVectorWork = 12;
 class Splitter {
  public:
   Splitter(const ir::Program& program, Pipeline& pipeline, const Nest& nest)
-      : pipeline_(pipeline), nest_(nest), effects_(program) {}
+      : program_(program), pipeline_(pipeline), nest_(nest), effects_(program) {}
 
   std::vector<Nest> run() {
     std::size_t vector_work = 0;
@@ -75,14 +77,22 @@ class Splitter {
     for (Expr& operand : ir::sure_operands(expr)) isolate_scalar_parts(operand, mask);
     if (!is_scalar_operation(expr)) return;
     std::ranges::for_each(expr.operands, name);
-    name(expr);
+    if (mask || !ir::can_loop_in_lanes(program_, expr)) return name(expr);
+    const ColumnId results = new_column(expr.type);
+    code_.push_back({CallInLanes{results, std::exchange(expr, pipeline_.new_local(expr.type))}});
+    code_.push_back({ReadColumn{results}, expr});
+  }
+
+  ColumnId new_column(const Type& type) {
+    columns_.push_back(type);
+    return ColumnId(pipeline_.columns.size() + columns_.size() - 1);
   }
 
   /// Deals the instructions into parts. Loads are left out: each part makes those that it needs.
   void cut(bool around_scalars) {
     struct {
       std::optional<bool> is_scalar;
-      bool checks = false, overwrites = false;
+      bool checks = false, overwrites = false, is_call = false;
     } part;
     std::set<ir::ArrayId> loaded;
     for (std::size_t i = 0; i < code_.size(); ++i) {
@@ -101,9 +111,10 @@ class Splitter {
       const bool changes_kind = around_scalars && computes && part.is_scalar == !scalar;
       const bool spoils = part.is_scalar != true && !scalar &&
                           (checks ? part.overwrites : overwrites && part.checks);
-      if (parts_.empty() || changes_kind || spoils) {
+      const bool is_call = instruction.as<CallInLanes>();
+      if (parts_.empty() || changes_kind || spoils || is_call || part.is_call) {
         parts_.emplace_back();
-        part = {};
+        part = {.is_call = is_call};
       }
       parts_.back().push_back(i);
       if (computes) part.is_scalar = scalar || part.is_scalar == true;
@@ -139,8 +150,7 @@ class Splitter {
     const Expr wide = ir::as_column(local);
     if (!spilled_.contains(local.id)) {
       if (holders.empty()) place(at, *overwriter);
-      spilled_[local.id] = ColumnId(pipeline_.columns.size() + columns_.size());
-      columns_.push_back(wide.type);
+      spilled_[local.id] = new_column(wide.type);
       placed_[*holders.begin()].insert(
           {at, {WriteColumn{spilled_[local.id], wide}, {}, definition.mask}});
     }
@@ -163,6 +173,7 @@ class Splitter {
     return std::nullopt;
   }
 
+  const ir::Program& program_;
   Pipeline& pipeline_;
   const Nest& nest_;
   ir::EffectAnalysis effects_;
