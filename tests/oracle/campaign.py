@@ -51,7 +51,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("first", type=int)
     parser.add_argument("end", type=int, nargs="?")
-    parser.add_argument("--step", type=int, default=1, help="11 keeps to one theme")
+    parser.add_argument("--step", type=int, default=1, help="13 keeps to one theme")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--keep", type=Path, help="where to leave the programs that differ")
     parser.add_argument("--no-shrink", action="store_true")

@@ -3,10 +3,12 @@
 import math
 import warnings
 import zlib
+from contextlib import nullcontext
 
 import numpy as np
 
 from . import model
+from .model.subnormals import flushing_subnormals
 from .scope import as_numpy
 
 DTYPES = {"bool": np.bool_, "i32": np.int32, "int": np.int64, "f32": np.float32, "f64": np.float64, "c128": complex}
@@ -33,13 +35,20 @@ def draw_sizes(random, scale):
 
 
 class Case:
-    """`oddities` is the share of inputs that hold NaN, infinities or negative zeros."""
+    """`oddities` is the share of inputs that hold NaN, infinities or negative zeros.
 
-    def __init__(self, seed, sizes, oddities):
-        self.seed, self.sizes, self.oddities = seed, sizes, oddities
+    If the program `flushes` subnormal numbers, its inputs lie on both sides of the least normal one.
+    """
+
+    def __init__(self, seed, sizes, oddities, flushes):
+        self.seed, self.sizes, self.oddities, self.flushes = seed, sizes, oddities, flushes
         self.inputs, self.mostly_zero, self.printed, self.outputs = {}, set(), [], {}
         self.names = vars(model) | sizes
-        self.names.update(load=self.inputs.__getitem__, show=self.printed.append, output=self.outputs.__setitem__)
+        self.names.update(load=self.load, show=self.printed.append, output=self.outputs.__setitem__)
+
+    def load(self, name):
+        values = self.inputs[name]
+        return values * values.dtype.type(1) if self.flushes else values
 
     def run(self, statements):
         model.Space.most_indices = max(400_000, math.prod(self.sizes.values()))
@@ -47,7 +56,7 @@ class Case:
             for array in statement.inputs:
                 self.inputs[array.name] = self.draw_input(array)
                 self.mostly_zero |= {array.name} if array.mostly_zero else set()
-        with warnings.catch_warnings(), np.errstate(all="ignore"):
+        with warnings.catch_warnings(), np.errstate(all="ignore"), flushing_subnormals() if self.flushes else nullcontext():
             warnings.simplefilter("ignore")
             exec(as_numpy(statements), self.names)
 
@@ -80,6 +89,8 @@ class Case:
         elif array.type[0] == "i" and random.random() < 0.2:
             values = values * 190_000_000 + 1  # Two of them overflow 32 bits.
         values = values.astype(dtype)
+        if self.flushes and array.type[0] == "f":
+            values *= np.finfo(dtype).tiny * dtype(random.choice([1, 2, 8]))
         if array.type == "c128":
             values.imag = random.integers(-3, 4, shape) / 2
         if array.type[0] in "fc" and random.random() < self.oddities:

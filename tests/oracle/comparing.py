@@ -65,7 +65,7 @@ def write_inputs(case, directory):
         negative_zeros = any(np.signbit(part[values == 0]).any() for part in (values.real, values.imag))
         if (
             values.ndim == 2
-            and not negative_zeros
+            and not (negative_zeros or case.flushes)
             and np.count_nonzero(values) % (2 if name in case.mostly_zero else 16) == 0
         ):
             matrix = scipy.sparse.coo_matrix(values).asformat(["csr", "csc", "coo"][case.seed % 3])

@@ -135,8 +135,11 @@ class Expressions:
         return combine(text, text, "int", position)
 
     def element(self, array, subscripts, scope):
-        """The Tessel text of an element, without subscripts if the statement's index serves."""
-        if self.chance(0.75) and tuple(index.axis for index in scope.implicit) == array.axes:
+        """The Tessel text of an element, without subscripts if the statement's index serves.
+
+        A quarter of the regions always have subscripts. Tessel refuses a whole reduction that mixes the two styles.
+        """
+        if tuple(index.axis for index in scope.implicit) == array.axes and int(scope.implicit[0].name[1:]) % 4:
             split = [(s.tessel + " + 0").split(" + ") for s in subscripts]
             if all(part[0] == i.name and len(part) <= 3 for part, i in zip(split, scope.implicit)):
                 shifts = [part[1] for part in split]

@@ -43,12 +43,13 @@ class Maker(Expressions, Reductions, Statements, Control, Grids):
     """Draws from the whole language."""
 
     trip_lengths = (2, 5)  # The fewest and the most statements in a loop.
+    flushes = False
 
     def __init__(self, seed, has, lacks):
         random = self.random = randomness.Random(seed)
         share = random.choice([0.3, 0.6, 0.9])
         self.features = ({f for f in FEATURES if random.random() < share} | has) - lacks
-        self.features |= {"complex"} if self.chance(0.12) else set()
+        self.features |= {"complex"} if self.chance(0.12) and not self.flushes else set()
         self.types = self.pick(
             ["f64"], ["f64", "f64", "int"], ["f32", "f32", "f64"], ["i32", "int"], ["f64", "f32", "int", "i32"]
         )
@@ -62,7 +63,7 @@ class Maker(Expressions, Reductions, Statements, Control, Grids):
         if large in ("wide", "long") and self.chance(0.1, "matrices"):
             large = "vast"
         self.case_arguments = [
-            (seed * 3 + k, draw_sizes(random, scale), self.pick(0, 0.3, 0.7) * ("oddities" in self.features))
+            (seed * 3 + k, draw_sizes(random, scale), self.pick(0, 0.3, 0.7) * ("oddities" in self.features), self.flushes)
             for k, scale in enumerate(["small", "medium", large])
         ]
         self.cases = [Case(*arguments) for arguments in self.case_arguments]
@@ -94,6 +95,7 @@ class Maker(Expressions, Reductions, Statements, Control, Grids):
             ("scans", 2.5, self.scan),
             ("builtins", 0.5, self.elementary),
             ("builtins", 0.4, self.fourier),
+            ("builtins", 0.3, self.real_fourier),
             ("scatters", 2.5, self.scatter),
             ("matrices", 2, self.declare_matrix),
             ("components", 2, self.declare_structured),
@@ -142,6 +144,7 @@ class Maker(Expressions, Reductions, Statements, Control, Grids):
 
     def regions(self):
         statements = [Statement("param nx, ny, nz: int", "pass", essential=True)]
+        statements += [Statement("flush subnormals", "pass", essential=True)] * self.flushes
         for a in self.axes:
             tessel = f"[0..{a.count}]" if (a.low, a.stride) == (0, 1) else f"[{a.low}..{a.high} by {a.stride}]"
             statements.append(
@@ -235,6 +238,23 @@ class ProductMaker(PipelineMaker):
         return self.inputs_over(self.shapes * 2) + [self.declare_matrix, *first, self.loop], self.pick(0, 0, 2)
 
 
+class FlushingMaker(PipelineMaker):
+    """Without reductions, since which of a sum's partial totals are flushed depends on its grouping."""
+
+    flushes = True
+
+    def makers(self, scope):
+        return [
+            (None, 8, self.stencil),
+            (None, 3, self.assign_whole),
+            (None, 3, self.assign_array),
+            (None, 1.5, self.copy),
+            (None, 1, self.declare_scalar),
+            ("blocks", 3, self.parallel_block),
+            ("control", 2, self.layer_by_layer),
+        ]
+
+
 # Who draws a program, the features that it surely has, and those that it surely lacks.
 THEMES = [
     (Maker, {"folds"}, {"annotations"}),
@@ -248,6 +268,8 @@ THEMES = [
     (PipelineMaker, {"shifts"}, set(FEATURES) - {"shifts", "oddities"}),
     (ProductMaker, {"matrices"}, {"gathers", "folds", "windows"}),
     (ProductMaker, {"matrices", "shifts"}, {"gathers", "folds", "windows", "parts", "strides", "scatters"}),
+    (FlushingMaker, {"shifts"}, {"annotations", "matrices", "folds", "windows", "components"}),
+    (Maker, {"windows", "shifts", "builtins", "folds", "masks"}, {"annotations", "matrices", "components", "scatters"}),
 ]
 
 

@@ -201,10 +201,27 @@ class Reductions:
             terms = f"lambda {d}: ({element} * {CONVERT[type]}({d} + 2),)"
             numpy = f"along(total, (range({low}, {high}),), lambda {d}: True, {terms})"
             return cast(Expression(tessel, numpy, "int" if type == "i32" else type), type)
-        place = self.random.randrange(high - low)
-        tessel = f"(sort({array.name}[{before}{last.tessel} + {low}..{last.tessel} + {high}])[{place}] + 0)"
-        numpy = f"(np.sort([{element} for {d} in range({low}, {high})], 0)[{place}] + {CONVERT[type]}(0))"
-        return Expression(tessel, numpy, type)
+        if self.chance(0.4):  # Long ones, and those that stand still, are read from a table.
+            high = low + self.pick(5, 9, 17, 130)
+            last = self.pick(last, plain(str(array.axes[-1].low)))
+            element = f"{array.name}.at({''.join(f'{s.numpy}, ' for s in rest)}{last.numpy} + {d})"
+        part = Expression(
+            f"{array.name}[{before}{last.tessel} + {low}..{last.tessel} + {high}]",
+            f"sliced(lambda {d}: {element}, {low}, {high})",
+            type,
+        )
+        return self.from_slice(part, high - low)
+
+    def from_slice(self, part, length):
+        """Adding 0 hides which of two equal zeros was taken."""
+        place, zero = self.random.randrange(length), f"{CONVERT[part.type]}(0)"
+        order = combine(f"argsort({{}})[{place}]", f"np.argsort({{}}, 0, 'stable')[{place}]", "int", part)
+        return self.pick(
+            combine(f"(sort({{}})[{place}] + 0)", f"(np.sort({{}}, 0)[{place}] + {zero})", part.type, part),
+            combine("(max({}) + 0)", f"(np.max({{}}, 0) + {zero})", part.type, part),
+            combine(f"(2 * {{}})[{place}]", f"({CONVERT[part.type]}(2) * {{}})[{place}]", part.type, part),
+            cast(order, part.type),
+        )
 
     def as_type(self, value, type):
         if type == "bool":

@@ -211,6 +211,25 @@ class Statements:
         tessel = f"{array.name} = {part}({name}({source.name}, {dimension}))"
         return [self.declaration(array), Statement(tessel, numpy)], scope.adding(arrays=array)
 
+    def real_fourier(self, scope):
+        """The frequencies, over again until they fill the source's shape; or the samples that they give back."""
+        source = self.pick(*[a for a in scope.arrays if a.type in FLOATS + INTEGERS and not a.components])
+        array = replace(source, name=self.fresh("a"), type="f32" if source.type == "f32" else "f64", sparse=False)
+        dimension, lines = self.random.randrange(len(source.axes)), self.fresh("a")
+        axis, region = source.axes[dimension], self.region(source.axes, scope, whole=True, masked=0)
+        where = [index.name for index in region.indices]
+        where[dimension] = f"({where[dimension]} - {axis.low}) div {axis.stride}"
+        call, (function, part) = f"rfft({source.name}, {dimension})", ("there_and_back", "real")
+        if self.chance(0.5):
+            call = f"irfft({call}, {axis.count}, {dimension})"
+        else:
+            where[dimension] += f" % ({axis.count} div 2 + 1)"
+            function, part = "repeated_rfft", self.pick("real", "imag")
+        value = Expression("", f"fourier({function}, {source.name}, {dimension}, np.{part})", array.type)
+        tessel = f"let {lines} = {call}\n{region.brackets()} {array.name} = {part}({lines}[{', '.join(where)}])"
+        numpy = self.whole_store(array, scope, lambda _: value)[1]
+        return [self.declaration(array), Statement(tessel, numpy)], scope.adding(arrays=array)
+
     def scatter(self, scope):
         array, region = self.target(scope), self.region(self.pick(*self.shapes), scope)
         inner = scope.inside(region)

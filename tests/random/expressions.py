@@ -127,6 +127,7 @@ class Expressions:
 
     def element(self, array, scope, depth):
         ambiguous = any(set(array.axes) & set(axes) or len(array.axes) == len(axes) for axes in scope.around)
+        ambiguous |= scope.folds > 0  # Other arrays in the reduction may have its index as their subscripts.
         if array.axes == scope.axes and self.chance(0.7) and not ambiguous:
             if array.border and self.chance(0.6, "shifts"):
                 return f"{array.name}@({', '.join(str(self.shift(a)) for a in array.axes)})"

@@ -96,7 +96,7 @@ struct Nest {
   std::optional<Span> doubtful_read;  // An array read here, though declared over an outer region.
   std::optional<Span> twofold_read;   // An array read here, which suits an outer index as well.
   std::optional<Span> plain_read;     // An array read at `indices` without subscripts.
-  bool spells_out_index = false;      // Some array has exactly `indices` as its subscripts.
+  bool spells_out_index = false;      // Some array is given `indices` as subscripts needlessly.
 };
 
 /// What a function gives back: nothing, a value, or an array.

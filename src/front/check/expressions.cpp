@@ -123,7 +123,7 @@ Expr check_subscript(Context& context, const Syntax& written) {
   if (array) require_subscript_count(context, *array, subscripts.size(), written);
   if (std::ranges::any_of(subscripts, [](const Expr& one) { return !one.type.is_integer(); }))
     return slice_of(context, base, std::move(subscripts), written.span);
-  if (array) note_subscripts(context, subscripts);
+  if (array) note_subscripts(context, *array, subscripts);
   if (array) return read_view(context, *array, std::move(subscripts), written.span);
   Expr value = std::get<Expr>(std::move(base));
   for (Expr& subscript : subscripts)

@@ -5,6 +5,7 @@
 #include "front/check/arrays.h"
 #include "front/check/facts.h"
 #include "front/check/nests.h"
+#include "front/check/types.h"
 
 namespace tessel::check {
 namespace {
@@ -135,8 +136,10 @@ std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, 
   return read_variables(context, indices);
 }
 
-void note_subscripts(Context& context, std::span<const Expr> subscripts) {
-  for (Nest& nest : context.nests) nest.spells_out_index |= are_indices_of(nest, subscripts);
+void note_subscripts(Context& context, const ArrayView& array, std::span<const Expr> subscripts) {
+  // Those of `v[c][0]` are needed, and so are an outer index's inside an inner reduction.
+  if (context.nests.empty() || is_composite(element_type(context, array))) return;
+  context.nests.back().spells_out_index |= are_indices_of(context.nests.back(), subscripts);
 }
 
 std::vector<VariableId> indices_over(const Nest& nest, const Expr& part) {

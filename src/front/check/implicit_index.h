@@ -10,7 +10,7 @@ std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, 
                                       std::span<const Expr> shift = {});
 
 /// Notes that an array is read at these written subscripts.
-void note_subscripts(Context& context, std::span<const Expr> subscripts);
+void note_subscripts(Context& context, const ArrayView& array, std::span<const Expr> subscripts);
 
 /// The indices of `nest` that run over the named region `part`; none unless it is there once.
 std::vector<VariableId> indices_over(const Nest& nest, const Expr& part);

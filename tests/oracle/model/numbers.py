@@ -108,6 +108,15 @@ def fourier(function, array, dimension, part):
     return Rounded(part(spectrum).astype(dtype), 20 * np.finfo(dtype).eps * size + np.finfo(dtype).tiny)
 
 
+def repeated_rfft(x, axis):
+    spectrum = np.fft.rfft(x, axis=axis)
+    return np.take(spectrum, np.arange(x.shape[axis]), axis, mode="wrap")
+
+
+def there_and_back(x, axis):
+    return np.fft.irfft(np.fft.rfft(x, axis=axis), x.shape[axis], axis)
+
+
 def make_complex(re, im):
     return np.stack(np.broadcast_arrays(re, im), -1).view(complex)[..., 0]
 

@@ -71,6 +71,12 @@ def choose(condition, then, otherwise):
         return np.where(condition, chosen, otherwise())
 
 
+def sliced(element, low, high):
+    """A small array for each open index, along a new leading axis."""
+    affordable((math.ceil((high - low) / 8), *Space.active.shape))
+    return np.stack(np.broadcast_arrays(Space.active, *map(element, range(low, high)))[1:])
+
+
 def update(old, new):
     """Assigns to a variable that has a value for each index."""
     return np.where(Space.active, new, old)
