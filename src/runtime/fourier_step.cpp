@@ -13,27 +13,24 @@ using dense::Layout;
 using fourier::Kind;
 using kernel::Complex;
 
-/// Cuts that leave whole the lines along `dimension`: the layout's own, if they do.
-std::vector<Layout::Cut> pencil_cuts(const Layout& layout, int dimension) {
-  if (!layout.is_replicated() &&
-      !std::ranges::count(layout.cuts(), dimension, &Layout::Cut::dimension))
-    return layout.cuts();
-  const auto halve = [&](const dense::Box& box, int, int tiles) -> Layout::Cut {
-    int widest = dimension;
-    for (int d = 0; d < box.rank; ++d)
-      if (d != dimension && (widest == dimension || box.extent(d) > box.extent(widest))) widest = d;
-    if (widest == dimension) return {0, dimension, tiles / 2};  // The last tile gets the one line.
-    return {box.low[widest] + box.extent(widest) * (tiles / 2) / tiles, widest, tiles / 2};
-  };
-  return Layout(layout.region(), layout.tiles(), halve).cuts();
+/// A layout that leaves whole the lines along `dimension`: this one, if it does.
+Layout pencils_of(const Layout& layout, int dimension) {
+  if (!layout.is_replicated() && !layout.cuts(dimension)) return layout;
+  return Layout::by_rule(layout.region(), layout.tiles(),
+                         {dense::CutRule::Kind::pencils, dimension});
 }
 
-/// Room for the array's values under these cuts, unless they are its own.
-std::optional<dense::Array> pencils_for(const dense::Array& array,
-                                        const std::vector<Layout::Cut>& cuts) {
-  if (!array.layout().is_replicated() && array.layout().cuts() == cuts) return std::nullopt;
-  return dense::Array(std::make_shared<Layout>(Layout::from_cuts(array.region(), cuts, false)),
-                      {array.element_bytes()}, array.owned(), Buffer::Start::anything);
+dense::Array array_over(Layout layout, const collectives::Team& team, std::size_t bytes) {
+  return dense::Array(std::make_shared<Layout>(std::move(layout)), {bytes}, dense::own_tiles(team),
+                      Buffer::Start::anything);
+}
+
+/// Room for the array's values, cut like `pencils`, unless it is cut so itself.
+std::optional<dense::Array> room_for(const dense::Array& array, const Layout& pencils,
+                                     const collectives::Team& team) {
+  Layout layout = pencils.carried_to(array.region());
+  if (layout == array.layout()) return std::nullopt;
+  return array_over(std::move(layout), team, array.element_bytes());
 }
 
 /// How many rows a lone line of this length is folded into, if it is long and its factors allow.
@@ -45,16 +42,14 @@ std::optional<std::int64_t> rows_for(std::int64_t length) {
   return std::nullopt;
 }
 
-/// An array whose tiles have equal shares of one dimension, which is `count` pieces of `piece`.
-dense::Array cut_along(const collectives::Team& team, const dense::Region& region,
-                       std::size_t bytes, int dimension, std::int64_t count,
-                       std::int64_t piece = 1) {
-  const auto cut = [&](const dense::Box& box, int first, int tiles) -> Layout::Cut {
-    const std::int64_t position = count * (first + tiles / 2) / team.tiles() * piece;
-    return {std::min(position, box.high[dimension]), dimension, tiles / 2};
-  };
-  return dense::Array(std::make_shared<Layout>(region, team.tiles(), cut), {bytes},
-                      dense::own_tiles(team), Buffer::Start::anything);
+/// Room for a line, whose tiles have the same `rows` of `width` as those of a matrix cut in rows.
+dense::Array cut_like_rows(const collectives::Team& team, const dense::Array& line,
+                           std::int64_t rows, std::int64_t width) {
+  dense::Region starts = line.region();
+  starts.ranges[0].count = rows;
+  starts.ranges[0].stride *= width;
+  return array_over(Layout::in_order(starts, team.tiles()).carried_to(line.region()), team,
+                    line.element_bytes());
 }
 
 dense::Array moved(collectives::Team& team, const dense::Array from, dense::Array to) {
@@ -123,8 +118,9 @@ void FourierStep::run() {
                      : run_as_matrix<double>(source, target, *rows);
   }
 
-  const auto cuts = pencil_cuts(source.layout(), step_.dimension);
-  std::optional<dense::Array> from = pencils_for(source, cuts), to = pencils_for(target, cuts);
+  const Layout pencils = pencils_of(source.layout(), step_.dimension);
+  std::optional<dense::Array> from = room_for(source, pencils, worker_.team),
+                              to = room_for(target, pencils, worker_.team);
   if (from) dense::redistribute(worker_.team, source, *from);
   for (const dense::Tile& tile : (from ? *from : source).tiles())
     transform_lines(step_.kind, tile, (to ? *to : target).tile(tile.number).patch, step_.dimension,
@@ -142,16 +138,17 @@ void FourierStep::run_as_matrix(const dense::Array& source, dense::Array& target
   const std::int64_t columns = length_ / rows;
   const bool inverse = step_.kind == Kind::ifft || step_.kind == Kind::irfft;
   const auto matrix = [&](std::int64_t height, std::int64_t width, int cut) {
-    return cut_along(team, dense::Region::of({height, width}), sizeof(Complex<T>), cut,
-                     cut ? width : height);
+    const dense::CutRule rule{dense::CutRule::Kind::pencils, 1 - cut};
+    return array_over(Layout::by_rule(dense::Region::of({height, width}), team.tiles(), rule), team,
+                      sizeof(Complex<T>));
   };
 
-  dense::Array line = cut_along(team, source.region(), source.element_bytes(), 0, rows, columns);
+  dense::Array line = cut_like_rows(team, source, rows, columns);
   dense::redistribute(team, source, line);
   dense::Array before = matrix(rows, columns, 0);
   for (const dense::Tile& tile : line.tiles())
     fold_line<T>(step_.kind, tile, before.tile(tile.number), length_);
-  line = cut_along(team, target.region(), target.element_bytes(), 0, columns, rows);
+  line = cut_like_rows(team, target, columns, rows);
 
   before = moved(team, std::move(before), matrix(rows, columns, 1));
   dense::Array after = matrix(columns, rows, 0);

@@ -170,9 +170,7 @@ SharedInstance Instances::window(Instance& instance, const dense::Region& part) 
 
 double Instances::memory_per_worker() {
   if (!memory_per_worker_) {
-    const transport::Placement& placement = team_.endpoint().placement();
-    double here =
-        double(memory_limit()) / placement.ranks_on(placement.machine_of(team_.rank())).size();
+    double here = double(memory_limit()) / team_.endpoint().seats();
     if (const auto limit = process_memory_limit()) here = std::min(here, double(*limit));
     memory_per_worker_ =
         collectives::combine_all(team_, here, [](double a, double b) { return std::min(a, b); });

@@ -78,21 +78,20 @@ plan::Sweep anchored_on_target(plan::Sweep sweep, const plan::Lines& lines) {
   return sweep;
 }
 
-/// The greatest cost of any tile's share.
+/// About the greatest cost of any tile's share.
 double slowest(const dense::Partition& partition,
                const std::function<double(int, const Box&)>& cost) {
   double greatest = 0;
   partition.search(
       [](const Box&) { return true; },
-      [&](TileId tile, const Box& share) { greatest = std::max(greatest, cost(tile, share)); });
+      [&](TileId tile, const Box& share) { greatest = std::max(greatest, cost(tile, share)); },
+      dense::Partition::Extent::one_of_each_group);
   return greatest;
 }
 
 bool cuts_any(const dense::Layout& layout, const std::vector<int>& dimensions) {
-  return !layout.is_replicated() && !layout.region().box().empty() &&
-         std::ranges::any_of(layout.cuts(), [&](const dense::Layout::Cut& cut) {
-           return has(dimensions, cut.dimension);
-         });
+  return !layout.is_replicated() &&
+         std::ranges::any_of(dimensions, [&](int d) { return layout.cuts(d); });
 }
 
 /// A run is a part of a line that is all in one tile. These dimensions tell a tile's runs apart.

@@ -6,7 +6,6 @@
 #include <map>
 
 #include "comm/collectives/setup.h"
-#include "comm/transport/message_reader.h"
 
 namespace tessel::runtime {
 namespace {
@@ -127,8 +126,7 @@ void Meter::add_profile(job::Summary& summary) {
   collectives::Team& team = worker_.team;
   double busy_s = 0;
   for (const Cost& cost : costs_) busy_s += cost.seconds - cost.waiting_s;
-  for (const Bytes& bytes : collectives::gather(team, std::as_bytes(std::span(&busy_s, 1))))
-    summary.busy_s.push_back(transport::MessageReader(bytes, "a worker's time").take<double>());
+  summary.busy_s = collectives::gather(team, std::vector{busy_s});
 
   collectives::combine_each(team, std::span(costs_.items), [](Cost a, const Cost& b) {
     a.messages += b.messages;

@@ -1,5 +1,7 @@
 #include "runtime/operand.h"
 
+#include "comm/collectives/setup.h"
+
 #include "base/errors.h"
 #include "base/kernel/ranges.h"
 #include "data/dense/indirect.h"
@@ -257,17 +259,23 @@ std::optional<BoundOperand::Reach> BoundOperand::reach_by_shift(const Setting& s
   return ghosts_cover(held, needed, array.format()) ? Reach::ghosts : Reach::anywhere;
 }
 
+/// Few tiles are quicker to look at than to ask. Of many, each worker looks at its own.
 BoundOperand::Reach BoundOperand::reach_by_tiles(const Setting& setting, const Array& array) const {
   if (setting.passing) return Reach::anywhere;
   Reach reach = Reach::own;
-  setting.partition.search([&](const Box&) { return reach != Reach::anywhere; },
-                           [&](TileId tile, const Box& share) {
-                             const Box held = held_by(tile, array), needed = needed_for(share);
-                             if (held.contains(needed)) return;
-                             reach = ghosts_cover(held, needed, array.format()) ? Reach::ghosts
-                                                                                : Reach::anywhere;
-                           });
-  return reach;
+  const auto look = [&](TileId tile, const Box& share) {
+    const Box held = held_by(tile, array), needed = needed_for(share);
+    if (share.empty() || held.contains(needed)) return;
+    const bool is_near = ghosts_cover(held, needed, array.format());
+    reach = std::max(reach, is_near ? Reach::ghosts : Reach::anywhere);
+  };
+  if (setting.team.tiles() <= dense::Layout::kGroups) {
+    setting.partition.search([&](const Box&) { return reach != Reach::anywhere; }, look);
+    return reach;
+  }
+  const collectives::TileRun own = setting.team.own_tiles();
+  for (TileId tile = own.begin; tile < own.end; ++tile) look(tile, setting.partition.share(tile));
+  return collectives::combine_all(setting.team, reach, std::ranges::max);
 }
 
 bool BoundOperand::must_copy(TileId tile, const Box& needed, const Array& array) const {

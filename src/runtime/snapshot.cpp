@@ -31,13 +31,20 @@ struct Header {
   TESSEL_FIELDS(iterations, trap)
 };
 
+struct SavedRecipe {
+  Plain<dense::Region> model;
+  Plain<dense::CutRule> rule;
+  std::vector<Plain<dense::Layout::ChosenCut>> chosen;
+  bool replicated = false;
+  TESSEL_FIELDS(model, rule, chosen, replicated)
+};
+
 struct SavedLayout {
   Plain<dense::Region> region;
   bool in_order = false;
   int model = -1;
-  std::optional<std::vector<Plain<dense::Layout::Departure>>> offered;
-  bool replicated = false;
-  TESSEL_FIELDS(region, in_order, model, offered, replicated)
+  std::optional<SavedRecipe> offered;
+  TESSEL_FIELDS(region, in_order, model, offered)
 };
 
 struct SavedInstance {
@@ -126,10 +133,9 @@ std::string encode_layouts(const dense::Registry& registry) {
   for (const auto& [region, in_order, model, offered] : registry.entries()) {
     SavedLayout& saved = layouts.emplace_back(SavedLayout{{region}, in_order, model});
     if (!offered) continue;
-    saved.offered.emplace();
-    saved.replicated = offered->is_replicated();
-    if (saved.replicated) continue;
-    for (const auto& departure : offered->departures()) saved.offered->push_back({departure});
+    const dense::Layout::Recipe& recipe = offered->recipe();
+    saved.offered = {{recipe.model}, {recipe.rule}, {}, recipe.replicated};
+    for (const auto& cut : recipe.chosen) saved.offered->chosen.push_back({cut});
   }
   return encoding::encode(layouts);
 }
@@ -169,12 +175,11 @@ void restore_layouts(dense::Registry& registry, const std::vector<SavedLayout>& 
   for (const SavedLayout& saved : layouts) {
     entries.push_back({saved.region.value, saved.in_order, saved.model});
     if (!saved.offered) continue;
-    std::vector<dense::Layout::Departure> departures;
-    for (const auto& departure : *saved.offered) departures.push_back(departure.value);
-    auto layout = saved.replicated ? dense::Layout::replicated(saved.region.value, registry.tiles())
-                                   : dense::Layout::from_departures(saved.region.value,
-                                                                    registry.tiles(), departures);
-    entries.back().offered = std::make_shared<dense::Layout>(std::move(layout));
+    const auto& [model, rule, chosen, replicated] = *saved.offered;
+    dense::Layout::Recipe recipe{model.value, rule.value, {}, replicated};
+    for (const auto& cut : chosen) recipe.chosen.push_back(cut.value);
+    entries.back().offered =
+        std::make_shared<dense::Layout>(saved.region.value, registry.tiles(), std::move(recipe));
   }
   registry.restore(std::move(entries));
 }

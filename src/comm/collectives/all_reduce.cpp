@@ -14,10 +14,8 @@ constexpr std::size_t kStripBytes = 2 << 20;
 
 Forest forest_of_machines(const transport::Placement& placement, const Ownership& ownership,
                           Run machines) {
-  std::vector<TileRun> runs;
-  for (int machine = machines.begin; machine < machines.end; ++machine)
-    for (const Rank rank : placement.ranks_on(machine)) runs.push_back(ownership.tiles_of(rank));
-  return cover(std::move(runs), ownership.tiles());
+  const Run ranks{placement.first_rank_on(machines.begin), placement.first_rank_on(machines.end)};
+  return cover(ownership.tiles_of(ranks), ownership.tiles());
 }
 
 /// The largest state for which swapping whole forests beats a scatter and gather, which has twice
@@ -43,10 +41,6 @@ std::vector<const std::byte*> states_in(const Packing& packing, const std::byte*
   return states;
 }
 
-int own_machine(const transport::Endpoint& endpoint) {
-  return endpoint.placement().machine_of(endpoint.rank());
-}
-
 }  // namespace
 
 AllReduce::AllReduce(transport::Endpoint& endpoint, const Ownership& ownership)
@@ -55,7 +49,7 @@ AllReduce::AllReduce(transport::Endpoint& endpoint, const Ownership& ownership)
       has_one_tile_(ownership.tiles_of(endpoint.rank()).size() == 1),
       own_fold_(Fold::of_tiles(ownership.tiles_of(endpoint.rank()), ownership.tiles())),
       meeting_(endpoint, ownership, own_fold_),
-      machines_(endpoint, Routes::between_machines(endpoint.placement(), own_machine(endpoint)),
+      machines_(endpoint, Routes::between_machines(endpoint.placement(), endpoint.machine()),
                 ownership.tiles(),
                 [&](Run machines) {
                   return forest_of_machines(endpoint.placement(), ownership, machines);

@@ -14,15 +14,4 @@ void read_routed(std::span<const std::byte> message, int ranks,
   }
 }
 
-std::vector<Bytes> read_gathered(std::span<const std::byte> message, int ranks) {
-  transport::MessageReader reader(message, "a gathered message");
-  std::vector<Bytes> all;
-  for (Rank rank = 0; rank < ranks; ++rank) {
-    const auto bytes = reader.take_bytes(reader.take<std::uint64_t>());
-    all.emplace_back(bytes.begin(), bytes.end());
-  }
-  reader.expect(reader.is_done());
-  return all;
-}
-
 }  // namespace tessel::collectives

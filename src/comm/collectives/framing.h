@@ -31,7 +31,4 @@ struct RoutedParcel {
 /// Appends parcels that point into `message`.
 void read_routed(std::span<const std::byte> message, int ranks, std::vector<RoutedParcel>& parcels);
 
-/// Splits a message that is each rank's length, in 8 bytes, and its bytes in turn.
-std::vector<Bytes> read_gathered(std::span<const std::byte> message, int ranks);
-
 }  // namespace tessel::collectives

@@ -51,19 +51,20 @@ struct Meeting::Board {
 Meeting::Meeting(transport::Endpoint& endpoint, const Ownership& ownership, const Fold& own_fold)
     : endpoint_(endpoint),
       ownership_(ownership),
-      ranks_(endpoint.placement().ranks_on(endpoint.placement().machine_of(endpoint.rank()))),
-      seat_(endpoint.placement().seat_of(endpoint.rank())),
+      leader_(endpoint.rank() - endpoint.seat()),
+      seats_(endpoint.seats()),
+      seat_(endpoint.seat()),
       own_fold_(own_fold) {
   const transport::Tag tag = endpoint.new_tag();
   std::uint64_t offset;
   if (is_leader()) {
-    const std::size_t bytes = alignof(Board) + Board::bytes_for(ranks_.size());
+    const std::size_t bytes = alignof(Board) + Board::bytes_for(seats_);
     std::memset(reserve(board_memory_, bytes), 0, bytes);
     offset = (endpoint.offset_of(board_memory_.data()) / alignof(Board) + 1) * alignof(Board);
-    for (const Rank rank : std::span(ranks_).subspan(1))
+    for (Rank rank = leader_ + 1; rank < leader_ + seats_; ++rank)
       endpoint.send(rank, tag, std::as_bytes(std::span(&offset, 1)));
   } else {
-    offset = endpoint.receive(ranks_.front(), tag, sizeof offset).as<std::uint64_t>()[0];
+    offset = endpoint.receive(leader_, tag, sizeof offset).as<std::uint64_t>()[0];
   }
   board_ = reinterpret_cast<Board*>(endpoint.at(offset));
   plan_visits();
@@ -81,7 +82,7 @@ void Meeting::arrive(const Packing& packing) {
   packing.fold_tiles(own_fold_, own);
 
   sharing_ = shares_work(packing);
-  if (sharing_) return post(board_->own_forests(ranks_.size())[seat_], own);
+  if (sharing_) return post(board_->own_forests(seats_)[seat_], own);
   if (const std::byte* forest = climb(packing, own)) post(board_->forest, forest);
 }
 
@@ -91,7 +92,7 @@ void Meeting::help(const Packing& packing) {
   const std::span mine(std::ranges::lower_bound(slices_, seat_, {}, &Slice::seat),
                        std::ranges::upper_bound(slices_, seat_, {}, &Slice::seat));
   if (mine.empty()) return;
-  const std::span notices(board_->own_forests(ranks_.size()), ranks_.size());
+  const std::span notices(board_->own_forests(seats_), seats_);
   await_all(notices);
   forests_.clear();
   for (const Notice& notice : notices) forests_.push_back(endpoint_.at(notice.offset));
@@ -102,7 +103,7 @@ void Meeting::help(const Packing& packing) {
     packing.merge(*everyone_, forests_.data(), registers, slice.field, slice.parts);
     count_read(everyone_->origins.size() * slice.bytes);
   }
-  post(board_->combined_slices(ranks_.size())[seat_], registers);
+  post(board_->combined_slices(seats_)[seat_], registers);
 }
 
 const std::byte* Meeting::forest(const Packing& packing) {
@@ -127,15 +128,13 @@ const std::byte* Meeting::result(const Packing& packing) {
 }
 
 Forest Meeting::forest_of(Run seats) const {
-  std::vector<TileRun> runs;
-  for (int seat = seats.begin; seat < seats.end; ++seat)
-    runs.push_back(ownership_.tiles_of(ranks_[seat]));
-  return cover(std::move(runs), ownership_.tiles());
+  return cover(ownership_.tiles_of({leader_ + seats.begin, leader_ + seats.end}),
+               ownership_.tiles());
 }
 
 void Meeting::plan_visits() {
-  for (Run group{0, static_cast<int>(ranks_.size())}; group.size() > 1;) {
-    const std::vector<Run> parties = parties_for(group, ranks_.front());
+  for (Run group{0, seats_}; group.size() > 1;) {
+    const std::vector<Run> parties = parties_for(group, leader_);
     Visit visit;
     visit.table = board_->tables() + parties[1].begin;  // No other table divides the seats there.
     visit.parties = static_cast<int>(parties.size());
@@ -152,8 +151,7 @@ void Meeting::plan_visits() {
 }
 
 bool Meeting::shares_work(const Packing& packing) const {
-  if (packing.bytes() < kShareFromBytes || ranks_.size() == 1 || endpoint_.is_crowded())
-    return false;
+  if (packing.bytes() < kShareFromBytes || seats_ == 1 || endpoint_.is_crowded()) return false;
   std::size_t divisible = 0;
   for (std::size_t f = 0; f < packing.count(); ++f)
     if (packing.field(f).parts > 1) divisible += packing.field(f).bytes();
@@ -166,34 +164,33 @@ std::byte* Meeting::reserve(transport::Buffer& buffer, std::size_t bytes) {
 }
 
 void Meeting::plan_slices(const Packing& packing) {
-  const int seats = static_cast<int>(ranks_.size());
   if (!everyone_) {
     std::vector<Forest> forests;
-    for (int seat = 0; seat < seats; ++seat) forests.push_back(forest_of({seat, seat + 1}));
+    for (int seat = 0; seat < seats_; ++seat) forests.push_back(forest_of({seat, seat + 1}));
     everyone_.emplace(forests, ownership_.tiles());
   }
   slices_.clear();
-  const std::size_t share = std::max(kSliceBytes, packing.bytes() / seats);
+  const std::size_t share = std::max(kSliceBytes, packing.bytes() / seats_);
   int seat = 0;
   for (std::size_t f = 0, given = 0; f < packing.count(); ++f) {
     const Field& field = packing.field(f);
     for (std::size_t begin = 0, end; begin < field.parts; begin = end) {
       const std::size_t wanted =
           ((seat + 1) * share - given + field.part_bytes - 1) / field.part_bytes;
-      end = seat == seats - 1 ? field.parts : std::min(field.parts, begin + wanted);
+      end = seat == seats_ - 1 ? field.parts : std::min(field.parts, begin + wanted);
       slices_.push_back({seat,
                          f,
                          {begin, end},
                          packing.offset(f) + begin * field.part_bytes,
                          (end - begin) * field.part_bytes});
       given += slices_.back().bytes;
-      if (seat < seats - 1 && given >= (seat + 1) * share) given = ++seat * share;
+      if (seat < seats_ - 1 && given >= (seat + 1) * share) given = ++seat * share;
     }
   }
 }
 
 const std::byte* Meeting::collect_slices(const Packing& packing) {
-  const std::span notices(board_->combined_slices(ranks_.size()), slices_.back().seat + 1);
+  const std::span notices(board_->combined_slices(seats_), slices_.back().seat + 1);
   await_all(notices);
   collected_.resize(nodes() * packing.bytes());
   for (std::size_t node = 0; node < collected_.size(); node += packing.bytes()) {

@@ -77,8 +77,8 @@ class Meeting {
 
   transport::Endpoint& endpoint_;
   Ownership ownership_;
-  const std::vector<int>& ranks_;
-  int seat_;
+  Rank leader_;
+  int seats_, seat_;
   const Fold& own_fold_;
   std::vector<Visit> visits_;
   std::optional<Merge> everyone_;  // Of all the seats' forests at once.

@@ -25,16 +25,6 @@ int depth_for(int members, int radix) {
   return depth;
 }
 
-/// The first rank of each run of consecutive ranks on one machine, and then the number of ranks.
-std::vector<int> machine_boundaries(const transport::Placement& placement) {
-  std::vector<int> starts;
-  for (Rank rank = 0; rank < placement.workers(); ++rank)
-    if (rank == 0 || placement.machine_of(rank) != placement.machine_of(rank - 1))
-      starts.push_back(rank);
-  starts.push_back(placement.workers());
-  return starts;
-}
-
 }  // namespace
 
 Share intersection(Share a, Share b) {
@@ -85,15 +75,17 @@ Run Stage::customers() const { return overlapping(subgroups[own], member, group)
 
 Routes Routes::between_workers(const transport::Placement& placement, Rank rank) {
   Routes routes;
-  const std::vector<int> starts = machine_boundaries(placement);
-  Run machines{0, static_cast<int>(starts.size()) - 1};
+  const auto ranks_on = [&](Run machines) {
+    return Run{placement.first_rank_on(machines.begin), placement.first_rank_on(machines.end)};
+  };
+  Run machines{0, placement.machines()};
   while (machines.size() > 1) {
     const std::vector<Run> parts = split(machines, kNetworkRadix);
     std::vector<Run> subgroups;
-    for (const Run part : parts) subgroups.push_back({starts[part.begin], starts[part.end]});
+    for (const Run part : parts) subgroups.push_back(ranks_on(part));
     machines = parts[routes.descend(subgroups, rank)];
   }
-  for (Run group{starts[machines.begin], starts[machines.end]}; group.size() > 1;) {
+  for (Run group = ranks_on(machines); group.size() > 1;) {
     const std::vector<Run> subgroups = split(group, kMachineRadix);
     group = subgroups[routes.descend(subgroups, rank)];
   }
@@ -121,8 +113,7 @@ Routes Routes::narrow(int workers, Rank rank) {
 
 Routes Routes::between_machines(const transport::Placement& placement, int machine) {
   Routes routes;
-  for (int other = 0; other < placement.machines(); ++other)
-    routes.ranks_.push_back(placement.ranks_on(other).front());
+  routes.machines_ = &placement;
   for (Run group{0, placement.machines()}; group.size() > 1;) {
     const std::vector<Run> subgroups = split(group, kNetworkRadix);
     group = subgroups[routes.descend(subgroups, machine)];

@@ -63,14 +63,16 @@ class Routes {
   /// Smallest group first. There are none if there is one member. On uneven machines their number
   /// differs between members, so no common decision may rest on it.
   const std::vector<Stage>& stages() const { return stages_; }
-  int rank_of(int member) const { return ranks_.empty() ? member : ranks_[member]; }
+  Rank rank_of(int member) const {
+    return machines_ ? machines_->first_rank_on(member) : Rank(member);
+  }
 
  private:
   /// Adds the stage of a group, below those added before, and returns the member's subgroup.
   int descend(std::vector<Run> subgroups, int member);
 
   std::vector<Stage> stages_;
-  std::vector<int> ranks_;
+  const transport::Placement* machines_ = nullptr;  // If they are the members.
 };
 
 /// Whether any worker's `Routes::between_workers` has more than one stage. The same on all.

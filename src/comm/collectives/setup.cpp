@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "comm/collectives/framing.h"
 #include "comm/collectives/routes.h"
 #include "comm/transport/message_reader.h"
 
@@ -33,14 +32,11 @@ struct Relatives {
   }
 };
 
-/// On rank 0, each rank's length and bytes in turn.
-Bytes gather_framed(Team& team, std::span<const std::byte> bytes) {
-  const transport::Tag tag = team.endpoint().new_tag();
-  const std::uint64_t length = bytes.size();
-  Bytes all(sizeof length + length);
-  std::memcpy(all.data(), &length, sizeof length);
-  std::ranges::copy(bytes, all.begin() + sizeof length);
+}  // namespace
 
+Bytes gather_joined(Team& team, std::span<const std::byte> bytes) {
+  const transport::Tag tag = team.endpoint().new_tag();
+  Bytes all(bytes.begin(), bytes.end());
   const Relatives relatives(team.rank(), team.size());
   for (const int child : relatives.children) {
     const transport::Buffer message = team.endpoint().receive(child, tag);
@@ -51,8 +47,6 @@ Bytes gather_framed(Team& team, std::span<const std::byte> bytes) {
   team.endpoint().flush();
   return {};
 }
-
-}  // namespace
 
 void barrier(Team& team) { sum_of_all(team, 0); }
 
@@ -75,14 +69,6 @@ void broadcast_in_place(Team& team, Rank root, std::span<std::byte> bytes) {
   const Bytes sent = broadcast(team, root, bytes);
   transport::expect_framed(sent.size() == bytes.size(), "a broadcast");
   std::ranges::copy(sent, bytes.begin());
-}
-
-std::vector<Bytes> gather(Team& team, std::span<const std::byte> bytes) {
-  return read_gathered(gather_framed(team, bytes), team.rank() == 0 ? team.size() : 0);
-}
-
-std::vector<Bytes> all_gather(Team& team, std::span<const std::byte> bytes) {
-  return read_gathered(broadcast(team, 0, gather_framed(team, bytes)), team.size());
 }
 
 std::int64_t sum_of_all(Team& team, std::int64_t value) {

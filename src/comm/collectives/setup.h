@@ -21,20 +21,27 @@ Bytes broadcast(Team& team, Rank root, std::span<const std::byte> bytes);
 /// Overwrites `bytes`, which are equally long everywhere, with those of `root`.
 void broadcast_in_place(Team& team, Rank root, std::span<std::byte> bytes);
 
-/// Every worker's bytes, of any lengths, by rank: on rank 0 only, or on all.
-std::vector<Bytes> gather(Team& team, std::span<const std::byte> bytes);
-std::vector<Bytes> all_gather(Team& team, std::span<const std::byte> bytes);
+/// On rank 0, every worker's bytes, one worker's after another's. Nothing elsewhere.
+Bytes gather_joined(Team& team, std::span<const std::byte> bytes);
 
-/// All workers' values, one worker's after another's.
+template <class Value>
+std::vector<Value> values_in(const Bytes& bytes) {
+  static_assert(std::is_trivially_copyable_v<Value>);
+  const auto* first = reinterpret_cast<const Value*>(bytes.data());
+  return {first, first + bytes.size() / sizeof(Value)};
+}
+
+/// The same for values.
+template <class Value>
+std::vector<Value> gather(Team& team, const std::vector<Value>& values) {
+  return values_in<Value>(gather_joined(team, std::as_bytes(std::span(values))));
+}
+
+/// The same on all workers. Only for lists that do not grow with the job.
 template <class Value>
 std::vector<Value> concatenate(Team& team, const std::vector<Value>& values) {
-  static_assert(std::is_trivially_copyable_v<Value>);
-  std::vector<Value> all;
-  for (const Bytes& bytes : all_gather(team, std::as_bytes(std::span(values)))) {
-    const auto* first = reinterpret_cast<const Value*>(bytes.data());
-    all.insert(all.end(), first, first + bytes.size() / sizeof(Value));
-  }
-  return all;
+  return values_in<Value>(
+      broadcast(team, 0, gather_joined(team, std::as_bytes(std::span(values)))));
 }
 
 /// Writes at `field.result + i * field.stride` the state of all the tiles before this worker's

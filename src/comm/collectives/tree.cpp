@@ -15,8 +15,8 @@ Forest cover(TileRun run, int tiles) {
   return forest;
 }
 
-Forest cover(std::vector<TileRun> runs, int tiles) {
-  std::ranges::sort(runs, {}, &TileRun::begin);
+/// The same for several runs, in ascending order.
+static Forest cover(const Forest& runs, int tiles) {
   Forest forest;
   for (std::size_t i = 0; i < runs.size();) {
     TileRun joined = runs[i];

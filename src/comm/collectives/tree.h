@@ -67,9 +67,6 @@ class Fold {
   int registers_ = 0;
 };
 
-/// The nodes that make up some runs of tiles, which may come in any order.
-Forest cover(std::vector<TileRun> runs, int tiles);
-
 /// A fold of several forests, whose nodes may interleave.
 struct Merge {
   Merge() = default;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 #include <set>
 
 #include "comm/collectives/setup.h"
@@ -66,8 +67,8 @@ Route::Traffic Route::measure(collectives::Team& team,
 Route::Route(const collectives::Team& team, Traffic traffic)
     : team_(team),
       placement_(team.endpoint().placement()),
-      machine_(placement_.machine_of(team.rank())),
-      seat_(placement_.seat_of(team.rank())) {
+      machine_(team.endpoint().machine()),
+      seat_(team.endpoint().seat()) {
   using enum Hop::Kind;
   const int machines = placement_.machines();
   int seats = 1;
@@ -92,7 +93,8 @@ Run Route::group_of(int machines) const {
 }
 
 int Route::stripe_of(Rank rank) const {
-  return placement_.seat_of(rank) * stripes_ / seats_on(placement_.machine_of(rank));
+  const int machine = placement_.machine_of(rank);
+  return (rank - rank_at(machine, 0)) * stripes_ / seats_on(machine);
 }
 
 int Route::aggregator_seat(int machine, int next_machine, Rank owner) const {
@@ -101,7 +103,7 @@ int Route::aggregator_seat(int machine, int next_machine, Rank owner) const {
 
 /// Who on `machine` hears from this one. It is the owner, if that has a stripe to itself.
 Rank Route::gateway(int machine, Rank owner) const {
-  const std::vector<int>& ranks = placement_.ranks_on(machine);
+  const auto ranks = std::views::iota(int(rank_at(machine, 0)), int(rank_at(machine + 1, 0)));
   const auto same = std::ranges::equal_range(ranks, stripe_of(owner), {},
                                              [&](Rank rank) { return stripe_of(rank); });
   return same.empty() ? ranks[stripe_of(owner) % ranks.size()] : same[machine_ % same.size()];
@@ -111,14 +113,13 @@ Rank Route::next(int hop, Rank owner) const {
   using enum Hop::Kind;
   const auto [kind, size] = hops_[hop];
   const int home = placement_.machine_of(owner);
-  const std::vector<int>& ranks = placement_.ranks_on(machine_);
   if (kind == among_seats) {
-    const int seat = placement_.seat_of(next(hop + 1, owner));
-    return ranks[stand_in(run_around(seat_, size, seats_on(machine_)), seat)];
+    const int seat = next(hop + 1, owner) - rank_at(machine_, 0);
+    return rank_at(machine_, stand_in(run_around(seat_, size, seats_on(machine_)), seat));
   }
   if (home == machine_) return owner;
   const int machine = stand_in(group_of(kind == across ? size : hops_[hop + 1].size), home);
-  if (kind == to_aggregator) return ranks[aggregator_seat(machine_, machine, owner)];
+  if (kind == to_aggregator) return rank_at(machine_, aggregator_seat(machine_, machine, owner));
   return machine == machine_ ? team_.rank() : gateway(machine, owner);
 }
 
@@ -127,15 +128,11 @@ collectives::Forest Route::nodes_after(int hop) const {
   const auto [kind, size] = hops_[hop];
   const bool is_gateway = hop + 1 < hops() && !crosses_network(hop + 1);
   if (kind == to_owner || (kind == across && is_gateway)) return {};
-  std::vector<collectives::TileRun> tiles;
-  const Run machines = group_of(kind == among_seats ? 1 : size);
-  for (int machine = machines.begin; machine < machines.end; ++machine) {
-    const Run seats = kind == among_seats ? run_around(seat_, size, seats_on(machine))
-                                          : Run{0, seats_on(machine)};
-    for (int seat = seats.begin; seat < seats.end; ++seat)
-      tiles.push_back(team_.ownership().tiles_of(placement_.ranks_on(machine)[seat]));
-  }
-  return collectives::cover(std::move(tiles), team_.tiles());
+  const Run seats = run_around(seat_, size, seats_on(machine_)), machines = group_of(size);
+  const Run ranks = kind == among_seats
+                        ? Run{rank_at(machine_, seats.begin), rank_at(machine_, seats.end)}
+                        : Run{rank_at(machines.begin, 0), rank_at(machines.end, 0)};
+  return collectives::cover(team_.ownership().tiles_of(ranks), team_.tiles());
 }
 
 }  // namespace tessel::scatter

@@ -48,7 +48,8 @@ class Route {
   };
 
   collectives::Run group_of(int machines) const;
-  int seats_on(int machine) const { return int(placement_.ranks_on(machine).size()); }
+  int seats_on(int machine) const { return placement_.workers_on(machine); }
+  Rank rank_at(int machine, int seat) const { return placement_.first_rank_on(machine) + seat; }
   int stripe_of(Rank rank) const;
   int aggregator_seat(int machine, int next_machine, Rank owner) const;
   Rank gateway(int machine, Rank owner) const;

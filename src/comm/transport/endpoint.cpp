@@ -126,11 +126,10 @@ struct Endpoint::Parts {
 Endpoint::Endpoint(const SharedMemory& memory, Placement placement, Rank rank, Options options)
     : placement_(std::move(placement)),
       rank_(rank),
+      machine_(placement_.machine_of(rank)),
       shared_(memory.data()),
-      parts_(std::make_unique<Parts>(memory, placement_.seat_of(rank), std::move(options))) {
-  TESSEL_CHECK(
-      std::ssize(placement_.ranks_on(placement_.machine_of(rank))) <= parts_->commons.seats,
-      "the shared memory was made for fewer workers");
+      parts_(std::make_unique<Parts>(memory, seat_of(rank), std::move(options))) {
+  TESSEL_CHECK(seats() <= parts_->commons.seats, "the shared memory was made for fewer workers");
   if (placement_.machines() > 1)
     parts_->network = open_network(parts_->heap, rank, parts_->options);
 }
@@ -171,7 +170,7 @@ Buffer Endpoint::allocate(Rank to, std::size_t bytes) {
 void Endpoint::send(Rank to, Tag tag, Buffer message) {
   if (to != rank_) counters_.count_sent(message.size());
   message.header()->envelope = {tag, rank_};
-  if (is_near(to)) return parts_->hand_over(placement_.seat_of(to), std::move(message));
+  if (is_near(to)) return parts_->hand_over(seat_of(to), std::move(message));
   ++counters_.network_messages;
   counters_.network_bytes += message.size();
   parts_->network->send(to, std::move(message));
@@ -186,7 +185,7 @@ void Endpoint::send(Rank to, Tag tag, std::span<const std::byte> bytes) {
 
 void Endpoint::lend(Rank to, Tag tag, const Buffer& memory) {
   memory.header()->envelope = {tag, rank_};
-  parts_->hand_over(placement_.seat_of(to), memory.share());
+  parts_->hand_over(seat_of(to), memory.share());
 }
 
 Buffer Endpoint::try_borrow(Rank from, Tag tag) {
@@ -229,7 +228,7 @@ void Endpoint::flush() {
   if (parts_->network) wait_until([&] { return !parts_->network->is_sending(); });
 }
 
-void Endpoint::wake(Rank rank) { transport::wake(parts_->commons, placement_.seat_of(rank)); }
+void Endpoint::wake(Rank rank) { transport::wake(parts_->commons, seat_of(rank)); }
 
 void Endpoint::wake_machine() { wake_all(parts_->commons); }
 

@@ -65,9 +65,11 @@ class Endpoint {
   Rank rank() const { return rank_; }
   int size() const { return placement_.workers(); }
   const Placement& placement() const { return placement_; }
-  bool is_near(Rank rank) const {
-    return placement_.machine_of(rank) == placement_.machine_of(rank_);
-  }
+  /// This worker's machine, how many workers that has, and where this one comes among them.
+  int machine() const { return machine_; }
+  int seats() const { return placement_.workers_on(machine_); }
+  int seat() const { return seat_of(rank_); }
+  bool is_near(Rank rank) const { return seat_of(rank) >= 0 && seat_of(rank) < seats(); }
   /// Whether this host has fewer cores than busy threads.
   bool is_crowded() const;
 
@@ -136,6 +138,7 @@ class Endpoint {
     bool operator()() const { return test(argument); }
   };
 
+  int seat_of(Rank rank) const { return rank - placement_.first_rank_on(machine_); }
   void compare_with_neighbour(const std::string& details, std::source_location where);
   void wait(Condition done, Rank rank);
   bool wait_awake(Condition done, std::chrono::steady_clock::time_point start);
@@ -143,6 +146,7 @@ class Endpoint {
 
   Placement placement_;
   Rank rank_;
+  int machine_;
   std::byte* shared_;
   Tag last_tag_ = 0;
   bool checks_lockstep_ = std::getenv("TESSEL_LOCKSTEP") != nullptr;

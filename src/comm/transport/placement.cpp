@@ -1,27 +1,21 @@
 #include "comm/transport/placement.h"
 
 #include <cstdint>
-#include <unordered_map>
 
 namespace tessel::transport {
 
-Placement::Placement(const std::vector<int>& machine_of_rank) {
-  std::unordered_map<int, int> numbers;
-  for (const int name : machine_of_rank) {
-    const auto [entry, is_new] = numbers.try_emplace(name, machines());
-    if (is_new) ranks_.emplace_back();
-    std::vector<int>& ranks = ranks_[entry->second];
-    seat_.push_back(static_cast<int>(ranks.size()));
-    ranks.push_back(workers());
-    machine_.push_back(entry->second);
-  }
+Placement::Placement(const std::vector<int>& workers_on) {
+  for (const int count : workers_on) first_ranks_.push_back(workers() + count);
 }
 
 Placement Placement::even(int workers, int machines) {
-  std::vector<int> machine_of_rank(workers);
-  for (Rank rank = 0; rank < workers; ++rank)
-    machine_of_rank[rank] = static_cast<int>(std::int64_t{rank} * machines / workers);
-  return Placement(machine_of_rank);
+  const auto before = [&](std::int64_t machine) {
+    return static_cast<int>((machine * workers + machines - 1) / machines);
+  };
+  std::vector<int> workers_on;
+  for (int machine = 0; machine < machines; ++machine)
+    workers_on.push_back(before(machine + 1) - before(machine));
+  return Placement(workers_on);
 }
 
 }  // namespace tessel::transport

@@ -122,12 +122,10 @@ std::uint64_t InputFiles::hash_as_one(const job::Input& input, const std::string
 std::uint64_t InputFiles::hash_each_copy(const job::Input& input, const std::string& path,
                                          bool is_here) {
   const transport::Placement& placement = team_.endpoint().placement();
-  const int machine = placement.machine_of(team_.rank());
-  const files::Share share{placement.seat_of(team_.rank()),
-                           int(placement.ranks_on(machine).size())};
+  const files::Share share{team_.endpoint().seat(), team_.endpoint().seats()};
   std::vector<std::uint64_t> hashes(placement.machines());
   together(team_, [&] {
-    if (is_here) hashes[machine] = files::hash_share(input, path, share);
+    if (is_here) hashes[team_.endpoint().machine()] = files::hash_share(input, path, share);
   });
   collectives::combine_each(team_, std::span(hashes), std::plus());
 
@@ -140,7 +138,7 @@ std::uint64_t InputFiles::hash_each_copy(const job::Input& input, const std::str
 
   const int first = std::ranges::find_if(hashes, differs) - hashes.begin();
   const std::string own_name = host_.machine();
-  const Bytes name = collectives::broadcast(team_, placement.ranks_on(first).front(),
+  const Bytes name = collectives::broadcast(team_, placement.first_rank_on(first),
                                             std::as_bytes(std::span(own_name)));
   const std::string where = fmt::format(
       " on {}{}", std::string_view(reinterpret_cast<const char*>(name.data()), name.size()),

@@ -1,224 +1,180 @@
 #include "data/dense/layout.h"
 
-#include <limits>
+#include <set>
+#include <tuple>
 
 #include "base/errors.h"
 
 namespace tessel::dense {
 namespace {
 
-/// Rows shorter than this vectorise badly and waste cache lines on their ghosts.
-constexpr std::int64_t kShortRow = 256;
-
-/// part / whole of `extent`, rounded to nearest.
-std::int64_t fraction(std::int64_t extent, int part, int whole) {
-  return static_cast<std::int64_t>((__int128{extent} * part + whole / 2) / whole);
-}
-
-/// Halves the tiles across `dimension`, as evenly as whole planes allow.
-Layout::Cut halve(const Box& box, int dimension, int tiles) {
-  const std::int64_t extent = box.extent(dimension);
-  if (extent < 2) return {box.high[dimension], dimension, tiles / 2};
-  const std::int64_t left =
-      std::clamp<std::int64_t>(fraction(extent, tiles / 2, tiles), 1, extent - 1);
-  const auto in_proportion = static_cast<int>((__int128{left} * tiles + extent / 2) / extent);
-  const int left_tiles = std::clamp(in_proportion, 1, tiles - 1);
-  return {box.low[dimension] + left, dimension, left_tiles};
-}
-
-/// The size of the fuller side's tiles over the mean.
-double imbalance(const Box& box, const Layout::Cut& cut, int tiles) {
-  const double left = double(cut.position - box.low[cut.dimension]) / box.extent(cut.dimension);
-  return tiles * std::max(left / cut.left_tiles, (1 - left) / (tiles - cut.left_tiles));
-}
-
-int first_long_dimension(const Box& box) {
-  int d = 0;
-  while (d + 1 < box.rank && box.extent(d) == 1) ++d;
-  return d;
-}
-
-void visit_overlaps(const Layout::Cut* cut, int first, int count, const Box& box,
+void visit_overlaps(Layout::Node node, const Box& box,
                     const std::function<void(TileId, const Box&)>& visit) {
-  if (count == 1) return visit(first, box);
-  const int d = cut->dimension, left = cut->left_tiles;
-  if (box.low[d] < cut->position) {
-    Box part = box;
-    part.high[d] = std::min(box.high[d], cut->position);
-    visit_overlaps(cut + 1, first, left, part, visit);
+  while (node.tiles() > 1) {
+    const auto [position, d, left_tiles] = node.cut();
+    const bool on_left = std::max(box.low[d], node.box().low[d]) < position;
+    const bool on_right = std::min(box.high[d], node.box().high[d]) > position;
+    if (on_left && on_right) visit_overlaps(node.child(true), box, visit);
+    node.descend(!on_right);
   }
-  if (box.high[d] > cut->position) {
-    Box part = box;
-    part.low[d] = std::max(box.low[d], cut->position);
-    visit_overlaps(cut + left, first + left, count - left, part, visit);
-  }
+  visit(node.first(), intersection(box, node.box()));
 }
 
 }  // namespace
 
-Layout::Layout(const Region& region, int tiles, const Cutter& cutter) : region_(region) {
-  TESSEL_CHECK(tiles >= 1 && region.rank >= 1, "a layout needs a tile and a dimension");
-  cuts_.reserve(tiles - 1);
-  build(region.box(), 0, tiles, cutter);
+Layout::Node::Node(const Layout& layout)
+    : layout_(&layout),
+      box_(layout.region_.box()),
+      model_box_(layout.recipe_.model.box()),
+      tiles_(layout.tiles_),
+      row_(layout.table_.empty() ? kBelowTable : 0) {
+  find_cut();
 }
 
-void Layout::build(const Box& box, TileId first_tile, int tiles, const Cutter& cutter) {
-  if (tiles == 1) return;
-  Cut cut = cutter(box, first_tile, tiles);
-  const int d = cut.dimension;
-  TESSEL_CHECK(d >= 0 && d < box.rank && cut.left_tiles > 0 && cut.left_tiles < tiles,
-               "a cut must name a dimension and leave tiles on both sides");
-  cut.position = std::clamp(cut.position, box.low[d], box.high[d]);
-  cuts_.push_back(cut);
-
-  Box left = box, right = box;
-  left.high[d] = right.low[d] = cut.position;
-  if (!left.empty() && !right.empty() && d != first_long_dimension(box)) ordered_ = false;
-  build(left, first_tile, cut.left_tiles, cutter);
-  build(right, first_tile + cut.left_tiles, tiles - cut.left_tiles, cutter);
+void Layout::Node::descend(bool to_the_left) {
+  const int d = cut_.dimension, leading = box_.rank - model_box_.rank;
+  (to_the_left ? box_.high : box_.low)[d] = cut_.position;
+  (to_the_left ? model_box_.high : model_box_.low)[d - leading] = model_position_;
+  if (!to_the_left) first_ += cut_.left_tiles;
+  tiles_ = to_the_left ? cut_.left_tiles : tiles_ - cut_.left_tiles;
+  if (row_ != kBelowTable)
+    row_ = to_the_left ? layout_->table_[row_].left : layout_->table_[row_].right;
+  find_cut();
 }
 
-Layout::Cut Layout::balanced_cut(const Box& box, int tiles) {
-  Layout::Cut best = halve(box, 0, tiles);
-  if (box.empty()) return best;
-  double best_merit = 0;
-  for (int d = 0; d < box.rank; ++d) {
-    if (box.extent(d) < 2) continue;
-    const Layout::Cut cut = halve(box, d, tiles);
-    double merit = double(box.extent(d));
-    if (d == box.rank - 1) merit /= box.extent(d) < 2 * kShortRow ? 64 : 8;
-    merit /= 1 + 20 * (imbalance(box, cut, tiles) - 1);
-    if (merit > best_merit) {
-      best = cut;
-      best_merit = merit;
-    }
+Layout::Node Layout::Node::child(bool on_the_left) const {
+  Node child = *this;
+  child.descend(on_the_left);
+  return child;
+}
+
+void Layout::Node::find_cut() {
+  if (row_ != kBelowTable) {
+    cut_ = layout_->table_[row_].cut;
+    model_position_ = layout_->table_[row_].model_position;
+  } else if (tiles_ > 1) {
+    set_cut(layout_->recipe_.rule(model_box_, tiles_));
   }
-  return best;
 }
 
-Layout Layout::balanced(const Region& region, int tiles) {
-  return from_departures(region, tiles, {});
+/// All that lies beyond the model falls to its outer tiles.
+void Layout::Node::set_cut(const Cut& of_model) {
+  const int m = of_model.dimension, d = m + box_.rank - model_box_.rank;
+  TESSEL_CHECK(m >= 0 && d < box_.rank && of_model.left_tiles > 0 && of_model.left_tiles < tiles_,
+               "a cut must name a dimension and leave tiles on both sides");
+  const kernel::Range &from = layout_->recipe_.model.ranges[m], &to = layout_->region_.ranges[d];
+  model_position_ = std::clamp(of_model.position, model_box_.low[m], model_box_.high[m]);
+  const std::int64_t position =
+      model_position_ == model_box_.high[m] ? box_.high[d]
+      : model_position_ == model_box_.low[m]
+          ? box_.low[d]
+          : divide_up(from.first + model_position_ * from.stride - to.first, to.stride);
+  cut_ = {std::clamp(position, box_.low[d], box_.high[d]), d, of_model.left_tiles};
 }
 
-Layout Layout::from_departures(const Region& region, int tiles, const std::vector<Departure>& all) {
-  auto next = all.begin();
-  std::int64_t node = 0;
-  return {region, tiles, [&](const Box& box, int, int count) {
-            const bool departs = next != all.end() && next->node == node;
-            ++node;
-            return departs ? next++->cut : balanced_cut(box, count);
-          }};
+Layout::Layout(const Region& region, int tiles, Recipe recipe)
+    : region_(region), tiles_(tiles), recipe_(std::move(recipe)) {
+  TESSEL_CHECK(tiles >= 1 && recipe_.model.rank >= 1 && region.rank >= recipe_.model.rank,
+               "a layout needs a tile and a dimension");
+  std::size_t next_chosen = 0;
+  tabulate(Node(*this), next_chosen);
+  TESSEL_CHECK(next_chosen == recipe_.chosen.size(), "a chosen cut is of no node");
 }
 
-std::vector<Layout::Departure> Layout::departures() const {
-  std::vector<Departure> all;
-  std::int64_t node = 0;
-  const Layout again(region_, tiles(), [&](const Box& box, int, int count) {
-    if (cuts_[node] != balanced_cut(box, count)) all.push_back({node, cuts_[node]});
-    return cuts_[node++];
-  });
-  return all;
+/// Returns the node's row.
+int Layout::tabulate(Node node, std::size_t& next_chosen) {
+  const std::vector<ChosenCut>& chosen = recipe_.chosen;
+  if (next_chosen < chosen.size() && chosen[next_chosen].first == node.first() &&
+      chosen[next_chosen].tiles == node.tiles())
+    node.set_cut(chosen[next_chosen++].cut);
+  else if (node.is_in_group())
+    return kBelowTable;
+  const int row = int(table_.size());
+  table_.push_back({node.cut_, node.model_position_});
+  const int left = tabulate(node.child(true), next_chosen);
+  const int right = tabulate(node.child(false), next_chosen);
+  table_[row].left = left;
+  table_[row].right = right;
+  return row;
 }
 
-Layout Layout::in_order(const Region& region, int tiles) {
-  return {region, tiles, [](const Box& box, int, int count) {
-            return halve(box, first_long_dimension(box), count);
-          }};
-}
-
-Layout Layout::in_order(const Region& region, int tiles, int owners) {
+Layout Layout::on_few(const Region& region, int tiles, int owners) {
   const auto owners_before = [&](TileId tile) {
     return int(divide_up(std::int64_t{tile} * owners, tiles));
   };
-  return {region, tiles, [&](const Box& box, int first, int count) {
-            if (box.empty()) return balanced_cut(box, count);
-            const int d = first_long_dimension(box), before = owners_before(first);
-            const int left = owners_before(first + count / 2) - before;
-            const int all = owners_before(first + count) - before;
-            return Cut{box.low[d] + fraction(box.extent(d), left, all), d, count / 2};
-          }};
+  Recipe recipe{region, {CutRule::Kind::undivided}};
+  const auto choose = [&](auto& self, const Box& box, TileId first, int count) -> void {
+    const int before = owners_before(first), all = owners_before(first + count) - before;
+    if (all == 0 || (all == 1 && owners_before(first + 1) > before)) return;  // As the rule says.
+    const int d = first_long_dimension(box), half = count / 2;
+    Box left = box, right = box;
+    left.high[d] = right.low[d] =
+        box.low[d] + fraction(box.extent(d), owners_before(first + half) - before, all);
+    recipe.chosen.push_back({first, count, {left.high[d], d, half}});
+    self(self, left, first, half);
+    self(self, right, first + half, count - half);
+  };
+  choose(choose, region.box(), 0, tiles);
+  return {region, tiles, std::move(recipe)};
 }
 
-Layout Layout::in_members(const Region& region, int tiles, int free_rank) {
-  constexpr double kMostImbalance = 1.05;
-  return {region, tiles, [&](const Box& box, int, int count) {
-            for (int d = 0; d < free_rank && !box.empty(); ++d)
-              if (const Cut cut = halve(box, d, count);
-                  box.extent(d) > 1 && imbalance(box, cut, count) <= kMostImbalance)
-                return cut;
-            return balanced_cut(box, count);
-          }};
+const Layout::Summary& Layout::summary() const {
+  std::call_once(summary_->made, [&] { summarise(); });
+  return *summary_;
 }
 
-Layout Layout::replicated(const Region& region, int tiles) {
-  Layout layout(region, tiles, [](const Box& box, int, int count) {
-    return Cut{box.high[0], 0, count / 2};
-  });
-  layout.replicated_ = true;
-  return layout;
-}
-
-Layout Layout::from_cuts(const Region& region, const std::vector<Cut>& cuts, bool replicated) {
-  auto next = cuts.begin();
-  Layout layout(region, int(cuts.size()) + 1, [&](const Box&, int, int) { return *next++; });
-  layout.replicated_ = replicated;
-  return layout;
-}
-
-Layout Layout::carried_to(const Region& region) const {
-  std::vector<Cut> cuts = cuts_;
-  for (Cut& cut : cuts) {
-    const kernel::Range &from = region_.ranges[cut.dimension], &to = region.ranges[cut.dimension];
-    if (cut.position >= from.count)
-      cut.position = to.count;
-    else if (cut.position > 0)
-      cut.position = divide_up(from.first + cut.position * from.stride - to.first, to.stride);
-  }
-  return from_cuts(region, cuts, replicated_);
+/// Below the table, nodes of one shape are cut alike, and each level has few shapes.
+void Layout::summarise() const {
+  const auto shape_of = [&](const Node& node) {
+    Point own{}, model{}, offsets{};
+    const int leading = region_.rank - recipe_.model.rank;
+    const Point index = region_.index_at(node.box_.low);
+    const Point model_index = recipe_.model.index_at(node.model_box_.low);
+    for (int m = 0; m < recipe_.model.rank; ++m) {
+      own[m] = node.box_.extent(m + leading);
+      model[m] = node.model_box_.extent(m);
+      offsets[m] = index[m + leading] - model_index[m];
+    }
+    return std::tuple(node.tiles(), own, model, offsets);
+  };
+  std::set<std::tuple<int, Point, Point, Point>> seen;
+  const auto visit = [&](auto& self, const Node& node) -> void {
+    const Box& box = node.box();
+    if (box.empty()) return;
+    if (node.tiles() == 1) return void(summary_->fullest = std::max(summary_->fullest, box.size()));
+    if (node.row_ == kBelowTable && !seen.insert(shape_of(node)).second) return;
+    const auto [position, d, left_tiles] = node.cut();
+    summary_->is_cut[d] = true;
+    if (position > box.low[d] && position < box.high[d] && d != first_long_dimension(box))
+      summary_->is_ordered = false;
+    for (const bool left : {true, false}) self(self, node.child(left));
+  };
+  visit(visit, Node(*this));
 }
 
 Box Layout::box(TileId tile) const {
-  Box box = region_.box();
-  for (int node = 0, count = tiles(); count > 1;) {
-    const Cut& cut = cuts_[node];
-    if (tile < cut.left_tiles) {
-      box.high[cut.dimension] = cut.position;
-      node += 1;
-      count = cut.left_tiles;
-    } else {
-      box.low[cut.dimension] = cut.position;
-      node += cut.left_tiles;
-      tile -= cut.left_tiles;
-      count -= cut.left_tiles;
-    }
-  }
-  return box;
+  Node node(*this);
+  while (node.tiles() > 1) node.descend(tile < node.first() + node.cut().left_tiles);
+  return node.box();
 }
 
-std::int64_t Layout::size_before(TileId tile) const {
-  Box box = region_.box();
-  if (tile == tiles()) return box.size();
-  std::int64_t before = 0;
-  for (int node = 0; tile > 0;) {
-    const Cut& cut = cuts_[node];
-    if (tile < cut.left_tiles) {
-      box.high[cut.dimension] = cut.position;
-      node += 1;
-    } else {
-      before += box.size();
-      box.low[cut.dimension] = cut.position;
-      before -= box.size();
-      node += cut.left_tiles;
-      tile -= cut.left_tiles;
-    }
-  }
-  return before;
+TileId Layout::owner_among_many(const Point& position) const {
+  Node node(*this);
+  while (node.tiles() > 1) node.descend(position[node.cut().dimension] < node.cut().position);
+  return node.first();
 }
 
 void Layout::for_each_overlap(const Box& box,
                               const std::function<void(TileId, const Box&)>& visit) const {
-  const Box inside = intersection(box, region_.box());
-  if (!inside.empty()) visit_overlaps(cuts_.data(), 0, tiles(), inside, visit);
+  if (overlap(box, region_.box())) visit_overlaps(Node(*this), box, visit);
+}
+
+bool Layout::operator==(const Layout& other) const {
+  if (region_ != other.region_ || tiles_ != other.tiles_ ||
+      is_replicated() != other.is_replicated())
+    return false;
+  return recipe_ == other.recipe_ ||
+         (tiles_ <= kGroups && std::ranges::equal(table_, other.table_, {}, &Row::cut, &Row::cut));
 }
 
 }  // namespace tessel::dense

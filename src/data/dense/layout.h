@@ -3,80 +3,84 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "base/ids.h"
-#include "data/dense/box.h"
+#include "data/dense/cuts.h"
 
 namespace tessel::dense {
 
 /// The tiles are the leaves of a k-d tree, from left to right, so tiles with near numbers lie near
 /// one another and every query takes logarithmic time. A tile may be empty.
+///
+/// The tree follows from a short recipe. Only its top is tabulated, down to about kGroups groups of
+/// tiles, and a query works out the cuts below. So a layout's size does not grow with the job.
 class Layout {
  public:
-  /// The first `left_tiles` tiles get the positions below `position` in `dimension`.
-  struct Cut {
-    std::int64_t position = 0;
-    std::int32_t dimension = 0, left_tiles = 0;
-    bool operator==(const Cut&) const = default;
-  };
-  /// Chooses a cut of `box`, which `tiles` (at least 2) tiles from `first_tile` on will share. It
-  /// gives each side a tile at least, and is called for a node, then its left side, then its right.
-  using Cutter = std::function<Cut(const Box& box, TileId first_tile, int tiles)>;
+  static constexpr int kGroups = 1024;
 
-  Layout(const Region& region, int tiles, const Cutter& cutter);
-
-  /// A cut that is not the balanced one for its box. Nodes are numbered as in `cuts()`.
-  struct Departure {
-    std::int64_t node = 0;
+  /// The cut of the node that has these tiles, in place of the rule's.
+  struct ChosenCut {
+    TileId first = 0;
+    int tiles = 0;
     Cut cut;
+    bool operator==(const ChosenCut&) const = default;
+  };
+  struct Recipe {
+    /// What is cut. The last dimensions of the layout's own region are cut at the same indices.
+    Region model;
+    CutRule rule;
+    /// Each node before its left side, and that before its right. A node inside a group can be
+    /// chosen only if its parent is.
+    std::vector<ChosenCut> chosen;
+    /// Tile 0 has the whole region, and every other worker holds and computes a copy of it.
+    /// Whatever stores into tile 0 alone must then call `replicate` (data/dense/transfer.h).
+    bool replicated = false;
+    bool operator==(const Recipe&) const = default;
   };
 
-  /// Cuts the longest dimension, but counts the last as shorter than it is, and gives up surface
-  /// for balance when a dimension is too short to cut evenly.
-  static Cut balanced_cut(const Box& box, int tiles);
-  /// Nearly equal tiles with small surfaces, which keep rows whole where they can.
-  static Layout balanced(const Region& region, int tiles);
-  /// Nearly equal tiles whose order is row-major order.
-  static Layout in_order(const Region& region, int tiles);
+  Layout(const Region& region, int tiles, Recipe recipe);
+
+  static Layout by_rule(const Region& region, int tiles, CutRule rule) {
+    return {region, tiles, {region, rule}};
+  }
+  static Layout balanced(const Region& region, int tiles) { return by_rule(region, tiles, {}); }
+  static Layout in_order(const Region& region, int tiles) {
+    return by_rule(region, tiles, {CutRule::Kind::in_order});
+  }
   /// The same, but only so many `owners`, evenly spaced among the tiles, have anything.
-  static Layout in_order(const Region& region, int tiles, int owners);
-  /// Cuts the first `free_rank` dimensions for as long as that is nearly even, and is balanced
-  /// below.
-  static Layout in_members(const Region& region, int tiles, int free_rank);
-  /// Tile 0 has the whole region, and every other worker holds and computes a copy of it. Whatever
-  /// stores into tile 0 alone must then call `replicate` (data/dense/transfer.h).
-  static Layout replicated(const Region& region, int tiles);
-  /// From the `cuts()` of an earlier layout.
-  static Layout from_cuts(const Region& region, const std::vector<Cut>& cuts, bool replicated);
-  /// From its `departures()`, unless it was replicated.
-  static Layout from_departures(const Region& region, int tiles, const std::vector<Departure>& all);
-  /// Cuts another region of the same rank at the same indices as this layout.
-  Layout carried_to(const Region& region) const;
+  static Layout on_few(const Region& region, int tiles, int owners);
+  static Layout replicated(const Region& region, int tiles) {
+    return {region, tiles, {region, {CutRule::Kind::undivided}, {}, true}};
+  }
+  /// Cuts another region at the same indices. It may have more dimensions, in front.
+  Layout carried_to(const Region& region) const { return {region, tiles_, recipe_}; }
 
   const Region& region() const { return region_; }
-  int tiles() const { return static_cast<int>(cuts_.size()) + 1; }
-  bool is_replicated() const { return replicated_; }
+  int tiles() const { return tiles_; }
+  const Recipe& recipe() const { return recipe_; }
+  bool is_replicated() const { return recipe_.replicated; }
+
   /// Whether going through the tiles in turn, each in row-major order, is row-major order.
-  bool is_ordered() const { return ordered_; }
-  /// The tree: each node, then its left side, then its right side.
-  const std::vector<Cut>& cuts() const { return cuts_; }
-  /// What to send or save in place of those: few, where most of the tree is balanced.
-  std::vector<Departure> departures() const;
+  bool is_ordered() const { return summary().is_ordered; }
+  /// If not, every tile that has anything has whole lines along that dimension.
+  bool cuts(int dimension) const { return summary().is_cut[dimension]; }
+  /// The most positions that a tile has.
+  std::int64_t fullest() const { return summary().fullest; }
 
   Box box(TileId tile) const;
-  /// How many positions the tiles before this one have. It may be the one after the last.
-  std::int64_t size_before(TileId tile) const;
   /// The tile that has `position`, or the nearest if it is outside the region.
   TileId owner(const Point& position) const {
-    int first = 0;
-    for (int node = 0, count = tiles(); count > 1;) {
-      const Cut& cut = cuts_[node];
+    if (tiles_ > kGroups) return owner_among_many(position);
+    TileId first = 0;
+    for (int row = 0, count = tiles_; count > 1;) {
+      const Cut& cut = table_[row].cut;
       if (position[cut.dimension] < cut.position) {
-        node += 1;
+        row += 1;
         count = cut.left_tiles;
       } else {
-        node += cut.left_tiles;
+        row += cut.left_tiles;
         first += cut.left_tiles;
         count -= cut.left_tiles;
       }
@@ -87,14 +91,64 @@ class Layout {
   /// tile order.
   void for_each_overlap(const Box& box, const std::function<void(TileId, const Box&)>& visit) const;
 
-  bool operator==(const Layout&) const = default;
+  /// A place in the tree, which starts at its root and goes down.
+  class Node {
+   public:
+    explicit Node(const Layout& layout);
+
+    const Box& box() const { return box_; }
+    TileId first() const { return first_; }
+    int tiles() const { return tiles_; }
+    /// Whether it is one of the layout's groups, or inside one.
+    bool is_in_group() const { return std::int64_t{tiles_ - 1} * kGroups < layout_->tiles_; }
+
+    /// These need two tiles at least.
+    const Cut& cut() const { return cut_; }
+    void descend(bool to_the_left);
+    Node child(bool on_the_left) const;
+
+   private:
+    friend Layout;
+    void find_cut();
+    void set_cut(const Cut& of_model);
+
+    const Layout* layout_;
+    Box box_, model_box_;
+    TileId first_ = 0;
+    int tiles_, row_ = 0;  // In the table, or kBelowTable.
+    Cut cut_;
+    std::int64_t model_position_ = 0;
+  };
+
+  /// With more than kGroups tiles, the same boxes by different recipes count as different.
+  bool operator==(const Layout& other) const;
 
  private:
-  void build(const Box& box, TileId first_tile, int tiles, const Cutter& cutter);
+  static constexpr int kBelowTable = -1;
+
+  /// A node of the top of the tree. Rows are in the same order as a recipe's chosen cuts.
+  struct Row {
+    Cut cut;
+    std::int64_t model_position = 0;
+    int left = kBelowTable, right = kBelowTable;
+  };
+  struct Summary {
+    std::once_flag made;
+    bool is_ordered = true;
+    std::array<bool, kMaxRank> is_cut{};
+    std::int64_t fullest = 0;
+  };
+
+  int tabulate(Node node, std::size_t& next_chosen);
+  const Summary& summary() const;
+  void summarise() const;
+  TileId owner_among_many(const Point& position) const;
 
   Region region_;
-  std::vector<Cut> cuts_;
-  bool replicated_ = false, ordered_ = true;
+  int tiles_;
+  Recipe recipe_;
+  std::vector<Row> table_;
+  std::shared_ptr<Summary> summary_ = std::make_shared<Summary>();
 };
 
 using SharedLayout = std::shared_ptr<const Layout>;

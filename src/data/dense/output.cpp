@@ -33,13 +33,13 @@ std::int64_t runs_in(const Box& box, const Box& whole) {
 }
 
 /// Writes of less than this cost more in the file system than an exchange does.
-bool has_long_runs(const Array& array) {
+bool has_long_runs(collectives::Team& team, const Array& array) {
   constexpr std::int64_t kLongRunBytes = 64 << 10;
   const Box whole = array.region().box();
-  const Layout& layout = array.layout();
   std::int64_t runs = 0;
-  layout.for_each_overlap(whole, [&](int, const Box& box) { runs += runs_in(box, whole); });
-  return runs <= 4 * layout.tiles() ||
+  for (const Tile& tile : array.tiles()) runs += runs_in(tile.box, whole);
+  runs = collectives::sum_of_all(team, runs);
+  return runs <= 4 * team.tiles() ||
          whole.size() / runs * std::int64_t(array.element_bytes()) >= kLongRunBytes;
 }
 
@@ -145,7 +145,7 @@ void Output::attempt(const std::function<void()>& action) {
 
 void Output::write(const Array& array) {
   if (array.region().size() == 0) return;
-  if (!is_shared() || !has_long_runs(array)) return write_by_exchange(array);
+  if (!is_shared() || !has_long_runs(team_, array)) return write_by_exchange(array);
   for (const Tile& tile : array.tiles()) attempt([&] { write_tile(array, tile); });
 }
 

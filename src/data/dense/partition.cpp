@@ -2,7 +2,7 @@
 
 namespace tessel::dense {
 
-Box Partition::side_of(const Layout::Cut& cut, Side side, Box box) const {
+Box Partition::side_of(const Cut& cut, Side side, Box box) const {
   const auto all_goes = [&](Side to) { return to == side ? box : Box{box.rank}; };
   const kernel::Range& range = layout_->region().ranges[cut.dimension];
   if (cut.position >= range.count) return all_goes(Side::left);
@@ -28,34 +28,26 @@ Box Partition::side_of(const Layout::Cut& cut, Side side, Box box) const {
 
 Box Partition::share(TileId tile) const {
   Box box = whole_;
-  const Layout::Cut* cut = layout_->cuts().data();
-  for (int count = layout_->tiles(); count > 1 && !box.empty();) {
-    const int left = cut->left_tiles;
-    if (tile < left) {
-      box = side_of(*cut, Side::left, box);
-      cut += 1;
-      count = left;
-    } else {
-      box = side_of(*cut, Side::right, box);
-      cut += left;
-      tile -= left;
-      count -= left;
-    }
+  for (Layout::Node node(*layout_); node.tiles() > 1 && !box.empty();) {
+    const bool is_left = tile < node.first() + node.cut().left_tiles;
+    box = side_of(node.cut(), is_left ? Side::left : Side::right, box);
+    node.descend(is_left);
   }
   return box;
 }
 
-void Partition::search(const std::function<bool(const Box&)>& wanted,
-                       const std::function<void(int, const Box&)>& visit) const {
-  const auto descend = [&](auto& self, const Layout::Cut* cut, int first, int count,
-                           const Box& box) -> void {
-    if (box.empty() || !wanted(box)) return;
-    if (count == 1) return visit(first, box);
-    const int left = cut->left_tiles;
-    self(self, cut + 1, first, left, side_of(*cut, Side::left, box));
-    self(self, cut + left, first + left, count - left, side_of(*cut, Side::right, box));
+void Partition::search(const std::function<bool(const Box&)>& wanted, const Visit& visit,
+                       Extent extent) const {
+  const auto descend = [&](auto& self, const Layout::Node& node, const Box& box) -> void {
+    if (node.tiles() == 1) return visit(node.first(), box);
+    for (const Side side : {Side::left, Side::right}) {
+      const Box part = side_of(node.cut(), side, box);
+      if (part.empty() || !wanted(part)) continue;
+      self(self, node.child(side == Side::left), part);
+      if (extent == Extent::one_of_each_group && node.is_in_group()) return;
+    }
   };
-  descend(descend, layout_->cuts().data(), 0, layout_->tiles(), whole_);
+  if (!whole_.empty() && wanted(whole_)) descend(descend, Layout::Node(*layout_), whole_);
 }
 
 }  // namespace tessel::dense

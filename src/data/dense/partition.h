@@ -24,14 +24,17 @@ class Partition {
 
   Box share(TileId tile) const;
 
+  using Visit = std::function<void(TileId, const Box&)>;
+  /// One tile of each of the layout's groups will do for an estimate.
+  enum class Extent { all, one_of_each_group };
   /// Calls `visit(tile, share)`, in tile order, for the shares that are not empty and are `wanted`.
   /// `wanted` must hold for a box if it holds for any part of it; it prunes the search.
-  void search(const std::function<bool(const Box&)>& wanted,
-              const std::function<void(int, const Box&)>& visit) const;
+  void search(const std::function<bool(const Box&)>& wanted, const Visit& visit,
+              Extent extent = Extent::all) const;
 
  private:
   enum class Side { left, right };
-  Box side_of(const Layout::Cut& cut, Side side, Box box) const;
+  Box side_of(const Cut& cut, Side side, Box box) const;
 
   Box whole_;
   const Layout* layout_ = nullptr;

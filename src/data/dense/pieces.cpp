@@ -89,7 +89,7 @@ std::vector<fs::path> write_in_pieces(collectives::Team& team, const files::Loca
                                       Durability durability, files::DraftOptions options) {
   const fs::path relative = folder_of(location, declared),
                  folder = directory_of(location.path) / relative;
-  const bool is_first_here = team.endpoint().placement().seat_of(team.rank()) == 0;
+  const bool is_first_here = team.endpoint().seat() == 0;
   std::vector<WrittenTile> own;
   together(team, [&] {
     for (const Tile& tile : array.tiles())

@@ -10,13 +10,6 @@ constexpr std::ptrdiff_t kUnusedLayouts = 32;
 /// A smaller region's fullest tile can exceed the mean by the inverse of this.
 constexpr double kLeastLikeness = 0.7;
 
-std::int64_t fullest_tile(const Layout& layout) {
-  std::int64_t fullest = 0;
-  layout.for_each_overlap(layout.region().box(),
-                          [&](int, const Box& box) { fullest = std::max(fullest, box.size()); });
-  return fullest;
-}
-
 /// The share of the larger region's extent that the two have in common, from 0 to 1.
 double likeness(const Region& a, const Region& b) {
   double of_a = 1, of_b = 1;
@@ -35,7 +28,7 @@ double likeness(const Region& a, const Region& b) {
 /// All that lies beyond the model's region falls to its outer tiles.
 bool stays_balanced(const Layout& model, const Region& region) {
   constexpr double kMostGrowth = 1.5, kFewElements = 512;
-  return fullest_tile(model.carried_to(region)) <= kMostGrowth * fullest_tile(model) + kFewElements;
+  return model.carried_to(region).fullest() <= kMostGrowth * model.fullest() + kFewElements;
 }
 
 bool can_be_model(const Registry::Entry& entry) {
@@ -66,15 +59,15 @@ void Registry::settle_in_layers(const Region& region, int layer_rank) {
   if (layer.size() < kLeastLayer) return;
   SharedLayout model = find(layer);
   if (!model) model = make(decide(layer, false));  // Not settled, since an operator may yet choose.
-  if (double(fullest_tile(*model)) * tiles_ > kMostImbalance * layer.size()) return;
-  std::vector<Layout::Cut> cuts = model->cuts();
-  for (Layout::Cut& cut : cuts) cut.dimension += leading;
-  offer(Layout::from_cuts(region, cuts, false));
+  if (double(model->fullest()) * tiles_ > kMostImbalance * layer.size()) return;
+  Layout::Recipe recipe = model->recipe();
+  recipe.replicated = false;
+  offer({region, tiles_, std::move(recipe)});
 }
 
 void Registry::settle_in_members(const Region& region, int free_rank) {
   if (!is_settled(region) && checked_size(region) && decide(region, false).model < 0)
-    offer(Layout::in_members(region, tiles_, free_rank));
+    offer(Layout::by_rule(region, tiles_, {CutRule::Kind::leading_first, free_rank}));
 }
 
 SharedLayout Registry::layout_of(const Region& region) {

@@ -13,7 +13,7 @@ namespace tessel::dense {
 /// the entries are part of a snapshot.
 class Registry {
  public:
-  /// How to make a region's layout. Only an offered one costs memory in proportion to T.
+  /// How to make a region's layout.
   struct Entry {
     Region region;
     bool in_order = false;

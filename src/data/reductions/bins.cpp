@@ -15,20 +15,34 @@ Bins::Bins(dense::SharedLayout layout)
                             dense::divide_up(layout_->box(tile).size(), kKeys));
     index_segments();
   }
-  count_ = first_bin(layout_->tiles());
+  count_ = first_bin(layout_->tiles(), keys_);
 }
 
 /// The second term grows with each tile that has a key, which makes room for its last, short bin.
-std::int64_t Bins::first_bin(TileId tile) const {
-  if (tile < std::ssize(first_bins_)) return first_bins_[tile];
-  const std::int64_t before = layout_->size_before(tile);
-  return before / kKeys + std::min<std::int64_t>(tile, before);
+std::int64_t Bins::first_bin(TileId tile, std::int64_t keys_before) const {
+  if (!first_bins_.empty()) return first_bins_[tile];
+  return keys_before / kKeys + std::min<std::int64_t>(tile, keys_before);
+}
+
+/// Goes down the layout, asking `is_left(cut, the first bin on its right)` at each node.
+Bins::Found Bins::find_tile(auto is_left) const {
+  dense::Layout::Node node(*layout_);
+  std::int64_t before = 0;
+  while (node.tiles() > 1) {
+    const dense::Cut& cut = node.cut();
+    std::int64_t on_left = cut.position - node.box().low[cut.dimension];
+    for (int d = 0; d < node.box().rank; ++d)
+      on_left *= d == cut.dimension ? 1 : node.box().extent(d);
+    const bool left = is_left(cut, first_bin(node.first() + cut.left_tiles, before + on_left));
+    if (!left) before += on_left;
+    node.descend(left);
+  }
+  return {node.first(), node.box(), first_bin(node.first(), before)};
 }
 
 Piece::Label Bins::label(std::int64_t bin) const {
-  const TileId tile = *std::ranges::partition_point(std::views::iota(0, layout_->tiles()),
-                                                    [&](int t) { return first_bin(t + 1) <= bin; });
-  return {.owner = tile, .block = std::int32_t(bin - first_bin(tile))};
+  const Found found = find_tile([&](const dense::Cut&, std::int64_t next) { return bin < next; });
+  return {.owner = found.tile, .block = std::int32_t(bin - found.first_bin)};
 }
 
 void Bins::find_stretches(const Piece::Label& bin, std::vector<Stretch>& stretches) const {
@@ -51,7 +65,7 @@ void Bins::index_segments() {
   for (TileId tile = 0; tile < layout_->tiles(); ++tile) {
     const dense::Box box = layout_->box(tile);
     if (box.empty()) continue;
-    std::int64_t located = first_bin(tile) * kKeys;
+    std::int64_t located = first_bins_[tile] * kKeys;
     if (layout_->is_ordered()) {
       segments_.push_back({all.offset_of(box.low) + box.size(), located - all.offset_of(box.low)});
       continue;
@@ -78,16 +92,14 @@ void Bins::index_segments() {
 
 void Bins::locate_by_layout(std::span<std::int64_t> keys) const {
   const dense::Box all = layout_->region().box();
-  dense::Box box = layout_->box(0);  // A key is often near the one before.
-  std::int64_t located = 0;
+  Found found{.box = {all.rank}};  // A key is often near the one before.
   for (std::int64_t& key : keys) {
     const dense::Point position = all.position_at(key);
-    if (!box.contains(position)) {
-      const TileId tile = layout_->owner(position);
-      box = layout_->box(tile);
-      located = first_bin(tile) * kKeys;
-    }
-    key = located + box.offset_of(position);
+    if (!found.box.contains(position))
+      found = find_tile([&](const dense::Cut& cut, std::int64_t) {
+        return position[cut.dimension] < cut.position;
+      });
+    key = found.first_bin * kKeys + found.box.offset_of(position);
   }
 }
 

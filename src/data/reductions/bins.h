@@ -40,14 +40,21 @@ class Bins {
 
  private:
   /// Up to so many tiles, tables spare searches of the layout.
-  static constexpr int kMostIndexedTiles = 1 << 11;
+  static constexpr int kMostIndexedTiles = dense::Layout::kGroups;
 
   /// The keys before `end`, and after the last segment's, are located by adding `shift`.
   struct Segment {
     std::int64_t end, shift;
   };
 
-  std::int64_t first_bin(TileId tile) const;
+  struct Found {
+    TileId tile;
+    dense::Box box;
+    std::int64_t first_bin = 0;
+  };
+
+  std::int64_t first_bin(TileId tile, std::int64_t keys_before) const;
+  Found find_tile(auto is_left) const;
   void index_segments();
   void locate_by_layout(std::span<std::int64_t> keys) const;
 

@@ -54,11 +54,7 @@ std::vector<Key> choose_splitters(Team& team, const EntryList& list, std::int64_
   for (const Run& run : list.runs())
     for (; next < run.end; next += stride) sample.push_back({run.row, list.columns()[next]});
 
-  std::vector<Key> all, splitters(team.size() - 1);
-  for (const Bytes& bytes : collectives::gather(team, std::as_bytes(std::span(sample)))) {
-    const auto* first = reinterpret_cast<const Key*>(bytes.data());
-    all.insert(all.end(), first, first + bytes.size() / sizeof(Key));
-  }
+  std::vector<Key> all = collectives::gather(team, sample), splitters(team.size() - 1);
   std::ranges::sort(all);
   for (std::size_t i = 0; i < splitters.size() && !all.empty(); ++i)
     splitters[i] = all[(i + 1) * all.size() / team.size()];

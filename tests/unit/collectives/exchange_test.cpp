@@ -124,10 +124,11 @@ TEST(Setup, BroadcastsGathersAndSums) {
       const auto bytes_of = [](int owner) { return contents(owner, 0, 0, owner * 7 % 11); };
       EXPECT_EQ(broadcast(team, root, bytes_of(rank)), bytes_of(root));
 
-      std::vector<Bytes> all;
-      for (int owner = 0; owner < size; ++owner) all.push_back(bytes_of(owner));
-      EXPECT_EQ(all_gather(team, bytes_of(rank)), all);
-      EXPECT_EQ(gather(team, bytes_of(rank)), rank == 0 ? all : std::vector<Bytes>());
+      Bytes all;
+      for (int owner = 0; owner < size; ++owner)
+        std::ranges::copy(bytes_of(owner), std::back_inserter(all));
+      EXPECT_EQ(concatenate(team, bytes_of(rank)), all);
+      EXPECT_EQ(gather(team, bytes_of(rank)), rank == 0 ? all : Bytes());
 
       EXPECT_EQ(sum_of_all(team, rank), size * (size - 1) / 2);
       const std::vector<std::int64_t> counts{1, rank}, sums{rank, rank * (rank - 1) / 2};

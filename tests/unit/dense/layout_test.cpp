@@ -36,21 +36,56 @@ TEST(Layout, EveryPositionIsInTheBoxOfItsOwnerAlone) {
     EXPECT_EQ(covered, region.size());
     EXPECT_TRUE(ordered || !layout->is_ordered());
     EXPECT_TRUE(Layout::in_order(region, layout->tiles()).is_ordered());
-    EXPECT_EQ(Layout::from_cuts(region, layout->cuts(), layout->is_replicated()), *layout);
-    if (layout->is_replicated()) continue;
-    EXPECT_EQ(Layout::from_departures(region, layout->tiles(), layout->departures()), *layout);
+    EXPECT_EQ(Layout(region, layout->tiles(), layout->recipe()), *layout);
   }
 }
 
+/// Beyond Layout::kGroups tiles most cuts are in no table, and the summary skips most nodes.
+TEST(Layout, OfManyTilesAgreesWithItselfAndWithWhatIsCarriedFromIt) {
+  Dice dice(3);
+  for (int trial = 0; trial < 40; ++trial) {
+    const int rank = dice(1, 3), tiles = dice(1025, 6000);
+    const std::int64_t longest = rank == 1 ? 30000 : rank == 2 ? 200 : 35;
+    const Region region = dice.region(rank, longest), other = dice.region(rank, longest);
+    const Layout model = Layout::by_rule(region, tiles, {CutRule::Kind(trial % 5), rank - 1});
+    for (const Layout& layout : {model, model.carried_to(other)}) {
+      const Box whole = layout.region().box();
+      std::int64_t covered = 0, fullest = 0;
+      bool ordered = true;
+      layout.for_each_overlap(whole, [&](TileId tile, const Box& box) {
+        ASSERT_EQ(box, layout.box(tile));
+        ASSERT_EQ(layout.owner(box.low), tile);
+        for (int d = 0; d < rank; ++d)
+          ASSERT_TRUE(layout.cuts(d) || box.extent(d) == whole.extent(d));
+        ordered &= whole.offset_of(box.low) == covered;
+        covered += box.size();
+        fullest = std::max(fullest, box.size());
+      });
+      EXPECT_EQ(covered, whole.size());
+      EXPECT_EQ(layout.fullest(), fullest);
+      EXPECT_TRUE(ordered || !layout.is_ordered());
+    }
+  }
+}
+
+TEST(Layout, OfABillionTilesIsMadeAndAskedAtOnce) {
+  const int tiles = 1'000'000'000;
+  Registry registry(tiles);
+  const SharedLayout grid = registry.layout_of(Region::of({40'000, 40'000, 12'500}));
+  EXPECT_LT(grid->fullest(), 1.3 * grid->region().size() / tiles);
+  const Point far{31'000, 17, 9'999};
+  EXPECT_TRUE(grid->box(grid->owner(far)).contains(far));
+}
+
 TEST(Layout, CanLieOnAFewEvenlySpacedTiles) {
-  const Layout layout = Layout::in_order(Region::of({11000}), 1000, 11);
+  const Layout layout = Layout::on_few(Region::of({11000}), 1000, 11);
   for (int tile = 0, owners = 0; tile < 1000; ++tile) {
     const bool is_owner = tile == owners * 1000 / 11;
     EXPECT_EQ(layout.box(tile).size(), is_owner ? 1000 : 0) << tile;
     owners += is_owner;
   }
   EXPECT_TRUE(layout.is_ordered());
-  EXPECT_LT(layout.departures().size(), 11 * 10);
+  EXPECT_LT(layout.recipe().chosen.size(), 11 * 10);
 }
 
 TEST(Layout, LargeGridsAreBalancedAndKeepTheirRows) {

@@ -6,6 +6,7 @@
 
 #include "base/types/values.h"
 #include "data/dense/transfer.h"
+#include "support/layouts.h"
 
 namespace tessel::dense::samples {
 
@@ -31,11 +32,11 @@ class Dice {
   SharedLayout layout(const Region& region, int tiles) {
     const auto anywhere = [&](const Box& box, int, int count) {
       const int d = (*this)(0, box.rank - 1);
-      return Layout::Cut{(*this)(box.low[d], box.high[d]), d, int((*this)(1, count - 1))};
+      return Cut{(*this)(box.low[d], box.high[d]), d, int((*this)(1, count - 1))};
     };
     const std::int64_t kind = (*this)(0, 6);
-    return std::make_shared<Layout>(kind < 3    ? Layout::balanced(region, tiles)
-                                    : kind < 5  ? Layout(region, tiles, anywhere)
+    return std::make_shared<Layout>(kind < 3   ? Layout::balanced(region, tiles)
+                                    : kind < 5 ? tessel::testing::layout_by(region, tiles, anywhere)
                                     : kind == 5 ? Layout::in_order(region, tiles)
                                                 : Layout::replicated(region, tiles));
   }

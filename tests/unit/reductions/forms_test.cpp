@@ -10,6 +10,7 @@
 #include "data/reductions/keyed.h"
 #include "data/reductions/whole.h"
 #include "digest.h"
+#include "support/layouts.h"
 #include "support/workers.h"
 
 namespace tessel::reductions {
@@ -32,11 +33,11 @@ void for_each_position(const Box& box, auto visit) {
 
 /// Cuts every dimension, anywhere, so that some tiles are empty.
 Layout ragged(const Region& region, int tiles) {
-  return Layout(region, tiles, [](const Box& box, int first, int count) {
+  return testing::layout_by(region, tiles, [](const Box& box, int first, int count) {
     const std::uint64_t dice = graft(first, count);
     const int d = dice % box.rank;
-    return Layout::Cut{box.low[d] + std::int64_t(dice / 8 % (box.extent(d) + 1)), d,
-                       int(1 + dice / 512 % (count - 1))};
+    return dense::Cut{box.low[d] + std::int64_t(dice / 8 % (box.extent(d) + 1)), d,
+                      int(1 + dice / 512 % (count - 1))};
   });
 }
 

@@ -29,7 +29,6 @@ TEST(Garbled, CutMessagesAreRefused) {
     std::vector<collectives::RoutedParcel> parcels;
     collectives::read_routed(message, 2, parcels);
   });
-  expect_only_whole({8, 42, 0}, [](Message message) { collectives::read_gathered(message, 2); });
   expect_only_whole({0, 0, 0x1'ffff'ffff, 42, 3}, [](Message message) {  // One listed offset.
     std::vector<scatter::Piece> pieces;
     scatter::PieceFormat{{1, 1}, {8}}.read(message, pieces);

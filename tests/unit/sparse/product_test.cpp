@@ -203,7 +203,7 @@ TEST(Product, GivesTheSameBitsThroughAggregators) {
         hash_of_products<double>({.workers = 2, .tiles = 16}, matrix, {});
     for (const Crew& crew : {Crew{.workers = 8, .tiles = 16, .machines = 2},
                              Crew{.workers = 7, .tiles = 16, .machines = 3},
-                             Crew{.workers = 8, .tiles = 16, .machines = 2, .shuffled = true}})
+                             Crew{.workers = 8, .tiles = 16, .machines = 2, .uneven = true}})
       EXPECT_EQ(hash_of_products<double>(crew, matrix, {}), expected);
   }
 }

@@ -24,21 +24,21 @@ namespace tessel::testing {
 
 struct Crew {
   int workers = 1;
-  int tiles = 0;          // 0 means one for each worker.
-  int machines = 1;       // Simulated, with only sockets between them.
-  bool shuffled = false;  // Deals ranks to machines in turn, not in runs.
-  int seconds = 120;      // After which the workers are killed and the test fails.
+  int tiles = 0;        // 0 means one for each worker.
+  int machines = 1;     // Simulated, with only sockets between them.
+  bool uneven = false;  // The first machine has all the workers that the others can spare.
+  int seconds = 120;    // After which the workers are killed and the test fails.
 
   transport::Placement placement() const {
-    if (!shuffled) return transport::Placement::even(workers, machines);
-    std::vector<int> machine_of(workers);
-    for (int rank = 0; rank < workers; ++rank) machine_of[rank] = rank % machines;
-    return transport::Placement(machine_of);
+    if (!uneven) return transport::Placement::even(workers, machines);
+    std::vector<int> workers_on(machines, 1);
+    workers_on[0] += workers - machines;
+    return transport::Placement(workers_on);
   }
 
   friend std::ostream& operator<<(std::ostream& out, const Crew& crew) {
     return out << crew.workers << " workers, " << std::max(crew.tiles, crew.workers) << " tiles, "
-               << crew.machines << (crew.shuffled ? " shuffled" : "") << " machines";
+               << crew.machines << (crew.uneven ? " uneven" : "") << " machines";
   }
 };
 
@@ -71,7 +71,7 @@ class Launch {
       : crew_(crew), placement_(crew.placement()), notes_(crew.workers) {
     for (int machine = 0; machine < placement_.machines(); ++machine)
       memories_.push_back(
-          transport::SharedMemory::create(placement_.ranks_on(machine).size(), crew.workers));
+          transport::SharedMemory::create(placement_.workers_on(machine), crew.workers));
   }
 
   /// Returns whether all workers passed. One that fails ends the others.

@@ -31,11 +31,12 @@ std::vector<std::byte> message(int from, int number) {
   return bytes;
 }
 
-TEST(Placement, NumbersMachinesByTheirLowestRanks) {
-  const Placement placement({7, 3, 7, 9, 3});
-  EXPECT_EQ(placement.machines(), 3);
-  EXPECT_EQ(placement.ranks_on(1), (std::vector{1, 4}));
-  EXPECT_EQ(placement.seat_of(2), 1);
+TEST(Placement, GivesEachMachineTheNextRanks) {
+  const Placement placement({2, 1, 3});
+  EXPECT_EQ(placement.workers(), 6);
+  EXPECT_EQ(placement.first_rank_on(2), 3);
+  for (int rank = 0; const int machine : {0, 0, 1, 2, 2, 2})
+    EXPECT_EQ(placement.machine_of(rank++), machine);
 }
 
 TEST(Endpoint, KeepsEachSendersOrderWithinATagAndCountsTheBytes) {

@@ -25,13 +25,10 @@ void start_heartbeat(Board::Vitals& vitals) {
 }
 
 transport::Placement placement_of(const WorkerOrder& order) {
-  std::vector<int> seat_of_rank;
-  int seat = 0;
-  for (const protocol::Roster::Row& row : order.rows) {
-    for (int i = 0; i < row.seats; ++i)
-      seat_of_rank.insert(seat_of_rank.end(), row.workers, seat++);
-  }
-  return transport::Placement(seat_of_rank);
+  std::vector<int> workers_on;
+  for (const protocol::Roster::Row& row : order.rows)
+    if (row.workers > 0) workers_on.insert(workers_on.end(), row.seats, row.workers);
+  return transport::Placement(workers_on);
 }
 
 /// To other machines a worker that exits looks like one that died, so it stays until it is killed.

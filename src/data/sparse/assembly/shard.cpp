@@ -171,8 +171,14 @@ std::vector<std::int64_t> interior_blocks(const Draft& home, const Nonzeros& non
 }  // namespace
 
 Shard build_shard(const Placement& placement, TileId tile, EntryList home, EntryList guests,
-                  const std::vector<std::int64_t>& cut, Slots& slots) {
+                  Slots& slots) {
   const std::optional<Side> side = home_of(placement.policy);
+  // Without a home side, the whole rows need slots on both sides too.
+  const std::size_t in_whole_rows = side ? 0 : home.size();
+  if (!side) {
+    home.append(guests);
+    guests = std::exchange(home, EntryList());
+  }
   const bool by_rows = side == Side::rows;
   Numbering rows = numbering_for(Side::rows, {&guests, by_rows ? nullptr : &home});
   Numbering columns = numbering_for(Side::columns, {&guests, by_rows ? &home : nullptr});
@@ -191,7 +197,7 @@ Shard build_shard(const Placement& placement, TileId tile, EntryList home, Entry
   const std::vector<Run> runs = side ? std::vector(guests.runs().begin(), guests.runs().end())
                                      : in_local_order(guests, placement.columns->region());
   for (const Run& run : runs)
-    (side || std::ranges::binary_search(cut, run.row) ? cut_rows : whole_rows)
+    (run.begin < in_whole_rows ? whole_rows : cut_rows)
         .lines.push_back({rows(run.row), std::uint32_t(run.size()), run.begin});
   Nonzeros of_guests = nonzeros_of(guests, Side::columns, columns);
   guests = EntryList();

@@ -29,9 +29,8 @@ struct Slots {
   scatter::Leaves rows, columns;
 };
 
-/// Files the entries of a tile's two bins. `cut` lists, in order, the rows that may have entries on
-/// other tiles too; it matters only to a placement without a home.
+/// Files the entries of a tile's two bins.
 Shard build_shard(const Placement& placement, TileId tile, EntryList home, EntryList guests,
-                  const std::vector<std::int64_t>& cut, Slots& slots);
+                  Slots& slots);
 
 }  // namespace tessel::sparse

@@ -1,9 +1,9 @@
 #include "data/sparse/placing/clusters.h"
 
 #include <array>
-#include <bit>
 #include <cmath>
 
+#include "data/sparse/placing/bisection.h"
 #include "data/sparse/placing/sample.h"
 
 namespace tessel::sparse {
@@ -13,7 +13,8 @@ using Run = EntryList::Run;
 
 /// The corners of a box around some of a row's nonzeros. Only three dimensions count.
 constexpr int kFeatures = 6;
-using Features = std::array<float, kFeatures>;
+using Features = dense::Point;
+static_assert(kFeatures <= dense::kMaxRank);
 
 Features features_of(std::span<const std::int64_t> columns, const dense::Box& region) {
   constexpr std::size_t kProbes = 6;
@@ -22,28 +23,53 @@ Features features_of(std::span<const std::int64_t> columns, const dense::Box& re
     const dense::Point point =
         region.position_at(columns[probe * (columns.size() - 1) / (kProbes - 1)]);
     for (int d = 0; d < kFeatures / 2; ++d) {
-      const auto at = float(point[d]);
-      features[2 * d] = probe == 0 ? at : std::min(features[2 * d], at);
-      features[2 * d + 1] = std::max(features[2 * d + 1], at);
+      features[2 * d] = probe == 0 ? point[d] : std::min(features[2 * d], point[d]);
+      features[2 * d + 1] = std::max(features[2 * d + 1], point[d]);
     }
   }
   return features;
 }
 
+/// Cuts at the median of the feature that varies most.
+dense::Cut median_cut(const dense::Box& box, int leaves,
+                      const std::function<Profile(int)>& profile_of) {
+  dense::Cut best{box.high[0], 0, leaves / 2};
+  std::int64_t widest = -1;
+  for (int f = 0; f < box.rank && !box.empty(); ++f) {
+    if (box.extent(f) < 2) continue;
+    const Profile profile = profile_of(f);
+    const std::int64_t spread = profile.position_for(0.85) - profile.position_for(0.15);
+    if (spread <= widest) continue;
+    widest = spread;
+    const std::int64_t median = profile.position_for(0.5);
+    best = {median, f,
+            std::clamp(int(std::lround(profile.share_below(median) * leaves)), 1, leaves - 1)};
+  }
+  return best;
+}
+
+/// A k-d tree over all possible features, whose leaves have equal shares of the `sample`.
+dense::Layout grow_tree(collectives::Team& team, const dense::Box& columns, int leaves,
+                        std::vector<Features> sample) {
+  dense::Region space{2 * std::min(columns.rank, kFeatures / 2)};
+  double volume = 1;
+  for (int f = 0; f < space.rank; ++f) {
+    space.ranges[f] = {0, columns.extent(f / 2), 1};
+    volume *= double(columns.extent(f / 2));
+  }
+  // The whole space weighs as much as one point, so that a box without any can still be cut.
+  const Bisection bisection{space.box(), leaves, 1, {1, 1 / volume}, median_cut};
+  return {space, leaves, {.model = space, .chosen = bisect(team, bisection, std::move(sample))}};
+}
+
 struct Item {
-  Features features;
+  std::array<float, kFeatures> features;
   std::uint32_t number = 0;
 };
 
-/// Those whose `feature` is below `limit` go left.
-struct Split {
-  int feature = 0;
-  float limit = 0;
-};
-
-/// Moves the lower half, by the feature that varies most, to the front.
-Split halve(std::span<Item> items) {
-  if (items.empty()) return {};
+/// Moves the lower half, by the feature that varies most, to the front, and so on in each half.
+void order(std::span<Item> items) {
+  if (items.size() <= 2) return;
   std::array<double, kFeatures> sums{}, squares{};
   const std::size_t stride = items.size() / 256 + 1;
   double count = 0;
@@ -59,28 +85,6 @@ Split halve(std::span<Item> items) {
   std::ranges::nth_element(items, middle, {}, [&](const Item& item) {
     return std::pair(item.features[widest], item.number);
   });
-  return {widest, middle->features[widest]};
-}
-
-/// A complete binary tree, in which node i has the children 2i and 2i + 1.
-void grow_tree(std::span<Item> items, std::size_t node, std::vector<Split>& tree) {
-  if (node >= tree.size()) return;
-  const Split split = tree[node] = halve(items);
-  const auto right = std::ranges::partition(
-      items, [&](const Item& item) { return item.features[split.feature] < split.limit; });
-  grow_tree(items.first(items.size() - right.size()), 2 * node, tree);
-  grow_tree(items.last(right.size()), 2 * node + 1, tree);
-}
-
-std::uint32_t leaf_of(const Features& features, const std::vector<Split>& tree) {
-  std::size_t node = 1;
-  while (node < tree.size()) node = 2 * node + (features[tree[node].feature] >= tree[node].limit);
-  return std::uint32_t(node - tree.size());
-}
-
-void order(std::span<Item> items) {
-  if (items.size() <= 2) return;
-  halve(items);
   order(items.first(items.size() / 2));
   order(items.subspan(items.size() / 2));
 }
@@ -89,13 +93,23 @@ void order(std::span<Item> items) {
 struct Piece {
   std::int64_t start;
   std::size_t size;
+  bool is_of_long_row;
 };
+
+/// The row of the last entry on any lower rank, or -1.
+std::int64_t row_before(collectives::Team& team, const Sorted& matrix) {
+  std::int64_t end = 0;
+  for (const EntryList& list : matrix.tiles)
+    if (!list.empty()) end = list.back().row + 1;
+  return collectives::combine_earlier(team, end, std::ranges::max) - 1;
+}
 
 /// Replaces this worker's count for each leaf by where those entries start, in a line of all
 /// entries by leaf and then by rank. Each worker counts off a few of the leaves.
 void place_in_line(collectives::Team& team, std::vector<std::int64_t>& counts) {
   struct Count {
-    int leaf, rank;
+    int leaf;
+    Rank rank;
     std::int64_t value;
   };
   std::vector<Count> own;
@@ -123,27 +137,26 @@ std::vector<Piece> line_up(collectives::Team& team, const Sorted& matrix) {
     return list.columns().subspan(begin, std::min(piece, run.end - begin));
   };
 
-  std::vector<Split> tree(tiles == 1 ? 1 : std::bit_ceil(std::clamp(4u * tiles, 512u, 4096u)));
-  std::vector<Item> sample = sample_entries<Item>(
-      matrix, 16 * tree.size(), [&](const EntryList& list, const Run& run, std::size_t i) {
-        return Item{features_of(piece_from(list, run, i - (i - run.begin) % piece), region)};
-      });
-  sample = assemble(team, std::move(sample));
-  for (std::uint32_t number = 0; Item & item : sample) item.number = number++;
-  if (team.rank() == 0) grow_tree(sample, 1, tree);
-  tree = announce(team, tree);
+  const int size = tiles == 1 || matrix.count == 0 ? 1 : std::clamp(4 * tiles, 512, 4096);
+  const auto describe = [&](const EntryList& list, const Run& run, std::size_t i) {
+    return features_of(piece_from(list, run, i - (i - run.begin) % piece), region);
+  };
+  const dense::Layout tree =
+      grow_tree(team, region, size, sample_entries<Features>(matrix, 16 * size, describe));
 
   std::vector<std::uint32_t> leaves;
   std::vector<Piece> pieces;
-  std::vector<std::int64_t> counts(tree.size());
-  for (const EntryList& list : matrix.tiles)
-    for (const Run& run : list.runs())
+  std::vector<std::int64_t> counts(size);
+  for (std::int64_t last_row = row_before(team, matrix); const EntryList& list : matrix.tiles)
+    for (const Run& run : list.runs()) {
+      const bool is_long = std::exchange(last_row, run.row) == run.row || run.size() >= piece;
       for (std::size_t begin = run.begin; begin < run.end; begin += piece) {
         const auto columns = piece_from(list, run, begin);
-        const std::uint32_t leaf = leaves.emplace_back(leaf_of(features_of(columns, region), tree));
-        pieces.push_back({counts[leaf], columns.size()});
+        const std::uint32_t leaf = leaves.emplace_back(tree.owner(features_of(columns, region)));
+        pieces.push_back({counts[leaf], columns.size(), is_long});
         counts[leaf] += columns.size();
       }
+    }
   place_in_line(team, counts);
   for (std::size_t i = 0; i < pieces.size(); ++i) pieces[i].start += counts[leaves[i]];
   return pieces;
@@ -152,17 +165,21 @@ std::vector<Piece> line_up(collectives::Team& team, const Sorted& matrix) {
 }  // namespace
 
 Bins cluster_rows(collectives::Team& team, const Sorted& matrix) {
-  Bins tiles;
-  tiles.reserve(matrix.held());
-  for (const auto& [start, size] : line_up(team, matrix))
-    tiles.insert(tiles.end(), size, start * team.tiles() / matrix.count);
-  return tiles;
+  Bins bins;
+  bins.reserve(matrix.held());
+  for (const auto& [start, size, is_of_long_row] : line_up(team, matrix))
+    bins.insert(bins.end(), size,
+                bin_of(start * team.tiles() / matrix.count, is_of_long_row ? kGuests : kHome));
+  return bins;
 }
 
 std::vector<Run> in_local_order(const EntryList& list, const dense::Region& columns) {
   std::vector<Item> items;
-  for (const dense::Box region = columns.box(); const Run& run : list.runs())
-    items.push_back({features_of(list.columns(run), region), std::uint32_t(items.size())});
+  for (const dense::Box region = columns.box(); const Run& run : list.runs()) {
+    Item item{.number = std::uint32_t(items.size())};
+    std::copy_n(features_of(list.columns(run), region).begin(), kFeatures, item.features.begin());
+    items.push_back(item);
+  }
   order(items);
   std::vector<Run> runs;
   runs.reserve(items.size());

@@ -5,12 +5,13 @@
 #include <cstdint>
 #include <vector>
 
-#include "data/sparse/sorted.h"
+#include "data/sparse/placing/homes.h"
 
 namespace tessel::sparse {
 
-/// A tile for each of this worker's entries. The tiles get equal counts, to within one piece of a
-/// row; only rows longer than `longest_whole_row` are cut. Collective.
+/// A bin for each of this worker's entries. The tiles get equal counts, to within one piece of a
+/// row. A row is at home where all of it goes; only the pieces of rows as long as
+/// `longest_whole_row` are guests. Collective.
 Bins cluster_rows(collectives::Team& team, const Sorted& matrix);
 
 /// The runs of `list`, with similar ones near one another.

@@ -68,7 +68,7 @@ Estimate estimate(Team& team, const Sorted& matrix, const std::array<SlotSample,
   const std::optional<Side> home = home_of(policy);
   Locator homes(*layouts[index(home.value_or(Side::rows))]);
   const auto tile_of = [&](Key key, std::size_t number) {
-    return home ? homes.owner(position_of(key, *home)) : TileId(clusters[number]);
+    return home ? homes.owner(position_of(key, *home)) : TileId(clusters[number] / kBinsPerTile);
   };
   for (const SlotSample& sample : samples)
     if (sample.side() != home)
@@ -146,10 +146,10 @@ SharedLayout on_few_owners(Team& team, const Sorted& matrix, Side side, const La
   const double work =
       (kSlotCost + kRemoteSlotCost) * counts.slots + kElementCost * double(spread.region().size());
   const int owners = int(std::ceil(std::sqrt(work / kMessageCost)));
-  if (2 * owners > tiles ||
+  if (2 * owners > std::min(tiles, Layout::kGroups) ||
       counts.messages < tiles * std::min<double>(2 * owners, kMostMessages / 2))
     return nullptr;
-  return std::make_shared<Layout>(Layout::in_order(spread.region(), tiles, owners));
+  return std::make_shared<Layout>(Layout::on_few(spread.region(), tiles, owners));
 }
 
 struct Choice {
@@ -220,7 +220,6 @@ Placement place(Team& team, const Sorted& matrix, dense::Registry& registry,
   } else {
     placement.bins =
         placement.estimates.empty() ? cluster_rows(team, matrix) : std::move(choice.clusters);
-    for (std::uint32_t& bin : placement.bins) bin = bin_of(bin, kGuests);
   }
   return placement;
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cstring>
 #include <vector>
 
 #include "comm/collectives/setup.h"
@@ -32,26 +31,6 @@ std::vector<Value> sample_entries(const Sorted& matrix, std::int64_t wanted, aut
     first += list.size();
   }
   return values;
-}
-
-/// Returns all workers' values on rank 0, and nothing elsewhere.
-template <class Value>
-std::vector<Value> assemble(collectives::Team& team, std::vector<Value> values) {
-  const std::vector<Bytes> gathered = collectives::gather(team, std::as_bytes(std::span(values)));
-  values.clear();
-  for (const Bytes& bytes : gathered) {
-    const auto* begin = reinterpret_cast<const Value*>(bytes.data());
-    values.insert(values.end(), begin, begin + bytes.size() / sizeof(Value));
-  }
-  return values;
-}
-
-/// Returns rank 0's values everywhere.
-template <class Value>
-std::vector<Value> announce(collectives::Team& team, const std::vector<Value>& values) {
-  const Bytes bytes = collectives::broadcast(team, 0, std::as_bytes(std::span(values)));
-  const auto* begin = reinterpret_cast<const Value*>(bytes.data());
-  return {begin, begin + bytes.size() / sizeof(Value)};
 }
 
 }  // namespace tessel::sparse

@@ -13,16 +13,6 @@ namespace {
 
 using collectives::Team;
 
-/// The rows that clustering may cut. There are at most a few for each tile.
-std::vector<std::int64_t> long_rows(Team& team, const Sorted& matrix) {
-  std::vector<std::int64_t> rows;
-  for (const EntryList& list : matrix.tiles)
-    for (const EntryList::Run& run : list.runs())
-      if (std::int64_t(run.size()) >= matrix.longest_whole_row(team.tiles()))
-        rows.push_back(run.row);
-  return collectives::concatenate(team, rows);
-}
-
 bool has_huge_entries(const Sorted& matrix) {
   const auto search = [&]<class Real>(Real huge) {
     return std::ranges::any_of(matrix.tiles, [&](const EntryList& list) {
@@ -84,8 +74,6 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
   Placement placement = place(team, matrix, registry, forced);
   policy_ = placement.policy;
   estimates_ = placement.estimates;
-  const std::vector<std::int64_t> cut =
-      home() ? std::vector<std::int64_t>() : long_rows(team, matrix);
   std::vector<EntryList> bins =
       ship(team, element_bytes_, std::move(matrix.tiles), std::move(placement.bins), kBinsPerTile);
 
@@ -94,7 +82,7 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
     Slots slots;
     shards_.push_back(build_shard(placement, team.own_tiles().begin + i,
                                   std::move(bins[bin_of(i, kHome)]),
-                                  std::move(bins[bin_of(i, kGuests)]), cut, slots));
+                                  std::move(bins[bin_of(i, kGuests)]), slots));
     rows.push_back(std::move(slots.rows));
     columns.push_back(std::move(slots.columns));
   }

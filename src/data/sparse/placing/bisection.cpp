@@ -1,0 +1,182 @@
+#include "data/sparse/placing/bisection.h"
+
+#include <numeric>
+#include <ranges>
+
+#include "base/radix_sort.h"
+#include "comm/collectives/setup.h"
+
+namespace tessel::sparse {
+namespace {
+
+using collectives::Team;
+using dense::Box;
+using dense::Cut;
+using dense::divide_up;
+using dense::Point;
+using Cuts = std::vector<dense::Layout::ChosenCut>;
+
+/// All workers cut the top of the tree together, from histograms with kSlices slices a dimension,
+/// until there are about kBranches branches. Each of those is then fitted by one worker. A branch
+/// has no fewer leaves than there are slices, so the slices' coarseness costs under a leaf.
+constexpr int kSlices = 64, kBranches = 16;
+
+struct Node {
+  Box box;
+  int first = 0, leaves = 0;
+  std::span<Point> points;  // Those that this worker has.
+};
+
+std::array<Node, 2> children_of(const Node& node, const Cut& cut) {
+  const auto right = std::ranges::partition(
+      node.points, [&](const Point& point) { return point[cut.dimension] < cut.position; });
+  std::array children{
+      Node{node.box, node.first, cut.left_tiles, {node.points.begin(), right.begin()}},
+      Node{node.box, node.first + cut.left_tiles, node.leaves - cut.left_tiles, right}};
+  children[0].box.high[cut.dimension] = children[1].box.low[cut.dimension] = cut.position;
+  return children;
+}
+
+std::int64_t slice_width(const Box& box, int dimension) {
+  return std::max<std::int64_t>(1, divide_up(box.extent(dimension), kSlices));
+}
+
+/// Cuts one level of the tree, in one round, and returns the next.
+std::vector<Node> cut_together(Team& team, const Bisection& bisection,
+                               const std::vector<Node>& level, Cuts& cuts) {
+  const int rank = bisection.box.rank;
+  std::vector<std::uint32_t> counts(level.size() * rank * kSlices);
+  const auto histogram = [&](std::size_t node, int d) {
+    return std::span(counts).subspan((node * rank + d) * kSlices, kSlices);
+  };
+  for (std::size_t i = 0; i < level.size(); ++i)
+    for (int d = 0; d < rank; ++d)
+      for (const std::int64_t width = slice_width(level[i].box, d);
+           const Point& at : level[i].points)
+        ++histogram(i, d)[(at[d] - level[i].box.low[d]) / width];
+  collectives::combine_each(team, std::span(counts), std::plus{});
+
+  std::vector<Node> next;
+  for (std::size_t i = 0; i < level.size(); ++i) {
+    const Node& node = level[i];
+    const Cut cut = bisection.choose(node.box, node.leaves, [&](int d) {
+      return Profile(node.box, d, bisection.weights, slice_width(node.box, d), histogram(i, d));
+    });
+    cuts.push_back({node.first, node.leaves, cut});
+    std::ranges::copy(children_of(node, cut), std::back_inserter(next));
+  }
+  return next;
+}
+
+void cut_alone(const Bisection& bisection, const Node& node, std::vector<Cut>& cuts) {
+  if (node.leaves <= bisection.most_uncut) return;
+  const Cut cut = bisection.choose(node.box, node.leaves, [&](int d) {
+    return Profile(node.box, d, bisection.weights, node.points);
+  });
+  cuts.push_back(cut);
+  for (const Node& child : children_of(node, cut)) cut_alone(bisection, child, cuts);
+}
+
+/// Says which nodes the cuts of `cut_alone` are of. Returns the first that is of none below this
+/// one.
+const Cut* replay(const Bisection& bisection, const Node& node, const Cut* next, Cuts& cuts) {
+  if (node.leaves <= bisection.most_uncut) return next;
+  cuts.push_back({node.first, node.leaves, *next});
+  for (const Node& child : children_of(node, *next++)) next = replay(bisection, child, next, cuts);
+  return next;
+}
+
+/// Sends each branch's points to one worker, and returns the cuts of this worker's branches.
+std::vector<Cut> cut_branches(Team& team, const Bisection& bisection,
+                              const std::vector<Node>& branches) {
+  const auto fitter_of = [&](const Node& branch) {
+    return Rank(std::int64_t{branch.first} * team.size() / bisection.leaves);
+  };
+  std::vector<collectives::Parcel> parcels;
+  for (const Node& branch : branches)
+    if (const auto bytes = std::as_bytes(branch.points); !bytes.empty())
+      parcels.push_back({fitter_of(branch), {bytes.begin(), bytes.end()}});
+  std::vector<Point> points;
+  for (const collectives::Parcel& parcel : all_to_all(team, std::move(parcels)))
+    std::ranges::copy(parcel.as<Point>(), std::back_inserter(points));
+
+  std::vector<Cut> cuts;
+  for (Node branch : branches) {
+    if (fitter_of(branch) != team.rank()) continue;
+    branch.points =
+        std::ranges::partition(points, [&](const Point& at) { return !branch.box.contains(at); });
+    cut_alone(bisection, branch, cuts);
+  }
+  return cuts;
+}
+
+double plane_of(const Box& box, int dimension) {
+  double positions = 1;
+  for (int d = 0; d < box.rank; ++d) positions *= d == dimension ? 1 : double(box.extent(d));
+  return positions;
+}
+
+}  // namespace
+
+Profile::Profile(const Box& box, int dimension, Weights weights, std::int64_t width,
+                 std::span<const std::uint32_t> counts)
+    : low_(box.low[dimension]),
+      high_(box.high[dimension]),
+      width_(width),
+      per_point_(weights.per_point),
+      per_plane_(weights.per_element * plane_of(box, dimension)),
+      before_(counts.size() + 1) {
+  std::partial_sum(counts.begin(), counts.end(), before_.begin() + 1);
+}
+
+Profile::Profile(const Box& box, int dimension, Weights weights, std::span<const Point> points)
+    : Profile(box, dimension, weights, 1, {}) {
+  if (high_ - low_ > std::ssize(points)) {
+    before_.clear();
+    for (const Point& point : points) coordinates_.push_back(point[dimension]);
+    radix_sort(coordinates_, std::identity());
+    return;
+  }
+  before_.resize(high_ - low_ + 1);
+  for (const Point& point : points) ++before_[point[dimension] - low_ + 1];
+  std::partial_sum(before_.begin(), before_.end(), before_.begin());
+}
+
+double Profile::below(std::int64_t position) const {
+  const std::int64_t points =
+      before_.empty() ? std::ranges::lower_bound(coordinates_, position) - coordinates_.begin()
+                      : before_[divide_up(position - low_, width_)];
+  return per_plane_ * double(position - low_) + per_point_ * double(points);
+}
+
+std::int64_t Profile::position_for(double share) const {
+  const auto share_of = [&](std::int64_t slices) { return share_below(low_ + slices * width_); };
+  const auto inside = std::views::iota(std::int64_t{1}, divide_up(high_ - low_, width_) - 1);
+  const std::int64_t above =
+      1 + (std::ranges::partition_point(inside, [&](auto n) { return share_of(n) < share; }) -
+           inside.begin());
+  const bool lower = above > 1 && share - share_of(above - 1) < share_of(above) - share;
+  return low_ + (above - lower) * width_;
+}
+
+Cuts bisect(Team& team, const Bisection& bisection, std::vector<Point> points) {
+  const int most_alone = std::max(kSlices, 3 * bisection.leaves / (2 * kBranches));
+  Cuts cuts;
+  std::vector<Node> branches, level{{bisection.box, 0, bisection.leaves, points}};
+  while (true) {
+    const auto is_branch = [&](const Node& node) { return node.leaves <= most_alone; };
+    std::ranges::copy_if(level, std::back_inserter(branches), is_branch);
+    std::erase_if(level, is_branch);
+    if (level.empty()) break;
+    level = cut_together(team, bisection, level, cuts);
+  }
+  std::ranges::sort(branches, {}, &Node::first);
+  const auto fitted = collectives::concatenate(team, cut_branches(team, bisection, branches));
+  for (const Cut* next = fitted.data(); const Node& branch : branches)
+    next = replay(bisection, {branch.box, branch.first, branch.leaves}, next, cuts);
+  std::ranges::sort(cuts, {},
+                    [](const auto& cut) { return std::pair<int, int>(cut.first, -cut.tiles); });
+  return cuts;
+}
+
+}  // namespace tessel::sparse

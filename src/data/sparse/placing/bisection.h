@@ -1,0 +1,58 @@
+// Recursive coordinate bisection: a k-d tree whose leaves have equal shares of some work, which is
+// known from a sample of points. No worker sees the whole sample, or fits the whole of a large
+// tree.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "comm/collectives/team.h"
+#include "data/dense/layout.h"
+
+namespace tessel::sparse {
+
+/// Work is `per_point` for each point of the sample, and `per_element` for each position.
+struct Weights {
+  double per_point = 0, per_element = 0;
+};
+
+/// How the work in a box is spread along one dimension, which has several positions.
+class Profile {
+ public:
+  /// From the points themselves.
+  Profile(const dense::Box& box, int dimension, Weights weights,
+          std::span<const dense::Point> points);
+  /// From their `counts` in slices of `width`, between which alone it can then be cut.
+  Profile(const dense::Box& box, int dimension, Weights weights, std::int64_t width,
+          std::span<const std::uint32_t> counts);
+
+  double share_below(std::int64_t position) const { return below(position) / below(high_); }
+  /// The position inside the box that has the nearest share below it.
+  std::int64_t position_for(double share) const;
+
+ private:
+  double below(std::int64_t position) const;
+
+  std::int64_t low_, high_, width_ = 1;
+  double per_point_, per_plane_;
+  std::vector<std::int64_t> coordinates_;  // Sorted; or if there are none,
+  std::vector<std::int64_t> before_;       // the number of points before each slice, and in all.
+};
+
+struct Bisection {
+  dense::Box box;
+  int leaves = 1;
+  /// Nodes with so few leaves are not cut.
+  int most_uncut = 1;
+  Weights weights;
+  std::function<dense::Cut(const dense::Box& box, int leaves,
+                           const std::function<Profile(int dimension)>& profile_of)>
+      choose;
+};
+
+/// Takes this worker's part of the sample. The cuts do not depend on who has which. Collective.
+std::vector<dense::Layout::ChosenCut> bisect(collectives::Team& team, const Bisection& bisection,
+                                             std::vector<dense::Point> points);
+
+}  // namespace tessel::sparse
