@@ -32,6 +32,7 @@ Start with [where the main job stands](the-main-job.md).
 | [What is saved, and when](what-is-saved-and-when.md) | All live state whatever the call graph; every loop; also by the clock |
 | [Rewritten files](rewritten-files.md) | A job may replace its own inputs, and still recovers exactly |
 | [Failure domains](failure-domains.md) | The second copy lies far away, and late holders lose no checkpoint |
+| [The end of a job](the-end-of-a-job.md) | The machines agree that it is over before the user is told |
 | [Machines that come back](newcomers.md) | A new epoch begins for them, but only if that makes the job safer |
 | [Strangers at the port](strangers-at-the-port.md) | TCP on our own authenticated sockets |
 | [Storage and meaning](storage-and-meaning.md) | Only the word `sparse` changes zero times NaN |

@@ -45,7 +45,7 @@ renamed code or `div`, or hold a job back where they used to skip. No limit or s
 
 **A second reading found that the check had itself been loosened.** After finding 13, `racks` weather was made to begin an epoch between two losses (45de6ac), which steps
 around the defect. So the clean runs from then on say nothing about a second loss. That change is undone. The same reading noted two more excuses in the referee: once a start from the archive is
-excused, the excuse lasts for the run; and only machines that record a save count as having seen it. They are not yet tightened.
+excused, the excuse lasts for the run; and only machines that record a save count as having seen it. Both have [since been tightened](the-end-of-a-job.md#the-referees-excuses).
 
 **Not covered:** 1,000 processes on the last commit; racks, second disks and a destroyed machine on separate machines; the archive, Slurm and ssh; pieces without a shared
 directory; `--accept-older` beside a job that is still paused; that a save by the clock comes on time; a slow processor as a planned fault.

@@ -64,4 +64,4 @@ Then seeds 10,000 to 30,000 were run once each: 9,457 on 532a1bc and 10,600 on a
 
 **All three differences were one bug**, on a heavily loaded machine: an empty fence file was left among the outputs, made 0.2 s *after* the job had ended. So a new epoch had begun, most likely because the other machines lost
 the coordinator before they heard of the end. No output was harmed, but a rank 0 that makes its own fence may publish, and could have put an earlier version of a file over the last.
-Now it looks for the submitter's mark of the end, before and after it makes its fence. That helps only where the machines share the job's directory.
+Now it looks for the submitter's mark of the end, before and after it makes its fence. That helps only where the machines share the job's directory; [the-end-of-a-job.md](the-end-of-a-job.md) mends the protocol itself.

@@ -105,6 +105,9 @@ std::string record_lacking(const JobTerms& job, const std::optional<Record>& rec
         now.witnessed.iteration);
   }
   if (!record) return now.watched ? "" : "no client has said whether the job has run before";
+  const auto is_halted = [&](const Candidate& one) { return one.promise->halted >= record->epoch; };
+  if (!now.watched && std::ranges::any_of(candidates, is_halted))
+    return "the job was ending when its coordinator was lost; attach with the same `tessel run`";
   // A minority's record may be stale, so nothing is said of its checkpoint.
   if (std::string lack = quorum_lacking(*record, fit, now); !lack.empty()) return lack;
   return tiles_lacking(job, checkpoint, candidates, now);
@@ -246,6 +249,9 @@ std::variant<Choice, Shortage> choose(const JobTerms& job, Candidates candidates
       choice.record.checkpoint = record->checkpoint;
       choice.record.configurations = record->configurations;
     }
+    Circumstances alone = now;
+    alone.watched = false;
+    choice.needs_client = start || !record_lacking(job, record, candidates, fit.all, alone).empty();
     choice.resumes = record || start;
     choice.sources = sources_of(choice.record.checkpoint, candidates);
   }

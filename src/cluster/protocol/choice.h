@@ -49,6 +49,7 @@ struct Choice {
   std::vector<Source> sources;
   bool accept_older = false;
   bool resumes = false;  // It is not the job's first epoch.
+  bool needs_client = false;  // The machines could not begin it on their own.
   std::string caveat;    // Something that the user should be told.
 };
 

@@ -37,6 +37,7 @@ class Conductor {
 
   const Roster& roster() const { return choice_.roster; }
   const CheckpointId& origin() const { return choice_.record.checkpoint; }
+  const Record& record() const { return replicator_.record(); }
   bool has_seat(const Peer& peer) const { return seat_of_.contains(peer); }
   bool is_holder(const Peer& peer) const {
     return has_seat(peer) && !roster().is_spare(seat_of(peer));

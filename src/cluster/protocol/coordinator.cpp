@@ -1,7 +1,5 @@
 #include "cluster/protocol/coordinator.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "base/overloaded.h"
@@ -40,8 +38,7 @@ const Conductor* Coordinator::conductor() const {
 }
 
 Claim Coordinator::claim() const {
-  const bool working =
-      conductor() || (std::holds_alternative<Ending>(phase_) && occasion_ == Occasion::recovery);
+  const bool working = conductor() || (is_over() && occasion_ == Occasion::recovery);
   return working ? Claim{true, furthest_saved_, epoch_.number, self_}
                  : Claim{false, 0, term_, self_};
 }
@@ -62,6 +59,9 @@ void Coordinator::receive(const Peer& from, Message message) {
         } else {
           post_.send(from, Call{claim()});
         }
+      },
+      [&](Agree& agreement) {
+        if (preparing() && agreement.epoch == epoch_) try_to_lead(*preparing(), true);
       },
       [&](Farewell&) {
         if (!ending()) return;
@@ -133,7 +133,8 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
     if (fault->kind == Fault::Kind::disk) follower.unfit = fault->describe(follower.profile.name);
   }
   if (preparing()) return hear(*preparing(), peer, std::move(message));
-  if (leading()) hear(*leading(), peer, std::move(message));
+  if (leading()) return hear(*leading(), peer, std::move(message));
+  if (halting()) hear(*halting(), peer, message);
 }
 
 void Coordinator::lost(const Peer& peer) {
@@ -149,6 +150,7 @@ void Coordinator::drop(const Peer& peer, const std::string& why) {
     preparing()->unanswered.erase(peer);
     preparing()->promises.erase(peer);
   }
+  if (halting()) halting()->unanswered.erase(peer);
   if (leading()) lose(*leading(), peer, "machine " + gone.mapped().profile.name + " " + why);
 }
 
@@ -207,7 +209,7 @@ Status Coordinator::status() const {
     status.reason = pause_->event.text;
     status.at_stake = pause_->event.at_stake;
   }
-  status.state = std::holds_alternative<Ending>(phase_)    ? "ending"
+  status.state = is_over() ? "ending"
                  : pause_                                  ? "paused"
                  : conductor() && conductor()->computing() ? "running"
                  : occasion_ <= Occasion::restart          ? "starting"
@@ -231,45 +233,6 @@ Status Coordinator::status() const {
   }
   std::ranges::sort(status.machines, natural_less, &Status::Machine::name);
   return status;
-}
-
-void Coordinator::stop() {
-  if (ending()) return dismiss();
-  if (Leading* phase = leading()) {
-    phase->stopping = true;
-    phase->conductor.stop();
-    if (!phase->conductor.stopped()) return;
-  }
-  std::string message = "the job was stopped with nothing saved";
-  if (const std::int64_t saved = audience_.saved(); saved > 0) {
-    // Only a running epoch can write to the archive.
-    const bool needs_these_disks = !job_.archive.empty() && saved > job_.archived.iteration &&
-                                   !(conductor() && conductor()->archived());
-    message = fmt::format(
-        "the job was stopped with iteration {} saved; the same command resumes it{}", saved,
-        needs_these_disks ? ", but the archive may lack it, so keep these machines" : "");
-  }
-  finish({.status = ExitStatus::try_later, .stopped = true, .message = std::move(message)});
-  if (audience_.empty()) dismiss();
-}
-
-void Coordinator::finish(Outcome outcome) {
-  audience_.broadcast(End{outcome});
-  phase_ = Ending{std::move(outcome)};
-  for (const auto& [peer, follower] : followers_) post_.send(peer, Halt{});
-}
-
-/// Waits for a client to come and hear how the job ended.
-void Coordinator::tick(Ending& phase) {
-  if (++phase.lingered >= (audience_.expects_one() ? ticks::long_linger : ticks::linger)) dismiss();
-}
-
-void Coordinator::dismiss() {
-  ending()->dismissed = true;
-  End end{ending()->outcome, true};
-  end.outcome.summary.clear();
-  for (const auto& [peer, follower] : followers_) stoppers_.insert(peer);
-  for (const Peer& peer : stoppers_) post_.send(peer, end);
 }
 
 void Coordinator::give_way(const Peer& successor) {

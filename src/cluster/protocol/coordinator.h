@@ -1,9 +1,12 @@
-// A coordinator is in one of three phases, with a file for each of the first two:
+// A coordinator is always in one of four phases:
 //
-//   Preparing --- a majority has promised, and the tiles are there ---> Leading
-//       ^  |                                                            |  |
-//       |  '-- paused too long, or stopped --> Ending <-- finished -----'  |
-//       '------------------- a holder failed or is slow, or newcomers ----'
+//   Preparing --> Leading --> Halting --> Ending
+//
+//   Preparing  gathers promises for an epoch (Paxos's first phase), until a majority has promised
+//              and the tiles are there. If that takes too long, or the user stops it, it ends.
+//   Leading    runs the epoch. If a holder fails or is slow, or for newcomers, it prepares again.
+//   Halting    makes sure that no machine will begin another epoch.
+//   Ending     tells the client how the job ended, and dismisses the nodes.
 //
 // Starting a job is the same as recovering it. A pause is a preparation that lacks something.
 #pragma once
@@ -82,6 +85,12 @@ class Coordinator {
     bool followers_changed = true;  // Since the newcomers were last reviewed.
     std::optional<Reseating> reseating;
   };
+  struct Halting {
+    Outcome outcome;
+    std::set<Peer> unanswered, holders;  // The latter are those that have not halted.
+    std::vector<std::pair<checkpoint::Configuration, int>> votes_lacking;
+    Ticks waited = 0;
+  };
   struct Ending {
     Outcome outcome;
     Ticks lingered = 0;
@@ -119,10 +128,14 @@ class Coordinator {
   // Each is null in the other phases.
   Preparing* preparing() { return std::get_if<Preparing>(&phase_); }
   Leading* leading() { return std::get_if<Leading>(&phase_); }
+  Halting* halting() { return std::get_if<Halting>(&phase_); }
   Ending* ending() { return std::get_if<Ending>(&phase_); }
   const Conductor* conductor() const;
+  bool is_over() const {
+    return std::holds_alternative<Halting>(phase_) || std::holds_alternative<Ending>(phase_);
+  }
 
-  // coordinator.cpp: followers and clients, in any phase, and the end.
+  // coordinator.cpp: followers and clients, in any phase.
   void enrol(const Peer& peer, Join join);
   void attach(const Peer& client, const Attach& attach);
   void hear(const Peer& peer, Follower& follower, Message message);
@@ -130,10 +143,6 @@ class Coordinator {
   void beat();
   Beat make_beat() const;
   void call_contacts();
-  void stop();
-  void finish(Outcome outcome);
-  void dismiss();
-  void tick(Ending& phase);
 
   // preparing.cpp
   void prepare();
@@ -143,7 +152,7 @@ class Coordinator {
   bool has_waited_enough(const Preparing& phase) const;
   Circumstances circumstances() const;
   int suspicion_of(const Follower& follower) const;
-  void try_to_lead(Preparing& phase);
+  void try_to_lead(Preparing& phase, bool client_agrees = false);
   bool pardon(const Preparing& phase);
   Ticks patience_before_pause(const Preparing& phase) const;
   void tend_pause(Preparing& phase);
@@ -165,6 +174,15 @@ class Coordinator {
   void fail(Fault::Kind kind, const std::string& what);
   void end_epoch(const std::string& what);
 
+  // ending.cpp
+  void stop();
+  void finish(Outcome outcome);
+  void hear(Halting& phase, const Peer& peer, const Message& message);
+  void tick(Halting& phase);
+  void announce(Outcome outcome);
+  void tick(Ending& phase);
+  void dismiss();
+
   // newcomers.cpp
   void admit_newcomers(Leading& phase);
   void review_newcomers(Leading& phase);
@@ -180,7 +198,7 @@ class Coordinator {
   Post& post_;
   const JobTerms job_;
   const Peer self_;
-  std::variant<Preparing, Leading, Ending> phase_;
+  std::variant<Preparing, Leading, Halting, Ending> phase_;
   Ticks now_ = 0;
 
   std::uint32_t term_;

@@ -109,7 +109,7 @@ void Machine::obey(Message message) {
   match(
       message, [&](const Beat& beat) { hear(beat); },
       [&](const Prepare& request) { member_.prepare(followed_.coordinator, request); },
-      [&](const Halt&) { member_.leave(); },
+      [&](const Halt& halt) { member_.halt(halt); },
       [&](const End& end) {
         member_.leave();
         ended_ = end.outcome;

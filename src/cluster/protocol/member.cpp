@@ -18,8 +18,15 @@ void Member::prepare(const Peer& coordinator, const Prepare& request) {
       hard_state_, once_written([this, request](Disk::Written written) {
         world_.post.send(coordinator_,
                          Promise{request.epoch, hard_state_.record, std::move(written.holdings),
-                                 current_, holder_, hard_state_.store});
+                                 current_, holder_, hard_state_.store, halted_});
       }));
+}
+
+void Member::halt(const Halt& halt) {
+  leave();
+  if (halt.epoch != hard_state_.promised || coordinator_.empty()) return;
+  halted_ = halt.epoch;
+  world_.post.send(coordinator_, Halted{});
 }
 
 void Member::leave() {

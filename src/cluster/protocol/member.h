@@ -31,6 +31,7 @@ class Member {
   // From the coordinator that the node follows.
   void prepare(const Peer& coordinator, const Prepare& request);
   Pulse answer(const Beat& beat);
+  void halt(const Halt& halt);
   /// Ends the epoch here. It cannot be taken up again.
   void leave();
 
@@ -89,6 +90,7 @@ class Member {
   Phase phase_ = Phase::outside;
   std::uint64_t visit_ = 0;        // Counts departures, to tell stale callbacks.
   bool current_, holder_ = false;  // As in `Promise`.
+  Epoch halted_;                   // Likewise.
   bool has_begun_ = false;
 
   std::optional<JobTerms> job_;

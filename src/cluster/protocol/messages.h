@@ -101,7 +101,8 @@ struct Promise {
       false;  // Its disk is not old: it was empty at the start, or has had a record since.
   bool holder = false;  // It is current and was a holder, so it knows of all that epoch's saves.
   StoreId store = 0;
-  TESSEL_FIELDS(epoch, record, holdings, current, holder, store)
+  Epoch halted;  // The last that it was told is the job's last, since the node started.
+  TESSEL_FIELDS(epoch, record, holdings, current, holder, store, halted)
 };
 
 // An epoch. Orders go down its tree, and reports come up, one from each child.
@@ -237,8 +238,12 @@ struct Finished {
   std::string summary;
   TESSEL_FIELDS(epoch, summary)
 };
-/// End your workers.
+/// End your workers. If you are in `epoch`, the job ends with it: answer with `Halted`.
 struct Halt {
+  Epoch epoch;
+  TESSEL_FIELDS(epoch)
+};
+struct Halted {
   TESSEL_NO_FIELDS
 };
 /// The job is over.
@@ -267,6 +272,11 @@ struct Logged {
   std::int64_t lines = 0;
   TESSEL_FIELDS(lines)
 };
+/// Asks a client whether it still follows the sender, whose epoch needs that. It answers in kind.
+struct Agree {
+  Epoch epoch;
+  TESSEL_FIELDS(epoch)
+};
 /// A client's answer to `End`.
 struct Farewell {
   TESSEL_NO_FIELDS
@@ -280,8 +290,8 @@ struct Ask {
 };
 
 using Message = std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, Echo, Prepare,
-                             Promise, Order, Locate, Report, Fault, Lines, Finished, Halt, End,
-                             Attach, Attached, Logged, Event, Farewell, Stop, Ask, Status>;
+                             Promise, Order, Locate, Report, Fault, Lines, Finished, Halt, Halted, End,
+                             Attach, Attached, Logged, Agree, Event, Farewell, Stop, Ask, Status>;
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.

@@ -70,7 +70,7 @@ int Coordinator::suspicion_of(const Follower& follower) const {
   return 3 * follower.suspicion + stragglers_.suspicion_of(follower.profile.peer, now_);
 }
 
-void Coordinator::try_to_lead(Preparing& phase) {
+void Coordinator::try_to_lead(Preparing& phase, bool client_agrees) {
   if (phase.resting || !has_waited_enough(phase)) return;
   std::vector<Candidate> candidates;
   for (const auto& [peer, promise] : phase.promises) {
@@ -78,7 +78,12 @@ void Coordinator::try_to_lead(Preparing& phase) {
     candidates.push_back({&follower.profile, &promise, follower.unfit, suspicion_of(follower)});
   }
   auto result = choose(job_, candidates, circumstances());
-  if (auto* choice = std::get_if<Choice>(&result)) return lead(std::move(*choice));
+  if (auto* choice = std::get_if<Choice>(&result)) {
+    if (!choice->needs_client || client_agrees) return lead(std::move(*choice));
+    // The client may have gone over to another coordinator since it was last heard.
+    phase.shortage = {};
+    return audience_.broadcast(Agree{epoch_});
+  }
   if (pardon(phase)) return try_to_lead(phase);
   phase.shortage = std::get<Shortage>(std::move(result));
   for (const auto& [peer, follower] : followers_) {

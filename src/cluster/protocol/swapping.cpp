@@ -70,8 +70,9 @@ bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, Stra
   const double iteration_s = phase.conductor.pace().iteration_s *
                              (slowness.resource == Resource::disk ? 1 : 1 - slowness.cost);
   const double swap_s = start_s + (iteration_ - audience_.saved()) * iteration_s;
+  // The gauges may overstate the cost several times, so a swap must promise twice its price.
   const bool ends_soon = job_.iterations >= iteration_ && job_.iterations > 0 &&
-                         (job_.iterations - iteration_) * slowness.cost < start_s * rate;
+                         (job_.iterations - iteration_) * slowness.cost < 2 * swap_s * rate;
   const char* obstacle =
       !job_.saves ? "Without checkpoints it cannot be replaced"
       : phase.conductor.is_holder(peer) && !can_do_without(follower)

@@ -116,6 +116,7 @@ void Watcher::hear(Message message) {
         if (beat.claim.working) handlers_.on_progress(beat.iteration, beat.saved);
       },
       [&](const Event& event) { pass_on(event); }, [&](Lines& lines) { pass_on(std::move(lines)); },
+      [&](const Agree& question) { post_.send(followed_.coordinator, question); },
       [&](const End& what) {
         if (what.dismissal) return;
         post_.send(followed_.coordinator, Farewell{});

@@ -22,6 +22,7 @@ class Clock {
   /// Actions that are due at the same time happen in the order of the calls.
   void after(Time delay, Action action) { agenda_.emplace(now_ + delay, std::move(action)); }
 
+  bool idle() const { return agenda_.empty(); }
   /// Moves on to the next action and does it.
   void step() {
     TESSEL_CHECK(!agenda_.empty(), "something is left to happen");

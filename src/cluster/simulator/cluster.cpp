@@ -97,6 +97,10 @@ void Client::hear(const protocol::Event& event) {
 void Client::end(const protocol::Outcome& outcome) {
   cluster_.note("END " + outcome.message);
   cluster_.outcome = outcome;
+  if (outcome.status == ExitStatus::done) {
+    cluster_.referee.told_finished();
+    return after(clock_.up_to(1s), [this] { kill(false); });
+  }
   // The mark in the job's directory sends away the nodes that have not heard.
   after(clock_.up_to(1s), [this] {
     cluster_.kill_nodes(false);
@@ -136,6 +140,7 @@ void Cluster::start_twin(int host) {
 
 void Cluster::start_client(protocol::Consent consent) {
   if (client && client->alive()) return;
+  referee.command_run();
   client = &clients_.emplace_back(*this, consent);
   note(client->peer() + " starts as the client");
 }
@@ -174,20 +179,25 @@ void Cluster::observe(const Process& from, const Peer& to, const Message& messag
                  std::holds_alternative<Logged>(message) || std::holds_alternative<Lines>(message);
   if (trace_ && !routine) note(fmt::format("    {} to {}: {}", from.peer(), to, describe(message)));
 
+  if (std::holds_alternative<Finished>(message) && on_finished) std::exchange(on_finished, {})();
   const auto* order = std::get_if<Order>(&message);
   if (!order) return;
   if (const auto* release = std::get_if<Release>(&order->what)) {
     referee.called_saved({order->epoch, release->gate.saved});
   } else if (const auto* adopt = std::get_if<Adopt>(&order->what)) {
     if (std::ssize(adopt->roster.seats) < adopt->roster.size()) return;  // The root sent all of it.
-    std::set<checkpoint::StoreId> stores;
+    std::vector<Referee::Participant> seats;
     holders_.clear();
-    for (int seat = 0; seat < adopt->roster.holders; ++seat) {
-      Node& holder = *static_cast<Node*>(network.find(adopt->roster.seats.at(seat).peer));
-      holders_.push_back(holder.host());
-      stores.insert(holder.machine.member().hard_state().store);
+    for (const auto& [number, seat] : adopt->roster.seats) {
+      Node& node = *static_cast<Node*>(network.find(seat.peer));
+      if (!adopt->roster.is_spare(number)) holders_.push_back(node.host());
+      const checkpoint::HardState& state = node.machine.member().hard_state();
+      seats.push_back({.store = state.store,
+                       .recorded = state.record ? state.record->checkpoint.iteration : 0,
+                       .has_taken_part = node.machine.member().job().has_value(),
+                       .has_old_disk = node.disk.is_old()});
     }
-    referee.epoch_proposed(*adopt, std::move(stores));
+    referee.epoch_proposed(*adopt, seats);
   } else if (const auto* accept = std::get_if<Accept>(&order->what)) {
     referee.reconfigured(accept->record);
   }

@@ -90,6 +90,8 @@ class Cluster {
   std::deque<Host> hosts;
   Client* client = nullptr;
 
+  Action on_finished;  // Called once, when rank 0 says that it has finished.
+
   // The job's directory.
   std::vector<std::string> log;
   protocol::Witness witnessed;

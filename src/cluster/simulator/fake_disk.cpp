@@ -67,6 +67,8 @@ void FakeDisk::write_hard_state(const checkpoint::HardState& hard_state, OnWritt
   if (commits) referee_.record_begun(record->checkpoint);
   in_order(
       [this, hard_state, commits] {
+        if (hard_state.record && hard_state.record->epoch == hard_state.promised)
+          drive_.old = false;
         drive_.platter.hard_state = hard_state;
         if (commits) referee_.record_synced(hard_state.store, hard_state.record->checkpoint);
       },

@@ -43,6 +43,7 @@ class Archive {
 struct Drive {
   Platter platter;
   bool full = false;
+  bool old = false;  // It was rolled back, and has been given no record since.
   Time latency{};
   int slowdown = 1;
 };
@@ -61,6 +62,7 @@ class FakeDisk final : public protocol::Disk {
   /// Overwrites the older of the copy's two images, and says whether that could be done.
   void write_image(TileRun tiles, Image image, std::function<void(bool)> then);
   const Image* read_image(const CheckpointId& checkpoint, TileRun tiles) const;
+  bool is_old() const { return drive_.old; }
   bool busy() const { return pending_ > 0; }
 
  private:

@@ -71,6 +71,20 @@ void Mischief::lasting_fault() {
   }
 }
 
+void Mischief::sudden_fault() {
+  const int host = pick_host();
+  switch (clock_.below(4)) {
+    case 0:
+      return kill_node(host);
+    case 1:
+      return freeze_node(host);
+    case 2:
+      return cut({host}, all_but(host), true);
+    default:
+      return divide();
+  }
+}
+
 void Mischief::slow_down() { cluster_.slow_down(pick_host(), any_resource()); }
 
 std::vector<int> Mischief::pick_domain() {
@@ -213,7 +227,7 @@ void Mischief::spoil_disk(int host) {
   bool rolls_back = host < std::ssize(backups_) && clock_.one_in(2);
   say(rolls_back ? "restores an old disk" : "erases the disk", host);
   platter = rolls_back ? backups_[host] : Platter{};
-  if (rolls_back) cluster_.referee.excuse_forgetting();
+  cluster_.hosts[host].drive.old = rolls_back;
   later([=, this] { cluster_.start_node(host); });
 }
 

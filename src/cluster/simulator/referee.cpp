@@ -39,35 +39,45 @@ Referee::Referee(Program program, int processes) : program_(program), processes_
   answer_ = std::to_string(Program::step(values));
 }
 
-void Referee::epoch_proposed(const protocol::Adopt& adopt, std::set<checkpoint::StoreId> holders) {
+void Referee::epoch_proposed(const protocol::Adopt& adopt, std::span<const Participant> seats) {
+  if (epochs_.contains(adopt.roster.epoch)) return;
   int workers = 0;
   for (const auto& [number, seat] : adopt.roster.seats)
     workers += adopt.roster.ranks_of(number).size();
   require(workers == processes_, "an epoch has {} of the {} processes", workers, processes_);
 
-  // An even split is decided by a client, and then only what it was told must survive.
-  std::vector<std::vector<checkpoint::StoreId>> configurations;
-  for (const checkpoint::Configuration& configuration : adopt.record.configurations)
-    configurations.push_back(configuration.voters());
-  for (const auto& configuration : configurations) {
-    auto seated = [&](auto store) { return std::ranges::count(configurations.back(), store) > 0; };
-    if (2 * std::ranges::count_if(configuration, seated) == std::ssize(configuration))
-      forgetful_ = true;
-  }
-  // So it is if strangers start afresh or from the archive, and none of them has seen a save.
-  if (first_configuration_.empty()) first_configuration_ = configurations.back();
-  auto saw_a_save = [&](auto store) { return saw_a_save_.contains(store); };
-  if (configurations.size() == 1 && std::ranges::none_of(configurations.back(), saw_a_save)) {
-    auto knows = [&](auto store) { return std::ranges::count(first_configuration_, store) > 0; };
-    if (adopt.record.checkpoint.iteration == 0)
-      forgetful_ |= !std::ranges::all_of(configurations.back(), knows);
-    else
-      forgetful_ |= adopt.record.checkpoint == adopt.job.archived;
-  }
-  epochs_.try_emplace(adopt.roster.epoch,
-                      EpochFacts{.holders = std::move(holders),
-                                 .configurations = {adopt.record.configurations.back()},
-                                 .origin = adopt.record.checkpoint.iteration});
+  EpochFacts& epoch = epochs_[adopt.roster.epoch];
+  for (const Participant& holder : seats.first(adopt.roster.holders))
+    epoch.holders.insert(holder.store);
+  epoch.configurations = {adopt.record.configurations.back()};
+  epoch.origin = adopt.record.checkpoint.iteration;
+  epoch.owes_at_most = excuse_of(adopt, seats);
+}
+
+/// The cases are those of "What is assumed" in docs/guarantees.md.
+std::optional<std::int64_t> Referee::excuse_of(const protocol::Adopt& adopt,
+                                               std::span<const Participant> seats) const {
+  const checkpoint::Record& record = adopt.record;
+  const auto is_split_evenly = [&](const checkpoint::Configuration& voters) {
+    const auto votes = [&](const Participant& one) { return voters.contains(one.store); };
+    return 2 * std::size_t(std::ranges::count_if(seats, votes)) == voters.size();
+  };
+  if (may_go_back_ || std::ranges::any_of(record.configurations, is_split_evenly)) return 0;
+
+  const bool starts_anew =
+      record.configurations.size() == 1 &&
+      (record.checkpoint.iteration == 0 || record.checkpoint == adopt.job.archived) &&
+      std::ranges::none_of(seats, &Participant::has_taken_part);
+  if (!starts_anew && std::ranges::none_of(seats, &Participant::has_old_disk)) return std::nullopt;
+  return std::ranges::max(seats, {}, &Participant::recorded).recorded;
+}
+
+/// How much of what `earlier` has saved `later` must keep.
+std::int64_t Referee::owed(Epoch earlier, Epoch later) const {
+  std::int64_t iteration = epochs_.at(earlier).saved;
+  for (auto at = epochs_.upper_bound(earlier); at != epochs_.upper_bound(later); ++at)
+    iteration = std::min(iteration, at->second.owes_at_most.value_or(iteration));
+  return iteration;
 }
 
 void Referee::reconfigured(const checkpoint::Record& record) {
@@ -117,22 +127,25 @@ void Referee::called_saved(const CheckpointId& checkpoint) {
   require(is_recorded(checkpoint),
           "iteration {} was called saved before every holder and a majority had its record",
           checkpoint.iteration);
+  epoch.saved = checkpoint.iteration;
   for (auto later = epochs_.upper_bound(checkpoint.epoch); later != epochs_.end(); ++later) {
-    require(forgetful_ || later->second.saved < 0 || later->second.origin >= checkpoint.iteration,
+    require(later->second.saved < 0 || later->second.origin >= owed(checkpoint.epoch, later->first),
             "epoch {} saved iteration {} after a later epoch had resumed from {}",
             checkpoint.epoch.number, checkpoint.iteration, later->second.origin);
   }
-  epoch.saved = checkpoint.iteration;
-  saw_a_save_.insert(recorders_[checkpoint].begin(), recorders_[checkpoint].end());
-  if (checkpoint.iteration > latest_saved_.iteration) latest_saved_ = checkpoint;
+  latest_saved_ = std::max(latest_saved_, checkpoint.iteration);
   saving_epoch_ = std::max(saving_epoch_, checkpoint.epoch);
 }
 
 void Referee::workers_started(Epoch epoch, const CheckpointId& from) {
+  require(!told_finished_ || epoch <= begun_epoch_,
+          "epoch {} began after the user had been told that the job had finished", epoch.number);
   begun_epoch_ = std::max(begun_epoch_, epoch);
-  require(forgetful_ || latest_saved_.epoch >= epoch || from.iteration >= latest_saved_.iteration,
-          "epoch {} resumed from iteration {} although {} was saved", epoch.number, from.iteration,
-          latest_saved_.iteration);
+  for (auto earlier = epochs_.begin(); earlier->first < epoch; ++earlier) {
+    require(from.iteration >= owed(earlier->first, epoch),
+            "epoch {} resumed from iteration {} although {} was saved", epoch.number,
+            from.iteration, earlier->second.saved);
+  }
 }
 
 void Referee::computed(Epoch epoch, std::int64_t iteration) const {
@@ -146,7 +159,7 @@ void Referee::computed(Epoch epoch, std::int64_t iteration) const {
 void Referee::told(const protocol::Event& event) {
   using Kind = protocol::Event::Kind;
   if (event.kind == Kind::saved) {
-    require(event.iteration <= latest_saved_.iteration ||
+    require(event.iteration <= latest_saved_ ||
                 std::ranges::any_of(recorders_,
                                     [&](auto& entry) {
                                       return entry.first.iteration == event.iteration &&

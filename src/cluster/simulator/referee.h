@@ -3,6 +3,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <stdexcept>
 
 #include "cluster/protocol/messages.h"
@@ -37,9 +38,16 @@ class Referee {
  public:
   Referee(Program program, int processes);
 
+  /// The truth about a machine that has a seat.
+  struct Participant {
+    checkpoint::StoreId store = 0;
+    std::int64_t recorded = 0;    // The iteration that its record names.
+    bool has_taken_part = false;  // In an epoch, since its node started.
+    bool has_old_disk = false;    // It was rolled back, and has synced no record since.
+  };
+
   // What the hosts do.
-  /// `holders` are the stores of the machines that hold tiles.
-  void epoch_proposed(const protocol::Adopt& adopt, std::set<checkpoint::StoreId> holders);
+  void epoch_proposed(const protocol::Adopt& adopt, std::span<const Participant> seats);
   void reconfigured(const checkpoint::Record& record);
   void copy_synced(int host, const CheckpointId& checkpoint, TileRun tiles);
   void record_begun(const CheckpointId& checkpoint) const;
@@ -52,10 +60,12 @@ class Referee {
   void told(const protocol::Event& event);
   void finished(const std::string& answer, const std::vector<std::string>& log) const;
 
-  /// From now on only what a client was told need survive: see docs/guarantees.md.
-  void excuse_forgetting() { forgetful_ = true; }
+  /// From then on no epoch may begin, until the user runs the command again.
+  void told_finished() { told_finished_ = true; }
+  void command_run() { told_finished_ = false; }
   /// The user has given up the last checkpoint, so the job may go back, once.
-  void excuse_going_back() { forgetful_ = may_go_back_ = true; }
+  void excuse_going_back() { may_go_back_ = true; }
+
   /// The latest epoch that has saved something.
   Epoch saving_epoch() const { return saving_epoch_; }
   /// The latest that has started workers.
@@ -68,7 +78,13 @@ class Referee {
     std::vector<checkpoint::Configuration> configurations;  // The last that were proposed.
     std::int64_t saved = -1, origin = 0;
     std::uint32_t revision = 0;
+    /// If it has an excuse: it may forget earlier epochs' saves beyond this iteration, unless a
+    /// client has heard of them. The excuse does not cover its own saves, or any later ones.
+    std::optional<std::int64_t> owes_at_most;
   };
+  std::optional<std::int64_t> excuse_of(const protocol::Adopt& adopt,
+                                        std::span<const Participant> seats) const;
+  std::int64_t owed(Epoch earlier, Epoch later) const;
   /// Whether all holders, and a majority of the voters, have its record or a later one.
   bool is_recorded(const CheckpointId& checkpoint) const;
   void require_two_copies(const CheckpointId& checkpoint, const char* deed) const;
@@ -81,12 +97,9 @@ class Referee {
   std::map<Epoch, EpochFacts> epochs_;
   std::map<CheckpointId, std::vector<std::set<int>>> holders_;  // By tile.
   std::map<CheckpointId, std::set<checkpoint::StoreId>> recorders_;
-  std::vector<checkpoint::StoreId> first_configuration_;
-  std::set<checkpoint::StoreId> saw_a_save_;
-  CheckpointId latest_saved_;
   Epoch saving_epoch_, begun_epoch_;
-  std::int64_t told_saved_ = 0;
-  bool forgetful_ = false, may_go_back_ = false;
+  std::int64_t latest_saved_ = 0, told_saved_ = 0;
+  bool may_go_back_ = false, told_finished_ = false;
 };
 
 }  // namespace tessel::simulator

@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 using EventKind = protocol::Event::Kind;
 
-enum class Kind { lasting, stormy, reckless, divided, muted, slow, shaken, late, moved, racks };
+enum class Kind { lasting, stormy, reckless, divided, muted, slow, shaken, late, moved, racks, dusk };
 
 bool loses_domains(Kind kind) { return kind == Kind::shaken || kind == Kind::racks; }
 
@@ -94,11 +94,15 @@ class Schedule {
     if (kind_ == Kind::slow) play_straggler();
     if (kind_ == Kind::shaken) play_loss_of_a_domain();
     if (kind_ == Kind::racks) play_domains_in_turn();
+    if (kind_ == Kind::dusk) play_faults_at_the_end();
     if (kind_ == Kind::late) play_late_restart();
     if (kind_ == Kind::moved) play_move();
     if (kind_ == Kind::reckless && !finished()) play_giving_up();
     if (!finished()) throw Violation("the job did not finish");
     cluster_.referee.finished(cluster_.outcome->summary, cluster_.log);
+    // The nodes may not share the job's directory, so nothing sends away those that missed the end.
+    mischief_.relent();
+    for (const Time end = clock_.now() + 8s; clock_.now() < end && !clock_.idle();) clock_.step();
   }
 
   /// Racks, if there are any, are uneven, have up to a third of the hosts, and ignore their names.
@@ -150,6 +154,17 @@ class Schedule {
       await([&] { return cluster_.all_are_listed(); }, "the machines that came back");
       if (cluster_.events[EventKind::paused] > 0) throw Violation("the job paused with spares");
     }
+    play_calm();
+  }
+
+  void play_faults_at_the_end() {
+    cluster_.on_finished = [this] {
+      clock_.after(clock_.up_to(6 * shape_.network_latency), [this] {
+        for (int faults = 1 + clock_.below(2); faults > 0; --faults) mischief_.sudden_fault();
+      });
+    };
+    while (cluster_.on_finished) run_for(100ms);
+    run_for(14s);
     play_calm();
   }
 
@@ -257,7 +272,7 @@ Verdict run_schedule(std::uint64_t seed, std::ostream* trace) {
   const Verdict first = Schedule(seed, kind, trace).run();
   const std::map<std::uint64_t, Kind> seconds{
       {3, Kind::divided}, {13, Kind::muted}, {5, Kind::slow}, {15, Kind::shaken},
-      {7, Kind::late},    {17, Kind::moved}, {9, Kind::racks}};
+      {7, Kind::late},    {17, Kind::moved}, {9, Kind::racks}, {19, Kind::dusk}};
   if (!first.violation.empty() || !seconds.contains(seed % 20)) return first;
   Verdict second = Schedule(seed, seconds.at(seed % 20), trace).run();
   second.finished &= first.finished;

@@ -6,7 +6,7 @@
 //   reckless   the same, but disks are lost faster than copies are made; the job may pause, and
 //              must then finish after `--accept-older`
 //
-// Seven seeds in twenty then play a second schedule, of a kind that those reach too seldom or
+// Four seeds in ten then play a second schedule, of a kind that those reach too seldom or
 // never:
 //
 //   divided    the network splits so that either side could go on, if it did not need a majority
@@ -14,6 +14,7 @@
 //   slow       one machine is slow for good; a spare must take over without a failure
 //   shaken     a rack or a third of the machines is lost for good; it must finish without a pause
 //   racks      such domains are lost in turn, each once the last is back; it must never pause
+//   dusk       machines are lost just as the job ends; no epoch may begin once the user knows
 //   late       all restarts with `--accept-older`, some machines late; nothing may be lost
 //   moved      the job is stopped and all disks are erased; it must go on from its archive
 //

@@ -1,0 +1,91 @@
+// A coordinator at the end of a job.
+//
+// Machines that lose their coordinator take that for a failure, and begin another epoch. After the
+// user has been told that the job is over, that would write the outputs again. So the coordinator
+// first halts the holders and a majority of the voters, and only then tells the client. A halted
+// machine takes part in a later epoch only if a client agrees, which one that has heard the end
+// does not.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/protocol/coordinator.h"
+#include "cluster/protocol/timing.h"
+
+namespace tessel::protocol {
+
+void Coordinator::stop() {
+  if (ending()) return dismiss();
+  if (halting()) return;
+  if (Leading* phase = leading()) {
+    phase->stopping = true;
+    phase->conductor.stop();
+    if (!phase->conductor.stopped()) return;
+  }
+  std::string message = "the job was stopped with nothing saved";
+  if (const std::int64_t saved = audience_.saved(); saved > 0) {
+    // Only a running epoch can write to the archive.
+    const bool needs_these_disks = !job_.archive.empty() && saved > job_.archived.iteration &&
+                                   !(conductor() && conductor()->archived());
+    message = fmt::format(
+        "the job was stopped with iteration {} saved; the same command resumes it{}", saved,
+        needs_these_disks ? ", but the archive may lack it, so keep these machines" : "");
+  }
+  finish({.status = ExitStatus::try_later, .stopped = true, .message = std::move(message)});
+}
+
+void Coordinator::finish(Outcome outcome) {
+  const bool may_be_resumed = conductor() && job_.saves;
+  for (const auto& [peer, follower] : followers_)
+    post_.send(peer, Halt{may_be_resumed ? epoch_ : Epoch{}});
+  if (!may_be_resumed) return announce(std::move(outcome));
+
+  Halting phase{std::move(outcome)};
+  for (const auto& [peer, follower] : followers_) {
+    if (conductor()->has_seat(peer)) phase.unanswered.insert(peer);
+    if (conductor()->is_holder(peer)) phase.holders.insert(peer);
+  }
+  for (const checkpoint::Configuration& voters : conductor()->record().configurations)
+    phase.votes_lacking.emplace_back(voters, voters.size() / 2 + 1);
+  phase_ = std::move(phase);
+}
+
+void Coordinator::hear(Halting& phase, const Peer& peer, const Message& message) {
+  if (!std::holds_alternative<Halted>(message) || phase.unanswered.erase(peer) == 0) return;
+  phase.holders.erase(peer);
+  for (auto& [voters, count] : phase.votes_lacking)
+    count -= voters.contains(followers_.at(peer).profile.store);
+  std::erase_if(phase.votes_lacking, [](const auto& lack) { return lack.second == 0; });
+  if (phase.holders.empty() && phase.votes_lacking.empty()) announce(std::move(phase.outcome));
+}
+
+/// If too few have halted, the job has not finished. Any other end stands, since nothing is
+/// expected of its outputs.
+void Coordinator::tick(Halting& phase) {
+  if (!phase.unanswered.empty() && ++phase.waited < ticks::silence) return;
+  if (phase.outcome.status != ExitStatus::done) return announce(std::move(phase.outcome));
+  audience_.tell({Event::Kind::failed, iteration_, "a machine was lost as the job finished"});
+  phase_ = Preparing{};
+  prepare();
+}
+
+void Coordinator::announce(Outcome outcome) {
+  audience_.broadcast(End{outcome});
+  phase_ = Ending{std::move(outcome)};
+  if (ending()->outcome.stopped && audience_.empty()) dismiss();
+}
+
+/// Waits for a client to come and hear how the job ended.
+void Coordinator::tick(Ending& phase) {
+  if (++phase.lingered >= (audience_.expects_one() ? ticks::long_linger : ticks::linger)) dismiss();
+}
+
+void Coordinator::dismiss() {
+  ending()->dismissed = true;
+  End end{ending()->outcome, true};
+  end.outcome.summary.clear();
+  for (const auto& [peer, follower] : followers_) stoppers_.insert(peer);
+  for (const Peer& peer : stoppers_) post_.send(peer, end);
+}
+
+}  // namespace tessel::protocol
