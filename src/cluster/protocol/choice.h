@@ -48,9 +48,9 @@ struct Choice {
   Record record;
   std::vector<Source> sources;
   bool accept_older = false;
-  bool resumes = false;  // It is not the job's first epoch.
+  bool resumes = false;       // It is not the job's first epoch.
   bool needs_client = false;  // The machines could not begin it on their own.
-  std::string caveat;    // Something that the user should be told.
+  std::string caveat;         // Something that the user should be told.
 };
 
 /// A sentence that says what is lacking and what to do.

@@ -209,7 +209,7 @@ Status Coordinator::status() const {
     status.reason = pause_->event.text;
     status.at_stake = pause_->event.at_stake;
   }
-  status.state = is_over() ? "ending"
+  status.state = is_over()                                 ? "ending"
                  : pause_                                  ? "paused"
                  : conductor() && conductor()->computing() ? "running"
                  : occasion_ <= Occasion::restart          ? "starting"

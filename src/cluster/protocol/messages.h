@@ -289,9 +289,10 @@ struct Ask {
   TESSEL_NO_FIELDS
 };
 
-using Message = std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, Echo, Prepare,
-                             Promise, Order, Locate, Report, Fault, Lines, Finished, Halt, Halted, End,
-                             Attach, Attached, Logged, Agree, Event, Farewell, Stop, Ask, Status>;
+using Message =
+    std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, Echo, Prepare, Promise,
+                 Order, Locate, Report, Fault, Lines, Finished, Halt, Halted, End, Attach, Attached,
+                 Logged, Agree, Event, Farewell, Stop, Ask, Status>;
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.

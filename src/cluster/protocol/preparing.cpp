@@ -107,8 +107,9 @@ Coordinator::Ticks Coordinator::patience_before_pause(const Preparing& phase) co
   const bool more_may_come = std::ssize(followers_) < arrivals_.expected;
   if (more_may_come && occasion_ == Occasion::first_start)
     return ticks::before_first_pause(job_.pause_limit_s);
-  // A node that follows but has not yet promised may only have a slow disk.
-  return more_may_come || phase.shortage.minority || !phase.unanswered.empty()
+  // A node that follows but has not yet promised may only have a slow disk, and a client that has
+  // gone silent may be back as soon as TCP sends again.
+  return more_may_come || phase.shortage.minority || !phase.unanswered.empty() || audience_.empty()
              ? ticks::before_unsure_pause
              : ticks::before_pause;
 }

@@ -10,7 +10,19 @@ namespace {
 using namespace std::chrono_literals;
 using EventKind = protocol::Event::Kind;
 
-enum class Kind { lasting, stormy, reckless, divided, muted, slow, shaken, late, moved, racks, dusk };
+enum class Kind {
+  lasting,
+  stormy,
+  reckless,
+  divided,
+  muted,
+  slow,
+  shaken,
+  late,
+  moved,
+  racks,
+  dusk
+};
 
 bool loses_domains(Kind kind) { return kind == Kind::shaken || kind == Kind::racks; }
 
@@ -271,7 +283,7 @@ Verdict run_schedule(std::uint64_t seed, std::ostream* trace) {
   const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
   const Verdict first = Schedule(seed, kind, trace).run();
   const std::map<std::uint64_t, Kind> seconds{
-      {3, Kind::divided}, {13, Kind::muted}, {5, Kind::slow}, {15, Kind::shaken},
+      {3, Kind::divided}, {13, Kind::muted}, {5, Kind::slow},  {15, Kind::shaken},
       {7, Kind::late},    {17, Kind::moved}, {9, Kind::racks}, {19, Kind::dusk}};
   if (!first.violation.empty() || !seconds.contains(seed % 20)) return first;
   Verdict second = Schedule(seed, seconds.at(seed % 20), trace).run();

@@ -1,11 +1,7 @@
-#include <gtest/gtest.h>
-
-#include "cluster/simulator/cluster.h"
+#include "rehearsal.h"
 
 namespace tessel::simulator {
 namespace {
-
-using namespace std::chrono_literals;
 
 /// How many machines vote in the first epoch of a job on two and a spare, which start at these
 /// times.
@@ -44,6 +40,17 @@ TEST(Arrivals, AJobStartsWithoutAFirstComerThatTheOthersCannotReach) {
     EXPECT_EQ(cluster.outcome->status, ExitStatus::done) << seed;
     EXPECT_EQ(cluster.events[protocol::Event::Kind::paused], 0) << seed;
   }
+}
+
+TEST(Arrivals, AClientThatIsCutOffForSomeSecondsAtTheStartIsNoPause) {
+  Rehearsal job(2, 1);
+  while (job.coordinator() == 3) job.clock.step();
+  for (int host = 0; host < 3; ++host)
+    job.cluster.network.cut(Cluster::kClientHost, host, Network::Cut::drops);
+  job.run_for(7s);
+  job.cluster.network.mend_all();
+  EXPECT_TRUE(job.await(Kind::started));
+  EXPECT_EQ(job.cluster.events[Kind::paused], 0);
 }
 
 }  // namespace
