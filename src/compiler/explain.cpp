@@ -234,12 +234,12 @@ class Explainer {
         const Array& array = program_.arrays[array_of(*read)];
         const bool is_anchor = sweep.anchor
                                    ? same(*read, *sweep.anchor)
-                                   : !sweep.ordered && is_aligned(program_, *read, sweep.region);
+                                   : sweep.sharing == Sharing::by_layout && is_aligned(program_, *read, sweep.region);
         if (array.product)
           needs.insert("takes the product with " + name(*array.product) + " block by block");
-        else if (is_table(*read) && !std::ranges::count(extents_of(*read), Extent::followed))
+        else if (sweep.sharing == Sharing::replicated || (is_table(*read) && !std::ranges::count(extents_of(*read), Extent::followed)))
           needs.insert("each tile holds a whole copy of " + name(array_of(*read)));
-        else if (sweep.ordered && sweep.region.rank() > 1)
+        else if (sweep.sharing == Sharing::in_order)
           needs.insert("an extra exchange deals " + name(array_of(*read)) + " out in index order");
         else if (stored.contains(array_of(*read)))
           continue;

@@ -202,7 +202,7 @@ class Pricer {
             "the shift of " + quoted(named.info) +
                 " is long or is not known beforehand, so a tile may copy all that it reads",
             "make it a number, or a `let` of one, of at most 16");
-    if (sweep.ordered && sweep.region.rank() > 1)
+    if (sweep.sharing == Sharing::in_order)
       waste(traffic(named), task.span,
             "the reduction takes its elements in order, which may need them dealt out anew",
             "declare it `commutative`, if it is");

@@ -7,6 +7,17 @@
 #include "front/tree/outside.h"
 
 namespace tessel::runtime {
+namespace {
+
+/// Whether going through the tiles in turn meets the elements of each result in order.
+bool keeps_order(const dense::Layout& layout, const plan::Sweep& sweep) {
+  const auto* lines = std::get_if<plan::Lines>(&sweep.stages[0].actions[0]);
+  return layout.is_ordered() ||
+         (lines && std::none_of(lines->reduced.begin() + 1, lines->reduced.end(),
+                                [&](int dimension) { return std::ranges::count(layout.cuts(), dimension, &dense::Layout::Cut::dimension); }));
+}
+
+}  // namespace
 
 Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* const> arrays)
     : worker_(worker),
@@ -24,7 +35,9 @@ Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* c
 
   dense::Registry& registry = worker.instances.registry();
   layout_ = sweep.anchor ? arrays.back()->layout : registry.layout_of(region_);
-  if (sweep.ordered && !layout_->is_ordered())
+  if (sweep.sharing == plan::Sharing::replicated)
+    layout_ = std::make_shared<dense::Layout>(dense::Layout::replicated(region_, registry.tiles()));
+  if (sweep.sharing == plan::Sharing::in_order && !keeps_order(*layout_, sweep))
     layout_ = std::make_shared<dense::Layout>(dense::Layout::in_order(region_, registry.tiles()));
 
   for (std::uint32_t i = 0; i < operands_.size(); ++i)
@@ -149,6 +162,7 @@ void Binding::refuse_strays(std::span<Instance* const> arrays) const {
 
 void Binding::share_out() {
   const dense::TileRun owned = dense::own_tiles(worker_.team);
+  const bool in_order = sweep_.sharing != plan::Sharing::by_layout && region_.rank > 1;
   boxes_.clear();
   shares_.clear();
   slabs_ = elements_ = largest_block_ = 0;
@@ -157,7 +171,7 @@ void Binding::share_out() {
     const dense::Box& box = boxes_.emplace_back(
         partition_.share(layout_->is_replicated() && i == 0 ? TileId(0) : tile));
     if (box.empty()) continue;
-    Share& share = shares_.emplace_back(Share{tile, dense::Blocks(box, sweep_.ordered), slabs_});
+    Share& share = shares_.emplace_back(Share{tile, dense::Blocks(box, in_order), slabs_});
     if (std::ranges::any_of(sweep_.stages, &plan::Skew::has_seam, &plan::Stage::skew))
       share.between_neighbours = between_neighbours(tile);
     slabs_ += share.blocks.slabs();

@@ -68,7 +68,7 @@ class Cutting {
 };
 
 plan::Sweep anchored_on_target(plan::Sweep sweep, const plan::Lines& lines) {
-  sweep.ordered = false;
+  sweep.sharing = plan::Sharing::by_layout;
   sweep.anchor = plan::Access{lines.target};
   for (const int d : lines.kept) {
     plan::Subscript& subscript = sweep.anchor->subscripts.emplace_back();

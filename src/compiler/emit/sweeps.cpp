@@ -36,7 +36,7 @@ plan::Sweep write_sweep(Writer& writer, const Sweep& sweep,
                         std::optional<plan::Recurrence> recurrence) {
   plan::Sweep out{.region = writer.slot(sweep.region.variable),
                   .rank = sweep.region.rank(),
-                  .ordered = sweep.ordered && sweep.region.rank() > 1,
+                  .sharing = sweep.sharing,
                   .recurrence = recurrence};
   if (std::holds_alternative<Lines>(sweep.tasks[0].work))
     write_lines(writer, sweep, out);

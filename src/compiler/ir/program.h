@@ -132,6 +132,8 @@ struct Task {
   std::vector<Span> absorbed;  // Of the statements whose values it computes where it needs them.
 };
 
+using plan::Sharing;
+
 /// A pipeline, as in plan/sweep.h. If a task stores to an array, all in its stage that name the
 /// array do so at the same subscripts, and no other stage stores to it.
 struct Sweep {
@@ -139,7 +141,7 @@ struct Sweep {
   /// Each index runs on the tile that owns this element. With none, the region's own layout
   /// decides.
   std::optional<Expr> anchor;
-  bool ordered = false;
+  Sharing sharing = Sharing::by_layout;
   std::vector<plan::Skew> skews;  // By stage. None means one stage that follows the blocks.
   std::vector<Task> tasks;        // By rising stages.
 };

@@ -59,7 +59,7 @@ class Verifier {
       if (!store) continue;
       check(store->target, sweep.region.rank());
       require(store->value.type == store->target.type, "a store has the wrong type");
-      require(!sweep.ordered, "an ordered sweep stores");
+      require(sweep.sharing == Sharing::by_layout, "an ordered sweep stores");
       for (const Task& other : sweep.tasks) {
         if (other.stage != task.stage) {
           require(!target_of(other) || target_of(other)->id != store->target.id,

@@ -219,15 +219,18 @@ void reduce_at_owners(Builder& builder, ReductionId id) {
   redeclare(builder, builder.program.reductions[id], std::move(recording));
 }
 
-Expr by_rows(Builder& builder, Expr whole) {
+Expr by_rows(Builder& builder, Expr whole, int leading_rank) {
   tree::Reduce& rows = whole.reduce[0];
-  const Region region = lower_space(builder, rows.domain).region;
-  std::vector<std::pair<Region, int>> leading;
-  for (int d = 0; d + 1 < region.rank(); ++d) leading.emplace_back(region, d);
-
+  const Space space = lower_space(builder, rows.domain);
+  const auto part = [&](int first, int end, std::vector<Expr> mask) -> tree::Domain {
+    std::vector<std::pair<Region, int>> dimensions;
+    for (int d = first; d < end; ++d) dimensions.emplace_back(space.region, d);
+    return {{space.indices.begin() + first, space.indices.begin() + end},
+            builder.read(builder.product(dimensions).variable),
+            std::move(mask)};
+  };
   Expr row = without_finalize(builder, whole);
-  row.reduce[0].domain.indices = {rows.domain.indices.back()};
-  row.reduce[0].domain.region = axis(builder.program, region, region.rank() - 1);
+  row.reduce[0].domain = part(leading_rank, space.region.rank(), rows.domain.mask);
 
   tree::Reduction steps = builder.program.source.reductions[rows.reduction];
   steps.inputs = {steps.right};
@@ -235,8 +238,7 @@ Expr by_rows(Builder& builder, Expr whole) {
   steps.accumulate_run.reset();
   steps.sees_index = false;
   rows.reduction = builder.program.source.reductions.add(std::move(steps));
-  rows.domain.indices.pop_back();
-  rows.domain = {rows.domain.indices, builder.read(builder.product(leading).variable)};
+  rows.domain = part(0, leading_rank, {});
   rows.inputs = {std::move(row)};
   return whole;
 }

@@ -33,8 +33,8 @@ std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr);
 /// Makes a keyed use only record each element's inputs, for the keys' owners to reduce.
 void reduce_at_owners(Builder& builder, ReductionId id);
 
-/// A whole reduction over several dimensions, as a reduction of the states of its rows.
-Expr by_rows(Builder& builder, Expr whole);
+/// A reduction over several dimensions, as one over the first few of the states of the rest.
+Expr by_rows(Builder& builder, Expr whole, int leading_rank);
 
 /// A `finalize` that can fail must not run where the site's guard leaves its result unwanted. If
 /// that is a danger, reduces only as far as the states, and finalizes them under the guard.

@@ -52,6 +52,12 @@ class ReduceLowering {
     return along_dimensions();
   }
 
+  /// A whole reduction that every worker runs by itself, on a copy of all the elements.
+  Expr on_every_worker() {
+    is_replicated_ = true;
+    return run();
+  }
+
   /// Takes each part of a whole reduction's result to its owner in a new array.
   ArrayId spread(const Strand& strand) {
     begin();
@@ -162,8 +168,9 @@ class ReduceLowering {
 
   /// Runs where the data is, unless tiles would then meet the elements out of order.
   void emit_sweep(Task task, std::vector<Expr> values) {
-    if (!declaration().commutative && reduced_.size() > 1)
-      return builder_.emit_sweep(site_.space, std::move(task), std::nullopt, true);
+    if (is_replicated_ || (!declaration().commutative && reduced_.size() > 1))
+      return builder_.emit_sweep(site_.space, std::move(task), std::nullopt,
+                                 is_replicated_ ? Sharing::replicated : Sharing::in_order);
     values.push_back(site_.guard);
     const std::vector<VariableId>& indices = site_.space.indices;
     auto* lines = std::get_if<Lines>(&task.work);
@@ -214,7 +221,7 @@ class ReduceLowering {
 
   /// Than a state for every key in every tile. Nothing, if states are too small for it to matter.
   std::optional<Expr> elements_are_fewer_bytes(const Region& keys) {
-    constexpr std::size_t kLargeState = 1024, kLeastGain = 16;
+    constexpr std::size_t kLargeState = 256, kLeastGain = 16;
     const std::size_t state = size_of(builder_.program.source.variables[declaration().state].type);
     std::size_t record = 0;
     for (const Expr& input : inputs_) record += size_of(input.type);
@@ -279,6 +286,7 @@ class ReduceLowering {
   Site site_;
   std::vector<int> kept_, reduced_;  // Dimensions of the site, each in the order written.
   bool keeps_all_ = false;           // Of the outer indices, used or not.
+  bool is_replicated_ = false;
   ReductionId id_;
   std::vector<Expr> inputs_;
 };
@@ -300,40 +308,79 @@ Expr has_bytes(Builder& builder, const tree::Reduce& reduce, int first, double b
                {as_real(integer(bytes)), times_size(builder, integer(each), region, first)});
 }
 
-/// A whole reduction gives every process every state, and one that keeps order over several
-/// dimensions first deals its elements out in that order. If another way may move fewer bytes,
-/// emits both, for the sizes to choose between.
-std::optional<Expr> lower_moving_less(Builder& builder, const Expr& expr, const Site& site) {
-  constexpr std::size_t kLargeState = 64 << 10, kLeastGain = 4;
-  const tree::Reduce& reduce = expr.reduce[0];
-  if (reduce.form != Form::fold || uses(expr, site.space.indices)) return std::nullopt;
-  const tree::Reduction& steps = builder.program.source.reductions[reduce.reduction];
-  const std::size_t state = size_of(builder.program.source.variables[steps.state].type);
-  const int rank = reduce.domain.indices.size();
-  const bool gathers =
-      state >= kLargeState && kLeastGain * size_of(expr.type) <= state && rank < kernel::kMaxRank;
-  if (!gathers && (steps.commutative || rank == 1)) return std::nullopt;
-
+/// Emits both ways, for the sizes to choose between. If `expr` uses any of the
+/// site's indices, it must use them all.
+Expr lower_either(Builder& builder, const Expr& expr, const Site& site, const Expr& pays,
+                  const std::function<Expr()>& other_way) {
+  const bool is_whole = !uses(expr, site.space.indices);
+  const Expr result =
+      is_whole ? builder.read(builder.new_variable("", expr.type))
+               : builder.at_index(builder.temporary("a result", expr.type, site.space.region),
+                                  site.space);
+  const auto way = [&](const auto& lower) {
+    return builder.collect([&] {
+      if (is_whole) return builder.assign(VariableId(result.id), lower());
+      builder.emit_sweep(site.space, {Store{result, lower()}});
+    });
+  };
   const Expr is_spread =
       apply(Op::less, Type::boolean(), {integer(1), builtin("tile_count", Type::integer(), {})});
-  const Expr pays = gathers ? negation(has_bytes(builder, reduce, 0, 2.0 * state))
-                            : has_bytes(builder, reduce, rank - 1, 2.0 * kLeastGain * state);
+  builder.emit(If{builder.hold(both(is_spread, pays)), way(other_way),
+                  way([&] { return ReduceLowering(builder, expr, site).run(); }),
+                  If::Asks::if_less_moves});
+  return result;
+}
+
+std::size_t state_bytes(const Builder& builder, const tree::Reduce& reduce) {
+  const tree::Program& source = builder.program.source;
+  return size_of(source.variables[source.reductions[reduce.reduction].state].type);
+}
+
+/// A whole reduction's round gives every process a state. If the elements are fewer bytes, they
+/// move in its place: to one process if the result is small, and otherwise to all.
+std::optional<Expr> lower_moving_elements(Builder& builder, const Expr& expr, const Site& site) {
+  constexpr std::size_t kLargeState = 8 << 10, kLeastGain = 4;
+  const tree::Reduce& reduce = expr.reduce[0];
+  const std::size_t state = state_bytes(builder, reduce);
+  if (state < kLargeState || uses(expr, site.space.indices)) return std::nullopt;
+  const bool go_to_one =
+      kLeastGain * size_of(expr.type) <= state && reduce.domain.indices.size() < kernel::kMaxRank;
+  const Expr pays = negation(has_bytes(builder, reduce, 0, (go_to_one ? kLeastGain : 1) * state));
   if (constant_of(pays) == 0) return std::nullopt;  // Then it can still share its round.
-  const auto other_way = [&] {
-    if (!gathers) return lower_reduce(builder, by_rows(builder, expr), site);
+  return lower_either(builder, expr, site, pays, [&] {
+    if (!go_to_one) return ReduceLowering(builder, expr, site).on_every_worker();
     const Site one{builder.space_of_one(), uniform_guard(site)};
     Expr result = ReduceLowering(builder, expr, one).as_one_line();
     result.operands = {integer(0)};
     return lower_single_element(builder, std::move(result));
-  };
-  const VariableId result = builder.new_variable("", expr.type);
-  const auto way = [&](const auto& lower) {
-    return builder.collect([&] { builder.assign(result, lower()); });
-  };
-  builder.emit(If{builder.hold(both(is_spread, pays)), way(other_way),
-                  way([&] { return ReduceLowering(builder, expr, site).run(); }),
-                  If::Asks::if_less_moves});
-  return builder.read(result);
+  });
+}
+
+/// A reduction that keeps order over several dimensions would first deal its elements out in that
+/// order. If rows are long enough, it reduces them where they lie, and only their states move. A
+/// row includes any short dimensions at the end, such as a vector's components.
+std::optional<Expr> lower_moving_rows(Builder& builder, const Expr& expr, const Site& site) {
+  constexpr std::int64_t kStatesPerRow = 8, kShortDimension = 16;
+  const tree::Reduce& reduce = expr.reduce[0];
+  if (builder.program.source.reductions[reduce.reduction].commutative ||
+      reduce.domain.indices.size() == 1)
+    return std::nullopt;
+  const Region region = lower_space(builder, reduce.domain).region;
+  int leading = region.rank() - 1;
+  while (leading > 0 &&
+         builder.known_count(region.axes[leading]).value_or(kShortDimension) < kShortDimension)
+    --leading;
+  const Expr pays =
+      has_bytes(builder, reduce, leading, kStatesPerRow * state_bytes(builder, reduce));
+  if (leading == 0 || constant_of(pays) == 0) return std::nullopt;
+  if (uses(expr, site.space.indices)) {
+    // The rows' states take memory, which must stay a fraction of some array's.
+    std::vector<VariableId> all = site.space.indices;
+    all.insert(all.end(), reduce.domain.indices.begin(), reduce.domain.indices.end());
+    if (site.is_guarded() || !find_anchor(reduce.inputs, all, all.size())) return std::nullopt;
+  }
+  return lower_either(builder, expr, site, pays,
+                      [&] { return lower_reduce(builder, by_rows(builder, expr, leading), site); });
 }
 
 }  // namespace
@@ -347,7 +394,10 @@ Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site) {
 }
 
 Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site) {
-  if (auto result = lower_moving_less(builder, expr, site)) return std::move(*result);
+  if (expr.reduce[0].form == Form::fold) {
+    if (auto result = lower_moving_elements(builder, expr, site)) return std::move(*result);
+    if (auto result = lower_moving_rows(builder, expr, site)) return std::move(*result);
+  }
   return ReduceLowering(builder, expr, site).run();
 }
 

@@ -18,7 +18,7 @@ std::vector<std::pair<ArrayId, Shift>> shifted_reads(const Program& program, con
                                                      const Task& task) {
   const int rank = sweep.region.rank();
   const auto origin = sweep.anchor ? shift_of(program, *sweep.anchor, rank) : Shift(rank);
-  if (!origin || sweep.ordered) return {};
+  if (!origin || sweep.sharing != Sharing::by_layout) return {};
   std::vector<std::pair<ArrayId, Shift>> reads;
   for (const Expr* read : elements_read(task)) {
     auto shift = shift_of(program, *read, rank);

@@ -153,7 +153,7 @@ class Substitution {
     return user.region.axes != source.region.axes &&
            std::ranges::all_of(source.region.axes, &Axis::unit_stride) &&
            constant_of(program_.arrays[array].border) == int(Border::none) &&
-           program_.arrays[array].is_swappable() && !user.ordered &&
+           program_.arrays[array].is_swappable() && user.sharing == Sharing::by_layout &&
            !(user.anchor && array_of(*user.anchor) == array);
   }
 

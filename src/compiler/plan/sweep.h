@@ -182,15 +182,20 @@ struct Recurrence {
   Slot done;
 };
 
+/// How a sweep's indices are shared among the tiles. Only the first has an anchor or writes.
+enum class Sharing {
+  by_layout,
+  in_order,    // Tiles, and blocks within them, follow row-major order of what is reduced.
+  replicated,  // Every worker runs them all, in row-major order.
+};
+
 struct Sweep {
   Slot region;
   int rank = 0;
   /// Each tile runs the indices that this access maps into its part of the array, or nearest to
   /// it. Each subscript has at most one factor. With no anchor, the region's own layout is used.
   std::optional<Access> anchor;
-  /// Tiles, and blocks within them, must follow row-major order. Only for ranks above 1, and never
-  /// with an anchor or a written operand.
-  bool ordered = false;
+  Sharing sharing = Sharing::by_layout;
 
   std::vector<Operand> operands;
   IdVector<ColumnId, std::uint32_t> columns;  // The size of each one's values, in bytes.
