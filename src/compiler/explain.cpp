@@ -232,12 +232,13 @@ class Explainer {
     for (const Task& task : sweep.tasks) {
       for (const Expr* read : elements_read(task)) {
         const Array& array = program_.arrays[array_of(*read)];
-        const bool is_anchor = sweep.anchor
-                                   ? same(*read, *sweep.anchor)
-                                   : sweep.sharing == Sharing::by_layout && is_aligned(program_, *read, sweep.region);
+        const bool is_anchor = sweep.anchor ? same(*read, *sweep.anchor)
+                                            : sweep.sharing == Sharing::by_layout &&
+                                                  is_aligned(program_, *read, sweep.region);
         if (array.product)
           needs.insert("takes the product with " + name(*array.product) + " block by block");
-        else if (sweep.sharing == Sharing::replicated || (is_table(*read) && !std::ranges::count(extents_of(*read), Extent::followed)))
+        else if (sweep.sharing == Sharing::replicated ||
+                 (is_table(*read) && !std::ranges::count(extents_of(*read), Extent::followed)))
           needs.insert("each tile holds a whole copy of " + name(array_of(*read)));
         else if (sweep.sharing == Sharing::in_order)
           needs.insert("an extra exchange deals " + name(array_of(*read)) + " out in index order");

@@ -14,7 +14,7 @@ bool keeps_order(const dense::Layout& layout, const plan::Sweep& sweep) {
   const auto* lines = std::get_if<plan::Lines>(&sweep.stages[0].actions[0]);
   return layout.is_ordered() ||
          (lines && std::none_of(lines->reduced.begin() + 1, lines->reduced.end(),
-                                [&](int dimension) { return std::ranges::count(layout.cuts(), dimension, &dense::Layout::Cut::dimension); }));
+                                [&](int dimension) { return layout.cuts(dimension); }));
 }
 
 }  // namespace

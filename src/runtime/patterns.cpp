@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "data/dense/border.h"
 #include "runtime/operand.h"
 
 namespace tessel::runtime {
@@ -9,6 +10,17 @@ namespace {
 
 using Kind = plan::Pattern::Kind;
 using SharedArray = std::shared_ptr<sparse::Array>;
+
+/// Whether a border that wraps, clamps or reflects is read no further out than its array is long.
+bool stays_near(const dense::Affine& indices, const dense::Box& box, const dense::Region& array) {
+  const auto positions = to_positions(indices, array);
+  dense::Box near = array.box();
+  for (int d = 0; d < near.rank; ++d) {
+    near.low[d] = -near.high[d];
+    near.high[d] *= 2;
+  }
+  return positions && near.contains(positions->image(box));
+}
 
 /// What keeps the leaf from being listed, or null.
 const char* obstacle(Worker& worker, const plan::Access& leaf, const dense::Region& region) {
@@ -24,9 +36,11 @@ const char* obstacle(Worker& worker, const plan::Access& leaf, const dense::Regi
   const dense::Format& format = instance.format;
   const bool zero_outside =
       format.border == Border::constant && format.border_value == Bytes(format.element_bytes);
-  const bool strays = !zero_outside && first_stray(indices_of(leaf, region, worker.frame),
-                                                   region.box(), instance.region);
-  return strays ? "is read outside its region" : nullptr;
+  const dense::Affine indices = indices_of(leaf, region, worker.frame);
+  if (zero_outside || !first_stray(indices, region.box(), instance.region)) return nullptr;
+  return dense::echoes(format.border) && stays_near(indices, region.box(), instance.region)
+             ? nullptr
+             : "is read outside its region";
 }
 
 sparse::Dimensions dimensions_of(const plan::Pattern& pattern) {
@@ -44,7 +58,8 @@ sparse::Relation relation_of(Worker& worker, const plan::Pattern& pattern,
   if (pattern.kind == Kind::nonzero)
     return sparse::select(worker.team, shape,
                           worker.instances[pattern.leaf.array].sparse->sorted(worker.team),
-                          indices_of(pattern.leaf, shape.region, worker.frame), with_values);
+                          indices_of(pattern.leaf, shape.region, worker.frame),
+                          worker.instances[pattern.leaf.array].format.border, with_values);
   std::optional<sparse::Relation> result;
   for (const plan::Pattern& part : pattern.parts) {
     if (!can_list(worker, part, shape.region)) continue;
@@ -132,7 +147,7 @@ SharedArray PatternEntries::find(Worker& worker, const plan::Pattern& pattern,
   pattern.for_each_leaf([&](const plan::Access& leaf) {
     const Instance& instance = worker.instances[leaf.array];
     leaves.push_back({obstacle(worker, leaf, region) ? nullptr : instance.sparse->skeleton(),
-                      indices_of(leaf, region, worker.frame)});
+                      indices_of(leaf, region, worker.frame), instance.format.border});
   });
   if (!listed_ || listed_->shape() != shape || leaves != leaves_) {
     leaves_ = std::move(leaves);

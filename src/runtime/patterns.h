@@ -36,6 +36,7 @@ class PatternEntries {
   struct Leaf {
     std::shared_ptr<sparse::Skeleton> skeleton;
     dense::Affine indices;
+    Border border;
     bool operator==(const Leaf&) const = default;
   };
 

@@ -143,7 +143,7 @@ void Traverser::fill(const Table& table, KeptTable& kept) {
   }
   if (source.version() != 0 && kept.version == source.version()) return;
   if (source.is_sparse()) {
-    fill_from_sparse(table, kept, *source.sparse);
+    fill_from_sparse(table, kept, *source.sparse, source.format.border);
   } else {
     start_fetching(table, kept, worker_.instances.dense(source));
   }
@@ -175,15 +175,16 @@ void Traverser::fill_indices(const Table& table, KeptTable& kept) const {
   }
 }
 
-void Traverser::fill_from_sparse(const Table& table, KeptTable& kept, sparse::Array& source) const {
+void Traverser::fill_from_sparse(const Table& table, KeptTable& kept, sparse::Array& source,
+                                 Border border) const {
   const std::size_t bytes = size_of(source.element());
   const sparse::Coordinates coordinates(source.shape());
   const dense::Box inside = source.shape().region.box();
-  const bool is_by_entry =
-      table.dimensions == step_.bound_dimensions() && source.shape() == entries_->shape;
+  const bool is_by_entry = table.dimensions == step_.bound_dimensions() &&
+                           source.shape() == entries_->shape && !dense::echoes(border);
   const auto shift =
       is_by_entry ? sparse::KeyShift::of(source.shape(), kept.positions, 1) : std::nullopt;
-  constexpr sparse::Key kOutside{-1, 0};  // Which reads as zero, as the border does.
+  constexpr sparse::Key kOutside{-1, 0};  // Which reads as zero, as a constant border must.
   kept.buffers.resize(tiles());
   kept.addresses.clear();
   sparse::look_up(worker_.team, source.sorted(worker_.team), [&](const auto& want) {
@@ -206,7 +207,7 @@ void Traverser::fill_from_sparse(const Table& table, KeptTable& kept, sparse::Ar
             [&](sparse::Key key, auto) { take(shift->move(key) ? key : kOutside); });
       else
         for_each_position(table, tile, [&](const Point& position) {
-          const Point at = kept.positions(position);
+          const Point at = dense::source_of(kept.positions(position), inside, border);
           take(inside.contains(at) ? coordinates.key_of(at) : kOutside);
         });
       send();

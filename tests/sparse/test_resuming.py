@@ -34,6 +34,7 @@ iterate k in 0..4000 {
   [j in Columns] x = sin(1 + v[1] + mean[i in Rows](E[i, j] * u[i]) + 5 * sum[i in Rows](A[i, j] * u[i]))
   // These stores are still waiting to be sorted in when the job is saved.
   [i in Rows] F[i, (i + k) % 7] += u[i]
+  [i in Rows where (i + k) % 1000 == 0] F[i, i % 7] = u[i]
 }
 [i in Rows] u = sum[j in Columns](F[i, j] * (j + 1))
 output x, u

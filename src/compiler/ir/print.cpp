@@ -99,7 +99,8 @@ class Printer {
   }
 
   void add(const Sweep& sweep) {
-    line("sweep " + name(sweep.region.variable) + std::array{"", " in order", " replicated"}[int(sweep.sharing)] +
+    line("sweep " + name(sweep.region.variable) +
+         std::array{"", " in order", " replicated"}[int(sweep.sharing)] +
          (sweep.anchor ? " at " + show(*sweep.anchor) : ""));
     for (const std::span<const Task> tasks : stages_of(sweep)) {
       const plan::Skew skew = skew_of(sweep, tasks.front());

@@ -48,7 +48,8 @@ void Builder::use_sweep_indices(const Space& space, Expr& expr) const {
   });
 }
 
-void Builder::emit_sweep(const Space& space, Task task, std::optional<Expr> anchor, Sharing sharing) {
+void Builder::emit_sweep(const Space& space, Task task, std::optional<Expr> anchor,
+                         Sharing sharing) {
   auto rename = [&](Expr& expr) { use_sweep_indices(space, expr); };
   if (task.mask && constant_of(*task.mask) == 1) task.mask.reset();
   for (Expr* value : values_of(task)) rename(*value);

@@ -105,6 +105,24 @@ void redeclare(Builder& builder, Reduction& use, tree::Reduction steps) {
   use.declaration = builder.program.source.reductions.add(std::move(steps));
 }
 
+/// Puts it before `index`, which must stay last.
+void add_mask(Builder& builder, tree::Reduction& steps, std::vector<Expr>& inputs,
+              const Expr& mask) {
+  for (Expr& input : inputs)
+    if (!input.operands.empty()) input = select(mask, input, zero(input.type));
+  inputs.insert(inputs.end() - steps.sees_index, mask);
+  const Expr is_kept = builder.read(*steps.inputs.insert(steps.inputs.end() - steps.sees_index,
+                                                         builder.new_local("", Type::boolean())));
+  const tree::Stmt skip{tree::If{negation(is_kept), {{tree::Return{}}}}, steps.span};
+  if (auto& run = steps.accumulate_run) run->body.insert(run->body.begin(), skip);
+  if (sifting_test(steps) && steps.accumulate.size() == 1) {
+    Expr& test = std::get<tree::If>(steps.accumulate[0].node).condition;
+    test = both(is_kept, test);
+  } else {
+    steps.accumulate.insert(steps.accumulate.begin(), skip);
+  }
+}
+
 }  // namespace
 
 tree::ReductionId declare_sum(tree::Program& program, std::string name, Span span,
@@ -150,19 +168,16 @@ void make_mask_an_input(Builder& builder, Reduction& use, std::vector<Expr>& inp
                         const Expr& mask) {
   if (constant_of(mask) == 1) return;
   tree::Reduction steps = builder.program.source.reductions[use.declaration];
-  for (Expr& input : inputs)
-    if (!input.operands.empty()) input = select(mask, input, zero(input.type));
-  inputs.push_back(mask);
-  const Expr is_kept =
-      builder.read(steps.inputs.emplace_back(builder.new_local("", Type::boolean())));
-  if (sifting_test(steps) && steps.accumulate.size() == 1) {
-    Expr& test = std::get<tree::If>(steps.accumulate[0].node).condition;
-    test = both(is_kept, test);
-  } else {
-    steps.accumulate.insert(steps.accumulate.begin(),
-                            {tree::If{negation(is_kept), {{tree::Return{}}}}, steps.span});
-  }
+  add_mask(builder, steps, inputs, mask);
   redeclare(builder, use, std::move(steps));
+}
+
+Expr with_mask_as_input(Builder& builder, Expr expr) {
+  tree::Reduce& use = expr.reduce[0];
+  tree::Reduction steps = builder.program.source.reductions[use.reduction];
+  add_mask(builder, steps, use.inputs, std::exchange(use.domain.mask, {})[0]);
+  use.reduction = builder.program.source.reductions.add(std::move(steps));
+  return expr;
 }
 
 void unify_integer_sums(tree::Program& program) {
@@ -219,18 +234,38 @@ void reduce_at_owners(Builder& builder, ReductionId id) {
   redeclare(builder, builder.program.reductions[id], std::move(recording));
 }
 
-Expr by_rows(Builder& builder, Expr whole, int leading_rank) {
+bool can_key_rows(const tree::Reduce& reduce, std::span<const VariableId> outer) {
+  // A row that the mask leaves out might have a key that is out of range.
+  return reduce.domain.mask.empty() &&
+         std::ranges::all_of(reduce.domain.indices, [&](const VariableId& index) {
+           return std::ranges::count(outer, index) ||
+                  std::ranges::none_of(reduce.keys, [&](const Expr& key) {
+                    return uses(key, {&index, 1});
+                  });
+         });
+}
+
+Expr by_rows(Builder& builder, Expr whole, std::span<const VariableId> outer) {
   tree::Reduce& rows = whole.reduce[0];
   const Space space = lower_space(builder, rows.domain);
-  const auto part = [&](int first, int end, std::vector<Expr> mask) -> tree::Domain {
+  const auto part = [&](bool is_outer, std::vector<Expr> mask) -> tree::Domain {
+    std::vector<VariableId> indices;
     std::vector<std::pair<Region, int>> dimensions;
-    for (int d = first; d < end; ++d) dimensions.emplace_back(space.region, d);
-    return {{space.indices.begin() + first, space.indices.begin() + end},
-            builder.read(builder.product(dimensions).variable),
-            std::move(mask)};
+    for (int d = 0; d < space.region.rank(); ++d) {
+      if (std::ranges::count(outer, space.indices[d]) != is_outer) continue;
+      indices.push_back(space.indices[d]);
+      dimensions.emplace_back(space.region, d);
+    }
+    return {indices, builder.read(builder.product(dimensions).variable), std::move(mask)};
   };
   Expr row = without_finalize(builder, whole);
-  row.reduce[0].domain = part(leading_rank, space.region.rank(), rows.domain.mask);
+  row.reduce[0] = {.reduction = row.reduce[0].reduction,
+                   .parameters = rows.parameters,
+                   .domain = part(false, rows.domain.mask),
+                   .inputs = rows.inputs};
+  // `index` stays a position in the whole region, so to a row it is an input like any other.
+  tree::Reduction& of_row = builder.program.source.reductions[row.reduce[0].reduction];
+  if (std::exchange(of_row.sees_index, false)) of_row.accumulate_run.reset();
 
   tree::Reduction steps = builder.program.source.reductions[rows.reduction];
   steps.inputs = {steps.right};
@@ -238,7 +273,7 @@ Expr by_rows(Builder& builder, Expr whole, int leading_rank) {
   steps.accumulate_run.reset();
   steps.sees_index = false;
   rows.reduction = builder.program.source.reductions.add(std::move(steps));
-  rows.domain = part(0, leading_rank, {});
+  rows.domain = part(true, {});
   rows.inputs = {std::move(row)};
   return whole;
 }

@@ -33,8 +33,14 @@ std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr);
 /// Makes a keyed use only record each element's inputs, for the keys' owners to reduce.
 void reduce_at_owners(Builder& builder, ReductionId id);
 
-/// A reduction over several dimensions, as one over the first few of the states of the rest.
-Expr by_rows(Builder& builder, Expr whole, int leading_rank);
+/// A reduction over several dimensions, as one over the `outer` indices of the states of the rest.
+/// It keeps order if those are the first.
+Expr by_rows(Builder& builder, Expr whole, std::span<const VariableId> outer);
+/// Whether that is possible for a keyed reduction: whether every row has one key.
+bool can_key_rows(const tree::Reduce& reduce, std::span<const VariableId> outer);
+
+/// The same use of a reduction, with its mask as one more input. It is not yet lowered.
+Expr with_mask_as_input(Builder& builder, Expr expr);
 
 /// A `finalize` that can fail must not run where the site's guard leaves its result unwanted. If
 /// that is a danger, reduces only as far as the states, and finalizes them under the guard.

@@ -271,6 +271,12 @@ std::optional<Pattern> pattern_by_trial(const Builder& builder, const Expr& expr
   return pattern;
 }
 
+bool reads_sparse(const Builder& builder, const Expr& expr) {
+  return contains(expr, [&](const Expr& part) {
+    return part.op == Op::element && builder.may_be_sparse.contains(array_of(part));
+  });
+}
+
 std::vector<const Expr*> leaves_of(const Pattern& pattern) {
   std::vector<const Expr*> leaves;
   pattern.for_each_leaf([&](const Expr& leaf) { leaves.push_back(&leaf); });

@@ -36,6 +36,9 @@ std::optional<Background> background_of(const Builder& builder, const Expr& expr
 std::optional<Pattern> in_both(std::optional<Pattern> left, std::optional<Pattern> right);
 std::optional<Pattern> in_either(std::optional<Pattern> left, std::optional<Pattern> right);
 
+/// Whether it names an array that may be stored sparsely.
+bool reads_sparse(const Builder& builder, const Expr& expr);
+
 std::vector<const Expr*> leaves_of(const Pattern& pattern);
 /// Those of `indices` that some leaf follows.
 std::vector<VariableId> indices_bound(const Pattern& pattern, std::span<const VariableId> indices);

@@ -75,8 +75,8 @@ class Interchange {
     }
     normalise_subscripts(builder_, *anchor, {space_});
     const VariableId done = builder_.new_variable("", Type::boolean());
-    builder_.emit(
-        Recurrence{{space_.region, anchor, Sharing::by_layout, {}, std::move(tasks_)}, downward, done});
+    builder_.emit(Recurrence{
+        {space_.region, anchor, Sharing::by_layout, {}, std::move(tasks_)}, downward, done});
     return done;
   }
 

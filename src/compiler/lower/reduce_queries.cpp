@@ -72,6 +72,12 @@ class ReduceQuery {
 
   bool has_pattern() const { return pattern_ && !leaves_of(*pattern_).empty(); }
 
+  /// Says that it means the same as `original` if `condition` holds. That then visits every index.
+  void stand_for(const Expr& original, Expr condition) {
+    original_ = &original;
+    condition_ = std::move(condition);
+  }
+
   bool has_sparse_sums() const {
     Expr copy = expr_;
     return is_possible_ && !needs_guard_ && reduce_.form == Form::fold && !sums_in(copy).empty();
@@ -127,7 +133,7 @@ class ReduceQuery {
 
  private:
   Query query(bool sparse_result) {
-    Query query{.space = space_};
+    Query query{.space = space_, .condition = condition_};
     if (has_pattern()) query.pattern = pattern_;
     const bool has_gaps = has_pattern() && !background_.empty();
     const Expr listed = has_gaps && reduce_.form == Form::fold ? with_gaps(query.remark) : expr_;
@@ -140,7 +146,7 @@ class ReduceQuery {
     };
     if (needs_guard_) {
       query.otherwise = [this] {
-        store_value(lower_dense_reduce(builder_, expr_, {results_, outer_.guard}));
+        store_value(lower_dense_reduce(builder_, *original_, {results_, outer_.guard}));
       };
       return query;
     }
@@ -151,7 +157,7 @@ class ReduceQuery {
                         nested->hazards};
     } else if (!sparse_result && has_sparse_sums()) {
       Expr copy = expr_;
-      query.condition = negation(sums_in(copy).are_sparse());
+      query.condition = both(condition_, negation(sums_in(copy).are_sparse()));
       query.otherwise = [this] { store_with_sums_first(); };
       return query;
     }
@@ -172,7 +178,7 @@ class ReduceQuery {
     };
     query.otherwise = [=, this] {
       if (sparse_result && reduce_.form == Form::keyed) return add_up_unless_crowded();
-      store_dense(expr_);
+      store_dense(*original_);
     };
     return query;
   }
@@ -205,7 +211,7 @@ class ReduceQuery {
   }
 
   void store_with_sums_first() {
-    Expr rest = expr_;
+    Expr rest = *original_;
     sums_in(rest).compute_first(background_.empty() ? pattern_ : std::nullopt);
     store_value(lower_reduce(builder_, rest, {results_}));
   }
@@ -354,6 +360,8 @@ class ReduceQuery {
 
   Builder& builder_;
   const Expr& expr_;
+  const Expr* original_ = &expr_;
+  Expr condition_ = boolean(true);
   const tree::Reduce& reduce_;
   const Site& outer_;
   const bool is_sum_, sees_index_;
@@ -370,6 +378,45 @@ class ReduceQuery {
   Expr result_;
   std::optional<Wanted> wanted_;
 };
+
+/// For a mask that holds at zeros too, as `a < 1` does. As an input it has one value in all gaps.
+std::optional<Expr> lower_with_masked_gaps(Builder& builder, const Expr& expr, const Site& site) {
+  Expr unmasked = with_mask_as_input(builder, expr);
+  Expr has_keys = boolean(true);
+  // What the mask leaves out must still have a key that is in range.
+  for (int d = 0; Expr & key : unmasked.reduce[0].keys) {
+    const Region keys = builder.region(lower_value(builder, expr.reduce[0].key_region[0]));
+    const auto of_range = [&, range = axis(builder.program, keys, d++)](const char* name) {
+      return builtin(name, Type::integer(), {range});
+    };
+    key = select(expr.reduce[0].domain.mask[0], key, of_range("range_first"));
+    has_keys = both(has_keys, negation(equal(of_range("range_count"), integer(0))));
+  }
+  ReduceQuery query(builder, unmasked, site);
+  if (!query.has_pattern()) return std::nullopt;
+  query.stand_for(expr, has_keys);
+  return query.emit(false);
+}
+
+/// Keys that come from the indices differ from gap to gap. But if they leave some indices unused,
+/// the reduction along those has gaps as usual, and its states can then be reduced by key.
+std::optional<Expr> lower_by_keyed_rows(Builder& builder, const Expr& expr, const Site& site) {
+  const tree::Reduce& reduce = expr.reduce[0];
+  std::vector<VariableId> outer = reduce.domain.indices;
+  std::erase_if(outer, [&](const VariableId& index) {
+    return std::ranges::none_of(reduce.keys, [&](const Expr& key) {
+      return uses(key, {&index, 1});
+    });
+  });
+  if (outer.empty() || outer == reduce.domain.indices ||
+      !(builder.program.source.reductions[reduce.reduction].commutative ||
+        std::equal(outer.begin(), outer.end(), reduce.domain.indices.begin())))
+    return std::nullopt;
+  const Expr nested = by_rows(builder, expr, outer);
+  const Site rows{lower_space(builder, nested.reduce[0].domain)};
+  if (!ReduceQuery(builder, nested.reduce[0].inputs[0], rows).has_pattern()) return std::nullopt;
+  return lower_dense_reduce(builder, nested, site);
+}
 
 }  // namespace
 
@@ -419,8 +466,11 @@ std::optional<Expr> lower_reduce_query(Builder& builder, const Expr& expr, const
     return result;
   }
   ReduceQuery query(builder, expr, site);
-  return query.has_pattern() || query.has_sparse_sums() ? std::optional(query.emit(false))
-                                                        : std::nullopt;
+  if (query.has_pattern() || query.has_sparse_sums()) return query.emit(false);
+  const tree::Reduce& reduce = expr.reduce[0];
+  if (reduce.form > Form::keyed || !reads_sparse(builder, expr)) return std::nullopt;
+  return reduce.domain.mask.empty() ? lower_by_keyed_rows(builder, expr, site)
+                                    : lower_with_masked_gaps(builder, expr, site);
 }
 
 }  // namespace tessel::lower

@@ -8,6 +8,7 @@
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/loop_order.h"
+#include "compiler/lower/patterns.h"
 #include "compiler/lower/strands.h"
 #include "compiler/lower/values.h"
 
@@ -342,7 +343,8 @@ std::optional<Expr> lower_moving_elements(Builder& builder, const Expr& expr, co
   constexpr std::size_t kLargeState = 8 << 10, kLeastGain = 4;
   const tree::Reduce& reduce = expr.reduce[0];
   const std::size_t state = state_bytes(builder, reduce);
-  if (state < kLargeState || uses(expr, site.space.indices)) return std::nullopt;
+  if (state < kLargeState || reduce.form != Form::fold || uses(expr, site.space.indices))
+    return std::nullopt;
   const bool go_to_one =
       kLeastGain * size_of(expr.type) <= state && reduce.domain.indices.size() < kernel::kMaxRank;
   const Expr pays = negation(has_bytes(builder, reduce, 0, (go_to_one ? kLeastGain : 1) * state));
@@ -373,14 +375,20 @@ std::optional<Expr> lower_moving_rows(Builder& builder, const Expr& expr, const 
   const Expr pays =
       has_bytes(builder, reduce, leading, kStatesPerRow * state_bytes(builder, reduce));
   if (leading == 0 || constant_of(pays) == 0) return std::nullopt;
-  if (uses(expr, site.space.indices)) {
+  if (reduce.form == Form::fold && uses(expr, site.space.indices)) {
     // The rows' states take memory, which must stay a fraction of some array's.
     std::vector<VariableId> all = site.space.indices;
     all.insert(all.end(), reduce.domain.indices.begin(), reduce.domain.indices.end());
     if (site.is_guarded() || !find_anchor(reduce.inputs, all, all.size())) return std::nullopt;
   }
-  return lower_either(builder, expr, site, pays,
-                      [&] { return lower_reduce(builder, by_rows(builder, expr, leading), site); });
+  const std::span first_indices(reduce.domain.indices.data(), leading);
+  if (reduce.form == Form::keyed)
+    return can_key_rows(reduce, first_indices)
+               ? std::optional(lower_reduce(builder, by_rows(builder, expr, first_indices), site))
+               : std::nullopt;
+  return lower_either(builder, expr, site, pays, [&] {
+    return lower_reduce(builder, by_rows(builder, expr, first_indices), site);
+  });
 }
 
 }  // namespace
@@ -388,13 +396,13 @@ std::optional<Expr> lower_moving_rows(Builder& builder, const Expr& expr, const 
 Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site) {
   if (auto guarded = lower_with_guarded_finalize(builder, expr, site)) return std::move(*guarded);
   if (auto product = lower_plain_product(builder, expr, site)) return std::move(*product);
-  if (auto window = lower_window(builder, expr, site)) return std::move(*window);
+  if (auto terms = written_out(builder, expr, site)) return lower_value(builder, *terms, site);
   if (auto query = lower_reduce_query(builder, expr, site)) return std::move(*query);
   return lower_dense_reduce(builder, expr, site);
 }
 
 Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site) {
-  if (expr.reduce[0].form == Form::fold) {
+  if (expr.reduce[0].form <= Form::keyed) {
     if (auto result = lower_moving_elements(builder, expr, site)) return std::move(*result);
     if (auto result = lower_moving_rows(builder, expr, site)) return std::move(*result);
   }
@@ -404,11 +412,8 @@ Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site) {
 std::optional<Expr> lower_spread_element(Builder& builder, const Expr& expr, const Site& site) {
   const Subscripted read(expr);
   const Expr& whole = *read.base;
-  const auto is_sparse = [&](const Expr& part) {
-    return part.op == Op::element && builder.may_be_sparse.contains(array_of(part));
-  };
   if (whole.op != Op::reduce || whole.reduce[0].form != Form::fold ||
-      uses(whole, site.space.indices) || contains(whole, is_sparse) ||
+      uses(whole, site.space.indices) || reads_sparse(builder, whole) ||
       std::ranges::any_of(read.subscripts, names_array))
     return std::nullopt;
   const auto strand = spreadable_result(builder.program.source, whole.reduce[0].reduction);

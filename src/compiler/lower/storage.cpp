@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/ir/affine.h"
 #include "compiler/ir/expressions.h"
 #include "front/tree/walk.h"
 
@@ -139,11 +140,23 @@ class Chooser {
   }
 
  private:
+  /// Its own, and those of the parameters that it is given for.
+  Arrays names_of(ArrayId array) const {
+    Arrays names{array};
+    for (std::size_t known = 0; std::exchange(known, names.size()) < names.size();)
+      for (const Call* call : uses_.calls)
+        for (std::size_t i = 0; i < call->arrays.size(); ++i)
+          if (names.contains(call->arrays[i]))
+            names.insert(program_.functions[call->function].array_parameters[i]);
+    return names;
+  }
+
   /// Whether no store covers much of the array, and some store is not to a box.
   bool is_built_by_entries(ArrayId array) const {
     bool scattered = false;
+    const Arrays names = names_of(array);
     for (const Parallel* store : uses_.stores) {
-      if (store->array != array || rescales(*store)) continue;
+      if (!names.contains(store->array) || rescales(*store)) continue;
       const Reduce* added = added_by_key(*store);
       const Domain& domain = added ? added->domain : store->domain;
       const std::vector<Expr>& subscripts = added ? added->keys : store->subscripts;
@@ -153,7 +166,11 @@ class Chooser {
                }) > 1;
       };
       const bool is_thinner = domain.indices.size() < store->subscripts.size();
-      if (std::ranges::any_of(domain.indices, is_used_twice))
+      const auto is_computed = [&](const Expr& e) {
+        return !ir::affine_in(e, domain.indices) && ir::uses(e, domain.indices);
+      };
+      if (std::ranges::any_of(domain.indices, is_used_twice) ||
+          (is_thinner && std::ranges::any_of(subscripts, is_computed)))
         scattered = true;
       else if (!is_thinner)
         return false;
@@ -164,11 +181,26 @@ class Chooser {
   /// Whether a loop fills it in, or something computed from it: as a wave does from a few sources.
   /// A loop that adds entries to a matrix is only building it.
   bool becomes_a_field(ArrayId array) const {
-    const Arrays family = descendants_of({array});
+    const Arrays family = descendants_of({array}), names = names_of(array);
     return std::ranges::any_of(uses_.loop_stores, [&](const Parallel* store) {
-      if (store->array != array) return family.contains(store->array);
-      return !rescales(*store) && program_.arrays[array].factors.size() == 1;
+      const bool is_built =
+          names.contains(store->array) && program_.arrays[array].factors.size() > 1;
+      return family.contains(store->array) && !is_built &&
+             !stays_thin(store->value, *store, family);
     });
+  }
+
+  /// Whether each term of a value in a loop has a factor from `sparse`, and spreads no further on
+  /// later trips: as in `b = 0.9 * b + a@(1, 0)`, if no loop changes `a`.
+  bool stays_thin(const Expr& value, const Parallel& store, const Arrays& sparse) const {
+    const auto of = [&](int i) { return stays_thin(value.operands[i], store, sparse); };
+    if (value.op == Op::add || value.op == Op::subtract) return of(0) && of(1);
+    if (value.op == Op::multiply) return of(0) || of(1);
+    if (value.op == Op::divide) return of(0);
+    const auto changes_it = [&](const Parallel* other) { return other->array.value == value.id; };
+    return value.op == Op::element && sparse.contains(ArrayId(value.id)) &&
+           (ir::same(value.operands, store.subscripts) ||
+            std::ranges::none_of(uses_.loop_stores, changes_it));
   }
 
   bool is_made_by_formula(ArrayId array) const {
@@ -209,8 +241,15 @@ class Chooser {
                   return !ir::uses(*element, {&index, 1});
                 }));
       };
-      if (std::ranges::count_if(find(Op::element, reduce.inputs[0], reduce.domain), is_one_side) >
-          1)
+      const auto is_window = [&](const Expr* element) {
+        return is_sparse(element) && element->operands.size() == store.subscripts.size() &&
+               std::ranges::all_of(element->operands, [&](const Expr& subscript) {
+                 return ir::uses(subscript, store.domain.indices);
+               });
+      };
+      const auto elements = find(Op::element, reduce.inputs[0], reduce.domain);
+      if (std::ranges::count_if(elements, is_one_side) > 1 ||
+          std::ranges::any_of(elements, is_window))
         return true;
     }
     return false;

@@ -72,7 +72,8 @@ class StoreQuery {
     // Stores that wait cannot keep the sign of a zero in only one part of a complex number.
     if (!array.starts_sparse || (array.info.keeps_zero_signs && target_.type.is_complex()) ||
         space_.indices.size() >= target_.operands.size() ||
-        !std::ranges::all_of(space_.indices, is_subscript) ||
+        !(std::ranges::all_of(space_.indices, is_subscript) ||
+          is_single_index(builder_, domain_)) ||
         (sum.op != Op::add && sum.op != Op::subtract) || !same(sum.operands[0], target_))
       return std::nullopt;
     return sum.op == Op::add ? sum.operands[1] : apply(Op::negate, sum.type, {sum.operands[1]});
@@ -223,6 +224,10 @@ class StoreQuery {
 void lower_parallel(Builder& builder, tree::Domain domain, Expr target, Expr value) {
   const Space space = lower_space(builder, domain);
   domain.region = builder.read(space.region.variable);
+  rewrite(value, [&](Expr& part) {  // A window's shifts of a sparse array then make a pattern.
+    if (part.op != Op::reduce || !reads_sparse(builder, part)) return;
+    if (auto terms = written_out(builder, part, {space})) part = std::move(*terms);
+  });
   StoreQuery(builder, space, std::move(domain), std::move(target), std::move(value)).emit();
 }
 

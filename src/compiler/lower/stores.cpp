@@ -3,19 +3,12 @@
 #include <algorithm>
 
 #include "compiler/ir/affine.h"
+#include "compiler/lower/patterns.h"
 #include "compiler/lower/sparse_zeros.h"
 #include "compiler/lower/values.h"
 
 namespace tessel::lower {
 namespace {
-
-bool is_single_index(const Builder& builder, const tree::Domain& domain) {
-  const Expr* named = builder.definition_of(domain.region);
-  const Expr& region = named ? *named : domain.region;
-  if (region.op != Op::range) return false;
-  const auto low = constant_of(region.operands[0]), high = constant_of(region.operands[1]);
-  return low && high && *high - *low == 1;
-}
 
 /// Whether no two indices store to one element, and each tile's indices form a box.
 bool is_one_to_one(const Builder& builder, const Expr& target, const tree::Domain& domain) {
@@ -114,15 +107,20 @@ Expr size_of_region(const Builder& builder, const Region& region) {
 
 }  // namespace
 
+bool is_single_index(const Builder& builder, const tree::Domain& domain) {
+  const Expr* named = builder.definition_of(domain.region);
+  const Expr& region = named ? *named : domain.region;
+  if (region.op != Op::range) return false;
+  const auto low = constant_of(region.operands[0]), high = constant_of(region.operands[1]);
+  return low && high && *high - *low == 1;
+}
+
 void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr target, Expr value) {
   // Planning a scatter costs about this many elements of a pass, for each update.
   constexpr std::int64_t kUpdateCost = 16;
   const Type& type = target.type;
-  const auto is_sparse = [&](const Expr& part) {
-    return part.op == Op::element && builder.may_be_sparse.contains(array_of(part));
-  };
-  const bool keeps_signs =
-      !is_sparse(target) || builder.program.arrays[array_of(target)].info.keeps_zero_signs;
+  const bool keeps_signs = !builder.may_be_sparse.contains(array_of(target)) ||
+                           builder.program.arrays[array_of(target)].info.keeps_zero_signs;
   const auto by_key = [&] {
     Expr sum = value;
     if (sum.op == Op::add && !type.is_integer() && keeps_signs)  // So that -0 stays.
@@ -133,8 +131,9 @@ void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr targ
   const Expr* total = value.op == Op::add || value.op == Op::subtract ? &value.operands[1] : &value;
   if (total->op == Op::convert) total = &total->operands[0];
   // Stores that wait cannot keep the sign of a zero in only one part of a complex number.
-  if (total->op != Op::reduce || (type.is_complex() && is_sparse(target) && keeps_signs) ||
-      contains(*total, is_sparse) || !total->reduce[0].inputs[0].type.is_number())
+  if (total->op != Op::reduce ||
+      (type.is_complex() && builder.may_be_sparse.contains(array_of(target)) && keeps_signs) ||
+      reads_sparse(builder, *total) || !total->reduce[0].inputs[0].type.is_number())
     return by_key();
 
   tree::Reduce updates = total->reduce[0];

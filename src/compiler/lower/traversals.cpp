@@ -111,7 +111,7 @@ bool TraversalLowering::accept(const Expr& expr, bool guarded, bool is_inner) {
 
 bool TraversalLowering::accept_element(const Expr& element, bool guarded) {
   const Array& array = builder_.program.arrays[array_of(element)];
-  // The pattern serves only if such a leaf is stored sparsely, and is zero wherever it strays.
+  // The pattern serves only if such a leaf is stored sparsely, and has values wherever it strays.
   if (is_needed_leaf(pattern_, element) &&
       std::ranges::all_of(array.region.axes, &Axis::unit_stride))
     return true;

@@ -86,6 +86,7 @@ enum class Scattering {
   store_in_zeros,  // Once all is read, the target is cleared and becomes sparse.
   add_to_zeros,
 };
+bool is_single_index(const Builder& builder, const tree::Domain& domain);
 void lower_scatter(Builder& builder, const tree::Domain& domain, Expr target, Expr value,
                    Scattering how);
 
@@ -110,7 +111,8 @@ Expr lower_single_element(Builder& builder, Expr element);
 
 // windows.cpp
 /// If the reduction is a short sum of shifted elements, writes it out term by term.
-std::optional<Expr> lower_window(Builder& builder, const Expr& expr, const Site& site);
+/// A short sum over a window, term by term. It is not yet lowered.
+std::optional<Expr> written_out(const Builder& builder, const Expr& expr, const Site& site);
 
 // products.cpp
 

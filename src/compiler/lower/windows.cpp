@@ -57,7 +57,7 @@ Expr at(Expr term, const std::vector<VariableId>& names, const std::vector<std::
 
 }  // namespace
 
-std::optional<Expr> lower_window(Builder& builder, const Expr& expr, const Site& site) {
+std::optional<Expr> written_out(const Builder& builder, const Expr& expr, const Site& site) {
   const tree::Reduce& reduce = expr.reduce[0];
   if (reduce.form != tree::Reduce::Form::fold || !expr.type.is_number() ||
       !is_sum(builder.program.source.reductions[reduce.reduction]))
@@ -74,7 +74,7 @@ std::optional<Expr> lower_window(Builder& builder, const Expr& expr, const Site&
   Expr total = zero(expr.type);
   for (const auto& index : indices)
     total = apply(Op::add, expr.type, {std::move(total), at(term, reduce.domain.indices, index)});
-  return lower_value(builder, std::move(total), site);
+  return total;
 }
 
 }  // namespace tessel::lower

@@ -50,7 +50,8 @@ Block fail_if_outside(Program& program, Procedure& procedure, const Region& regi
   inside = select(has_indices, inside, boolean(true));
   const VariableId is_inside =
       procedure.variables.emplace_back(program.source.variables.add({"", Type::boolean()}));
-  const Sweep stray{region, read, Sharing::by_layout, {}, {{Store{read, read}, std::nullopt, read.span}}};
+  const Sweep stray{
+      region, read, Sharing::by_layout, {}, {{Store{read, read}, std::nullopt, read.span}}};
   const Block fail{{Declare{array_of(read)}, read.span}, {stray, read.span}};
   return {{Scalar{{tree::Assign{variable(program, is_inside), inside}, read.span}}, read.span},
           {If{is_inside, {}, fail, If::Asks::if_inside}, read.span}};

@@ -33,7 +33,8 @@ struct PatternOf {
 using Pattern = PatternOf<Access>;
 
 /// Sets the bool `result` to whether the pattern can be listed: whether its arrays are stored
-/// sparsely just now, and are not read outside their regions unless that gives zero.
+/// sparsely just now, and are not read outside their regions unless that gives zero or an echo of
+/// their own entries.
 struct TestPattern {
   Slot region;
   int rank = 0;

@@ -59,6 +59,13 @@ void for_each_echo(const Box& box, const Box& whole, Border border,
   if (!covered.empty() && !whole.empty()) split({covered, covered}, 0, whole, border, visit);
 }
 
+Point source_of(Point position, const Box& whole, Border border) {
+  if (!echoes(border) || whole.contains(position) || whole.empty()) return position;
+  for (int d = 0; d < whole.rank; ++d)
+    position[d] = first_stretch(position[d], position[d] + 1, whole.high[d], border).source_low;
+  return position;
+}
+
 Box source_hull(const Box& box, const Box& whole, Border border) {
   if (!echoes(border) || box.empty() || whole.empty()) return intersection(box, whole);
   Box sources = whole;

@@ -26,6 +26,9 @@ inline bool echoes(Border border) { return border != Border::none && border != B
 void for_each_echo(const Box& box, const Box& whole, Border border,
                    const std::function<void(const Echo&)>& visit);
 
+/// The position whose value this one has. It stays outside if the border does not echo.
+Point source_of(Point position, const Box& whole, Border border);
+
 /// A box that holds the sources of all those echoes. Takes constant time.
 Box source_hull(const Box& box, const Box& whole, Border border);
 

@@ -90,7 +90,7 @@ void finish_stores(Team& team, Array& target, auto roots_of_tile) {
 }
 
 /// The row-major position of the element that gives `index` its value, or -1.
-std::int64_t source_of(const Point& index, const Region& region, Border border) {
+std::int64_t offset_of_source(const Point& index, const Region& region, Border border) {
   std::int64_t position = 0;
   for (int d = 0; d < region.rank; ++d) {
     const kernel::Range range = region.ranges[d];
@@ -262,7 +262,8 @@ void pick(Team& team, const Array& array, const std::function<Point(const Point&
   std::vector<std::int64_t> sources;
   for (const Box& box : boxes)
     for (std::int64_t k = 0; k < box.size(); ++k)
-      sources.push_back(source_of(index_of(box.position_at(k)), array.region(), format.border));
+      sources.push_back(
+          offset_of_source(index_of(box.position_at(k)), array.region(), format.border));
   ElementList elements(team, array, sources);
   if (format.border == Border::constant) elements.give_where_none(format.border_value);
   elements.fetch(array);

@@ -26,7 +26,7 @@ const Sorted& Array::sorted(collectives::Team& team) {
 
 void Array::update(collectives::Team& team, Updates updates) {
   constexpr std::int64_t kMostPerEntry = 4, kAlwaysWaiting = 1 << 22;
-  if (!waiting_ || waiting_->collisions != updates.collisions ||
+  if (!waiting_ ||
       waiting_->turns > std::max(kMostPerEntry * nonzeros_, kAlwaysWaiting * team.tiles()))
     sorted(team);
   if (waiting_)

@@ -7,6 +7,7 @@
 
 #include "base/copying.h"
 #include "comm/transport/message_reader.h"
+#include "data/sparse/queries/look_up.h"
 
 namespace tessel::sparse {
 namespace {
@@ -152,69 +153,8 @@ Merge keeping_last(std::size_t turn_bytes, std::size_t bytes) {
   };
 }
 
-}  // namespace
-
-void UpdateList::add(Turn turn, std::span<const std::int64_t> more, const char* their_values,
-                     std::size_t bytes) {
-  std::size_t count = positions.size();
-  positions.resize(count + more.size());
-  values.resize(positions.size() * bytes);
-  with_size(bytes, [&](auto size) {
-    std::int64_t* const to = positions.data();
-    std::byte* const to_values = values.data();
-    std::size_t next = count;
-    for (const std::int64_t position : more) {
-      to[next] = position;
-      std::memcpy(to_values + next * size, std::exchange(their_values, their_values + size), size);
-      next += position >= 0;
-    }
-    count = next;
-  });
-  positions.resize(count);
-  values.resize(count * bytes);
-  const Turn end = turn + std::ssize(more);
-  if (!runs.empty() && runs.back().end_turn == turn)
-    runs.back() = {runs.back().first_turn, end, count};
-  else if (count > (runs.empty() ? 0 : runs.back().end))
-    runs.push_back({turn, end, count});
-}
-
-void Updates::append(Updates later) {
-  for (std::size_t t = 0; t < tiles.size(); ++t) {
-    for (const auto& [first, end_turn, end] : later.tiles[t].runs)
-      tiles[t].runs.push_back({turns + first, turns + end_turn, tiles[t].positions.size() + end});
-    extend<std::int64_t>(tiles[t].positions, later.tiles[t].positions);
-    extend<std::byte>(tiles[t].values, later.tiles[t].values);
-  }
-  turns += later.turns;
-}
-
-std::size_t Updates::image_bytes(int tile) const {
-  const auto& [positions, values, runs] = tiles[tile];
-  return 3 * sizeof(Turn) + std::span(runs).size_bytes() + std::span(positions).size_bytes() +
-         values.size();
-}
-
-void Updates::write_image(int tile, const ByteSink& sink) const {
-  const auto& [positions, values, runs] = tiles[tile];
-  const std::int64_t head[] = {std::int64_t(collisions), turns, std::ssize(runs)};
-  sink(std::as_bytes(std::span(head)));
-  sink(std::as_bytes(std::span(runs)));
-  sink(std::as_bytes(std::span(positions)));
-  sink(values);
-}
-
-void Updates::add_tile_from(std::span<const std::byte> image, std::size_t element_bytes) {
-  transport::MessageReader reader(image, "a list of stores");
-  collisions = reader.take<Collisions>();
-  turns = reader.take<Turn>();
-  auto& [positions, values, runs] = tiles.emplace_back();
-  reader.copy_to(runs, reader.take<std::size_t>(), sizeof(UpdateList::Run));
-  reader.copy_to(positions, runs.empty() ? 0 : runs.back().end, sizeof(std::int64_t));
-  reader.copy_to(values, positions.size(), element_bytes);
-}
-
-Sorted apply_updates(collectives::Team& team, Sorted old, Updates updates, Zeros zeros) {
+/// Takes updates of one kind.
+Sorted apply_alike(collectives::Team& team, Sorted old, Updates updates, Zeros zeros) {
   const Type element = old.element;
   const std::int64_t columns = old.shape.column_region().size();
   for (std::size_t t = 0; t < old.tiles.size(); ++t)
@@ -249,6 +189,135 @@ Sorted apply_updates(collectives::Team& team, Sorted old, Updates updates, Zeros
   }
   sorted.element = element;
   return without_zeros(team, std::move(sorted), zeros);
+}
+
+/// The updates of one kind. `values_of(list, begin, end, turn)` gives those of a run.
+Updates those_that(Collisions kind, const Updates& all, std::size_t bytes, auto values_of) {
+  Updates some{kind, all.turns, std::vector<UpdateList>(all.tiles.size())};
+  for (auto to = some.tiles.begin(); const UpdateList& list : all.tiles) {
+    for (std::size_t begin = 0; const auto& [turn, end_turn, end] : list.runs) {
+      if (all.collisions_at(turn) == kind)
+        to->add(turn, std::span(list.positions).subspan(begin, end - begin),
+                values_of(list, begin, end, turn), bytes);
+      begin = end;
+    }
+    ++to;
+  }
+  return some;
+}
+
+/// Gives a negative position to each sum that comes before some store to its element.
+void drop_overwritten_sums(collectives::Team& team, const Shape& shape, Updates& updates) {
+  std::vector<Turn> turns;  // Plus 1, for an element without a store reads as 0.
+  const auto turn_of_run = [&](const UpdateList&, std::size_t begin, std::size_t end, Turn turn) {
+    turns.assign(end - begin, turn + 1);
+    return reinterpret_cast<const char*>(turns.data());
+  };
+  const Sorted last_stores = apply_alike(
+      team, {shape, Type::integer(), 0, std::vector(updates.tiles.size(), EntryList(sizeof(Turn)))},
+      those_that(Collisions::last_wins, updates, sizeof(Turn), turn_of_run), Zeros::keep);
+
+  const auto for_each_sum = [&](auto visit) {
+    for (UpdateList& list : updates.tiles)
+      for (std::size_t i = 0; const auto& [turn, end_turn, end] : list.runs)
+        for (i = updates.collisions_at(turn) == Collisions::add ? i : end; i < end; ++i)
+          visit(list.positions[i], turn);
+  };
+  std::vector<Key> keys;
+  const std::int64_t columns = shape.column_region().size();
+  for_each_sum([&](std::int64_t at, Turn) { keys.push_back({at / columns, at % columns}); });
+  turns.resize(keys.size());
+  look_up(team, last_stores,
+          [&](const Want& want) { want(keys, reinterpret_cast<char*>(turns.data())); });
+  for_each_sum([last = turns.begin()](std::int64_t& position, Turn turn) mutable {
+    if (turn < *last++) position = -1;
+  });
+}
+
+}  // namespace
+
+void UpdateList::add(Turn turn, std::span<const std::int64_t> more, const char* their_values,
+                     std::size_t bytes) {
+  std::size_t count = positions.size();
+  positions.resize(count + more.size());
+  values.resize(positions.size() * bytes);
+  with_size(bytes, [&](auto size) {
+    std::int64_t* const to = positions.data();
+    std::byte* const to_values = values.data();
+    std::size_t next = count;
+    for (const std::int64_t position : more) {
+      to[next] = position;
+      std::memcpy(to_values + next * size, std::exchange(their_values, their_values + size), size);
+      next += position >= 0;
+    }
+    count = next;
+  });
+  positions.resize(count);
+  values.resize(count * bytes);
+  const Turn end = turn + std::ssize(more);
+  if (!runs.empty() && runs.back().end_turn == turn)
+    runs.back() = {runs.back().first_turn, end, count};
+  else if (count > (runs.empty() ? 0 : runs.back().end))
+    runs.push_back({turn, end, count});
+}
+
+Collisions Updates::collisions_at(Turn turn) const {
+  const bool is_other = (std::ranges::upper_bound(switches, turn) - switches.begin()) % 2;
+  return is_other == (collisions == Collisions::add) ? Collisions::last_wins : Collisions::add;
+}
+
+void Updates::append(Updates later) {
+  if (later.collisions != collisions_at(turns)) switches.push_back(turns);
+  for (std::size_t t = 0; t < tiles.size(); ++t) {
+    for (const auto& [first, end_turn, end] : later.tiles[t].runs)
+      tiles[t].runs.push_back({turns + first, turns + end_turn, tiles[t].positions.size() + end});
+    extend<std::int64_t>(tiles[t].positions, later.tiles[t].positions);
+    extend<std::byte>(tiles[t].values, later.tiles[t].values);
+  }
+  turns += later.turns;
+}
+
+std::size_t Updates::image_bytes(int tile) const {
+  const auto& [positions, values, runs] = tiles[tile];
+  return (4 + switches.size()) * sizeof(Turn) + std::span(runs).size_bytes() +
+         std::span(positions).size_bytes() + values.size();
+}
+
+void Updates::write_image(int tile, const ByteSink& sink) const {
+  const auto& [positions, values, runs] = tiles[tile];
+  const std::int64_t head[] = {std::int64_t(collisions), turns, std::ssize(switches)};
+  const std::size_t run_count = runs.size();
+  sink(std::as_bytes(std::span(head)));
+  sink(std::as_bytes(std::span(switches)));
+  sink(std::as_bytes(std::span(&run_count, 1)));
+  sink(std::as_bytes(std::span(runs)));
+  sink(std::as_bytes(std::span(positions)));
+  sink(values);
+}
+
+void Updates::add_tile_from(std::span<const std::byte> image, std::size_t element_bytes) {
+  transport::MessageReader reader(image, "a list of stores");
+  collisions = reader.take<Collisions>();
+  turns = reader.take<Turn>();
+  reader.copy_to(switches, reader.take<std::size_t>(), sizeof(Turn));
+  auto& [positions, values, runs] = tiles.emplace_back();
+  reader.copy_to(runs, reader.take<std::size_t>(), sizeof(UpdateList::Run));
+  reader.copy_to(positions, runs.empty() ? 0 : runs.back().end, sizeof(std::int64_t));
+  reader.copy_to(values, positions.size(), element_bytes);
+}
+
+/// An element ends as its last store, plus whatever is added after that.
+Sorted apply_updates(collectives::Team& team, Sorted old, Updates updates, Zeros zeros) {
+  if (updates.switches.empty()) return apply_alike(team, std::move(old), std::move(updates), zeros);
+  const std::size_t bytes = size_of(old.element);
+  drop_overwritten_sums(team, old.shape, updates);
+  for (const Collisions kind : {Collisions::last_wins, Collisions::add}) {
+    const auto own_values = [&](const UpdateList& list, std::size_t begin, std::size_t, Turn) {
+      return reinterpret_cast<const char*>(list.values.data()) + begin * bytes;
+    };
+    old = apply_alike(team, std::move(old), those_that(kind, updates, bytes, own_values), zeros);
+  }
+  return old;
 }
 
 }  // namespace tessel::sparse

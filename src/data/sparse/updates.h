@@ -32,10 +32,14 @@ struct UpdateList {
 };
 
 struct Updates {
-  Collisions collisions = Collisions::last_wins;
-  std::int64_t turns = 0;         // On all tiles.
-  std::vector<UpdateList> tiles;  // This worker's.
+  Collisions collisions = Collisions::last_wins;  // From turn 0.
+  std::int64_t turns = 0;                         // On all tiles.
+  std::vector<UpdateList> tiles;                  // This worker's.
 
+  std::vector<std::int64_t> switches;  // The turns from which the other kind takes over.
+
+  Collisions collisions_at(std::int64_t turn) const;
+  /// `later` has no switches.
   void append(Updates later);
 
   /// One tile's share as plain bytes, and back.

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "comm/collectives/setup.h"
+#include "data/dense/border.h"
 #include "data/dense/transfer.h"
 #include "data/sparse/ship.h"
 
@@ -34,6 +35,29 @@ std::pair<std::int64_t, std::int64_t> rows_reached(const Shape& shape, const den
   for (int d = 0; d < reached.rank; ++d) --reached.high[d];
   const Coordinates coordinates(shape);
   return {coordinates.key_of(reached.low).row, coordinates.key_of(reached.high).row};
+}
+
+/// Adds the positions that `indices` maps beyond the source's region, to copies of its entries.
+void select_echoes(const Sorted& source, const dense::Affine& indices, Border border,
+                   Relation& relation) {
+  const dense::Region& region = source.shape.region;
+  const auto positions = to_positions(indices, region);
+  if (!positions || !dense::echoes(border)) return;
+  const dense::Box box = relation.shape.region.box();
+  const Coordinates from(source.shape), to(relation.shape);
+  for_each_echo(positions->image(box), region.box(), border, [&](const dense::Echo& echo) {
+    if (echo.box == echo.source) return;
+    for (const EntryList& tile : source.tiles)
+      tile.for_each([&](Key key, const std::byte* value) {
+        dense::Box entry{region.rank, from.position_of(key), from.position_of(key)};
+        if (!echo.source.contains(entry.low)) return;
+        for (int d = 0; d < entry.rank; ++d) ++entry.high[d];
+        const dense::Box copies = echo.from(entry).box;
+        for (std::int64_t i = 0; i < copies.size(); ++i)
+          if (const auto position = preimage(*positions, box, copies.position_at(i)))
+            relation.entries.append(to.key_of(*position), value);
+      });
+  });
 }
 
 /// Writes out the dimensions that are not bound.
@@ -89,7 +113,7 @@ std::vector<std::pair<Key, Key>> meet(Team& team, Relation relation, Dimensions 
   return met;
 }
 
-/// Entries without values still take a byte each.
+/// Entries without values still take a byte each, which means nothing.
 constexpr std::byte kNoValue{};
 
 }  // namespace
@@ -103,7 +127,7 @@ std::optional<Shape> shape_for(const dense::Region& region) {
 }
 
 Relation select(Team& team, const Shape& shape, const Sorted& source, const dense::Affine& indices,
-                bool with_values) {
+                Border border, bool with_values) {
   Relation relation{shape, {}, EntryList(with_values ? size_of(source.element) : sizeof kNoValue)};
   for (int d = 0; d < shape.region.rank; ++d)
     relation.bound[d] =
@@ -125,7 +149,8 @@ Relation select(Team& team, const Shape& shape, const Sorted& source, const dens
          run != tile.runs().end() && run->row <= last_row; ++run)
       for (std::size_t i = run->begin; i < run->end; ++i)
         if (const auto key = key_for({run->row, tile.columns()[i]}))
-          relation.entries.append(*key, with_values ? tile.value(i) : &kNoValue);
+          relation.entries.append(*key, tile.value(i));
+  select_echoes(source, indices, border, relation);
   relation.count = collectives::sum_of_all(team, relation.entries.size());
   return relation;
 }

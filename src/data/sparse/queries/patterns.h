@@ -22,9 +22,10 @@ struct Relation {
 /// The region as a matrix with sides that can both be numbered, or nothing if it is too vast.
 std::optional<Shape> shape_for(const dense::Region& region);
 
-/// The positions that `indices` maps to entries of `source`, with their values if those are wanted.
+/// The positions that `indices` maps to entries of `source`, directly or through its border,
+/// with their values if those are wanted.
 Relation select(collectives::Team& team, const Shape& shape, const Sorted& source,
-                const dense::Affine& indices, bool with_values);
+                const dense::Affine& indices, Border border, bool with_values);
 
 /// A relation that has at least the positions that both have. If either binds all that the other
 /// does it is enough, and the smaller is taken. Otherwise they meet in a hash join.

@@ -1,0 +1,110 @@
+"""A statement costs what its nonzeros or its targets cost, and a reduction sends the fewer bytes."""
+
+import pytest
+
+from support import SANITIZED, events_in
+
+VAST = """
+region Line = [0..1000000]
+var a, b: [Line, Line] f64 border 0
+var wraps: [Line, Line] f64 border wrap
+var keyed: [0..4] f64
+[e in 0..1000] a[e * 1000, e * 999] = e + 1
+fn put(inout m: [Line, Line] f64, k: int) { [e in 0..50] m[e * e + k, e * k] += 1 }
+"""
+
+# A dense copy of any of these would take 8 TB.
+STAYS_SPARSE = {
+    "wraps = a; b = wraps@(1, 1) + wraps@(-1, 0); print sum(b)": 2 * 500500,
+    "b = sum[di in -1..2, dj in -1..2](a@(di, dj)); print sum(b)": 9 * 500500 - 5,
+    "for d in 1..4 { b = b + 2 * a@(-d, 0) }; print sum(b)": 6 * 500500,
+    "print histogram(10, 0, 1000)[Line, Line where a < 50](a)[0]": 10**12 - 951,
+    "[0..4] keyed = mean[Line, Line where a < 40 per int(a / 10)](a); print keyed[3]": 34.5,
+    "[0..4] keyed = max[i in Line, j in Line per j % 4](a); print keyed[0]": 997,
+    "for k in 0..100 { [e in 0..50] b[k, e * e] = 1 }; print sum(b)": 5000,
+    "for k in 0..100 { put(b, k) }; print sum(b)": 5000,
+}
+
+
+def run(tessel, program, processes):
+    printed = tessel("run", tessel.write(program), "-n", processes, "--events", "events").stdout
+    return printed.split(), events_in(tessel.directory / "events", "finished")[-1]
+
+
+@pytest.mark.parametrize("statement", STAYS_SPARSE)
+def test_a_vast_array_stays_sparse(tessel, statement):
+    printed, costs = run(tessel, VAST + statement, 3)
+    assert float(*printed) == STAYS_SPARSE[statement]
+    assert SANITIZED or costs["peak_memory_bytes"] < 100e6
+
+
+@pytest.mark.parametrize(
+    "trip, total",
+    [
+        ("[e in 0..100] A[(k * 100 + e) * 7919 % 1000000, e] += 1", 100_000),
+        ("[e in 0..99] A[(k * 100 + e) * 7919 % 1000000, e] += 1; A[k, 500] = 1", 100_000),
+        ("for e in 0..20 { A[(k * 100 + e) * 7919 % 1000000, e] += 5 }", 100_000),
+    ],
+)
+def test_building_a_matrix_in_a_loop_sends_its_entries_a_few_times_at_most(tessel, trip, total):
+    program = f"var A: sparse [0..1000000, 0..1000000] f64\nfor k in 0..1000 {{ {trip} }}\nprint sum(A)"
+    printed, costs = run(tessel, program, 4)
+    assert float(*printed) == total
+    assert costs["sent_bytes"] < 6e6  # Sorting the entries on every trip sends 20 MB or more.
+
+
+def test_a_scatter_to_a_dense_array_touches_only_its_targets(tessel):
+    printed, costs = run(tessel, """
+        var u: dense [0..20000, 0..20000] f64
+        for k in 0..3 { [s in 0..4] u[s * s * k, s] += 1; [s in 0..4] u[s * s, 10 + s * k] = 2 }
+        print u[0, 0] + u[9, 13]""", 2)
+    assert printed == ["5"]
+    assert SANITIZED or costs["peak_memory_bytes"] < 100e6  # Of 1.6 GB for each, which a pass would touch.
+
+
+REDUCTIONS = """
+reduction shares(bin: int) commutative {
+  state { counts: f64[100000]; seen: int }
+  accumulate { counts[bin] += 1; seen += 1 }
+  combine(right) { counts += right.counts; seen += right.seen }
+  finalize { return counts / f64(seen) }
+}
+reduction mode(bins: int)(bin: int) commutative {
+  state { counts: int[bins] }
+  accumulate { counts[bin] += 1 }
+  combine(right) { counts += right.counts }
+  finalize { var best = 0; for j in 0..bins { if counts[j] > counts[best] { best = j } }; return best }
+}
+reduction digest(x: int) {
+  state { hash, scale: int }
+  identity { scale = 1 }
+  accumulate { hash = hash * 31 + x; scale *= 31 }
+  combine(right) { hash = hash * right.scale + right.hash; scale *= right.scale }
+  finalize { return hash }
+}
+var x, m: [0..1000] int
+[i in 0..1000] x = i * i % 97
+var u: [0..60, 0..70, 0..200] int
+var v: [0..20, 0..5000, 0..3] int
+[c in region_of(u)] u = flatten(c, region_of(u)) % 13
+[c in region_of(v)] v = flatten(c, region_of(v)) % 13
+"""
+
+# With 8 processes. The states, or the grids, would be at least five times as many bytes.
+SENDS_AT_MOST = {
+    "print shares(x)[4]": 100e3,
+    "print mode(7000)(x)": 30e3,
+    "[0..200] m = mode(100)[i in 0..1000 per i % 200](x)": 50e3,
+    "print digest(u)": 300e3,
+    "print digest(v)": 30e3,
+    "[k in 0..200] m = digest[i in 0..60, j in 0..70](u[i, j, k])": 700e3,
+    "[0..4] m = digest[(i, j, k) in region_of(u) per i % 4](u)": 300e3,
+}
+
+
+@pytest.mark.parametrize("statement", SENDS_AT_MOST)
+def test_a_reduction_sends_its_elements_or_its_states_whichever_are_fewer(tessel, statement):
+    program = f"{REDUCTIONS}{statement}\nprint digest(m)"
+    printed, costs = run(tessel, program, 8)
+    assert costs["sent_bytes"] <= SENDS_AT_MOST[statement]
+    assert printed == run(tessel, program, 1)[0]
