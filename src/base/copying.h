@@ -12,41 +12,32 @@ namespace tessel {
 /// Calls `work(bytes)`, with a compile-time constant for the common sizes.
 template <class Work>
 decltype(auto) with_size(std::size_t bytes, Work work) {
-  switch (bytes) {
-    case 1:
-      return work(std::integral_constant<std::size_t, 1>());
-    case 4:
-      return work(std::integral_constant<std::size_t, 4>());
-    case 8:
-      return work(std::integral_constant<std::size_t, 8>());
-    case 16:
-      return work(std::integral_constant<std::size_t, 16>());
-    case 32:
-      return work(std::integral_constant<std::size_t, 32>());
-    case 64:
-      return work(std::integral_constant<std::size_t, 64>());
-    default:
-      return work(bytes);
-  }
+  if (bytes == 8) return work(std::integral_constant<std::size_t, 8>());
+  if (bytes == 4) return work(std::integral_constant<std::size_t, 4>());
+  if (bytes == 1) return work(std::integral_constant<std::size_t, 1>());
+  if (bytes == 16) return work(std::integral_constant<std::size_t, 16>());
+  if (bytes == 32) return work(std::integral_constant<std::size_t, 32>());
+  if (bytes == 64) return work(std::integral_constant<std::size_t, 64>());
+  return work(bytes);
 }
 
-/// to[i] = from[places[i]].
-template <class Place>
-void copy_from_places(char* to, const char* from, const Place* places, std::int64_t count,
+/// to[i] = from[indices[i]].
+template <class Index>
+void copy_from_places(char* to, const char* from, const Index* indices, std::int64_t count,
                       std::size_t bytes) {
   with_size(bytes, [=](auto size) {
     for (std::int64_t i = 0; i < count; ++i)
-      std::memcpy(to + i * size, from + places[i] * size, size);
+      std::memcpy(to + i * size, from + indices[i] * size, size);
   });
 }
 
-/// to[places[i]] = from[i].
-template <class Place>
-void copy_to_places(char* to, const char* from, const Place* places, std::int64_t count,
+/// to[indices[i]] = from[i].
+template <class Index>
+void copy_to_places(char* to, const char* from, const Index* indices, std::int64_t count,
                     std::size_t bytes) {
   with_size(bytes, [=](auto size) {
     for (std::int64_t i = 0; i < count; ++i)
-      std::memcpy(to + places[i] * size, from + i * size, size);
+      std::memcpy(to + indices[i] * size, from + i * size, size);
   });
 }
 
@@ -59,19 +50,6 @@ inline void repeat_first(char* values, std::int64_t count, std::size_t bytes) {
     done += pattern;
     if (pattern < kCachedBytes) pattern = done;
   }
-}
-
-/// to[i * to_step] = from[i * from_step].
-inline void copy_strided(char* to, std::int64_t to_step, const char* from, std::int64_t from_step,
-                         std::int64_t count, std::size_t bytes) {
-  if (to_step == 1 && from_step == 1) {
-    if (count > 0) std::memcpy(to, from, count * bytes);
-    return;
-  }
-  with_size(bytes, [=](auto size) {
-    for (std::int64_t i = 0; i < count; ++i)
-      std::memcpy(to + i * to_step * size, from + i * from_step * size, size);
-  });
 }
 
 }  // namespace tessel

@@ -8,13 +8,13 @@
 namespace tessel {
 namespace {
 
-struct Place {
+struct Position {
   int line;
   std::string_view text;
   std::size_t column;  // In bytes, from 0.
 };
 
-Place locate(const Sources& sources, Span span) {
+Position locate(const Sources& sources, Span span) {
   std::string_view text = sources[span.file].text;
   std::string_view before = text.substr(0, span.begin);
   std::size_t start = before.rfind('\n') + 1;  // npos + 1 is 0.
@@ -41,16 +41,16 @@ std::string render(const Sources& sources, const Diagnostic& diagnostic) {
 
   const Span* previous = nullptr;
   for (const auto& label : diagnostic.labels) {
-    const Place place = locate(sources, label.span);
-    const std::size_t column = width(place.text.substr(0, place.column));
+    const Position position = locate(sources, label.span);
+    const std::size_t column = width(position.text.substr(0, position.column));
     if (!previous || previous->file != label.span.file)
       out += fmt::format("{}--> {}:{}:{}\n{} |\n", gutter, sources[label.span.file].name,
-                         place.line, column + 1, gutter);
-    std::string text(place.text);
+                         position.line, column + 1, gutter);
+    std::string text(position.text);
     std::ranges::replace(text, '\t', ' ');
-    const auto marked = place.text.substr(place.column, label.span.end - label.span.begin);
+    const auto marked = position.text.substr(position.column, label.span.end - label.span.begin);
     const std::string marks(std::max<std::size_t>(1, width(marked)), previous ? '-' : '^');
-    out += fmt::format("{:>{}} | {}\n{} | {}{}{}{}\n", place.line, margin, text, gutter,
+    out += fmt::format("{:>{}} | {}\n{} | {}{}{}{}\n", position.line, margin, text, gutter,
                        std::string(column, ' '), marks, label.text.empty() ? "" : " ", label.text);
     previous = &label.span;
   }

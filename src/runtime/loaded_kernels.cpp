@@ -8,8 +8,8 @@
 #include <filesystem>
 
 #include "base/errors.h"
-#include "base/last_words.h"
 #include "base/processor.h"
+#include "base/running_externs.h"
 
 namespace tessel::runtime {
 namespace {
@@ -40,7 +40,7 @@ LoadedKernels::LoadedKernels(const job::Executable& executable, const plan::Plan
     load_extern(plan, function);
     names.push_back(function.symbol);
   }
-  LastWords::own().name_externs(names);
+  RunningExterns::own().name_externs(names);
   list_libraries();
 }
 

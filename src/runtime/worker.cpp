@@ -1,6 +1,6 @@
 #include "runtime/worker.h"
 
-#include "base/last_words.h"
+#include "base/running_externs.h"
 
 #include <utility>
 
@@ -38,7 +38,7 @@ Worker::Worker(const job::Job& job, transport::Endpoint& endpoint, job::Host& ho
                          &workspace.trap,
                          kernels.externs(),
                          team.tiles(),
-                         LastWords::own().running_in(thread++),
+                         RunningExterns::own().running_in(thread++),
                          &workspace.row_room};
   if (host.caller()) caller.emplace(*this, *host.caller());
   groupings.items.resize(plan.reductions.size());

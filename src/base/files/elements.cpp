@@ -63,6 +63,13 @@ void Element::add(const std::string& name, const Element& member, std::size_t of
   }
 }
 
+Element Element::repeated(std::int64_t count) const {
+  Element row{.bytes = count * bytes};
+  for (std::int64_t i = 0; i < count && !fields.empty(); ++i)
+    row.add(fmt::format("[{}]", i), *this, i * bytes);
+  return row;
+}
+
 std::string field_name(const Type& tuple, std::size_t field) {
   return tuple.field_names.empty() ? fmt::format("f{}", field) : tuple.field_names[field];
 }
@@ -74,17 +81,12 @@ Element element_of(const Type& type) {
   if (type.is_float()) return Element::of({Kind::real, bytes});
   if (type.is_complex()) return Element::of({Kind::complex, bytes});
 
-  Element element{.bytes = size_of(type)};
-  if (type.kind == Type::Kind::tuple) {
-    for (std::size_t i = 0; i < type.fields.size(); ++i)
-      element.add(field_name(type, i), element_of(type.fields[i]), offset_of(type, i));
-  } else if (type.kind == Type::Kind::small) {
-    const Element item = element_of(type.fields[0]);
-    for (std::int64_t i = 0; i < type.length; ++i)
-      element.add(fmt::format("[{}]", i), item, i * item.bytes);
-  } else {
+  if (type.kind == Type::Kind::small) return element_of(type.fields[0]).repeated(type.length);
+  if (type.kind != Type::Kind::tuple)
     throw UserError(fmt::format("a file cannot hold values of type {}", to_string(type)));
-  }
+  Element element{.bytes = size_of(type)};
+  for (std::size_t i = 0; i < type.fields.size(); ++i)
+    element.add(field_name(type, i), element_of(type.fields[i]), offset_of(type, i));
   return element;
 }
 

@@ -46,6 +46,8 @@ struct Element {
   static Element of(Number number) { return {{{number}}, std::size_t(number.bytes)}; }
   bool is_record() const { return fields.size() != 1 || !fields[0].name.empty(); }
 
+  /// A small array of these.
+  Element repeated(std::int64_t count) const;
   /// Adds the fields of `member`, which lies at `offset`. `name` may be a subscript such as `[2]`.
   void add(const std::string& name, const Element& member, std::size_t offset);
 };

@@ -1,5 +1,5 @@
 // HDF5 datasets, and so NetCDF-4 variables. Types follow h5py's conventions. The library trusts
-// what a file says, so it only ever sees one inside a Quarantine.
+// what a file says, so it only ever sees one inside a Sandbox.
 #pragma once
 
 #include "base/files/source.h"

@@ -36,11 +36,7 @@ Element compound_element(hid_t type) {
 Element array_element(hid_t type) {
   hsize_t extents[H5S_MAX_RANK];
   Element item = element_of_native(Hdf5Id(hdf5().H5Tget_super(type)));
-  for (int d = hdf5().H5Tget_array_dims2(type, extents); d-- > 0;) {
-    Element row{.bytes = extents[d] * item.bytes};
-    for (hsize_t i = 0; i < extents[d]; ++i) row.add(fmt::format("[{}]", i), item, i * item.bytes);
-    item = std::move(row);
-  }
+  for (int d = hdf5().H5Tget_array_dims2(type, extents); d-- > 0;) item = item.repeated(extents[d]);
   return item;
 }
 

@@ -11,7 +11,7 @@
 
 namespace tessel::files {
 
-/// A dataset that is open for reading. It calls the library, so it belongs in a Quarantine.
+/// A dataset that is open for reading. It calls the library, so it belongs in a Sandbox.
 class Hdf5Dataset {
  public:
   /// With `unpack`, numbers are read as a NetCDF variable's attributes say.

@@ -1,10 +1,10 @@
-// The reading half of hdf5.h: asks a quarantined process for boxes of a dataset.
+// The reading half of hdf5.h: asks a sandboxed process for boxes of a dataset.
 #include <algorithm>
 
 #include "base/encoding.h"
 #include "base/files/hdf5.h"
 #include "base/files/hdf5_dataset.h"
-#include "base/files/quarantine.h"
+#include "base/files/sandbox.h"
 #include "base/files/strided.h"
 #include "base/hash.h"
 
@@ -19,7 +19,7 @@ struct Header {
 };
 
 /// Answers the first request with a Header, and each later one, a Box, with its elements.
-Quarantine::Server dataset_server(const Location& location, bool unpack) {
+Sandbox::Server dataset_server(const Location& location, bool unpack) {
   hdf5();  // Loaded once, and not by each child.
   return [=, dataset = std::shared_ptr<Hdf5Dataset>()](std::string_view request) mutable {
     if (dataset) return dataset->read(encoding::decode<Box>(request).value());
@@ -58,8 +58,7 @@ class Hdf5Source : public DenseSource {
       return read_box(view, half, converter, out, out_strides);
     }
     const auto stored = std::as_bytes(std::span(library_.ask(encoding::encode(cover))));
-    Shape strides = row_major_strides(cover.count);
-    for (std::int64_t& stride : strides) stride *= element.bytes;
+    const Shape strides = packed_strides(cover.count, element.bytes, /*is_column_major=*/false);
     convert_box(converter, box.count, stored.data(), view.strides(strides), out, out_strides);
   }
 
@@ -102,7 +101,7 @@ class Hdf5Source : public DenseSource {
     return cover;
   }
 
-  Quarantine library_;
+  Sandbox library_;
 };
 
 }  // namespace

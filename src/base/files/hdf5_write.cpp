@@ -7,7 +7,7 @@
 #include "base/errors.h"
 #include "base/files/hdf5.h"
 #include "base/files/hdf5_library.h"
-#include "base/files/quarantine.h"
+#include "base/files/sandbox.h"
 
 namespace tessel::files {
 namespace {
@@ -123,10 +123,10 @@ void map_pieces(hid_t creation, const std::vector<hsize_t>& shape,
 haddr_t place_dataset(hid_t file, const std::string& name, const Declared& array,
                       const std::vector<Piece>& pieces) {
   const auto& h5 = hdf5();
-  std::vector<hsize_t> shape(array.shape.begin(), array.shape.end());
-  const Type* item = &array.element;
-  for (; item->kind == Type::Kind::small; item = &item->fields[0]) shape.push_back(item->length);
-  const Hdf5Id type = packed_type(*item);
+  Shape extents = array.shape;
+  const Type& item = unfold(array.element, extents);
+  const std::vector<hsize_t> shape(extents.begin(), extents.end());
+  const Hdf5Id type = packed_type(item);
   if (h5.H5Lexists(file, name.c_str(), H5P_DEFAULT) > 0) {
     if (const auto offset = reusable(file, name, type, shape); offset && pieces.empty())
       return *offset;
@@ -141,7 +141,7 @@ haddr_t place_dataset(hid_t file, const std::string& name, const Declared& array
   } else {
     // Other programs read a missing piece as the fill value, so that should not look like a result.
     const Bytes all_ones(h5.H5Tget_size(type), std::byte{0xff});  // NaN, or -1.
-    if (item->kind != Type::Kind::boolean) h5.H5Pset_fill_value(creation, type, all_ones.data());
+    if (item.kind != Type::Kind::boolean) h5.H5Pset_fill_value(creation, type, all_ones.data());
     map_pieces(creation, shape, pieces);
   }
   const Hdf5Id space(h5.H5Screate_simple(int(shape.size()), shape.data(), nullptr));
@@ -162,7 +162,7 @@ std::int64_t start_hdf5(const std::string& draft, const Location& output, const 
                         const std::vector<Piece>& pieces) {
   const std::int64_t bytes = volume(array.shape) * packed_bytes(element_of(array.element));
   hdf5();  // Loaded once, and not by each child.
-  Quarantine library(kHdf5Name, [&](std::string_view) {
+  Sandbox library(kHdf5Name, [&](std::string_view) {
     const Hdf5Id file = open_draft(draft, output.path);
     const auto offset =
         std::int64_t(place_dataset(file, dataset_to_write(output, array), array, pieces));

@@ -12,7 +12,7 @@ using Splits = std::vector<int>;
 bool is_sparse(const Source& source) { return dynamic_cast<const SparseSource*>(&source); }
 
 /// Returns the type of the file's elements, and adds the dimensions that lie inside `type`.
-Type unfold(const Source& source, Type type, Shape& inner) {
+Type item_of(const Source& source, Type type, Shape& inner) {
   while (!is_sparse(source) && !type.fields.empty()) {
     const bool is_row = type.kind == Type::Kind::small;
     const bool is_like_a_row =
@@ -72,7 +72,7 @@ Match match_source(const Source& source, const Declared& array) {
         "expected numbers, but found text, dates or other objects. Number them first, as "
         "`numpy.unique(names, return_inverse=True)` does");
   Shape inner;
-  Match match{.item = unfold(source, array.element, inner), .view = {array.shape}};
+  Match match{.item = item_of(source, array.element, inner), .view = {array.shape}};
   match.view.shape.insert(match.view.shape.end(), inner.begin(), inner.end());
   std::vector<std::string> expected;
   for (Splits splits : allowed_splits(source, array)) {
@@ -91,7 +91,7 @@ Match match_source(const Source& source, const Declared& array) {
 
 std::int64_t measure_source(const Source& source, const Declared& array, int dimension) {
   Shape inner;
-  unfold(source, array.element, inner);
+  item_of(source, array.element, inner);
   std::vector<std::size_t> ranks;
   for (const Splits& splits : allowed_splits(source, array)) {
     ranks.push_back(splits.size() + inner.size());

@@ -13,9 +13,9 @@ namespace tessel::files {
 namespace {
 
 /// Reads lines from some offset on, through a buffer.
-class Lines {
+class LineReader {
  public:
-  Lines(Contents& contents, std::int64_t offset) : contents_(contents), offset_(offset) {}
+  LineReader(ByteSource& contents, std::int64_t offset) : contents_(contents), offset_(offset) {}
 
   /// Where the next line starts.
   std::int64_t offset() const { return offset_; }
@@ -50,7 +50,7 @@ class Lines {
       throw Malformed(fmt::format("expected a line of text at byte {}, but found no end", offset_));
   }
 
-  Contents& contents_;
+  ByteSource& contents_;
   std::int64_t offset_;
   std::string buffer_;
   std::string_view rest_;
@@ -128,8 +128,8 @@ class Words {
 
 class MatrixMarket : public SparseSource {
  public:
-  explicit MatrixMarket(std::unique_ptr<Contents> contents) : contents_(std::move(contents)) {
-    Lines lines(*contents_, 0);
+  explicit MatrixMarket(std::unique_ptr<ByteSource> contents) : contents_(std::move(contents)) {
+    LineReader lines(*contents_, 0);
     read_banner(Words(lines.next()));
     read_sizes(Words(lines.next_data(contents_->size()).value_or("")));
     start_ = lines.offset();
@@ -144,9 +144,9 @@ class MatrixMarket : public SparseSource {
     if (share.index == 0)
       if (const auto found = count_lines(contents_->size()); found != lines_) wrong_count(found);
 
-    Lines lines(*contents_, begin - 1);
+    LineReader lines(*contents_, begin - 1);
     lines.next();  // The rest of a line that belongs to the share before.
-    Place place = is_array_ ? array_place(count_lines(begin)) : Place{};
+    Coordinates place = is_array_ ? array_place(count_lines(begin)) : Coordinates{};
     const Converter converter(element, type);
     EntryBatch batch(type);
     const auto add = [&](std::int64_t row, std::int64_t column, const Value& value) {
@@ -168,7 +168,7 @@ class MatrixMarket : public SparseSource {
  private:
   enum class Field { real, integer, complex, pattern };
   enum class Symmetry { general, symmetric, skew, hermitian };
-  struct Place {
+  struct Coordinates {
     std::int64_t row = 0, column = 0;
   };
   union Value {
@@ -205,7 +205,7 @@ class MatrixMarket : public SparseSource {
 
   std::int64_t count_lines(std::int64_t end) const {
     std::int64_t count = 0;
-    for (Lines lines(*contents_, start_); lines.next_data(end);) ++count;
+    for (LineReader lines(*contents_, start_); lines.next_data(end);) ++count;
     return count;
   }
 
@@ -214,18 +214,18 @@ class MatrixMarket : public SparseSource {
     return symmetry_ == Symmetry::general ? 0 : column + (symmetry_ == Symmetry::skew);
   }
 
-  Place array_place(std::int64_t line) const {
+  Coordinates array_place(std::int64_t line) const {
     if (line >= lines_) return {shape[0], shape[1]};
     std::int64_t column = 0;
     for (; line >= shape[0] - first_row(column); ++column) line -= shape[0] - first_row(column);
     return {first_row(column) + line, column};
   }
 
-  Place next_place(Words& words, Place& next) const {
+  Coordinates next_place(Words& words, Coordinates& next) const {
     if (!is_array_)
       return {words.integer("a row index", 1, shape[0]) - 1,
               words.integer("a column index", 1, shape[1]) - 1};
-    const Place place = next;
+    const Coordinates place = next;
     if (place.row >= shape[0] || place.column >= shape[1]) words.fail("no more entries");
     if (++next.row == shape[0]) next = {first_row(place.column + 1), place.column + 1};
     return place;
@@ -249,7 +249,7 @@ class MatrixMarket : public SparseSource {
     return {.parts = {negates ? -value.parts[0] : value.parts[0], -value.parts[1]}};
   }
 
-  std::unique_ptr<Contents> contents_;
+  std::unique_ptr<ByteSource> contents_;
   bool is_array_ = false;
   Field field_ = Field::real;
   Symmetry symmetry_ = Symmetry::general;
@@ -258,7 +258,7 @@ class MatrixMarket : public SparseSource {
 
 }  // namespace
 
-std::unique_ptr<SparseSource> open_matrix_market(std::unique_ptr<Contents> contents) {
+std::unique_ptr<SparseSource> open_matrix_market(std::unique_ptr<ByteSource> contents) {
   return std::make_unique<MatrixMarket>(std::move(contents));
 }
 

@@ -15,21 +15,6 @@
 namespace tessel::files {
 namespace {
 
-/// The bytes of one argument.
-class Image : public Contents {
- public:
-  Image(int memory, std::int64_t begin, std::int64_t end)
-      : memory_(fcntl(memory, F_DUPFD_CLOEXEC, 0), "the arguments"), begin_(begin), end_(end) {}
-  std::int64_t size() const override { return end_ - begin_; }
-  void read_at(std::int64_t offset, std::span<std::byte> into) override {
-    memory_.read_at(begin_ + offset, into);
-  }
-
- private:
-  FileDescriptor memory_;
-  std::int64_t begin_, end_;
-};
-
 /// Where each member's bytes begin and end.
 std::map<std::string, std::pair<std::int64_t, std::int64_t>> list_members(int memory) {
   std::map<std::string, std::pair<std::int64_t, std::int64_t>> members;
@@ -61,7 +46,9 @@ std::unique_ptr<Source> open_argument(int memory, const std::string& name) {
   const auto open = [&](const std::string& member) {
     const auto found = members.find(member);
     if (found == members.end()) throw Malformed("expected an array, but found none");
-    return std::make_unique<Image>(memory, found->second.first, found->second.second);
+    const auto [begin, end] = found->second;
+    return contents_of(FileDescriptor(fcntl(memory, F_DUPFD_CLOEXEC, 0), "the arguments"), begin,
+                       end);
   };
   const auto dense = members.find(name), sparse = members.find(name + "/format");
   if (sparse == members.end() || (dense != members.end() && dense->second > sparse->second))
@@ -95,10 +82,9 @@ void Results::put(std::int64_t offset, const std::string& name, WireResult heade
 Results::Room Results::add(const std::string& name, const Declared& array, bool is_declared_sparse,
                            std::optional<std::int64_t> entries) {
   Shape shape = array.shape;
-  const Type* item = &array.element;
-  for (; item->kind == Type::Kind::small; item = &item->fields[0]) shape.push_back(item->length);
-  const Element element = element_of(*item);
-  const std::string description = element.is_record() ? npy_description(*item) : "";
+  const Type& item = unfold(array.element, shape);
+  const Element element = element_of(item);
+  const std::string description = element.is_record() ? npy_description(item) : "";
   const std::int64_t step = packed_bytes(element);
   const std::int64_t bytes = volume(Shape{entries.value_or(volume(array.shape)),
                                           std::int64_t(packed_bytes(element_of(array.element)))});

@@ -59,10 +59,7 @@ Element parse_simple_type(std::string_view text) {
 Element repeated(Element item, const Shape& shape) {
   for (auto extent = shape.rbegin(); extent != shape.rend(); ++extent) {
     if (*extent > kLargestElement / std::int64_t(item.bytes + 1)) damaged("smaller records");
-    Element row{.bytes = *extent * item.bytes};
-    for (std::int64_t i = 0; i < *extent && !item.fields.empty(); ++i)
-      row.add(fmt::format("[{}]", i), item, i * item.bytes);
-    item = std::move(row);
+    item = item.repeated(*extent);
   }
   return item;
 }
@@ -82,7 +79,7 @@ Element parse_type(const Literal& descr) {
 }
 
 /// Returns the header's text, and sets `end` to where the elements start.
-std::string read_header(Contents& contents, std::int64_t& end) {
+std::string read_header(ByteSource& contents, std::int64_t& end) {
   const auto read = [&](std::int64_t count) {
     if (end + count > contents.size())
       throw Malformed(fmt::format(
@@ -105,13 +102,6 @@ std::string read_header(Contents& contents, std::int64_t& end) {
   return read(length);
 }
 
-/// Moves the lengths of a small array into `shape`, and returns the type of its items.
-const Type& unfold(const Type& type, Shape& shape) {
-  if (type.kind != Type::Kind::small) return type;
-  shape.push_back(type.length);
-  return unfold(type.fields[0], shape);
-}
-
 }  // namespace
 
 std::string npy_description(const Type& type) {
@@ -130,7 +120,7 @@ std::string npy_description(const Type& type) {
   return fmt::format("[{}]", fmt::join(fields, ", "));
 }
 
-std::unique_ptr<StridedSource> open_npy(std::unique_ptr<Contents> contents) {
+std::unique_ptr<StridedSource> open_npy(std::unique_ptr<ByteSource> contents) {
   auto array = std::make_unique<StridedSource>();
   const Literal header = Literal::parse(read_header(*contents, array->offset));
   array->element = parse_type(entry(header, "descr"));
@@ -143,11 +133,7 @@ std::unique_ptr<StridedSource> open_npy(std::unique_ptr<Contents> contents) {
         "it is truncated: expected {} bytes of data for the shape {}, but found only {}", needed,
         to_string(array->shape), contents->size() - array->offset));
 
-  const bool by_columns = entry(header, "fortran_order").number != 0;
-  const std::span<const std::int64_t> shape = array->shape;
-  for (std::size_t d = 0; d < shape.size(); ++d)
-    array->strides.push_back(
-        needed == 0 ? 0 : item * volume(by_columns ? shape.first(d) : shape.subspan(d + 1)));
+  array->strides = packed_strides(array->shape, item, entry(header, "fortran_order").number != 0);
   array->contents = std::move(contents);
   return array;
 }

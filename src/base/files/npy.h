@@ -6,7 +6,7 @@
 namespace tessel::files {
 
 /// Checks that the contents are long enough for the array that the header describes.
-std::unique_ptr<StridedSource> open_npy(std::unique_ptr<Contents> contents);
+std::unique_ptr<StridedSource> open_npy(std::unique_ptr<ByteSource> contents);
 
 /// All that comes before the elements, which are packed and in row-major order. Small arrays
 /// become further dimensions, and tuples and records structured types.

@@ -8,7 +8,7 @@ namespace tessel::files {
 std::unique_ptr<Source> open_npz(FileDescriptor file, const Location& location);
 
 /// Opens a .npy member by its name, such as `indptr`.
-using Members = std::function<std::unique_ptr<Contents>(const std::string& name)>;
+using Members = std::function<std::unique_ptr<ByteSource>(const std::string& name)>;
 std::unique_ptr<Source> open_scipy_matrix(const Members& archive);
 
 }  // namespace tessel::files

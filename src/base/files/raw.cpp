@@ -32,12 +32,6 @@ bool read_count(std::string_view word, std::string_view key, std::int64_t& count
   return error == std::errc() && end == word.end() && count >= 0 && count >> 60 == 0;
 }
 
-const Type& innermost(const Type& type, Shape& lengths) {
-  if (type.kind != Type::Kind::small) return type;
-  lengths.push_back(type.length);
-  return innermost(type.fields[0], lengths);
-}
-
 }  // namespace
 
 RawLayout::RawLayout(const std::string& words) {
@@ -62,7 +56,7 @@ RawLayout::RawLayout(const std::string& words) {
 std::unique_ptr<DenseSource> open_raw(FileDescriptor file, const RawLayout& layout,
                                       const Declared& array) {
   Shape inner, outer = array.shape;
-  innermost(array.element, inner);
+  unfold(array.element, inner);
   const std::int64_t item = volume(Shape{volume(inner), layout.number.bytes});
   const std::int64_t bytes = file.size() - layout.skipped - layout.trailing;
   if (outer.size() == 1 && item > 0)
@@ -72,12 +66,7 @@ std::unique_ptr<DenseSource> open_raw(FileDescriptor file, const RawLayout& layo
                                 to_string(layout.number), to_string(outer), bytes));
 
   auto source = std::make_unique<StridedSource>();
-  const std::span<const std::int64_t> extents = outer;
-  for (std::size_t d = 0; d < outer.size(); ++d)
-    source->strides.push_back(
-        bytes == 0
-            ? 0
-            : item * volume(layout.is_column_major ? extents.first(d) : extents.subspan(d + 1)));
+  source->strides = packed_strides(outer, item, layout.is_column_major);
   for (const std::int64_t step : row_major_strides(inner))
     source->strides.push_back(step * layout.number.bytes);
   source->shape = outer;
@@ -90,7 +79,7 @@ std::unique_ptr<DenseSource> open_raw(FileDescriptor file, const RawLayout& layo
 
 void expect_writable(const RawLayout& layout, const Declared& array) {
   Shape inner;
-  const Element element = element_of(innermost(array.element, inner));
+  const Element element = element_of(unfold(array.element, inner));
   if (element.is_record() ||
       element.fields[0].number != Number{layout.number.kind, layout.number.bytes})
     throw Malformed(

@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <complex>
 #include <numeric>
 
 #include "base/errors.h"
@@ -18,6 +17,7 @@
 #include "base/files/raw.h"
 #include "base/files/segy.h"
 #include "base/files/zip_archive.h"
+#include "base/types/scalars.h"
 #include "base/types/subnormals.h"
 
 namespace tessel::files {
@@ -81,30 +81,6 @@ std::unique_ptr<Source> open_source(const Location& location, const Declared& ar
       return open_raw(std::move(file), RawLayout(location.dataset), array);
   }
   TESSEL_UNREACHABLE("unknown format");
-}
-
-template <class T>
-void add_to(std::byte* sum, const std::byte* value) {
-  *reinterpret_cast<T*>(sum) += *reinterpret_cast<const T*>(value);
-}
-
-auto adder(const Type& type) -> void (*)(std::byte*, const std::byte*) {
-  switch (type.kind) {
-    case Type::Kind::boolean:
-      return [](std::byte* sum, const std::byte* value) { *sum |= *value; };
-    case Type::Kind::i32:
-      return add_to<std::uint32_t>;
-    case Type::Kind::i64:
-      return add_to<std::uint64_t>;
-    case Type::Kind::f32:
-      return add_to<float>;
-    case Type::Kind::f64:
-      return add_to<double>;
-    case Type::Kind::c64:
-      return add_to<std::complex<float>>;
-    default:
-      return add_to<std::complex<double>>;
-  }
 }
 
 /// Calls `visit(first, count)` for each run of adjacent elements of a box. Strides are in bytes.
@@ -173,7 +149,7 @@ struct Reader::Opened {
     for_each_run(box.count, strides.data(), bytes, out, [&](std::byte* first, std::int64_t count) {
       std::memset(first, 0, count * bytes);
     });
-    const auto add = adder(array.element);
+    const Adder add = adder_of(array.element);
     const EntryVisitor visit = [&](const Entries& entries) {
       for (std::size_t i = 0; i < entries.size(); ++i)
         if (const auto at = offset_in(array, box, strides, entries.rows[i], entries.columns[i]))

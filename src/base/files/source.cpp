@@ -7,23 +7,25 @@
 namespace tessel::files {
 namespace {
 
-class FileContents : public Contents {
+class FileBytes : public ByteSource {
  public:
-  explicit FileContents(FileDescriptor file) : file_(std::move(file)), size_(file_.size()) {}
+  FileBytes(FileDescriptor file, std::int64_t begin, std::optional<std::int64_t> end)
+      : file_(std::move(file)), begin_(begin), size_((end ? *end : file_.size()) - begin) {}
   std::int64_t size() const override { return size_; }
   void read_at(std::int64_t offset, std::span<std::byte> into) override {
-    file_.read_at(offset, into);
+    file_.read_at(begin_ + offset, into);
   }
 
  private:
   FileDescriptor file_;
-  std::int64_t size_;
+  std::int64_t begin_, size_;
 };
 
 }  // namespace
 
-std::unique_ptr<Contents> contents_of(FileDescriptor file) {
-  return std::make_unique<FileContents>(std::move(file));
+std::unique_ptr<ByteSource> contents_of(FileDescriptor file, std::int64_t begin,
+                                        std::optional<std::int64_t> end) {
+  return std::make_unique<FileBytes>(std::move(file), begin, end);
 }
 
 std::string choose_dataset(const Location& location, const std::vector<std::string>& names) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/file.h"
@@ -50,9 +51,9 @@ class SparseSource : public Source {
 };
 
 /// Bytes that can be read anywhere: a file, or a member of an archive.
-class Contents {
+class ByteSource {
  public:
-  virtual ~Contents() = default;
+  virtual ~ByteSource() = default;
   virtual std::int64_t size() const = 0;
   /// The range is within `size`.
   virtual void read_at(std::int64_t offset, std::span<std::byte> into) = 0;
@@ -60,7 +61,8 @@ class Contents {
   virtual bool seeks_cheaply() const { return true; }
 };
 
-std::unique_ptr<Contents> contents_of(FileDescriptor file);
+std::unique_ptr<ByteSource> contents_of(FileDescriptor file, std::int64_t begin = 0,
+                                        std::optional<std::int64_t> end = {});
 
 /// Which of the arrays in a file the location means.
 std::string choose_dataset(const Location& location, const std::vector<std::string>& names);

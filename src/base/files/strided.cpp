@@ -40,7 +40,7 @@ void convert_axes(const Converter& converter, std::span<const Axis> axes, const 
 }
 
 struct BoxReader {
-  Contents& contents;
+  ByteSource& contents;
   const Converter& converter;
   Bytes& buffer;
 
@@ -88,6 +88,14 @@ void StridedSource::read_box(const View& view, const Box& box, const Converter& 
   for (std::size_t d = 0; d < from.size(); ++d) start += box.begin[d] * from[d];
   BoxReader{*contents, converter, buffer_}.read(axes_of(converter, box.count, from, out_strides),
                                                 start, out);
+}
+
+Shape packed_strides(std::span<const std::int64_t> shape, std::int64_t item_bytes,
+                     bool is_column_major) {
+  Shape strides(shape.size());  // Those of an empty array could overflow.
+  for (std::size_t d = 0; d < shape.size() && volume(shape) > 0 && item_bytes > 0; ++d)
+    strides[d] = item_bytes * volume(is_column_major ? shape.first(d) : shape.subspan(d + 1));
+  return strides;
 }
 
 void convert_box(const Converter& converter, const Shape& count, const std::byte* from,

@@ -12,13 +12,17 @@ class StridedSource : public DenseSource {
   void read_box(const View& view, const Box& box, const Converter& converter, std::byte* out,
                 const Shape& out_strides) override;
 
-  std::unique_ptr<Contents> contents;
+  std::unique_ptr<ByteSource> contents;
   std::int64_t offset = 0;
   Shape strides;  // In bytes. Every element lies within `contents`.
 
  private:
   Bytes buffer_;
 };
+
+/// Of an array without gaps, whose elements take `item_bytes`.
+Shape packed_strides(std::span<const std::int64_t> shape, std::int64_t item_bytes,
+                     bool is_column_major);
 
 /// Converts a box of elements from one place in memory to another. Strides are in bytes.
 void convert_box(const Converter& converter, const Shape& count, const std::byte* from,

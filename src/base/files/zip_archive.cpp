@@ -21,9 +21,9 @@ std::string zip_message(int code) {
   return message;
 }
 
-class MemberContents : public Contents {
+class MemberBytes : public ByteSource {
  public:
-  MemberContents(std::shared_ptr<zip> archive, const zip_stat_t& status)
+  MemberBytes(std::shared_ptr<zip> archive, const zip_stat_t& status)
       : archive_(std::move(archive)), status_(status) {
     rewind();
   }
@@ -116,12 +116,12 @@ std::vector<std::string> ZipArchive::members() const {
   return names;
 }
 
-std::unique_ptr<Contents> ZipArchive::open(const std::string& member) const {
+std::unique_ptr<ByteSource> ZipArchive::open(const std::string& member) const {
   zip_stat_t status;
   if (zip_stat(zip_.get(), member.c_str(), 0, &status) != 0)
     throw Malformed(fmt::format("expected a member {}, but found none", member));
   if (status.size >> 62) throw Malformed(fmt::format("the size of {} is damaged", member));
-  return std::make_unique<MemberContents>(zip_, status);
+  return std::make_unique<MemberBytes>(zip_, status);
 }
 
 /// A CRC is linear: that of a whole is the exclusive or of its parts', each followed by zeros.
@@ -139,7 +139,7 @@ std::uint32_t ZipArchive::checksum_share(Share share) const {
       part = libdeflate_crc32(part, piece.data(), piece.size());  // Several times zlib's speed.
     }
     difference ^= crc32_combine(part, 0, size - end);
-    if (share.index == 0) difference ^= static_cast<const MemberContents&>(*member).checksum();
+    if (share.index == 0) difference ^= static_cast<const MemberBytes&>(*member).checksum();
   }
   return difference;
 }

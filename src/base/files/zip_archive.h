@@ -19,7 +19,7 @@ class ZipArchive {
 
   /// The member keeps the archive open. A compressed one's checksum is tested by whoever reads its
   /// last byte.
-  std::unique_ptr<Contents> open(const std::string& member) const;
+  std::unique_ptr<ByteSource> open(const std::string& member) const;
 
   /// As files::checksum_share.
   std::uint32_t checksum_share(Share share) const;

@@ -16,8 +16,8 @@ namespace tessel::job {
 
 class Caller;
 
-/// The trips of a loop around an `iterate`. Less is live at their ends, so saves are best made
-/// there.
+/// The trips of a loop around an `iterate`, such as the outer loop of a nonlinear solver. The inner
+/// solver's vectors are dead at the end of such a trip, so a save made there is smaller.
 struct Passes {
   std::int64_t last_end = 0, last_length = 0;  // In iterations; 0 until one has ended.
 };

@@ -20,7 +20,7 @@ struct Executable {
 /// Where the job was submitted, if that may not share a file system with its machines.
 struct Submitter {
   std::vector<std::string> addresses;  // One of them takes output files, most likely the first.
-  std::string sign;  // A file in its output directory. Whoever sees it need send nothing.
+  std::string sign;  // A file in its output directory. A machine that sees it shares that folder.
   TESSEL_FIELDS(addresses, sign)
 };
 

@@ -39,7 +39,7 @@ struct Context {
   Trap* trap;
   void* const* externs;  // The addresses of the plan's extern functions.
   int64_t tiles;
-  volatile int64_t* running_extern;  // As in base/last_words.h.
+  volatile int64_t* running_extern;  // As in base/running_externs.h.
   int64_t* row_room;                 // As in rows.h.
 };
 

@@ -19,8 +19,8 @@ inline T& at(const char* memory, int64_t offset = 0) {
   return *(T*)(memory + offset);
 }
 
-/// Lets a function return a value of megabytes straight to where it belongs.
-struct Place {
+/// For placement `new` without <new>: a value of megabytes is built straight where it belongs.
+struct Destination {
   char* address;
 };
 
@@ -224,6 +224,9 @@ inline T blend(int64_t mask, T chosen, T otherwise) {
   if constexpr (sizeof(T) == 4) return mix(int32_t());
 }
 
+// Run-time checks, such as of subscripts. A kernel is a template on one of the next three. It runs
+// speculatively, with branch-free checks that vectorise, and again with `Careful` if any failed.
+
 /// Makes checks, and records the first that fails. Its branches keep a loop from vectorising.
 struct Careful {
   const Context* context;
@@ -250,8 +253,8 @@ struct Hopeful {
   void require(bool holds, int64_t, int64_t, int64_t, int64_t) { failures |= !holds; }
 };
 
-/// Also gives up on rare values that are slow to handle. So it may have gone wrong where nothing
-/// fails, and suits only a block that the second run overwrites entirely.
+/// Also takes shortcuts that are wrong for rare values, such as `int(1e300)`, and notes those as
+/// failures. Its stores may then be wrong, so it suits only a block that the second run overwrites.
 struct Hasty : Hopeful {};
 
 template <class To, class Checker, class From>
@@ -319,4 +322,4 @@ inline int64_t checked_row(Checker& checker, int64_t bad_count, int64_t bad_posi
 
 }  // namespace tessel::kernel
 
-inline void* operator new(decltype(sizeof 0), tessel::kernel::Place place) { return place.address; }
+inline void* operator new(decltype(sizeof 0), tessel::kernel::Destination to) { return to.address; }

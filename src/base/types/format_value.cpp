@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/kernel/ranges.h"
+#include "base/types/scalars.h"
 #include "base/types/values.h"
 
 namespace tessel {
@@ -23,7 +24,7 @@ std::string format_scalar(T value, std::string_view spec) {
 }
 
 template <class T>
-std::string format_complex(kernel::Complex<T> z, std::string_view spec) {
+std::string format_scalar(kernel::Complex<T> z, std::string_view spec) {
   const bool negative = kernel::copysign(T(1), z.im) < 0;
   std::string imaginary = format_scalar(kernel::abs(z.im), spec);
   imaginary.erase(0, imaginary.find_first_not_of(" +"));
@@ -64,35 +65,15 @@ bool has_huge_number(std::string_view spec) {
 }  // namespace
 
 std::string format_value(const Type& type, const std::byte* value, std::string_view spec) {
-  switch (type.kind) {
-    case Kind::boolean:
-      return format_scalar(*value != std::byte{0}, spec);
-    case Kind::i32:
-      return format_scalar(from_bytes<std::int32_t>(value), spec);
-    case Kind::i64:
-      return format_scalar(from_bytes<std::int64_t>(value), spec);
-    case Kind::f32:
-      return format_scalar(from_bytes<float>(value), spec);
-    case Kind::f64:
-      return format_scalar(from_bytes<double>(value), spec);
-    case Kind::c64:
-      return format_complex(from_bytes<kernel::c64>(value), spec);
-    case Kind::c128:
-      return format_complex(from_bytes<kernel::c128>(value), spec);
-    case Kind::tuple:
-      return type.name == kExcerptName ? format_excerpt(type, value, spec)
-                                       : format_tuple(type, value, spec);
-    case Kind::small:
-    case Kind::region:
-      return format_list(type, value, spec);
-    case Kind::string: {
-      const char* text = reinterpret_cast<const char*>(value);
-      return format_scalar(std::string_view(text, strnlen(text, Type::kStringBytes)), spec);
-    }
-    case Kind::table:
-      break;
+  if (type.name == kExcerptName) return format_excerpt(type, value, spec);
+  if (type.kind == Kind::tuple) return format_tuple(type, value, spec);
+  if (type.kind == Kind::small || type.kind == Kind::region) return format_list(type, value, spec);
+  if (type.kind == Kind::boolean) return format_scalar(*value != std::byte{0}, spec);
+  if (type.kind == Kind::string) {
+    const char* text = reinterpret_cast<const char*>(value);
+    return format_scalar(std::string_view(text, strnlen(text, Type::kStringBytes)), spec);
   }
-  TESSEL_UNREACHABLE("this kind of type has no values to show");
+  return with_scalar(type, [&]<class T>(T) { return format_scalar(from_bytes<T>(value), spec); });
 }
 
 std::optional<std::string> check_format(const Type& type, std::string_view spec) {

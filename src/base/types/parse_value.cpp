@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/kernel/ranges.h"
 #include "base/scanner.h"
+#include "base/types/scalars.h"
 #include "base/types/subnormals.h"
 #include "base/types/values.h"
 
@@ -21,38 +22,15 @@ class Reader : public Scanner {
   explicit Reader(std::string_view text) : Scanner{text} {}
 
   bool read(const Type& type, std::byte* out) {
-    switch (type.kind) {
-      case Kind::boolean:
-        return read_as<bool>(out);
-      case Kind::i32:
-        return read_as<std::int32_t>(out);
-      case Kind::i64:
-        return read_as<std::int64_t>(out);
-      case Kind::f32:
-        return read_as<float>(out);
-      case Kind::f64:
-        return read_as<double>(out);
-      case Kind::c64:
-        return read_as<kernel::c64>(out);
-      case Kind::c128:
-        return read_as<kernel::c128>(out);
-      case Kind::tuple:
-        return read_list(type.fields.size(), [&](std::size_t i) {
-          return read(type.fields[i], out + offset_of(type, i));
-        });
-      case Kind::small:
-        return read_list(type.length, [&](std::size_t i) {
-          return read(type.fields[0], out + i * size_of(type.fields[0]));
-        });
-      case Kind::region:
-        return read_list(type.length, [&](std::size_t i) {
-          return read_as<kernel::Range>(out + i * sizeof(kernel::Range));
-        });
-      case Kind::string:
-      case Kind::table:
-        return false;
-    }
-    TESSEL_UNREACHABLE("unknown kind of type");
+    if (type.is_scalar()) return with_scalar(type, [&]<class T>(T) { return read_as<T>(out); });
+    if (type.kind == Kind::tuple)
+      return read_list(type.fields.size(), [&](std::size_t i) {
+        return read(type.fields[i], out + offset_of(type, i));
+      });
+    return read_list(type.length, [&](std::size_t i) {
+      return type.kind == Kind::region ? read_as<kernel::Range>(out + i * sizeof(kernel::Range))
+                                       : read(type.fields[0], out + i * size_of(type.fields[0]));
+    });
   }
 
  private:

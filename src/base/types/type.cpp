@@ -62,6 +62,12 @@ std::size_t offset_of(const Type& tuple, std::size_t field) {
   return round_up(end_of_fields(tuple, field), align_of(tuple.fields[field]));
 }
 
+const Type& unfold(const Type& type, std::vector<std::int64_t>& shape) {
+  if (type.kind != Kind::small) return type;
+  shape.push_back(type.length);
+  return unfold(type.fields[0], shape);
+}
+
 std::string to_string(const Type& type) {
   static const char* const kScalars[] = {"bool", "i32", "int", "f32", "f64", "c64", "c128"};
   switch (type.kind) {

@@ -40,6 +40,8 @@ struct Type {
   bool is_float() const { return kind == Kind::f32 || kind == Kind::f64; }
   bool is_complex() const { return kind == Kind::c64 || kind == Kind::c128; }
   bool is_number() const { return is_integer() || is_float() || is_complex(); }
+  bool is_scalar() const { return is_number() || kind == Kind::boolean; }
+  bool is_composite() const { return kind == Kind::tuple || kind == Kind::small; }
   bool operator==(const Type&) const = default;
 
   Kind kind = Kind::tuple;
@@ -52,6 +54,9 @@ struct Type {
 std::size_t size_of(const Type& type);
 std::size_t align_of(const Type& type);
 std::size_t offset_of(const Type& tuple, std::size_t field);
+
+/// Takes small arrays as dimensions: appends their lengths to `shape`, and gives what they hold.
+const Type& unfold(const Type& type, std::vector<std::int64_t>& shape);
 
 /// As a user would write it.
 std::string to_string(const Type& type);

@@ -144,7 +144,7 @@ class ReducerWriter {
     if (flat_ && size_of(reduction_.result) <= size_of(writer_.type_of(reduction_.state)))
       return writer_.copy(fmt::format("(({}*)results)[i]", writer_.type(reduction_.result)),
                           call_step(writer_, id_, "finalize", state), reduction_.result);
-    return fmt::format("new (tk::Place{{results + i * sizeof({0})}}) {0}({1});\n",
+    return fmt::format("new (tk::Destination{{results + i * sizeof({0})}}) {0}({1});\n",
                        writer_.type(reduction_.result), call_step(writer_, id_, "finalize", state));
   }
   static std::string each(const std::string& body) {

@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "front/check/conversions.h"
+#include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
-#include "front/check/nests.h"
 #include "front/check/regions.h"
 #include "front/check/types.h"
 
@@ -33,7 +33,7 @@ Region lasting_region(const Context& context, const Region& region, ArrayId arra
 
 /// Whether a read's subscripts may have been translated from another shape's.
 bool is_reshaped(const Syntax& read) {
-  if (read.kind == Kind::subscript || read.is(Kind::binary, "@"))
+  if (read.kind == Kind::subscript || read.op == Operator::shift)
     return is_reshaped(read.operands[0]);
   return read.kind != Kind::name;
 }
@@ -41,7 +41,7 @@ bool is_reshaped(const Syntax& read) {
 BorderRule border_like(Context& context, const Syntax& model, const Type& element) {
   const ArrayView array = as_array(context, check_entity(context, model), model.span);
   BorderRule border = context.arrays[array.id].border;
-  if (border.value && border.value->op != Op::literal)
+  if (border.is_computed())
     throw Mistake("bad-border", model.span, "only a border that is a plain number can be copied")
         .help("give this array's border as a number, or `clamp`, `wrap` or `reflect`");
   if (border.value)
@@ -70,8 +70,8 @@ ArrayId new_array(Context& context, const syntax::Name& name, Type element, cons
   require_storable(context, Type::tuple({element}), name.span);
   const ArrayId array = context.program.arrays.add(
       {name.text, std::move(element), region.rank(), factors_of(region), storage, name.span});
-  context.arrays.add(
-      {lasting_region(context, region, array), numbers_of(context, region.box), std::move(border)});
+  context.arrays.add({lasting_region(context, region, array), value_numbers(context, region.box),
+                      std::move(border)});
   return array;
 }
 
@@ -95,34 +95,38 @@ ArrayId declare_array(Context& context, const syntax::Name& name, Type element,
   return array;
 }
 
+ArrayId declare_array(Context& context, const syntax::Name& name, const syntax::TypeExpr& type,
+                      const Region& region) {
+  box_of(region, type.extent->span);
+  const Type element = check_type(context, type.parts[0]);
+  return declare_array(context, name, element, region, check_border(context, type, element),
+                       type.storage);
+}
+
 BorderRule check_border(Context& context, const syntax::TypeExpr& array, const Type& element) {
   if (!array.border) return {};
   const Syntax& written = *array.border;
-  if (written.is(Kind::name, "clamp")) return {Border::clamp};
-  if (written.is(Kind::name, "wrap")) return {Border::wrap};
-  if (written.is(Kind::name, "reflect")) return {Border::reflect};
+  if (written.is_name("clamp")) return {Border::clamp};
+  if (written.is_name("wrap")) return {Border::wrap};
+  if (written.is_name("reflect")) return {Border::reflect};
   if (written.kind == Kind::call && written.operands.size() == 2 &&
-      written.operands[0].is(Kind::name, "like"))
+      written.operands[0].is_name("like"))
     return border_like(context, written.operands[1], element);
   if (written.kind == Kind::name && !find_symbol(context, written.text, Wanted::anything))
     throw Mistake("bad-border", written.span, "there is no border called `{}`", written.text)
         .help(suggest(written.text, {"clamp", "wrap", "reflect"},
                       "a border is a value, `clamp`, `wrap`, `reflect` or `like(array)`"));
-  Temporarily nests(context.nests, {});
+  Temporarily domains(context.domains, {});
   Expr value = coerce(context, check_value(context, written), element, "the border");
   require_uniform(context, value, "a border");
   return {Border::constant, std::move(value)};
 }
 
-Storage storage_of(const syntax::TypeExpr& array) {
-  if (!array.storage) return Storage::automatic;
-  return array.storage->text == "sparse" ? Storage::sparse : Storage::dense;
-}
-
 std::string border_key(Context& context, const BorderRule& border) {
   if (!border.value) return std::to_string(int(border.kind));
-  return border.value->op == Op::literal ? fmt::format("={}", numbers_of(context, *border.value)[0])
-                                         : "computed";
+  return border.value->op == Op::literal
+             ? fmt::format("={}", value_numbers(context, *border.value)[0])
+             : "computed";
 }
 
 const Type& element_type(const Context& context, const ArrayView& array) {
@@ -175,8 +179,8 @@ Expr check_shift(Context& context, const Syntax& written) {
   const bool again = earlier && earlier->op == Op::element && !is_reshaped(shifted);
   const ArrayView array =
       again ? ArrayView{ArrayId(earlier->id)} : as_array(context, entity, shifted.span);
-  // In a nest that is still open, the array gives the direction its index.
-  if (!again && !context.nests.empty() && !context.nests.back().region)
+  // In a domain that is still open, the array gives the direction its index.
+  if (!again && !context.domains.empty() && !context.domains.back().region)
     implicit_subscripts(context, array, shifted.span);
   auto distances = per_dimension(context, check_value(context, written.operands[1]),
                                  region_of(context, array).rank(), "a direction");
@@ -195,16 +199,16 @@ ArrayView as_array(const Context& context, const Entity& entity, Span span) {
 }
 
 Whole check_whole(Context& context, const Syntax& written, const std::optional<Region>& over) {
-  Pushed nest(context.nests);
-  if (over) close_nest(context, *nest, *over, written.span);
+  Pushed domain(context.domains);
+  if (over) close_domain(context, *domain, *over, written.span);
   Entity entity = check_entity(context, written);
-  return {std::move(entity), *nest, written.span};
+  return {std::move(entity), *domain, written.span};
 }
 
 std::optional<Region> region_of(const Context& context, const Whole& whole) {
   if (const ArrayView* array = std::get_if<ArrayView>(&whole.entity))
     return region_of(context, *array);
-  return std::holds_alternative<Expr>(whole.entity) ? whole.nest.region : std::nullopt;
+  return std::holds_alternative<Expr>(whole.entity) ? whole.domain.region : std::nullopt;
 }
 
 Type element_type(const Context& context, const Whole& whole) {
@@ -217,15 +221,15 @@ void fill_array(Context& context, ArrayId array, Whole whole) {
   if (const auto own = region_of(context, whole); own && own->rank() != region.rank())
     throw Mistake("rank-mismatch", whole.span, "{} has {}, but must have {}",
                   quote(context, whole.span), counted(own->rank(), "dimension"), region.rank());
-  Pushed nest(context.nests);
-  close_nest(context, *nest, region, whole.span);
-  if (whole.nest.region && std::holds_alternative<Expr>(whole.entity))
-    nest->indices = whole.nest.indices;
+  Pushed domain(context.domains);
+  close_domain(context, *domain, region, whole.span);
+  if (whole.domain.region && std::holds_alternative<Expr>(whole.entity))
+    domain->indices = whole.domain.indices;
   const Type element = context.program.arrays[array].element;
   Expr value = coerce(context, value_of(context, std::move(whole.entity), whole.span), element,
                       "each element");
-  store(context, *nest,
-        element_at(context, array, read_variables(context, nest->indices), whole.span),
+  store(context, *domain,
+        element_at(context, array, read_variables(context, domain->indices), whole.span),
         std::move(value), whole.span);
 }
 
@@ -242,7 +246,7 @@ ArrayId to_array(Context& context, Whole whole) {
 
 void require_same_region(Context& context, const Expr& found, const Expr& wanted,
                          const std::string& what, Span span) {
-  const Numbers ours = numbers_of(context, found), theirs = numbers_of(context, wanted);
+  const ValueNumbers ours = value_numbers(context, found), theirs = value_numbers(context, wanted);
   if (ours == theirs) return;
   Expr same = boolean(true);
   for (int d = 0; d < rank_of(found); ++d)
@@ -250,7 +254,7 @@ void require_same_region(Context& context, const Expr& found, const Expr& wanted
       same = both(std::move(same),
                   builtin("range_equal", Type::boolean(), list(axis(found, d), axis(wanted, d))));
   const tree::Text text = {{what + " is over ", found}, {", but must be over ", wanted}};
-  emit(context, tree::If{negation(std::move(same)), {{tree::Fail{text}, span}}}, span);
+  emit_assertion(context, std::move(same), text, span);
 }
 
 }  // namespace tessel::check

@@ -14,9 +14,12 @@ ArrayId declare_array(Context& context, const syntax::Name& name, Type element,
                       const Region& region, BorderRule border = {},
                       Storage storage = Storage::automatic);
 
+/// `region` is the checked extent of the `type`.
+ArrayId declare_array(Context& context, const syntax::Name& name, const syntax::TypeExpr& type,
+                      const Region& region);
+
 BorderRule check_border(Context& context, const syntax::TypeExpr& array, const Type& element);
-Storage storage_of(const syntax::TypeExpr& array);
-/// Equal for borders that are evidently the same.
+/// Equal for borders that are the same, unless their values are computed.
 std::string border_key(Context& context, const BorderRule& border);
 
 const Type& element_type(const Context& context, const ArrayView& array);
@@ -33,7 +36,7 @@ ArrayView as_array(const Context& context, const Entity& entity, Span span);
 /// An expression that may stand for a whole array, such as `a + b`, checked but not yet computed.
 struct Whole {
   Entity entity;
-  Nest nest;  // Has the region of the first array that a value read without subscripts, if any.
+  Domain domain;  // Has the region of the first array that a value read without subscripts, if any.
   Span span;
 };
 /// If the region that it must have is known, pass that as `over`.

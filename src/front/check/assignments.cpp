@@ -3,11 +3,11 @@
 
 #include "front/check/arrays.h"
 #include "front/check/conversions.h"
+#include "front/check/domains.h"
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
 #include "front/check/externs.h"
 #include "front/check/facts.h"
-#include "front/check/nests.h"
 #include "front/check/statements.h"
 #include "front/check/stores.h"
 #include "front/check/types.h"
@@ -19,9 +19,9 @@ using Kind = Syntax::Kind;
 
 const Syntax& name_in(const Syntax& target) {
   const bool is_part =
-      target.kind == Kind::field || target.kind == Kind::subscript || target.is(Kind::binary, "@");
+      target.kind == Kind::field || target.kind == Kind::subscript || target.op == Operator::shift;
   if (target.kind == Kind::call && target.operands.size() > 1 &&
-      target.operands[0].is(Kind::name, "reshape"))
+      target.operands[0].is_name("reshape"))
     return name_in(target.operands[1]);
   return is_part ? name_in(target.operands[0]) : target;
 }
@@ -51,7 +51,7 @@ Expr check_target(Context& context, const Syntax& written) {
   Expr target = check_value(context, written);
   const Expr& root = root_of(target);
   if (written.kind == Kind::subscript && root.op != Op::element && root.op != Op::variable &&
-      is_composite(root.type))
+      root.type.is_composite())
     throw Mistake("not-assignable", written.span, "a slice cannot be assigned to")
         .help("put its region before the statement: `[j in 0..4] a[i, j] = row[j]`");
   if (root.op == Op::element)
@@ -63,7 +63,7 @@ Expr check_target(Context& context, const Syntax& written) {
 
 /// The targets of a tuple assignment, in the order written. `_` has none.
 void collect_targets(Context& context, const Syntax& written, std::vector<Expr>& targets) {
-  if (written.kind != Kind::tuple && !written.is(Kind::name, "_"))
+  if (written.kind != Kind::tuple && !written.is_name("_"))
     targets.push_back(check_target(context, written));
   if (written.kind == Kind::tuple)
     for (const Syntax& part : written.operands) collect_targets(context, part, targets);
@@ -91,37 +91,37 @@ Expr hold_where_needed(Context& context, const Syntax& written, const std::vecto
 }
 
 void assign_parts(Context& context, const Syntax& written, std::span<Expr>& targets,
-                  const std::string& operation, Expr value, Span span) {
-  if (written.is(Kind::name, "_")) return;
+                  std::optional<Operator> op, Expr value, Span span) {
+  if (written.is_name("_")) return;
   if (written.kind != Kind::tuple) {
-    assign(context, written.span, std::move(targets[0]), operation, std::move(value), span);
+    assign(context, written.span, std::move(targets[0]), op, std::move(value), span);
     targets = targets.subspan(1);
     return;
   }
   std::vector<Expr> fields = take_apart(context, written, std::move(value));
   for (std::size_t i = 0; i < fields.size(); ++i)
-    assign_parts(context, written.operands[i], targets, operation, std::move(fields[i]), span);
+    assign_parts(context, written.operands[i], targets, op, std::move(fields[i]), span);
 }
 
 }  // namespace
 
-void assign(Context& context, Span written, Expr target, const std::string& operation, Expr value,
+void assign(Context& context, Span written, Expr target, std::optional<Operator> op, Expr value,
             Span span) {
-  const bool to_array = root_of(target).op == Op::element, parallel = !context.nests.empty();
+  const bool to_array = root_of(target).op == Op::element, parallel = !context.domains.empty();
   if (parallel && !to_array)
     throw Mistake("scalar-in-parallel", written,
                   "{} is one value, but this statement runs for each element",
                   quote(context, written))
         .help("to gather elements into one value, use a reduction: `total = sum[Grid](a)`");
-  const Update update{operation, fmt::format("a value for {}", quote(context, written)), span};
+  const Update update{op, fmt::format("a value for {}", quote(context, written)), span};
   if (parallel)
-    return store_to(context, context.nests.back(), std::move(target), std::move(value), update);
+    return store_to(context, context.domains.back(), std::move(target), std::move(value), update);
   if (!to_array) {
     value = new_value(context, target, std::move(value), update);
     return emit(context, tree::Assign{std::move(target), std::move(value)}, span);
   }
-  Nest once;
-  close_nest(context, once, Region::whole(range(integer(0), integer(1))), span);
+  Domain once;
+  close_domain(context, once, Region::whole(range(integer(0), integer(1))), span);
   store_to(context, once, std::move(target), std::move(value), update);
 }
 
@@ -138,16 +138,16 @@ void require_writable(const Context& context, ArrayId array, Span span) {
 void check_assign(Context& context, const syntax::Assign& statement, Span span) {
   if (assigns_rows(context, statement)) return check_rows(context, statement, span);
   // Without a prefix, the statement runs over the target's region if the target is a whole array.
-  std::optional<Pushed<Nest>> nest;
-  if (context.nests.empty()) nest.emplace(context.nests);
+  std::optional<Pushed<Domain>> domain;
+  if (context.domains.empty()) domain.emplace(context.domains);
   std::vector<Expr> targets;
   collect_targets(context, statement.target, targets);
-  if (nest && !(*nest)->region) nest.reset();
+  if (domain && !(*domain)->region) domain.reset();
   Expr value = check_value(context, statement.value);
   if (statement.target.kind == Kind::tuple)
     value = hold_where_needed(context, statement.target, targets, std::move(value));
   std::span<Expr> rest = targets;
-  assign_parts(context, statement.target, rest, statement.operation, std::move(value), span);
+  assign_parts(context, statement.target, rest, statement.op, std::move(value), span);
 }
 
 }  // namespace tessel::check

@@ -87,11 +87,11 @@ ArrayView bind_array(Context& context, const Signature& signature,
   const bool fits =
       view && !view->shape && element_type(context, *view) == element &&
       (!parameter.type.border ||
-       (wanted != "computed" && wanted == border_key(context, context.arrays[view->id].border)));
+       (!border.is_computed() && wanted == border_key(context, context.arrays[view->id].border)));
   if (parameter.inout) require_in_place(context, parameter, *argument, fits);
   if (fits) return *view;
-  const ArrayId copy = declare_array(context, {"", argument->span}, element, region, border,
-                                     storage_of(parameter.type));
+  const ArrayId copy =
+      declare_array(context, {"", argument->span}, element, region, border, parameter.type.storage);
   fill_array(context, copy, std::move(*argument));
   return {copy};
 }
@@ -107,8 +107,7 @@ void copy_if_also_changed(Context& context, const Signature& signature, Binding&
     ArrayView* view = std::get_if<ArrayView>(&binding.arguments[i]);
     if (!view || signature.parameters[i]->inout || !changed.contains(view->id)) continue;
     const ArrayFacts facts = context.arrays[view->id];
-    if (facts.border.value && facts.border.value->op != Op::literal)
-      continue;  // Is reported later.
+    if (facts.border.is_computed()) continue;  // Is reported later.
     const ArrayId copy =
         declare_array(context, {"", use}, element_type(context, *view), facts.region, facts.border,
                       context.program.arrays[view->id].storage);
@@ -122,7 +121,7 @@ std::string key_of(Context& context, const Entity& entity) {
       entity,
       [&](const Expr& value) {
         return is_passed_at_run_time(value) ? type_key(value.type)
-                                            : std::to_string(numbers_of(context, value)[0]);
+                                            : std::to_string(value_numbers(context, value)[0]);
       },
       [&](const ArrayView& view) {
         const tree::Array& array = context.program.arrays[view.id];
@@ -153,7 +152,7 @@ Binding bind_arguments(Context& context, const Signature& signature, Arguments a
   Binding binding{std::vector<Entity>(arguments.size())};
   deduce_generics(context, signature, arguments, binding, use, trial != 0);
   Temporarily names(context.names, {signature.module, {binding.generics}});
-  Temporarily nests(context.nests, {});
+  Temporarily domains(context.domains, {});
   // Arrays come last, since their regions may use any other parameter.
   for (const bool arrays : {false, true}) {
     for (std::size_t i = 0; i < arguments.size(); ++i) {

@@ -3,9 +3,9 @@
 // taken.
 #include "front/check/arrays.h"
 #include "front/check/conversions.h"
+#include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
-#include "front/check/nests.h"
 #include "front/check/operators.h"
 #include "front/check/types.h"
 #include "front/tree/walk.h"
@@ -24,27 +24,27 @@ Branch check_branch(Context& context, const Syntax& written) {
   return branch;
 }
 
-/// Whether the innermost nest can hold the result of a choice between these.
-bool fits_nest(const Context& context, const Branch& first, const Branch& second,
-               const Mark& before) {
-  const Nest& nest = context.nests.back();
-  if (!nest.region) return false;
+/// Whether the innermost domain can hold the result of a choice between these.
+bool fits_domain(const Context& context, const Branch& first, const Branch& second,
+                 const Savepoint& before) {
+  const Domain& domain = context.domains.back();
+  if (!domain.region) return false;
   auto made_in_branch = [&](const Expr& expr) {
     return (expr.op == Op::region_of && expr.id >= before.arrays) ||
            (expr.op == Op::variable && expr.id >= before.variables);
   };
-  return !find_free_index(context, first.value, nest.indices) &&
-         !find_free_index(context, second.value, nest.indices) &&
-         !find_expr(nest.region->box, made_in_branch) &&
-         (nest.mask.empty() || !find_free_index(context, nest.mask[0], nest.indices));
+  return !find_free_index(context, first.value, domain.indices) &&
+         !find_free_index(context, second.value, domain.indices) &&
+         !find_expr(domain.region->box, made_in_branch) &&
+         (domain.mask.empty() || !find_free_index(context, domain.mask[0], domain.indices));
 }
 
 /// Emits the choice as a statement, and returns a read of what it stored.
 Expr choose_by_statement(Context& context, Expr condition, Branch first, Branch second,
-                         const Mark& before, Span span) {
+                         const Savepoint& before, Span span) {
   const bool uniform =
       !find_free_index(context, first.value) && !find_free_index(context, second.value);
-  if ((!uniform && !fits_nest(context, first, second, before)) ||
+  if ((!uniform && !fits_domain(context, first, second, before)) ||
       first.value.type.kind == Type::Kind::string)
     throw Mistake("conditional-call", span,
                   "a call on whole arrays cannot be made conditional here")
@@ -56,16 +56,16 @@ Expr choose_by_statement(Context& context, Expr condition, Branch first, Branch 
     emit(context, tree::Declare{variable}, span);
     result = read_variable(context, variable);
   } else {
-    const Nest& nest = context.nests.back();
-    const ArrayId array = declare_array(context, {"", span}, first.value.type, *nest.region);
-    result = element_at(context, array, read_variables(context, nest.indices), span);
+    const Domain& domain = context.domains.back();
+    const ArrayId array = declare_array(context, {"", span}, first.value.type, *domain.region);
+    result = element_at(context, array, read_variables(context, domain.indices), span);
   }
   for (Branch* branch : {&first, &second}) {
     Temporarily out(context.out, &branch->statements);
     if (uniform)
       emit(context, tree::Assign{result, std::move(branch->value)}, span);
     else
-      store(context, context.nests.back(), result, std::move(branch->value), span);
+      store(context, context.domains.back(), result, std::move(branch->value), span);
   }
   emit(context,
        tree::If{std::move(condition), std::move(first.statements), std::move(second.statements)},
@@ -77,18 +77,17 @@ Expr choose_by_statement(Context& context, Expr condition, Branch first, Branch 
 bool needs_statement(Context& context, const Expr& condition, Branch& first, Branch& second) {
   if (first.statements.empty() && second.statements.empty()) return false;
   if (!find_free_index(context, condition)) return true;
-  for (Branch* branch : {&first, &second})
-    for (tree::Stmt& statement : branch->statements) context.out->push_back(std::move(statement));
+  for (Branch* branch : {&first, &second}) append(context, std::move(branch->statements));
   return false;
 }
 
 }  // namespace
 
 Expr check_logical(Context& context, const Syntax& operation) {
-  const std::string what = fmt::format("an operand of `{}`", operation.text);
-  const bool is_and = operation.text == "and";
+  const std::string what = fmt::format("an operand of `{}`", spelling_of(*operation.op));
+  const bool is_and = operation.op == Operator::logical_and;
   Expr left = coerce(context, check_value(context, operation.operands[0]), Type::boolean(), what);
-  const Mark before(context);
+  const Savepoint before(context);
   Branch right = check_branch(context, operation.operands[1]), decided{{}, boolean(!is_and)};
   right.value = coerce(context, std::move(right.value), Type::boolean(), what);
   if (!needs_statement(context, left, right, decided))
@@ -102,7 +101,7 @@ Expr check_logical(Context& context, const Syntax& operation) {
 Expr check_conditional(Context& context, const Syntax& conditional) {
   Expr condition = coerce(context, check_value(context, conditional.operands[0]), Type::boolean(),
                           "a condition");
-  const Mark before(context);
+  const Savepoint before(context);
   Branch first = check_branch(context, conditional.operands[1]),
          second = check_branch(context, conditional.operands[2]);
   const auto type = common_type(first.value, second.value);

@@ -7,8 +7,8 @@
 #include "front/check/expressions.h"
 #include "front/check/externs.h"
 #include "front/check/facts.h"
-#include "front/check/formulas.h"
 #include "front/check/functions.h"
+#include "front/check/inlining.h"
 #include "front/check/inout.h"
 #include "front/check/names.h"
 #include "front/check/per_element.h"
@@ -33,7 +33,8 @@ Expr convert_explicitly(Context& context, const Type& type, const Syntax& call) 
     throw Mistake("argument-count", call.span, "a conversion takes one value")
         .help("`complex(re, im)` makes a complex number");
   Expr value = check_value(context, call.operands[1]);
-  if (!is_scalar(type) || !is_scalar(value.type) || (value.type.is_complex() && !type.is_complex()))
+  if (!type.is_scalar() || !value.type.is_scalar() ||
+      (value.type.is_complex() && !type.is_complex()))
     return coerce(context, std::move(value), type, "this");
   value = convert(context, std::move(value), type);
   // The user asked for this precision, so the number must no longer adapt.
@@ -59,7 +60,7 @@ ArrayId receive_result(Context& context, FunctionName function, const Binding& b
                        const Result& result, Span span) {
   if (function.syntax->result) {
     Temporarily names(context.names, binding.names);
-    Temporarily nests(context.nests, {});
+    Temporarily domains(context.domains, {});
     std::optional<Region> region;
     const tree::Block needed =
         collect(context, [&] { region = check_extent(context, *function.syntax->result->extent); });
@@ -117,10 +118,11 @@ Outcome call_declared(Context& context, FunctionName function, const Binding& bi
   const auto type = outcome_type(inouts, instance->result.value_or(Result{}));
   if (!context.program.functions[tree::FunctionId(instance->id)].pure) {
     const bool varies = differs_by_element(context, binding);
-    if (!varies && !context.routine.per_element)
+    if (!varies && context.routine.kind != Routine::Kind::per_element)
       return emit_call(context, function, binding, *instance, type, span);
     if (varies && instance->finished && inouts.empty())
-      if (auto formula = write_out(context, written, binding, *instance->result)) return {formula};
+      if (auto formula = inline_call(context, written, binding, *instance->result))
+        return {formula};
     instance = &instantiate(context, function, binding, span, Called::per_element);
   }
   if (!type) throw Mistake();  // It is unfinished, and will be refused for calling itself.
@@ -136,13 +138,13 @@ std::optional<Entity> call_function(Context& context, FunctionName function, con
   const syntax::Function& written = *function.syntax;
   if (gives_row(written)) misplace_row(written.name.text, call.span);
   Binding binding = bind_call(context, function, call);
-  std::optional<Temporarily<std::deque<Nest>>> outside_nests;
+  std::optional<Temporarily<std::deque<Domain>>> outside_domains;
   if (std::ranges::any_of(written.parameters, is_inout_value) && stands == Stands::in_expression) {
     if (differs_by_element(context, binding))
       throw Mistake("bad-inout", call.span,
                     "for each element, a call that changes values must be a statement of its own")
           .help("have it give its result through another `inout` value");
-    outside_nests.emplace(context.nests, std::deque<Nest>());
+    outside_domains.emplace(context.domains, std::deque<Domain>());
   }
   const std::vector<Expr> inouts = inout_targets(context, written, binding);
   Outcome outcome = written.library ? Outcome{call_extern(context, written, binding, call.span)}
@@ -213,7 +215,7 @@ void check_call_statement(Context& context, const Syntax& call) {
     call_anything(context, call, Stands::alone);
     return;
   }
-  Temporarily nests(context.nests, {});
+  Temporarily domains(context.domains, {});
   const std::size_t before = context.out->size();
   call_anything(context, call, Stands::alone);
   if (context.out->size() == before ||

@@ -7,8 +7,8 @@
 #include "front/check/binding.h"
 #include "front/check/effects.h"
 #include "front/check/modules.h"
+#include "front/check/normalise.h"
 #include "front/check/statements.h"
-#include "front/check/tidy.h"
 
 namespace tessel::check {
 namespace {
@@ -61,7 +61,7 @@ tree::Program check_program(const std::string& name, std::string text,
   check_aliasing(context);
   stop_if_mistaken(context);
   write_in_pinned_parameters(context);
-  tidy(context.program);
+  normalise(context.program);
   return std::move(context.program);
 }
 

@@ -79,14 +79,14 @@ std::string quote(const Context& context, Span span) {
   return fmt::format("`{}`", text);
 }
 
-Mark::Mark(const Context& context)
+Savepoint::Savepoint(const Context& context)
     : variables(context.program.variables.size()),
       arrays(context.program.arrays.size()),
       functions(context.program.functions.size()),
       reductions(context.program.reductions.size()),
       externs(context.program.externs.size()) {}
 
-void Mark::roll_back(Context& context) const {
+void Savepoint::roll_back(Context& context) const {
   std::erase_if(context.size_uses, [&](const auto& use) { return use.array.value >= arrays; });
   context.program.variables.items.resize(variables);
   context.variables.items.resize(variables);

@@ -46,20 +46,22 @@ struct Bounds {
   std::int64_t least, most;
 };
 
-/// Equal numbers mean equal values. A region has one for each dimension.
-using Numbers = std::vector<int>;
+/// Value numbering: two expressions with the same number surely have the same value. A region has
+/// one for each dimension. It spares run-time tests that two arrays are over the same region.
+using ValueNumbers = std::vector<int>;
 
 struct VariableFacts {
   enum class Origin { constant, variable, index, counter, argument, launch };
   Origin origin = Origin::constant;
-  Numbers numbers;
+  ValueNumbers numbers;
   std::optional<Bounds> bounds;
   std::optional<std::int64_t> written;    // Its value, if it is made of numbers alone.
   std::optional<std::int64_t> at_launch;  // Its value, if it is made of numbers and `param`s.
   /// Of an integer or a region, if it is short: a constant's value, what the first caller passed
   /// as an argument, or a launch parameter's default.
   std::optional<Expr> definition;
-  /// The value that some small array's length has relied on.
+  /// Of a `param` or an argument that sets the length of a small array: its value. The program, or
+  /// the function's instance, is then specialised for that value.
   std::optional<std::int64_t> pinned;
   bool passed_recursively = false;  // Then it is too late to pin it.
 };
@@ -67,32 +69,35 @@ struct VariableFacts {
 struct BorderRule {
   Border kind = Border::none;
   std::optional<Expr> value;
+
+  bool is_computed() const { return value && value->op != Op::literal; }
 };
 
 struct ArrayFacts {
   enum class Access { writable, constant, parameter };
   Region region;  // Made of constants, so it is right wherever the array can be named.
-  Numbers numbers;
+  ValueNumbers numbers;
   BorderRule border;
   Access access = Access::writable;
   bool is_argument = false;  // Then only the call knows whether it was declared `sparse`.
 };
 
-/// The indices of a parallel statement or a reduction that is being checked.
-struct Nest {
-  /// Until it has a region a nest is open: it adopts that of the first array read in it.
+/// The iteration space of a parallel statement or a reduction that is being checked.
+struct Domain {
+  /// Until it has a region a domain is open: in `x = y + 1` it adopts that of `x`.
   std::optional<Region> region;
   std::vector<VariableId> indices;
   std::vector<Expr> mask;
   /// Where an array without subscripts is read: `indices`, except in a reduction along an index.
   std::vector<VariableId> position;
-  /// For each index, the outer one whose name it took, if all did.
+  /// In `sum[j](a)` or `sum[j in R](a)`: the statement's `j`. Empty unless every index hides one.
   std::vector<VariableId> replaced;
   bool is_reduction = false;
   bool names_indices = false, uses_names = false;
   bool has_adopted = false;  // No region was written, so all arrays read whole must agree.
   /// A use, and the declaration, of a name that has a value for each index of a block.
   std::optional<std::pair<Span, Span>> element_read;
+  // Reads without subscripts that `refuse_likely_slips` may find ambiguous.
   std::optional<Span> doubtful_read;  // An array read here, though declared over an outer region.
   std::optional<Span> twofold_read;   // An array read here, which suits an outer index as well.
   std::optional<Span> plain_read;     // An array read at `indices` without subscripts.
@@ -110,21 +115,26 @@ struct Result {
 
 /// A loop that is being checked.
 struct LoopFacts {
-  std::size_t nests = 0;  // How many there are around it.
-  int masks = 0;          // As in Routine.
-  bool diverges = false;  // It has turned out that indices may make different numbers of trips.
+  std::size_t domains = 0;  // How many are open around it.
+  int masks = 0;            // As in Routine.
+  bool diverges = false;    // It has turned out that indices may make different numbers of trips.
   /// Once it is checked as such a loop: the elements that `break` and `continue` make false.
   std::optional<Expr> in_loop, in_trip;
 };
 
 /// The body that is being checked: the main program's, a function's or a reduction step's.
 struct Routine {
-  std::string name;              // Empty for the main program.
+  enum class Kind {
+    main,
+    function,
+    per_element,  // A function that runs for each element, and reads arrays as tables.
+    step,
+  };
+  Kind kind = Kind::main;
+  std::string name;
   std::optional<Result> result;  // Unknown until the first `return`, if it was not declared.
   std::optional<Region> result_region;
-  ArrayId first_array;  // Earlier arrays are not its own.
-  bool is_step = false;
-  bool per_element = false;   // It runs for each element, and reads arrays as tables.
+  ArrayId first_array;        // Earlier arrays are not its own.
   int masks = 0;              // How many `if`s and loops around differ from element to element.
   LoopFacts* loop = nullptr;  // The innermost.
 };
@@ -132,6 +142,8 @@ struct Routine {
 struct Names {
   Module* module = nullptr;
   std::deque<Scope> scopes;  // Inside the module's own.
+
+  Scope& innermost() { return scopes.empty() ? module->scope : scopes.back(); }
 };
 
 /// A function or reduction, checked for one combination of types.
@@ -164,7 +176,7 @@ struct Context {
 
   Names names;
   Routine routine;
-  std::deque<Nest> nests;
+  std::deque<Domain> domains;
   tree::Block* out = nullptr;
   bool sizes_may_be_unknown = false;
   struct Use {
@@ -184,6 +196,12 @@ void emit(Context& context, Node node, Span span) {
 
 inline void append(Context& context, tree::Block block) {
   for (tree::Stmt& statement : block) context.out->push_back(std::move(statement));
+}
+
+/// Emits what stops the program with `message` unless the condition holds.
+inline void emit_assertion(Context& context, Expr condition, tree::Text message, Span span) {
+  emit(context, tree::If{negation(std::move(condition)), {{tree::Fail{std::move(message)}, span}}},
+       span);
 }
 
 /// The statements that `check` emits.
@@ -225,9 +243,9 @@ constexpr int kLevelsPerCall = 4;
 /// The program's own words at `span`, in backquotes; or "this" if they are many.
 std::string quote(const Context& context, Span span);
 
-/// The sizes of the program's tables, so that a trial can be undone.
-struct Mark {
-  explicit Mark(const Context& context);
+/// The sizes of the program's tables, so that code can be checked again another way.
+struct Savepoint {
+  explicit Savepoint(const Context& context);
   void roll_back(Context& context) const;
 
   std::size_t variables, arrays, functions, reductions, externs;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/kernel/scalar.h"
+#include "base/types/scalars.h"
 #include "base/types/values.h"
 #include "front/check/facts.h"
 #include "front/check/per_element.h"
@@ -42,7 +43,7 @@ Type common_number(const Expr& left, const Expr& right) {
 
 bool same_shape(const Type& a, const Type& b) {
   auto agree = [](const auto& x, const auto& y) { return x.empty() || y.empty() || x == y; };
-  return is_composite(a) && a.kind == b.kind && a.length == b.length &&
+  return a.is_composite() && a.kind == b.kind && a.length == b.length &&
          a.fields.size() == b.fields.size() && agree(a.name, b.name) &&
          agree(a.field_names, b.field_names);
 }
@@ -54,29 +55,6 @@ Expr sample_part(const Expr& value, std::size_t field) {
   return {Op::variable, value.type.fields[field]};
 }
 
-template <class From>
-Expr convert_literal(From value, const Type& to) {
-  auto as = [&]<class To>(To) {
-    return Expr{.type = to, .value = to_bytes(kernel::convert<To>(value))};
-  };
-  switch (to.kind) {
-    case Kind::boolean:
-      return as(bool{});
-    case Kind::i32:
-      return as(std::int32_t{});
-    case Kind::i64:
-      return as(std::int64_t{});
-    case Kind::f32:
-      return as(float{});
-    case Kind::f64:
-      return as(double{});
-    case Kind::c64:
-      return as(kernel::c64{});
-    default:
-      return as(kernel::c128{});
-  }
-}
-
 Expr convert_scalar(Expr value, const Type& to) {
   if (!is_adaptable(value)) return make(Op::convert, to, list(std::move(value)));
   if (value.op == Op::select) {
@@ -85,11 +63,11 @@ Expr convert_scalar(Expr value, const Type& to) {
     value.type = to;
     return value;
   }
-  const std::byte* bytes = value.value.data();
-  return with_span(value.type.is_integer() ? convert_literal(from_bytes<std::int64_t>(bytes), to)
-                   : value.type.is_float() ? convert_literal(from_bytes<double>(bytes), to)
-                                           : convert_literal(from_bytes<kernel::c128>(bytes), to),
-                   value.span);
+  Bytes converted = with_scalar(value.type, [&]<class From>(From) {
+    const From from = from_bytes<From>(value.value.data());
+    return with_scalar(to, [&]<class To>(To) { return to_bytes(kernel::convert<To>(from)); });
+  });
+  return {.type = to, .span = value.span, .value = std::move(converted)};
 }
 
 std::string cure_for_mismatch(const Type& from, const Type& to) {
@@ -114,9 +92,9 @@ Expr map_fields(Context& context, const std::vector<Expr>& operands, const Type&
   for (std::size_t field = 0; field < shape.fields.size(); ++field) {
     std::vector<Expr> parts;
     for (const Expr& operand : operands) {
-      parts.push_back(operand.op == Op::make_tuple ? operand.operands[field]
-                      : is_composite(operand.type) ? field_of(operand, field)
-                                                   : operand);
+      parts.push_back(operand.op == Op::make_tuple  ? operand.operands[field]
+                      : operand.type.is_composite() ? field_of(operand, field)
+                                                    : operand);
       spend(context, node_count(parts.back()), operand.span);
     }
     fields.push_back(operation(std::move(parts), field));
@@ -134,7 +112,7 @@ Expr map_elements(Context& context, const std::vector<Expr>& operands, std::int6
     std::vector<Expr> parts;
     for (const Expr& operand : operands) {
       spend(context, node_count(operand), span);
-      parts.push_back(is_composite(operand.type) ? element_of(operand, subscript) : operand);
+      parts.push_back(operand.type.is_composite() ? element_of(operand, subscript) : operand);
     }
     return operation(std::move(parts), 0);
   };
@@ -180,6 +158,13 @@ std::optional<Type> common_type(const Expr& left, const Expr& right) {
   return common;
 }
 
+std::optional<Expr> meet(const Expr& left, const Expr& right) {
+  const auto type = common_type(left, right);
+  if (!type) return std::nullopt;
+  if (!is_adaptable(left) || !is_adaptable(right)) return Expr{Op::variable, *type};
+  return !type->is_integer() ? zero_of(*type) : fits_i32(left) ? right : left;
+}
+
 bool converts_implicitly(const Type& from, const Type& to) {
   if (from.is_number() && to.is_number()) return family_of(from) <= family_of(to);
   return from == to ||
@@ -188,7 +173,7 @@ bool converts_implicitly(const Type& from, const Type& to) {
 
 Expr convert(Context& context, Expr value, const Type& to) {
   if (value.type == to) return value;
-  if (is_scalar(to)) return convert_scalar(std::move(value), to);
+  if (to.is_scalar()) return convert_scalar(std::move(value), to);
   if (value.op != Op::make_tuple && value.op != Op::make_small && value.op != Op::fill_small)
     return share(context, list(std::move(value)), [&](std::vector<Expr> shared) {
       Expr mapped =
@@ -257,7 +242,7 @@ Expr share(Context& context, std::vector<Expr> operands,
 Expr map_parts(Context& context, std::vector<Expr> operands, const PartOperation& operation) {
   Type shape;
   for (const Expr& operand : operands)
-    if (is_composite(operand.type) && shape.field_names.empty()) shape = operand.type;
+    if (operand.type.is_composite() && shape.field_names.empty()) shape = operand.type;
   return share(
       context, std::move(operands),
       [&](std::vector<Expr> shared) {

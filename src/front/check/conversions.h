@@ -13,6 +13,9 @@ bool is_adaptable(const Expr& value);
 /// The type that both become when they meet, if there is one.
 std::optional<Type> common_type(const Expr& left, const Expr& right);
 
+/// A stand-in for both, by which any number of values can meet. It adapts only if both do.
+std::optional<Expr> meet(const Expr& left, const Expr& right);
+
 /// Numbers widen from integer to real to complex, and change precision either way.
 bool converts_implicitly(const Type& from, const Type& to);
 

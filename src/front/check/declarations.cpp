@@ -3,10 +3,10 @@
 
 #include "front/check/arrays.h"
 #include "front/check/conversions.h"
+#include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/names.h"
-#include "front/check/nests.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
 #include "front/check/types.h"
@@ -18,7 +18,7 @@ using Kind = syntax::Declare::Kind;
 using Role = Symbol::Role;
 
 /// Short enough to compute again at each use, which keeps `let k = i + 1` a shift.
-bool is_formula(const Context& context, const Expr& value) {
+bool is_rematerialisable(const Context& context, const Expr& value) {
   constexpr std::size_t kLongestFormula = 32;
   return is_stable(context, value) && node_count(value) <= kLongestFormula;
 }
@@ -31,39 +31,42 @@ void name_array(Context& context, const syntax::Name& name, ArrayId array, Kind 
 }
 
 /// Outside a prefix, a value that differs by element makes an array. Inside one it stays a value.
-enum class Place { anywhere, under_prefix, whole_array };
+enum class Placement { anywhere, under_prefix, whole_array };
 
-void name_value(Context& context, const syntax::Name& name, Expr value, Kind kind, Place place) {
+void name_value(Context& context, const syntax::Name& name, Expr value, Kind kind,
+                Placement placement) {
   if (value.type.kind == Type::Kind::string) {
     if (kind != Kind::let || !is_cheap(value))
       throw Mistake("not-a-value", name.span, "text cannot be kept in a variable")
           .help("it can be a `param`, or a `let` of text in quotes");
     return declare(context, name, std::move(value));
   }
-  const bool varies = find_free_index(context, value) || place == Place::whole_array ||
-                      (place == Place::under_prefix && kind == Kind::var);
+  const bool varies = find_free_index(context, value) || placement == Placement::whole_array ||
+                      (placement == Placement::under_prefix && kind == Kind::var);
   if (!varies)
     return declare(context, name,
                    define(context, name, std::move(value),
                           kind == Kind::var ? Origin::variable : Origin::constant));
-  if (context.nests.empty()) require_uniform(context, value, "this");
-  if (place == Place::under_prefix && kind == Kind::let && is_formula(context, value))
+  if (context.domains.empty()) require_uniform(context, value, "this");
+  if (placement == Placement::under_prefix && kind == Kind::let &&
+      is_rematerialisable(context, value))
     return declare(context, name, std::move(value), Role::per_element);
-  Expr element = store_hidden(context, context.nests.back(), name, std::move(value));
+  Expr element = store_hidden(context, context.domains.back(), name, std::move(value));
   const ArrayId array(element.id);
-  if (place == Place::whole_array) return name_array(context, name, array, kind);
+  if (placement == Placement::whole_array) return name_array(context, name, array, kind);
   if (kind == Kind::let) context.arrays[array].access = ArrayFacts::Access::constant;
   declare(context, name, std::move(element), Role::per_element);
 }
 
-void bind_pattern(Context& context, const Syntax& pattern, Expr value, Kind kind, Place place) {
+void bind_pattern(Context& context, const Syntax& pattern, Expr value, Kind kind,
+                  Placement placement) {
   if (pattern.kind == Syntax::Kind::name)
-    return name_value(context, name_of(pattern), std::move(value), kind, place);
+    return name_value(context, name_of(pattern), std::move(value), kind, placement);
   if (value.op != Op::make_tuple && !is_cheap(value)) value = hold(context, std::move(value));
   std::vector<Expr> fields = take_apart(context, pattern, std::move(value));
   for (std::size_t i = 0; i < fields.size(); ++i)
     if (pattern.operands[i].text != "_")
-      bind_pattern(context, pattern.operands[i], std::move(fields[i]), kind, place);
+      bind_pattern(context, pattern.operands[i], std::move(fields[i]), kind, placement);
 }
 
 syntax::Name only_name(const Syntax& pattern) {
@@ -81,10 +84,10 @@ void declare_region(Context& context, const syntax::Name& name, Region region) {
       continue;
     Region source = context.arrays[mask.array].region;
     source.masks = {{mask.array}};
-    Nest nest;
-    close_nest(context, nest, std::move(source), name.span);
-    Expr kept = std::exchange(nest.mask, {})[0];
-    mask.array = ArrayId(store_hidden(context, nest, {"", name.span}, std::move(kept)).id);
+    Domain domain;
+    close_domain(context, domain, std::move(source), name.span);
+    Expr kept = std::exchange(domain.mask, {})[0];
+    mask.array = ArrayId(store_hidden(context, domain, {"", name.span}, std::move(kept)).id);
   }
   declare(context, name, name_region(context, name, std::move(region)));
 }
@@ -92,32 +95,28 @@ void declare_region(Context& context, const syntax::Name& name, Region region) {
 void declare_typed_array(Context& context, const syntax::Declare& written) {
   const syntax::TypeExpr& type = *written.type;
   const syntax::Name name = only_name(written.pattern);
-  Temporarily nests(context.nests, {});
-  const Region region = check_extent(context, *type.extent);
-  box_of(region, type.extent->span);
-  const Type element = check_type(context, type.parts[0]);
-  const ArrayId array = declare_array(context, name, element, region,
-                                      check_border(context, type, element), storage_of(type));
+  Temporarily domains(context.domains, {});
+  const ArrayId array = declare_array(context, name, type, check_extent(context, *type.extent));
   if (written.value)
     fill_array(context, array, check_whole(context, *written.value, context.arrays[array].region));
   name_array(context, name, array, written.kind);
 }
 
-void declare_typed_value(Context& context, const syntax::Declare& written, Place place) {
+void declare_typed_value(Context& context, const syntax::Declare& written, Placement placement) {
   const Type type = check_type(context, *written.type);
   if (written.value) {
     Expr value = coerce(context, check_value(context, *written.value), type,
                         quote(context, written.pattern.span));
-    return bind_pattern(context, written.pattern, std::move(value), written.kind, place);
+    return bind_pattern(context, written.pattern, std::move(value), written.kind, placement);
   }
   const syntax::Name name = only_name(written.pattern);
   if (type.kind == Type::Kind::string)
-    return name_value(context, name, zero_of(type), written.kind, place);
-  if (place == Place::under_prefix) {
-    const Nest& nest = context.nests.back();
-    const ArrayId array = declare_array(context, name, type, *nest.region);
+    return name_value(context, name, zero_of(type), written.kind, placement);
+  if (placement == Placement::under_prefix) {
+    const Domain& domain = context.domains.back();
+    const ArrayId array = declare_array(context, name, type, *domain.region);
     return declare(context, name,
-                   element_at(context, array, read_variables(context, nest.indices), name.span),
+                   element_at(context, array, read_variables(context, domain.indices), name.span),
                    Role::per_element);
   }
   const VariableId variable = new_variable(context, name, type, Origin::variable);
@@ -125,9 +124,9 @@ void declare_typed_value(Context& context, const syntax::Declare& written, Place
   declare(context, name, read_variable(context, variable));
 }
 
-void declare_inferred(Context& context, const syntax::Declare& written, Place place) {
-  std::optional<Pushed<Nest>> nest;
-  if (place == Place::anywhere) nest.emplace(context.nests);
+void declare_inferred(Context& context, const syntax::Declare& written, Placement placement) {
+  std::optional<Pushed<Domain>> domain;
+  if (placement == Placement::anywhere) domain.emplace(context.domains);
   const Syntax& source = *written.value;
   Entity entity = check_entity(context, source);
   if (Region* region = std::get_if<Region>(&entity)) {
@@ -142,9 +141,9 @@ void declare_inferred(Context& context, const syntax::Declare& written, Place pl
       written.pattern.kind == Syntax::Kind::name)
     return name_array(context, name_of(written.pattern), view->id, written.kind);
   Expr value = value_of(context, std::move(entity), source.span);
-  if (nest && (*nest)->region) place = Place::whole_array;
-  if (place == Place::anywhere) nest.reset();
-  bind_pattern(context, written.pattern, std::move(value), written.kind, place);
+  if (domain && (*domain)->region) placement = Placement::whole_array;
+  if (placement == Placement::anywhere) domain.reset();
+  bind_pattern(context, written.pattern, std::move(value), written.kind, placement);
 }
 
 void declare_parameter(Context& context, const syntax::Declare& written) {
@@ -180,16 +179,16 @@ void declare_direction(Context& context, const syntax::Declare& written) {
 }  // namespace
 
 Expr hold(Context& context, Expr value) {
-  if (is_formula(context, value)) return value;
+  if (is_rematerialisable(context, value)) return value;
   if (value.op == Op::make_tuple) {
     for (Expr& field : value.operands) field = hold(context, std::move(field));
     return value;
   }
   const syntax::Name name{"", value.span};
   if (!find_free_index(context, value)) return define(context, name, std::move(value));
-  if (context.nests.empty() || !context.nests.back().region)
+  if (context.domains.empty() || !context.domains.back().region)
     require_uniform(context, value, "this");
-  return store_hidden(context, context.nests.back(), name, std::move(value));
+  return store_hidden(context, context.domains.back(), name, std::move(value));
 }
 
 std::vector<Expr> take_apart(Context& context, const Syntax& pattern, Expr value) {
@@ -213,16 +212,17 @@ void check_declare(Context& context, const syntax::Declare& declare, Span span) 
     throw Mistake("misplaced", declare.type->span, "this declaration takes no type");
   Temporarily sizes(context.sizes_may_be_unknown,
                     at_top_level(context) && (kind == Kind::region || kind == Kind::input));
-  const Place place = context.nests.empty() ? Place::anywhere : Place::under_prefix;
+  const Placement placement =
+      context.domains.empty() ? Placement::anywhere : Placement::under_prefix;
   if (kind == Kind::param) return declare_parameter(context, declare);
   if (kind == Kind::input) return check_input(context, declare, span);
   if (kind == Kind::direction) return declare_direction(context, declare);
   if (kind == Kind::region)
     return declare_region(context, name_of(declare.pattern), check_extent(context, *declare.value));
-  if (!declare.type) return declare_inferred(context, declare, place);
+  if (!declare.type) return declare_inferred(context, declare, placement);
   if (declare.type->kind == syntax::TypeExpr::Kind::array)
     return declare_typed_array(context, declare);
-  declare_typed_value(context, declare, place);
+  declare_typed_value(context, declare, placement);
 }
 
 }  // namespace tessel::check

@@ -162,16 +162,9 @@ void check_aliasing(Context& context) {
       footprints.items[i] = std::move(footprint);
     }
   }
-  auto visit = [&](const tree::Stmt& statement) {
-    try {
-      if (const auto* call = std::get_if<tree::Call>(&statement.node))
-        check_call(context, *call, footprints[call->function], statement.span);
-    } catch (Mistake& mistake) {
-      report(context, std::move(mistake), statement.span);
-    }
-  };
-  for_each_statement(context.program.main, visit);
-  for (const tree::Function& function : functions) for_each_statement(function.body, visit);
+  tree::for_each_node<tree::Call>(context.program, [&](const tree::Call& call, Span span) {
+    attempt(context, span, [&] { check_call(context, call, footprints[call.function], span); });
+  });
 }
 
 }  // namespace tessel::check

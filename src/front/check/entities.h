@@ -12,6 +12,7 @@
 namespace tessel::check {
 
 using Syntax = syntax::Expr;
+using syntax::Operator;
 using tree::ArrayId;
 using tree::VariableId;
 

@@ -2,8 +2,8 @@
 
 #include "base/types/values.h"
 #include "front/check/arrays.h"
+#include "front/check/domains.h"
 #include "front/check/facts.h"
-#include "front/check/nests.h"
 #include "front/check/reduction_uses.h"
 #include "front/check/regions.h"
 
@@ -39,16 +39,16 @@ Expr excerpt_of(Context& context, ArrayId array, Span span) {
     most_by_edges *= 2 * kExcerptEdge;
   }
 
-  Nest nest;
-  close_nest(context, nest, multiply_regions(std::move(ranges), span), span);
-  std::vector<Expr> subscripts = read_variables(context, nest.indices);
+  Domain domain;
+  close_domain(context, domain, multiply_regions(std::move(ranges), span), span);
+  std::vector<Expr> subscripts = read_variables(context, domain.indices);
   for (int d = 0; d < rank_of(box); ++d) {
     const Expr skipped = select(compare(Op::less, subscripts[d], integer(kExcerptEdge)), integer(0),
                                 on_integers(Op::subtract, extents[d], shown[d]));
     subscripts[d] = builtin("range_index", Type::integer(),
                             list(axis(box, d), on_integers(Op::add, subscripts[d], skipped)));
   }
-  Expr elements = fold_with_library(context, "in_order", nest,
+  Expr elements = fold_with_library(context, "in_order", domain,
                                     list(integer(std::max(most_whole, most_by_edges)),
                                          element_at(context, array, std::move(subscripts), span)),
                                     span);

@@ -8,11 +8,11 @@
 #include "front/check/arrays.h"
 #include "front/check/calls.h"
 #include "front/check/conversions.h"
+#include "front/check/domains.h"
 #include "front/check/excerpts.h"
 #include "front/check/facts.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
-#include "front/check/nests.h"
 #include "front/check/operators.h"
 #include "front/check/reduction_uses.h"
 #include "front/check/regions.h"
@@ -42,13 +42,13 @@ Expr check_string(const Syntax& string) {
 
 Entity check_name(Context& context, const Syntax& name) {
   const Symbol& symbol = look_up(context, name_of(name), Wanted::anything);
-  if (symbol.role == Symbol::Role::per_element && !context.nests.empty())
-    context.nests.back().element_read = {name.span, symbol.span};
+  if (symbol.role == Symbol::Role::per_element && !context.domains.empty())
+    context.domains.back().element_read = {name.span, symbol.span};
   if (const Expr* value = std::get_if<Expr>(&symbol.entity)) {
     spend(context, node_count(*value), name.span);
     if (const Expr* index = find_free_index(context, *value))
-      for (Nest& nest : context.nests)
-        nest.uses_names |= std::ranges::count(nest.indices, VariableId(index->id)) > 0;
+      for (Domain& domain : context.domains)
+        domain.uses_names |= std::ranges::count(domain.indices, VariableId(index->id)) > 0;
   }
   if (const Region* region = std::get_if<Region>(&symbol.entity))
     spend(context, node_count(region->box), name.span);
@@ -137,14 +137,13 @@ Expr make_small(Context& context, std::vector<Entity> items, const Syntax& writt
   for (std::size_t i = 0; i < items.size(); ++i) {
     const Expr& element =
         elements.emplace_back(value_of(context, std::move(items[i]), written.operands[i].span));
-    const auto type = i == 0 ? element.type : common_type(widest, element);
-    if (!type)
+    const auto met = meet(i == 0 ? element : widest, element);
+    if (!met)
       throw Mistake("branch-types", element.span,
                     "the elements of a small array have different types")
           .label("this is " + a_value_of(element.type))
           .see(elements[0].span, "this is " + a_value_of(elements[0].type));
-    const bool adaptable = is_adaptable(element) && (i == 0 || is_adaptable(widest));
-    widest = adaptable ? zero_of(*type) : Expr{Op::variable, *type};
+    widest = *met;
   }
   for (Expr& element : elements) element = convert(context, std::move(element), widest.type);
   const Type type = Type::small(widest.type, elements.size());
@@ -174,12 +173,14 @@ Expr check_fill(Context& context, const Syntax& fill) {
 }
 
 Entity check_binary(Context& context, const Syntax& written) {
-  if (written.text == "and" || written.text == "or") return check_logical(context, written);
-  if (written.text == "@") return check_shift(context, written);
-  if (is_region_operator(written.text)) return check_region_operator(context, written);
+  const Operator op = *written.op;
+  if (op == Operator::logical_and || op == Operator::logical_or)
+    return check_logical(context, written);
+  if (op == Operator::shift) return check_shift(context, written);
+  if (op >= Operator::range) return check_region_operator(context, written);
   Expr left = check_value(context, written.operands[0]);
   Expr right = check_value(context, written.operands[1]);
-  return apply_binary(context, written.text, std::move(left), std::move(right), written.span);
+  return apply_binary(context, op, std::move(left), std::move(right), written.span);
 }
 
 Entity check_literal(const Syntax& written) {
@@ -195,7 +196,7 @@ Entity dispatch(Context& context, const Syntax& written) {
     case Kind::name:
       return check_name(context, written);
     case Kind::unary:
-      return apply_unary(context, written.text, check_value(context, written.operands[0]),
+      return apply_unary(context, *written.op, check_value(context, written.operands[0]),
                          written.span);
     case Kind::binary:
       return check_binary(context, written);
@@ -204,6 +205,7 @@ Entity dispatch(Context& context, const Syntax& written) {
     case Kind::call:
       return check_call(context, written);
     case Kind::scan:
+    case Kind::exclusive_scan:
       return check_scan(context, written);
     case Kind::subscript:
       return check_subscript(context, written);
@@ -217,7 +219,8 @@ Entity dispatch(Context& context, const Syntax& written) {
       return check_fill(context, written);
     case Kind::unknown_size:
     case Kind::named:
-    case Kind::clause:
+    case Kind::mask:
+    case Kind::key:
       throw Mistake("misplaced", written.span, "{} has no meaning here",
                     quote(context, written.span))
           .help(written.kind == Kind::unknown_size
@@ -318,16 +321,16 @@ namespace {
 
 Expr value_to_show(Context& context, const Syntax& written, ArraysInText arrays) {
   const Span span = written.span;
-  const bool shows_wholes = arrays == ArraysInText::shown && context.nests.empty();
+  const bool shows_wholes = arrays == ArraysInText::shown && context.domains.empty();
   Whole whole =
       shows_wholes ? check_whole(context, written) : Whole{check_entity(context, written)};
   if (shows_wholes && region_of(context, whole))
     return excerpt_of(context, to_array(context, std::move(whole)), span);
   if (const Region* region = std::get_if<Region>(&whole.entity)) return box_of(*region, span);
   Expr value = value_of(context, std::move(whole.entity), span);
-  if (arrays == ArraysInText::refused || context.nests.empty()) return value;
+  if (arrays == ArraysInText::refused || context.domains.empty()) return value;
   // Under a prefix, what differs from index to index is shown for the prefix's region.
-  const Nest& prefix = context.nests.back();
+  const Domain& prefix = context.domains.back();
   if (!find_free_index(context, value) || find_free_index(context, value, prefix.indices))
     return value;
   return excerpt_of(context,

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "front/check/calls.h"
+#include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/inout.h"
-#include "front/check/nests.h"
 #include "front/check/per_element.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
@@ -31,7 +31,7 @@ std::optional<Type> result_of(Context& context, const syntax::Function& function
   Temporarily names(context.names, binding.names);
   const Type type =
       function.result->kind == Kind::name ? check_type(context, *function.result) : Type{};
-  if (!is_scalar(type) || type.is_complex()) refuse(function.result->span, "cannot give this");
+  if (!type.is_scalar() || type.is_complex()) refuse(function.result->span, "cannot give this");
   return type;
 }
 
@@ -48,13 +48,13 @@ const FunctionName* row_function_called(const Context& context, const Syntax& ca
   return function && gives_row(*function->syntax) ? function : nullptr;
 }
 
-/// Gives the array, after making sure that the target is all of its row at the nest's index.
+/// Gives the array, after making sure that the target is all of its row at the domain's index.
 ArrayId check_row_target(Context& context, const syntax::Assign& assign, const Region& row,
                          const std::string& name) {
   const Syntax& target = assign.target;
-  if (context.nests.empty() || target.kind != Syntax::Kind::subscript)
+  if (context.domains.empty() || target.kind != Syntax::Kind::subscript)
     misplace_row(name, target.span);
-  const std::vector<VariableId> indices = context.nests.back().indices;
+  const std::vector<VariableId> indices = context.domains.back().indices;
   const Syntax& written = target.operands[0];
   const ArrayView array = as_array(context, check_entity(context, written), written.span);
   require_writable(context, array.id, written.span);
@@ -99,22 +99,21 @@ void check_rows(Context& context, const syntax::Assign& assign, Span span) {
   call.operands.push_back(volume(box_of(row, written.result->span)));
   const ArrayId target = check_row_target(context, assign, row, written.name.text);
 
-  const Nest& nest = context.nests.back();
+  const Domain& domain = context.domains.back();
   const Region whole =
-      multiply_regions({Region::whole(nest.region->box), Region::whole(row.box)}, span);
+      multiply_regions({Region::whole(domain.region->box), Region::whole(row.box)}, span);
   const ArrayId rows = declare_array(context, {"", span}, *context.program.externs[call.id].entry,
                                      whole, {}, Storage::sparse);
-  context.program.arrays[rows].factors = {nest.region->rank(), row.rank()};
-  emit(context, tree::Assemble{domain_of(nest), rows, std::move(call)}, span);
+  context.program.arrays[rows].factors = {domain.region->rank(), row.rank()};
+  emit(context, tree::Assemble{to_tree(domain), rows, std::move(call)}, span);
 
-  Nest all;
-  close_nest(context, all, whole, span);
-  std::ranges::copy(nest.indices, all.indices.begin());
-  all.mask = nest.mask;
+  Domain all;
+  close_domain(context, all, whole, span);
+  std::ranges::copy(domain.indices, all.indices.begin());
+  all.mask = domain.mask;
   const std::vector<Expr> at = read_variables(context, all.indices);
   store_to(context, all, element_at(context, target, at, assign.target.span),
-           element_at(context, rows, at, assign.value.span),
-           {assign.operation, "each entry", span});
+           element_at(context, rows, at, assign.value.span), {assign.op, "each entry", span});
 }
 
 void require_c_signature(const syntax::Function& function) {

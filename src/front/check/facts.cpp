@@ -9,8 +9,8 @@ namespace {
 
 constexpr std::size_t kLongestDefinition = 100;
 
-Numbers fresh_numbers(Context& context, const Type& type) {
-  Numbers numbers(type.kind == Type::Kind::region ? type.length : 1);
+ValueNumbers fresh_numbers(Context& context, const Type& type) {
+  ValueNumbers numbers(type.kind == Type::Kind::region ? type.length : 1);
   for (int& number : numbers) number = ++context.last_number;
   return numbers;
 }
@@ -62,7 +62,7 @@ VariableId new_variable(Context& context, const syntax::Name& name, Type type, O
     if (value) facts.bounds = bounds_of_indices(context, *value);
   } else if (value && origin != Origin::variable) {
     if (origin == Origin::constant) {
-      facts.numbers = numbers_of(context, *value);
+      facts.numbers = value_numbers(context, *value);
       facts.bounds = bounds_of(context, *value);
       facts.written = written_constant(context, *value);
     }
@@ -115,13 +115,13 @@ const Expr* find_free_index(const Context& context, const Expr& expr,
   return found;
 }
 
-Numbers numbers_of(Context& context, const Expr& expr) {
+ValueNumbers value_numbers(Context& context, const Expr& expr) {
   if (reads_state(context, expr)) return fresh_numbers(context, expr.type);
   if (expr.op == Op::variable) return context.variables[VariableId(expr.id)].numbers;
   if (expr.op == Op::region_of) return context.arrays[ArrayId(expr.id)].numbers;
-  Numbers operands;
+  ValueNumbers operands;
   for (const Expr& operand : expr.operands)
-    for (int number : numbers_of(context, operand)) operands.push_back(number);
+    for (int number : value_numbers(context, operand)) operands.push_back(number);
   if (expr.op == Op::product) return operands;
   if (expr.op == Op::axis) return {operands[expr.id]};
   if (expr.type.kind == Type::Kind::region && rank_of(expr) > 1)

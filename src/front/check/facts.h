@@ -26,7 +26,7 @@ bool is_stable(const Context& context, const Expr& expr);
 const Expr* find_free_index(const Context& context, const Expr& expr,
                             std::vector<VariableId> allowed = {});
 
-Numbers numbers_of(Context& context, const Expr& expr);
+ValueNumbers value_numbers(Context& context, const Expr& expr);
 std::optional<Bounds> bounds_of(const Context& context, const Expr& value);
 
 /// A range as it was first written, if constants lead back to that.

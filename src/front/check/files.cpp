@@ -1,9 +1,9 @@
 // `input`, `output`, `read` and `write`, and the sizes (`?`) that come from files.
 #include "front/check/arrays.h"
+#include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/names.h"
-#include "front/check/nests.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
 #include "front/check/types.h"
@@ -24,15 +24,15 @@ tree::Text check_path(Context& context, const Syntax& written) {
 /// A small array is written as an array of its shape, and a scalar as an array of one element.
 ArrayId array_to_write(Context& context, const Syntax& written) {
   Whole whole = check_whole(context, written);
-  if (const Expr* scalar = std::get_if<Expr>(&whole.entity); scalar && !whole.nest.region) {
+  if (const Expr* scalar = std::get_if<Expr>(&whole.entity); scalar && !whole.domain.region) {
     std::vector<Region> ranges;
     for (const Type* type = &scalar->type; type->kind == Type::Kind::small; type = &type->fields[0])
       ranges.push_back(Region::whole(range(integer(0), integer(type->length))));
     if (ranges.empty()) ranges.push_back(Region::whole(range(integer(0), integer(1))));
-    close_nest(context, whole.nest, multiply_regions(std::move(ranges), written.span),
-               written.span);
+    close_domain(context, whole.domain, multiply_regions(std::move(ranges), written.span),
+                 written.span);
     Expr element = hold(context, *scalar);
-    for (VariableId index : whole.nest.indices)
+    for (VariableId index : whole.domain.indices)
       if (element.type.kind == Type::Kind::small)
         element = element_of(std::move(element), read_variable(context, index));
     whole.entity = std::move(element);
@@ -104,22 +104,19 @@ void check_input(Context& context, const syntax::Declare& input, Span span) {
   const tree::File file =
       input.value ? tree::File{"", check_path(context, *input.value)} : tree::File{name.text};
   const Region region = check_extent(context, *type.extent);
-  box_of(region, type.extent->span);
-  const Type element = check_type(context, type.parts[0]);
-  const ArrayId array = declare_array(context, name, element, region,
-                                      check_border(context, type, element), storage_of(type));
+  const ArrayId array = declare_array(context, name, type, region);
   offer_sizes(context, region, array, file);
   emit(context, tree::Read{array, file}, span);
   declare(context, name, ArrayView{array});
 }
 
 void check_output(Context& context, const syntax::Output& output, Span span) {
-  Temporarily nests(context.nests, {});
+  Temporarily domains(context.domains, {});
   emit(context, tree::Write{array_to_write(context, output.value), {output.name.text}}, span);
 }
 
 void check_transfer(Context& context, const syntax::Transfer& transfer, Span span) {
-  Temporarily nests(context.nests, {});
+  Temporarily domains(context.domains, {});
   if (transfer.write)
     return emit(context,
                 tree::Write{array_to_write(context, transfer.array),

@@ -75,21 +75,20 @@ Region resized(Context& context, const Region& region, int dimension, Expr lengt
 ArrayId transform(const BuiltinCall& call, Kind kind, ArrayId source, int dimension,
                   const Expr& samples = {}) {
   Context& context = call.context;
-  const auto require = [&](Expr condition, const tree::Text& otherwise) {
-    emit(context, tree::If{negation(std::move(condition)), {{tree::Fail{otherwise}, call.span}}},
-         call.span);
-  };
   Region region = context.arrays[source].region;
   const Expr length = volume(axis(region.box, dimension));
   if (kind == Kind::rfft) {
-    require(compare(Op::less, integer(0), length), {{"`rfft` needs at least one sample"}});
+    emit_assertion(context, compare(Op::less, integer(0), length),
+                   {{"`rfft` needs at least one sample"}}, call.span);
     region = resized(context, region, dimension, frequencies_of(length), call.span);
   } else if (kind == Kind::irfft) {
-    require(both(compare(Op::less, integer(0), samples),
-                 compare(Op::equal, frequencies_of(samples), length)),
-            {{"`irfft` cannot make ", samples},
-             {" samples from ", length},
-             {" frequencies: n samples have n div 2 + 1"}});
+    emit_assertion(context,
+                   both(compare(Op::less, integer(0), samples),
+                        compare(Op::equal, frequencies_of(samples), length)),
+                   {{"`irfft` cannot make ", samples},
+                    {" samples from ", length},
+                    {" frequencies: n samples have n div 2 + 1"}},
+                   call.span);
     region = resized(context, region, dimension, samples, call.span);
   }
   const Type element = float_like(context.program.arrays[source].element, kind != Kind::irfft);
@@ -101,7 +100,7 @@ ArrayId transform(const BuiltinCall& call, Kind kind, ArrayId source, int dimens
 /// As in NumPy, the dimension that is listed last is the one along which a real array is halved.
 Entity check_transform(const BuiltinCall& call, Kind kind) {
   ArrayId array = operand_of(call, kind);
-  Temporarily nests(call.context.nests, {});
+  Temporarily domains(call.context.domains, {});
   const Expr samples = kind == Kind::irfft ? define(call.context, {"", call.span},
                                                     check_integer(call.context, call.arguments[1]))
                                            : Expr{};

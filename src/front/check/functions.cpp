@@ -89,7 +89,7 @@ void declare_parameters(Context& context, tree::Function& function, const syntax
     if (!view) continue;
     const Region region = settle(context, check_extent(context, *written.parameters[i].type.extent),
                                  written.name.span);
-    context.arrays[view->id].numbers = numbers_of(context, region.box);
+    context.arrays[view->id].numbers = value_numbers(context, region.box);
     context.arrays[view->id].region = region;
   }
   for (ArrayId array : function.array_parameters) {
@@ -108,7 +108,7 @@ void declare_result(Context& context, const syntax::TypeExpr& type) {
     const Region region = settle(context, check_extent(context, *type.extent), type.span);
     box_of(region, type.extent->span);
     result = {result.type, region.rank(), factors_of(region),
-              check_border(context, type, *result.type), storage_of(type)};
+              check_border(context, type, *result.type), type.storage};
     context.routine.result_region = region;
   }
   context.routine.result = std::move(result);
@@ -139,9 +139,10 @@ void check_instance(Context& context, FunctionName function, const Binding& bind
   const tree::FunctionId id(instance.id);
   const VariableId first_own(context.variables.size());
   Temporarily names(context.names, {function.module});
-  Temporarily routine(context.routine,
-                      {.name = written.name.text, .per_element = called == Called::per_element});
-  Temporarily nests(context.nests, {});
+  Temporarily routine(context.routine, {called == Called::once ? Routine::Kind::function
+                                                               : Routine::Kind::per_element,
+                                        written.name.text});
+  Temporarily domains(context.domains, {});
   Temporarily sizes(context.sizes_may_be_unknown, false);
   tree::Function checked{written.name.text, written.name.span};
   checked.body = collect(context, [&] {
@@ -229,7 +230,7 @@ const Instance& instantiate(Context& context, FunctionName function, const Bindi
   }
   const auto depth = deeper(context, use, kLevelsPerCall);
   Pushed in_use(context.uses, {use, !function.syntax->generics.empty()});
-  const Mark before(context);
+  const Savepoint before(context);
   const bool may_be_pure = !context.known_impure.contains(key);
   Instance& instance =
       context.functions.emplace(key, Instance{context.program.functions.add({}).value})->second;
@@ -254,14 +255,15 @@ const Instance& instantiate(Context& context, FunctionName function, const Bindi
 
 void check_return(Context& context, const syntax::Return& statement, Span span) {
   Routine& routine = context.routine;
-  if (routine.name.empty()) throw Mistake("misplaced", span, "`return` is outside any function");
+  if (routine.kind == Routine::Kind::main)
+    throw Mistake("misplaced", span, "`return` is outside any function");
   if (!routine.result && !statement.value) routine.result = Result{};
   if (routine.result && routine.result->type.has_value() != statement.value.has_value())
     throw Mistake("bad-return", span, "`{}` {}", routine.name,
                   statement.value ? "has no result" : "must return a result");
   if (!statement.value) return emit(context, tree::Return{}, span);
 
-  Temporarily nests(context.nests, {});
+  Temporarily domains(context.domains, {});
   if (routine.result && routine.result->rank == 0)
     return return_value(context, check_entity(context, *statement.value), statement.value->span);
   Whole whole = check_whole(context, *statement.value, routine.result_region);

@@ -76,12 +76,8 @@ class Deduction {
 
   void offer(const std::string& name, const Expr& value, bool outright) {
     if (outright) return decide(name, value.type);
-    Expr sample = is_adaptable(value) ? zero_of(value.type) : Expr{Op::variable, value.type};
-    const auto [earlier, first] = samples_.try_emplace(name, sample);
-    if (const auto type = common_type(earlier->second, sample); type && !first)
-      earlier->second = is_adaptable(sample) && is_adaptable(earlier->second)
-                            ? zero_of(*type)
-                            : Expr{Op::variable, *type};
+    Expr& widest = samples_.try_emplace(name, value).first->second;
+    widest = meet(widest, value).value_or(widest);
   }
 
   static Region part_of(const Region& region, int first, int rank) {
@@ -120,7 +116,7 @@ class Deduction {
   /// A range has one dimension whatever its bounds, which may use parameters that are not yet
   /// bound.
   int rank_of_item(const Syntax& item) {
-    if (item.is(Syntax::Kind::binary, "..")) return 1;
+    if (item.op == Operator::range) return 1;
     Temporarily names(context_.names, {signature_.module, {binding_.generics}});
     int rank = 0;
     collect(context_, [&] { rank = check_region(context_, item).rank(); });

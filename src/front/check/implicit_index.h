@@ -12,8 +12,8 @@ std::vector<Expr> implicit_subscripts(Context& context, const ArrayView& array, 
 /// Notes that an array is read at these written subscripts.
 void note_subscripts(Context& context, const ArrayView& array, std::span<const Expr> subscripts);
 
-/// The indices of `nest` that run over the named region `part`; none unless it is there once.
-std::vector<VariableId> indices_over(const Nest& nest, const Expr& part);
+/// The indices of `domain` that run over the named region `part`; none unless it is there once.
+std::vector<VariableId> indices_over(const Domain& domain, const Expr& part);
 
 /// Throws if a named region is in one place in `array`'s and in another in `wanted`. On a square
 /// grid nothing else would notice the transpose.

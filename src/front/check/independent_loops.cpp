@@ -4,8 +4,8 @@
 
 #include "base/overloaded.h"
 #include "front/check/arrays.h"
+#include "front/check/domains.h"
 #include "front/check/facts.h"
-#include "front/check/nests.h"
 #include "front/check/per_element.h"
 #include "front/check/statements.h"
 
@@ -15,7 +15,7 @@ namespace {
 /// Rewrites parallel statements as what one index does, with a variable for each of its elements.
 class OneIndex {
  public:
-  OneIndex(Context& context, const Nest& nest) : context_(context), nest_(nest) {}
+  OneIndex(Context& context, const Domain& domain) : context_(context), domain_(domain) {}
 
   /// Returns false if some index could see what another does.
   bool rewrite(tree::Block& code) {
@@ -47,8 +47,8 @@ class OneIndex {
         statement.node,
         [&](const tree::Parallel& store) {
           stored.insert(store.array);
-          return store.domain.indices == nest_.indices && are_indices_of(nest_, store.subscripts) &&
-                 !may_have_sparse_zeros(store.array);
+          return store.domain.indices == domain_.indices &&
+                 are_indices_of(domain_, store.subscripts) && !may_have_sparse_zeros(store.array);
         },
         [&](const tree::DeclareArray& declare) {
           declared.insert(declare.array);
@@ -65,7 +65,7 @@ class OneIndex {
     const ArrayId array(expr.id);
     if (expr.op == Op::region_of) is_independent_ &= !declared.contains(array);
     if (expr.op == Op::element) {
-      const bool is_own = are_indices_of(nest_, expr.operands);
+      const bool is_own = are_indices_of(domain_, expr.operands);
       const bool changes = stored.contains(array) || declared.contains(array);
       is_independent_ &= is_own || !changes;
       if (is_own && (changes || (covers_evidently(array) && !may_have_sparse_zeros(array))))
@@ -74,10 +74,11 @@ class OneIndex {
     for (Expr& operand : expr.operands) rewrite(operand);
   }
 
-  /// Only the checker folds over the nest's very indices: `any`, for a loop or an `assert`.
+  /// Only the checker folds over the domain's very indices: `any`, for a loop or an `assert`.
   void rewrite_reduction(Expr& expr) {
     tree::Reduce use = expr.reduce[0];
-    is_independent_ &= use.domain.indices == nest_.indices && use.form == tree::Reduce::Form::fold;
+    is_independent_ &=
+        use.domain.indices == domain_.indices && use.form == tree::Reduce::Form::fold;
     if (!is_independent_) return;
     expr = both(use.domain.mask.at(0), use.inputs[0]);
     rewrite(expr);
@@ -91,7 +92,7 @@ class OneIndex {
   }
 
   bool covers_evidently(ArrayId array) {
-    return context_.arrays[array].numbers == numbers_of(context_, nest_.region->box);
+    return context_.arrays[array].numbers == value_numbers(context_, domain_.region->box);
   }
 
   void replace_stores(tree::Block& code) {
@@ -106,14 +107,14 @@ class OneIndex {
   }
 
   Context& context_;
-  const Nest& nest_;
+  const Domain& domain_;
   bool is_independent_ = true;
 };
 
-/// Whether every index of the nest is one of the array's.
-Expr covers(Context& context, ArrayId array, const Nest& nest) {
-  const Expr& box = nest.region->box;
-  const Numbers wanted = numbers_of(context, box);
+/// Whether every index of the domain is one of the array's.
+Expr covers(Context& context, ArrayId array, const Domain& domain) {
+  const Expr& box = domain.region->box;
+  const ValueNumbers wanted = value_numbers(context, box);
   Expr all = boolean(true);
   for (int d = 0; d < rank_of(box); ++d) {
     if (context.arrays[array].numbers[d] == wanted[d]) continue;
@@ -125,9 +126,9 @@ Expr covers(Context& context, ArrayId array, const Nest& nest) {
 }
 
 /// Whether the loop looks values up at computed subscripts, and no tile would need a whole array.
-bool looks_up_own_rows(const Context& context, const Nest& nest, tree::Block loop) {
+bool looks_up_own_rows(const Context& context, const Domain& domain, tree::Block loop) {
   const auto is_index = [&](const Expr& expr) {
-    return expr.op == Op::variable && std::ranges::count(nest.indices, VariableId(expr.id));
+    return expr.op == Op::variable && std::ranges::count(domain.indices, VariableId(expr.id));
   };
   bool looks_up = false, is_local = true;
   const auto visit = [&](auto& self, const Expr& expr, bool in_subscript) -> void {
@@ -147,25 +148,25 @@ bool looks_up_own_rows(const Context& context, const Nest& nest, tree::Block loo
 
 }  // namespace
 
-void free_last_loop_if_it_pays(Context& context, Span span) {
-  if (context.nests.empty()) return;
-  const Nest& nest = context.nests.back();
+void outline_last_loop_if_it_pays(Context& context, Span span) {
+  if (context.domains.empty()) return;
+  const Domain& domain = context.domains.back();
   tree::Block loop{context.out->back()};
-  if (!looks_up_own_rows(context, nest, loop)) return;
+  if (!looks_up_own_rows(context, domain, loop)) return;
   context.out->pop_back();
   Expr in_loop;
   tree::Block code = collect(context, [&] {
-    in_loop = store_hidden(context, nest, {"", span}, boolean(true));
+    in_loop = store_hidden(context, domain, {"", span}, boolean(true));
     append(context, std::move(loop));
   });
-  emit_independently_if_possible(context, nest, in_loop, std::move(code), span);
+  emit_independently_if_possible(context, domain, in_loop, std::move(code), span);
 }
 
-void emit_independently_if_possible(Context& context, const Nest& nest, const Expr& in_loop,
+void emit_independently_if_possible(Context& context, const Domain& domain, const Expr& in_loop,
                                     tree::Block code, Span span) {
   tree::Block body = code;
   std::get<tree::Parallel>(body.at(1).node).domain.mask.clear();  // The call has that mask.
-  OneIndex one(context, nest);
+  OneIndex one(context, domain);
   if (!one.rewrite(body)) return append(context, std::move(code));
 
   Closure closure{context};
@@ -178,7 +179,7 @@ void emit_independently_if_possible(Context& context, const Nest& nest, const Ex
     if (!one.stored.contains(array)) continue;
     targets.push_back(element);
     results.push_back(read_variable(context, variable));
-    if (Expr inside = covers(context, array, nest); inside.op != Op::literal)
+    if (Expr inside = covers(context, array, domain); inside.op != Op::literal)
       is_inside = both(std::move(is_inside), std::move(inside));
   }
   if (targets.empty()) return append(context, std::move(code));
@@ -188,10 +189,10 @@ void emit_independently_if_possible(Context& context, const Nest& nest, const Ex
   const Expr call = closure.call("a loop", result.type, std::move(body), span);
 
   tree::Block at_once = collect(context, [&] {
-    if (targets.size() == 1) return store(context, nest, targets[0], call, span);
-    const Expr all = store_hidden(context, nest, {"", span}, call);
+    if (targets.size() == 1) return store(context, domain, targets[0], call, span);
+    const Expr all = store_hidden(context, domain, {"", span}, call);
     for (std::size_t i = 0; i < targets.size(); ++i)
-      store(context, nest, targets[i], field_of(all, i), span);
+      store(context, domain, targets[i], field_of(all, i), span);
   });
   // The call reads and stores every index's elements, even those that the loop would leave alone.
   if (is_inside.op == Op::literal) return append(context, std::move(at_once));

@@ -103,8 +103,8 @@ std::vector<Expr> inout_targets(Context& context, const syntax::Function& functi
     if (std::ranges::any_of(targets, [&](const Expr& earlier) { return overlap(earlier, target); }))
       throw Mistake("bad-inout", target.span, "`{}` would change {} twice", function.name.text,
                     quote(context, target.span));
-    if (root_of(target).op == Op::element && !context.nests.empty() &&
-        may_collide(context, context.nests.back(), root_of(target)))
+    if (root_of(target).op == Op::element && !context.domains.empty() &&
+        may_collide(context, context.domains.back(), root_of(target)))
       throw Mistake("colliding-update", target.span, "several indices may change this element")
           .help("use `+=`, or a reduction with `per`");
     hold_subscripts(context, target);
@@ -132,8 +132,8 @@ std::optional<Expr> assign_inouts(Context& context, const std::vector<Expr>& tar
   const bool is_tuple = targets.size() + has_result > 1;
   if (is_tuple) outcome = hold(context, std::move(outcome));
   for (std::size_t i = 0; i < targets.size(); ++i)
-    assign(context, targets[i].span, targets[i], "", is_tuple ? field_of(outcome, i) : outcome,
-           span);
+    assign(context, targets[i].span, targets[i], std::nullopt,
+           is_tuple ? field_of(outcome, i) : outcome, span);
   return has_result ? std::optional(field_of(outcome, targets.size())) : std::nullopt;
 }
 

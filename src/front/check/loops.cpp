@@ -2,11 +2,11 @@
 // any index is in it, and the others are masked.
 #include <algorithm>
 
+#include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/independent_loops.h"
 #include "front/check/names.h"
-#include "front/check/nests.h"
 #include "front/check/reduction_uses.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
@@ -49,9 +49,9 @@ bool continues(const syntax::Block& block) {
 /// Checks the loop as if all indices made the same trips, and says whether they do.
 bool check_uniform_loop(Context& context, const syntax::Loop& written, Span span) {
   Pushed scope(context.names.scopes);
-  LoopFacts facts{context.nests.size(), context.routine.masks};
+  LoopFacts facts{context.domains.size(), context.routine.masks};
   auto note = [&](const Expr& value, std::string_view what) {
-    if (context.nests.empty()) require_uniform(context, value, what);
+    if (context.domains.empty()) require_uniform(context, value, what);
     facts.diverges |= find_free_index(context, value) != nullptr;
     return value;
   };
@@ -100,7 +100,7 @@ Expr count_trips(Context& context, const syntax::Loop::Counter& written, const E
 
 void check_divergent_loop(Context& context, const syntax::Loop& written, Span span) {
   Pushed scope(context.names.scopes);
-  Nest& nest = context.nests.back();
+  Domain& domain = context.domains.back();
   tree::Loop loop{.iterate = written.iterate};
   std::optional<Expr> has_trips;
   if (const auto& counter = written.counter) {
@@ -111,37 +111,37 @@ void check_divergent_loop(Context& context, const syntax::Loop& written, Span sp
       loop.counter = declare_counter(context, *counter, std::move(range));
   }
 
-  LoopFacts facts{context.nests.size(), context.routine.masks};
+  LoopFacts facts{context.domains.size(), context.routine.masks};
   tree::Block code = collect(context, [&] {
-    const Expr in_loop = store_hidden(context, nest, {"", span}, boolean(true));
+    const Expr in_loop = store_hidden(context, domain, {"", span}, boolean(true));
     facts.in_loop = facts.in_trip = in_loop;
-    Temporarily mask(nest.mask, {in_loop});
+    Temporarily mask(domain.mask, {in_loop});
     Temporarily masks(context.routine.masks, context.routine.masks + 1);
     loop.prelude = collect(context, [&] {
-      if (has_trips) store(context, nest, in_loop, *has_trips, span);
+      if (has_trips) store(context, domain, in_loop, *has_trips, span);
       if (has_condition(written))
-        store(context, nest, in_loop, check_condition(context, *written.condition), span);
+        store(context, domain, in_loop, check_condition(context, *written.condition), span);
     });
-    loop.condition = fold_with_library(context, "any", nest, {boolean(true)}, span);
+    loop.condition = fold_with_library(context, "any", domain, {boolean(true)}, span);
     Temporarily innermost(context.routine.loop, &facts);
     loop.body = collect(context, [&] {
       if (continues(written.body))
-        facts.in_trip = nest.mask[0] = store_hidden(context, nest, {"", span}, boolean(true));
+        facts.in_trip = domain.mask[0] = store_hidden(context, domain, {"", span}, boolean(true));
       append(context, check_block(context, written.body));
     });
     emit(context, std::move(loop), span);
   });
-  emit_independently_if_possible(context, nest, *facts.in_loop, std::move(code), span);
+  emit_independently_if_possible(context, domain, *facts.in_loop, std::move(code), span);
 }
 
 }  // namespace
 
 void check_loop(Context& context, const syntax::Loop& written, Span span) {
-  const Mark before(context);
+  const Savepoint before(context);
   const std::size_t failures = context.failures, emitted = context.out->size();
   const bool is_uniform = check_uniform_loop(context, written, span);
   if (context.failures != failures) return;
-  if (is_uniform) return free_last_loop_if_it_pays(context, span);
+  if (is_uniform) return outline_last_loop_if_it_pays(context, span);
   context.out->resize(emitted);
   before.roll_back(context);
   check_divergent_loop(context, written, span);
@@ -154,16 +154,16 @@ void check_jump(Context& context, Jump jump, Span span) {
   if (!is_masked)
     return jump == Jump::out_of_loop ? emit(context, tree::Break{}, span)
                                      : emit(context, tree::Continue{}, span);
-  if (loop->nests != context.nests.size())
+  if (loop->domains != context.domains.size())
     throw Mistake("not-uniform", span, "some elements cannot leave a loop that all of them share")
         .help("put the loop inside the prefix, or test `any[Grid](...)` outside it");
   loop->diverges = true;
   if (!loop->in_loop) return;
   // The mask reads `in_trip`, so that is changed last.
-  const Nest& nest = context.nests.back();
+  const Domain& domain = context.domains.back();
   if (jump == Jump::out_of_loop && loop->in_loop->id != loop->in_trip->id)
-    store(context, nest, *loop->in_loop, boolean(false), span);
-  store(context, nest, *loop->in_trip, boolean(false), span);
+    store(context, domain, *loop->in_loop, boolean(false), span);
+  store(context, domain, *loop->in_trip, boolean(false), span);
 }
 
 }  // namespace tessel::check

@@ -80,16 +80,14 @@ class Loader {
 
  private:
   void add_import(Module& module, const syntax::Import& import) {
-    try {
+    attempt(context_, import.name.span, [&] {
       Module& other = load(
           import.is_path ? imported_source(context_, import.name) : library_source(import.name),
           import.name.span);
       module.imports.push_back(&other);
       for (Module* indirect : other.imports)
         if (!std::ranges::count(module.imports, indirect)) module.imports.push_back(indirect);
-    } catch (Mistake& mistake) {
-      report(context_, std::move(mistake), import.name.span);
-    }
+    });
   }
 
   /// They come last, so that anything imported hides them.
@@ -110,22 +108,14 @@ template <class Visit>
 void for_each_definition(Context& context, Module& module, Visit visit) {
   context.names = {&module};
   for (const syntax::Stmt& statement : module.syntax) {
-    try {
-      match(
-          statement.node,
-          [&](const syntax::Function& node) {
-            visit(node.name, FunctionName{&node, &module});
-          },
-          [&](const syntax::Reduction& node) {
-            visit(node.name, ReductionName{&node, &module});
-          },
-          [&](const syntax::Record& node) {
-            visit(node.name, RecordName{&node, &module});
-          },
-          [](const auto&) {});
-    } catch (Mistake& mistake) {
-      report(context, std::move(mistake), statement.span);
-    }
+    attempt(context, statement.span, [&] {
+      if (const auto* function = std::get_if<syntax::Function>(&statement.node))
+        visit(function->name, FunctionName{function, &module});
+      if (const auto* reduction = std::get_if<syntax::Reduction>(&statement.node))
+        visit(reduction->name, ReductionName{reduction, &module});
+      if (const auto* record = std::get_if<syntax::Record>(&statement.node))
+        visit(record->name, RecordName{record, &module});
+    });
   }
 }
 
@@ -159,7 +149,7 @@ void check_unused(Context& context, Module& module) {
                  },
                  [&](const syntax::Name&, FunctionName function) {
                    if (is_used(context.functions, function.syntax)) return;
-                   const Mark before(context);
+                   const Savepoint before(context);
                    check_unused(context, function);
                    before.roll_back(context);
                  }};

@@ -98,7 +98,7 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Wa
     if (name == solver) return "add `import solvers`";
   if (name == "index")
     return "only `accumulate` sees `index`; elsewhere name one, as in `[i in Rays]`";
-  if (wanted == Wanted::anything && !context.nests.empty() && (name == "i" || name == "j"))
+  if (wanted == Wanted::anything && !context.domains.empty() && (name == "i" || name == "j"))
     return "an index is named in brackets, as in `[i in Rows] y = sum[j in Columns](A[i, j])`";
   std::vector<std::string> candidates;
   for (const Scope* scope : visible_scopes(context))
@@ -112,10 +112,8 @@ std::string cure_for_unknown(const Context& context, const std::string& name, Wa
 
 void declare(Context& context, const syntax::Name& name, Entity entity, Symbol::Role role) {
   if (name.text == "_") return;
-  Scope& scope =
-      context.names.scopes.empty() ? context.names.module->scope : context.names.scopes.back();
   const auto [place, added] =
-      scope.try_emplace(name.text, Symbol{std::move(entity), name.span, role});
+      context.names.innermost().try_emplace(name.text, Symbol{std::move(entity), name.span, role});
   if (!added)
     throw Mistake("duplicate-name", name.span, "`{}` is declared twice", name.text)
         .see(place->second.span, "the other declaration")
@@ -124,10 +122,8 @@ void declare(Context& context, const syntax::Name& name, Entity entity, Symbol::
 
 void declare_broken(Context& context, const Syntax& pattern) {
   for (const Syntax& part : pattern.operands) declare_broken(context, part);
-  Scope& scope =
-      context.names.scopes.empty() ? context.names.module->scope : context.names.scopes.back();
   if (pattern.kind == Syntax::Kind::name)
-    scope.try_emplace(pattern.text, Symbol{Broken{}, pattern.span});
+    context.names.innermost().try_emplace(pattern.text, Symbol{Broken{}, pattern.span});
 }
 
 const Symbol* find_symbol(const Context& context, std::string_view name, Wanted wanted) {
@@ -154,7 +150,7 @@ const Symbol& look_up(const Context& context, const syntax::Name& name, Wanted w
   if (const syntax::Declare* later = declaration_at_top(*context.names.module, name.text))
     throw Mistake("used-too-early", name.span, "`{}` is used before it is declared", name.text)
         .see(later->pattern.span, "it is declared here")
-        .help(context.routine.name.empty()
+        .help(context.routine.kind == Routine::Kind::main
                   ? "move the declaration up"
                   : fmt::format("declare it before the first use of `{}`", context.routine.name));
   throw Mistake("unknown-name", name.span, "there is no {} called `{}`",

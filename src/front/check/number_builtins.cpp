@@ -33,11 +33,7 @@ std::vector<Expr> alike(const BuiltinCall& call, int takes) {
           .help(takes == kIntegers ? "it takes integers"
                 : takes & kComplex ? "it takes numbers"
                                    : "it takes real numbers");
-    const bool first = values.size() == 1;
-    const Type type = first ? value.type : *common_type(widest, value);
-    widest = is_adaptable(value) && (first || is_adaptable(widest))
-                 ? (integer_literal(value) && first ? value : zero_of(type))
-                 : Expr{Op::variable, type};
+    widest = *meet(values.size() == 1 ? value : widest, value);
   }
   if (widest.type.is_integer() && !(takes & kIntegers)) widest.type = Type::real();
   for (Expr& value : values) value = coerce(call.context, std::move(value), widest.type, "this");
@@ -83,7 +79,8 @@ Entity rounded(const BuiltinCall& call) {
 Entity floor_quotient(const BuiltinCall& call) {
   Expr dividend = check_value(call.context, call.arguments[0]);
   Expr divisor = check_value(call.context, call.arguments[1]);
-  return apply_binary(call.context, "div", std::move(dividend), std::move(divisor), call.span);
+  return apply_binary(call.context, Operator::floor_divide, std::move(dividend), std::move(divisor),
+                      call.span);
 }
 
 Entity argument_of(const BuiltinCall& call) {

@@ -1,5 +1,6 @@
 #include "front/check/operators.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "base/kernel/arithmetic.h"
@@ -11,19 +12,23 @@
 namespace tessel::check {
 namespace {
 
-using Operation = std::string_view;
+bool is_one_of(Operator op, std::initializer_list<Operator> some) {
+  return std::ranges::count(some, op) > 0;
+}
+bool is_arithmetic(Operator op) { return op <= Operator::power; }
+bool is_equality(Operator op) { return is_one_of(op, {Operator::equal, Operator::not_equal}); }
 
-[[noreturn]] void refuse(Operation operation, const Expr& left, const Expr& right, Span span) {
+[[noreturn]] void refuse(Operator op, const Expr& left, const Expr& right, Span span) {
   const bool flags = left.type == Type::boolean() || right.type == Type::boolean();
   const char* help =
-      flags && (operation == "&" || operation == "|") ? "write `and` or `or`"
+      flags && (op == Operator::bit_and || op == Operator::bit_or) ? "write `and` or `or`"
       : flags ? "`int(flag)` is 1 or 0, and `count(flags)` counts those that are true"
-      : operation == "%" && left.type.kind == Type::Kind::string
+      : op == Operator::remainder && left.type.kind == Type::Kind::string
           ? "a value goes inside the text, as in `\"{x:5.2f}\"`"
-      : operation == "div" ? "it takes integers; for floats, write `floor(x / y)`"
+      : op == Operator::floor_divide ? "it takes integers; for floats, write `floor(x / y)`"
       : left.type.is_complex() || right.type.is_complex() ? "take `real(z)`, `imag(z)` or `abs(z)`"
                                                           : "";
-  throw Mistake("operand-types", span, "`{}` cannot take {} and {}", operation,
+  throw Mistake("operand-types", span, "`{}` cannot take {} and {}", spelling_of(op),
                 a_value_of(left.type), a_value_of(right.type))
       .help(help);
 }
@@ -54,15 +59,15 @@ Expr checked_divisor(Expr divisor, Span span) {
   return with_span(std::move(check), span);
 }
 
-bool overflows(Operation operation, std::int64_t x, std::int64_t y, const Type& type) {
+bool overflows(Operator op, std::int64_t x, std::int64_t y, const Type& type) {
   std::int64_t result = 0;
   bool wraps = false;
-  if (operation == "+") wraps = __builtin_add_overflow(x, y, &result);
-  if (operation == "-") wraps = __builtin_sub_overflow(x, y, &result);
-  if (operation == "*") wraps = __builtin_mul_overflow(x, y, &result);
-  if (operation == "^" || operation == "<<") {
-    const std::int64_t factor = operation == "^" ? x : 2;
-    result = operation == "^" ? 1 : x;
+  if (op == Operator::add) wraps = __builtin_add_overflow(x, y, &result);
+  if (op == Operator::subtract) wraps = __builtin_sub_overflow(x, y, &result);
+  if (op == Operator::multiply) wraps = __builtin_mul_overflow(x, y, &result);
+  if (op == Operator::power || op == Operator::shift_left) {
+    const std::int64_t factor = op == Operator::power ? x : 2;
+    result = op == Operator::power ? 1 : x;
     for (std::int64_t i = 0; i < std::min<std::int64_t>(y, 64); ++i)
       wraps |= __builtin_mul_overflow(result, factor, &result);
   }
@@ -72,10 +77,10 @@ bool overflows(Operation operation, std::int64_t x, std::int64_t y, const Type& 
 /// Integers wrap while the program runs, but nobody writes `6 * 10^24` to have it wrap. Where a
 /// `param` takes part, a test may keep the program away, as in `if n < 19 { print 10^n }`. So then
 /// this gives an expression that fails only if it is reached.
-std::optional<Expr> catch_overflow(Context& context, Operation operation, const Expr& left,
+std::optional<Expr> catch_overflow(Context& context, Operator op, const Expr& left,
                                    const Expr& right, const Type& type, Span span) {
   const auto x = launch_constant(context, left), y = launch_constant(context, right);
-  if (!x || !y || !overflows(operation, *x, *y, type)) return std::nullopt;
+  if (!x || !y || !overflows(op, *x, *y, type)) return std::nullopt;
   const std::string problem = "this number does not fit in " + a_value_of(type);
   const std::string cure =
       type == Type::integer() ? "for a float, write `6e24` or `10.0^24`" : "use `int`";
@@ -124,53 +129,62 @@ Expr power(Context& context, Expr base, Expr exponent, Span span) {
   return builtin("power", type, list(convert(context, std::move(base), type), std::move(exponent)));
 }
 
-Expr shift(Context& context, Operation operation, Expr value, Expr count) {
+Expr shift(Context& context, Operator op, Expr value, Expr count) {
   const auto x = integer_literal(value), y = integer_literal(count);
   if (x && y && is_adaptable(value))
-    return integer(operation == "<<" ? kernel::shift_left(*x, *y) : kernel::shift_right(*x, *y));
+    return integer(op == Operator::shift_left ? kernel::shift_left(*x, *y)
+                                              : kernel::shift_right(*x, *y));
   const Type type = value.type;
-  return builtin(operation == "<<" ? "shift_left" : "shift_right", type,
+  return builtin(op == Operator::shift_left ? "shift_left" : "shift_right", type,
                  list(std::move(value), convert(context, std::move(count), Type::integer())));
 }
 
-Expr on_scalars(Context& context, Operation operation, Expr left, Expr right, Span span) {
-  static const std::map<Operation, Op> kArithmetic = {{"+", Op::add},
-                                                      {"-", Op::subtract},
-                                                      {"*", Op::multiply},
-                                                      {"/", Op::divide},
-                                                      {"div", Op::divide}};
-  const bool equality = operation == "==" || operation == "!=";
-  auto type = common_type(left, right);
-  if (!type || !(equality || type->is_number())) refuse(operation, left, right, span);
-  if (operation == "/" && type->is_integer()) type = Type::real();
-  if (type->is_integer())
-    if (auto failure = catch_overflow(context, operation, left, right, *type, span))
-      return std::move(*failure);
-  if (operation == "^") return power(context, std::move(left), std::move(right), span);
-  const bool on_bits =
-      operation == "&" || operation == "|" || operation == "<<" || operation == ">>";
-  if (on_bits || operation == "div"
-          ? !type->is_integer()
-          : type->is_complex() && !equality && !kArithmetic.contains(operation))
-    refuse(operation, left, right, span);
-  if (operation == "<<" || operation == ">>")
-    return shift(context, operation, std::move(left), std::move(right));
+bool accepts(Operator op, const Type& type) {
+  using enum Operator;
+  if (is_equality(op)) return true;
+  if (is_one_of(op, {floor_divide, bit_and, bit_or, shift_left, shift_right}))
+    return type.is_integer();
+  return is_arithmetic(op) && op != remainder ? type.is_number()
+                                              : type.is_integer() || type.is_float();
+}
 
-  left = convert(context, std::move(left), *type);
-  right = convert(context, std::move(right), *type);
-  if (kArithmetic.contains(operation))
-    return arithmetic(kArithmetic.at(operation), std::move(left), std::move(right), span);
-  if (operation == "%")
-    return builtin("remainder", *type,
+/// The operands have one type.
+Expr on_like_scalars(Operator op, Expr left, Expr right, Span span) {
+  static const std::map<Operator, Op> kOps = {{Operator::add, Op::add},
+                                              {Operator::subtract, Op::subtract},
+                                              {Operator::multiply, Op::multiply},
+                                              {Operator::divide, Op::divide},
+                                              {Operator::floor_divide, Op::divide},
+                                              {Operator::equal, Op::equal},
+                                              {Operator::not_equal, Op::not_equal},
+                                              {Operator::less, Op::less},
+                                              {Operator::greater, Op::less},
+                                              {Operator::less_equal, Op::less_equal},
+                                              {Operator::greater_equal, Op::less_equal}};
+  const Type type = left.type;
+  if (op == Operator::remainder)
+    return builtin("remainder", type,
                    list(std::move(left), checked_divisor(std::move(right), span)));
-  if (on_bits)
-    return builtin(operation == "&" ? "bit_and" : "bit_or", *type,
+  if (!kOps.contains(op))
+    return builtin(op == Operator::bit_and ? "bit_and" : "bit_or", type,
                    list(std::move(left), std::move(right)));
-  if (operation[0] == '>') std::swap(left, right);
-  const Op op = equality                ? (operation == "==" ? Op::equal : Op::not_equal)
-                : operation.size() == 1 ? Op::less
-                                        : Op::less_equal;
-  return compare(op, std::move(left), std::move(right));
+  if (is_arithmetic(op)) return arithmetic(kOps.at(op), std::move(left), std::move(right), span);
+  if (op == Operator::greater || op == Operator::greater_equal) std::swap(left, right);
+  return compare(kOps.at(op), std::move(left), std::move(right));
+}
+
+Expr on_scalars(Context& context, Operator op, Expr left, Expr right, Span span) {
+  auto type = common_type(left, right);
+  if (!type || !accepts(op, *type)) refuse(op, left, right, span);
+  if (op == Operator::divide && type->is_integer()) type = Type::real();
+  if (type->is_integer())
+    if (auto failure = catch_overflow(context, op, left, right, *type, span))
+      return std::move(*failure);
+  if (op == Operator::power) return power(context, std::move(left), std::move(right), span);
+  if (op == Operator::shift_left || op == Operator::shift_right)
+    return shift(context, op, std::move(left), std::move(right));
+  return on_like_scalars(op, convert(context, std::move(left), *type),
+                         convert(context, std::move(right), *type), span);
 }
 
 Expr tuples_equal(Context& context, Expr left, Expr right, Span span) {
@@ -178,36 +192,34 @@ Expr tuples_equal(Context& context, Expr left, Expr right, Span span) {
     auto x = spread(context, std::move(pair[0])), y = spread(context, std::move(pair[1]));
     Expr all = boolean(true);
     for (std::size_t i = 0; i < x.size(); ++i)
-      all =
-          both(std::move(all), apply_binary(context, "==", std::move(x[i]), std::move(y[i]), span));
+      all = both(std::move(all),
+                 apply_binary(context, Operator::equal, std::move(x[i]), std::move(y[i]), span));
     return all;
   });
 }
 
-Expr on_composites(Context& context, Operation operation, Expr left, Expr right, Span span) {
+Expr on_composites(Context& context, Operator op, Expr left, Expr right, Span span) {
   const bool alike = common_type(left, right).has_value();
-  if (alike && left.type.kind == Type::Kind::tuple && (operation == "==" || operation == "!=")) {
+  if (alike && left.type.kind == Type::Kind::tuple && is_equality(op)) {
     Expr equal = tuples_equal(context, std::move(left), std::move(right), span);
-    return operation == "==" ? std::move(equal) : negation(std::move(equal));
+    return op == Operator::equal ? std::move(equal) : negation(std::move(equal));
   }
-  const bool is_arithmetic =
-      operation == "div" || Operation("+-*/%^").find(operation) != Operation::npos;
-  if (!is_arithmetic || !(alike || left.type.is_number() || right.type.is_number()))
-    refuse(operation, left, right, span);
-  return map_parts(
-      context, list(std::move(left), std::move(right)), [&](std::vector<Expr> pair, std::size_t) {
-        return apply_binary(context, operation, std::move(pair[0]), std::move(pair[1]), span);
-      });
+  if (!is_arithmetic(op) || !(alike || left.type.is_number() || right.type.is_number()))
+    refuse(op, left, right, span);
+  return map_parts(context, list(std::move(left), std::move(right)),
+                   [&](std::vector<Expr> pair, std::size_t) {
+                     return apply_binary(context, op, std::move(pair[0]), std::move(pair[1]), span);
+                   });
 }
 
 }  // namespace
 
-Expr apply_unary(Context& context, Operation operation, Expr operand, Span span) {
-  if (operation == "not")
+Expr apply_unary(Context& context, Operator op, Expr operand, Span span) {
+  if (op == Operator::logical_not)
     return negation(coerce(context, std::move(operand), Type::boolean(), "the operand of `not`"));
-  if (is_composite(operand.type))
+  if (operand.type.is_composite())
     return map_parts(context, list(std::move(operand)), [&](std::vector<Expr> part, std::size_t) {
-      return apply_unary(context, operation, std::move(part[0]), span);
+      return apply_unary(context, op, std::move(part[0]), span);
     });
   const Type type = operand.type;
   if (!type.is_number())
@@ -220,9 +232,9 @@ Expr apply_unary(Context& context, Operation operation, Expr operand, Span span)
           .value = to_bytes(kernel::negate(from_bytes<kernel::c128>(operand.value.data())))};
 }
 
-Expr apply_binary(Context& context, Operation operation, Expr left, Expr right, Span span) {
-  const bool composite = is_composite(left.type) || is_composite(right.type);
-  return with_span((composite ? on_composites : on_scalars)(context, operation, std::move(left),
+Expr apply_binary(Context& context, Operator op, Expr left, Expr right, Span span) {
+  const bool composite = left.type.is_composite() || right.type.is_composite();
+  return with_span((composite ? on_composites : on_scalars)(context, op, std::move(left),
                                                             std::move(right), span),
                    span);
 }

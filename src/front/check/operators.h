@@ -5,10 +5,10 @@
 
 namespace tessel::check {
 
-Expr apply_unary(Context& context, std::string_view operation, Expr operand, Span span);
+Expr apply_unary(Context& context, Operator op, Expr operand, Span span);
 
 /// Arithmetic, comparisons and operations on bits: those that evaluate both operands.
-Expr apply_binary(Context& context, std::string_view operation, Expr left, Expr right, Span span);
+Expr apply_binary(Context& context, Operator op, Expr left, Expr right, Span span);
 
 /// `and`, `or` and `if ... then ... else`, which evaluate only what they need.
 Expr check_logical(Context& context, const Syntax& operation);

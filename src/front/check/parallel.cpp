@@ -2,9 +2,9 @@
 // before the first.
 #include <algorithm>
 
+#include "front/check/domains.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
-#include "front/check/nests.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
 #include "front/tree/walk.h"
@@ -33,11 +33,11 @@ bool may_change(const Context& context, const Expr& mask, const tree::Block& blo
 }
 
 void check_under(Context& context, const Expr& condition, const syntax::Block& block) {
-  Nest& nest = context.nests.back();
-  Temporarily mask(nest.mask, nest.mask);
+  Domain& domain = context.domains.back();
+  Temporarily mask(domain.mask, domain.mask);
   Temporarily masks(context.routine.masks, context.routine.masks + 1);
   spend(context, node_count(condition), condition.span);
-  add_mask(nest, condition);
+  add_mask(domain, condition);
   append(context, check_block(context, block));
 }
 
@@ -46,20 +46,20 @@ void check_under(Context& context, const Expr& condition, const syntax::Block& b
 void check_prefixed(Context& context, const syntax::Prefixed& prefixed) {
   const Span span = prefixed.domain.span;
   Pushed scope(context.names.scopes);
-  Pushed nest(context.nests);
+  Pushed domain(context.domains);
   check_domain(context, prefixed.domain);
   if (is_one_store(prefixed.body)) return append(context, check_block(context, prefixed.body));
 
-  nest->region = settle(context, *nest->region, span);
-  const Mark before(context);
+  domain->region = settle(context, *domain->region, span);
+  const Savepoint before(context);
   const std::size_t failures = context.failures;
   tree::Block block = check_block(context, prefixed.body);
-  if (context.failures == failures && !nest->mask.empty() &&
-      may_change(context, nest->mask[0], block)) {
+  if (context.failures == failures && !domain->mask.empty() &&
+      may_change(context, domain->mask[0], block)) {
     before.roll_back(context);
-    Expr mask = std::move(nest->mask[0]);
-    nest->mask.clear();
-    nest->mask = {store_hidden(context, *nest, {"", span}, std::move(mask))};
+    Expr mask = std::move(domain->mask[0]);
+    domain->mask.clear();
+    domain->mask = {store_hidden(context, *domain, {"", span}, std::move(mask))};
     block = check_block(context, prefixed.body);
   }
   append(context, std::move(block));

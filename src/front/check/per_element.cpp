@@ -14,14 +14,11 @@ Expr table_of(const Context& context, ArrayId array, Span span) {
 }
 
 void add_tables(tree::Function& function) {
-  auto note = [&](const Expr& expr) {
+  any_expr(function.body, [&](const Expr& expr) {
     const bool names_array = expr.op == Op::element || expr.op == Op::region_of;
     if (names_array && !std::ranges::count(function.tables, ArrayId(expr.id)))
       function.tables.emplace_back(expr.id);
     return false;
-  };
-  for_each_statement(function.body, [&](const tree::Stmt& statement) {
-    for_each_expression(statement, [&](const Expr& expr) { find_expr(expr, note); });
   });
 }
 

@@ -4,11 +4,11 @@
 
 #include "front/check/builtins.h"
 
+#include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
-#include "front/check/nests.h"
 #include "front/check/reductions.h"
 #include "front/check/regions.h"
 #include "front/check/serial.h"
@@ -38,22 +38,22 @@ Use take_apart(const Syntax& call) {
   return use;
 }
 
-Expr fold(Context& context, ReductionName reduction, const Nest& nest, const Binding& binding,
+Expr fold(Context& context, ReductionName reduction, const Domain& domain, const Binding& binding,
           Span span) {
   tree::Reduce use{.reduction = instantiate(context, reduction, binding, span),
-                   .domain = domain_of(nest)};
+                   .domain = to_tree(domain)};
   const tree::Reduction& checked = context.program.reductions[use.reduction];
   for (Expr& value : values_of(binding))
     (use.parameters.size() < checked.parameters.size() ? use.parameters : use.inputs)
         .push_back(std::move(value));
   for (const Expr& parameter : use.parameters)
     require_uniform(context, parameter, "a reduction's parameter");
-  if (checked.sees_index) use.inputs.push_back(index_seen(context, nest));
+  if (checked.sees_index) use.inputs.push_back(index_seen(context, domain));
   return {.op = Op::reduce, .type = checked.result, .span = span, .reduce = {std::move(use)}};
 }
 
 /// Without brackets or a distributed array, a reduction runs over the elements of small arrays.
-Expr fold_small(Context& context, ReductionName reduction, Nest& nest, Arguments arguments,
+Expr fold_small(Context& context, ReductionName reduction, Domain& domain, Arguments arguments,
                 Span span) {
   const std::string& name = reduction.syntax->name.text;
   auto refuse = [&] {
@@ -67,18 +67,19 @@ Expr fold_small(Context& context, ReductionName reduction, Nest& nest, Arguments
     Expr* small = input ? std::get_if<Expr>(&input->entity) : nullptr;
     if (!small || small->type.kind != Type::Kind::small) refuse();
     const Expr length = integer(small->type.length);
-    if (!nest.region) close_nest(context, nest, Region::whole(range(integer(0), length)), span);
-    if (nest.region->box.operands[1].value != length.value)
+    if (!domain.region)
+      close_domain(context, domain, Region::whole(range(integer(0), length)), span);
+    if (domain.region->box.operands[1].value != length.value)
       throw Mistake("operand-types", span, "these small arrays have different lengths");
     const VariableId stand_in =
         new_variable(context, {"", small->span}, small->type, Origin::variable);
     smalls[stand_in] = std::exchange(*small, element_of(read_variable(context, stand_in),
-                                                        read_variable(context, nest.indices[0])));
+                                                        read_variable(context, domain.indices[0])));
   }
-  if (!nest.region) refuse();
+  if (!domain.region) refuse();
   const Binding binding =
       bind_arguments(context, signature_of(reduction), std::move(arguments), span);
-  std::optional<Expr> call = fold_serially(context, reduction, nest, binding, span);
+  std::optional<Expr> call = fold_serially(context, reduction, domain, binding, span);
   if (!call) refuse();
   for (Expr& argument : call->operands)
     if (auto small = smalls.find(VariableId(argument.id));
@@ -88,23 +89,23 @@ Expr fold_small(Context& context, ReductionName reduction, Nest& nest, Arguments
 }
 
 /// Both of these would mean something, but hardly ever what was meant.
-void refuse_likely_slips(const Context& context, const Nest& nest, const Expr& fold,
+void refuse_likely_slips(const Context& context, const Domain& domain, const Expr& fold,
                          bool is_plain_fold) {
-  if (nest.element_read && !nest.names_indices)
-    throw Mistake("element-in-reduction", nest.element_read->first,
+  if (domain.element_read && !domain.names_indices)
+    throw Mistake("element-in-reduction", domain.element_read->first,
                   "{} is one element's value, so there is nothing to reduce",
-                  quote(context, nest.element_read->first))
-        .see(nest.element_read->second, "declared for each index of the block")
+                  quote(context, domain.element_read->first))
+        .see(domain.element_read->second, "declared for each index of the block")
         .help(
             "declare it as an array before the block; or if it should stay fixed, name the "
             "reduction's indices");
   // Whoever writes `x[j]` inside the reduction may well mean the statement's index by plain `x`.
   std::optional<Span> read;
-  if (is_plain_fold && nest.uses_names) read = nest.twofold_read;
+  if (is_plain_fold && domain.uses_names) read = domain.twofold_read;
   // The same in `let r = count[j in N](x[j] < x)`, where `x` would be what makes `r` an array.
-  const bool may_make_array = context.nests.size() > 1 && !context.nests.end()[-2].region;
-  if (!read && is_plain_fold && may_make_array && nest.spells_out_index) read = nest.plain_read;
-  if (!read && find_free_index(context, fold)) read = nest.doubtful_read;
+  const bool may_make_array = context.domains.size() > 1 && !context.domains.end()[-2].region;
+  if (!read && is_plain_fold && may_make_array && domain.spells_out_index) read = domain.plain_read;
+  if (!read && find_free_index(context, fold)) read = domain.doubtful_read;
   if (read)
     throw Mistake("ambiguous-index", *read,
                   "{} could be read at the reduction's index or at the statement's",
@@ -117,7 +118,7 @@ void refuse_likely_slips(const Context& context, const Nest& nest, const Expr& f
 /// A use, checked as if it were a fold.
 struct Checked {
   Expr fold;
-  Nest nest;
+  Domain domain;
   std::optional<std::vector<Expr>> keys;
 };
 
@@ -138,27 +139,27 @@ Checked check_use(Context& context, const Syntax& call, Form form) {
                                         call.operands[0].span, "parameter");
 
   Pushed scope(context.names.scopes);
-  Pushed nest(context.nests, {.is_reduction = true});
+  Pushed domain(context.domains, {.is_reduction = true});
   const Syntax* key = use.bracket ? check_domain(context, *use.bracket) : nullptr;
   for (auto& input :
        check_arguments(context, written.name, written.inputs, use.inputs, call.span, "input"))
     arguments.push_back(std::move(input));
-  if (!nest->region)
-    return {fold_small(context, *reduction, *nest, std::move(arguments), call.span)};
+  if (!domain->region)
+    return {fold_small(context, *reduction, *domain, std::move(arguments), call.span)};
   const Binding binding =
       bind_arguments(context, signature_of(*reduction), std::move(arguments), call.span);
-  if (form == Form::fold && !key && is_serial(context, *nest, binding))
-    if (auto loop = fold_serially(context, *reduction, *nest, binding, call.span))
+  if (form == Form::fold && !key && is_serial(context, *domain, binding))
+    if (auto loop = fold_serially(context, *reduction, *domain, binding, call.span))
       return {std::move(*loop)};
-  Checked checked{fold(context, *reduction, *nest, binding, call.span)};
+  Checked checked{fold(context, *reduction, *domain, binding, call.span)};
   if (key) checked.keys = to_integers(context, check_value(context, *key), "a key");
-  refuse_likely_slips(context, *nest, checked.fold, form == Form::fold && !key);
-  checked.nest = *nest;
+  refuse_likely_slips(context, *domain, checked.fold, form == Form::fold && !key);
+  checked.domain = *domain;
   return checked;
 }
 
 /// A keyed reduction or a scan fills a statement's region. Anywhere else it is computed first.
-Expr place(Context& context, const Nest& outer, Expr result, bool in_place) {
+Expr place(Context& context, const Domain& outer, Expr result, bool in_place) {
   const Span span = result.span;
   return in_place && !outer.is_reduction
              ? result
@@ -166,17 +167,17 @@ Expr place(Context& context, const Nest& outer, Expr result, bool in_place) {
 }
 
 Expr check_keyed(Context& context, Checked checked, Span span) {
-  if (context.nests.empty() || !context.nests.back().region)
+  if (context.domains.empty() || !context.domains.back().region)
     throw Mistake("no-region", span, "a reduction by key needs the region of its keys")
         .help("put it before the statement, as in `[Stations] bias = mean[Rays per station](e)`");
-  const Nest& outer = context.nests.back();
+  const Domain& outer = context.domains.back();
   if (checked.keys->size() != outer.indices.size())
     throw Mistake("rank-mismatch", span, "the key has {}, but the statement's region has {}",
                   counted(checked.keys->size(), "number"),
                   counted(outer.indices.size(), "dimension"));
   const Expr* index = find_free_index(context, checked.fold);
   for (const Expr& key : *checked.keys)
-    index = index ? index : find_free_index(context, key, checked.nest.indices);
+    index = index ? index : find_free_index(context, key, checked.domain.indices);
   if (index)
     throw Mistake("outer-index", index->span, "a reduction by key cannot use the statement's index")
         .help("the key plays that part: `mean[Rays per station](e - offset[station])`");
@@ -185,7 +186,7 @@ Expr check_keyed(Context& context, Checked checked, Span span) {
 }
 
 /// The indices of `outer` that the scan over `inner` runs along.
-std::vector<VariableId> scanned_indices(const Nest& outer, const Nest& inner, Span span) {
+std::vector<VariableId> scanned_indices(const Domain& outer, const Domain& inner, Span span) {
   auto is_outer = [&](VariableId index) { return std::ranges::count(outer.indices, index) > 0; };
   std::vector<VariableId> along = inner.replaced;
   if (along.empty() || !std::ranges::all_of(along, is_outer)) {
@@ -203,10 +204,10 @@ std::vector<VariableId> scanned_indices(const Nest& outer, const Nest& inner, Sp
 /// In `[i in Line] y = scan sum(a * w[i])`, `a` would move along the scan while `i` stood still.
 void refuse_standing_index(const Context& context, const Checked& scan,
                            const std::vector<VariableId>& along) {
-  if (scan.nest.names_indices) return;
+  if (scan.domain.names_indices) return;
   std::vector<VariableId> others;
-  for (const Nest& nest : context.nests)
-    for (VariableId index : nest.indices)
+  for (const Domain& domain : context.domains)
+    for (VariableId index : domain.indices)
       if (!std::ranges::count(along, index)) others.push_back(index);
   if (const Expr* index = find_free_index(context, scan.fold, others))
     throw Mistake("ambiguous-index", index->span,
@@ -240,43 +241,43 @@ Expr check_scan(Context& context, const Syntax& scan) {
     throw Mistake("wrong-kind", call.span, "`scan` must be followed by a reduction")
         .help("as in `scan sum[Rays](e)`");
   Checked checked = check_use(context, call, Form::scan);
-  if (checked.keys || !checked.nest.region)
+  if (checked.keys || !checked.domain.region)
     throw Mistake("misplaced", scan.span, "a scan runs over a region, without a key");
-  if (context.nests.empty())
+  if (context.domains.empty())
     throw Mistake("array-as-value", scan.span,
                   "a scan gives a whole array, but one value is needed here")
         .help("assign it to an array");
-  if (!context.nests.back().region)
-    close_nest(context, context.nests.back(), *checked.nest.region, scan.span);
-  Nest outer = context.nests.back();
-  const std::vector<VariableId> along = scanned_indices(outer, checked.nest, scan.span);
+  if (!context.domains.back().region)
+    close_domain(context, context.domains.back(), *checked.domain.region, scan.span);
+  Domain outer = context.domains.back();
+  const std::vector<VariableId> along = scanned_indices(outer, checked.domain, scan.span);
   refuse_standing_index(context, checked, along);
-  checked.fold.reduce[0].form = scan.text.empty() ? Form::scan : Form::exclusive_scan;
+  checked.fold.reduce[0].form = scan.kind == Kind::scan ? Form::scan : Form::exclusive_scan;
   checked.fold.reduce[0].at = read_variables(context, along);
 
   // If the statement covers only part of the scan, all of the scan is computed first.
   std::vector<Expr> ranges;
   for (std::size_t d = 0; d < outer.indices.size(); ++d) {
     const std::size_t inner = std::ranges::find(along, outer.indices[d]) - along.begin();
-    ranges.push_back(inner < along.size() ? axis(checked.nest.region->box, inner)
+    ranges.push_back(inner < along.size() ? axis(checked.domain.region->box, inner)
                                           : axis(outer.region->box, d));
   }
   const Expr box = product(std::move(ranges));
-  const bool in_place = numbers_of(context, box) == numbers_of(context, outer.region->box);
+  const bool in_place = value_numbers(context, box) == value_numbers(context, outer.region->box);
   if (!in_place) outer = {Region::whole(box), outer.indices};
   return place(context, outer, std::move(checked.fold), in_place);
 }
 
-Expr fold_with_library(Context& context, std::string_view name, const Nest& nest,
+Expr fold_with_library(Context& context, std::string_view name, const Domain& domain,
                        std::vector<Expr> values, Span span) {
   Arguments arguments;
   for (Expr& value : values) arguments.push_back(Whole{std::move(value), {}, span});
   const auto reduction = std::get<ReductionName>(context.prelude->scope.find(name)->second.entity);
-  return fold(context, reduction, nest,
+  return fold(context, reduction, domain,
               bind_arguments(context, signature_of(reduction), std::move(arguments), span), span);
 }
 
-void make_keyed(const Context& context, Expr& fold, std::vector<Expr> keys, const Nest& outer) {
+void make_keyed(const Context& context, Expr& fold, std::vector<Expr> keys, const Domain& outer) {
   tree::Reduce& use = fold.reduce[0];
   use.form = Form::keyed;
   use.keys = std::move(keys);

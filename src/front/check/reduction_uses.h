@@ -13,12 +13,12 @@ bool is_reduction_use(const Context& context, const Syntax& call);
 Expr check_fold(Context& context, const Syntax& call);
 Expr check_scan(Context& context, const Syntax& scan);
 
-/// Folds over `nest` with the library's reduction `name`, whatever the user has declared. `values`
-/// are its parameters and then its inputs.
-Expr fold_with_library(Context& context, std::string_view name, const Nest& nest,
+/// Folds over `domain` with the library's reduction `name`, whatever the user has declared.
+/// `values` are its parameters and then its inputs.
+Expr fold_with_library(Context& context, std::string_view name, const Domain& domain,
                        std::vector<Expr> values, Span span);
 
 /// Turns a fold into one that takes the elements whose `keys` are the index of `outer`.
-void make_keyed(const Context& context, Expr& fold, std::vector<Expr> keys, const Nest& outer);
+void make_keyed(const Context& context, Expr& fold, std::vector<Expr> keys, const Domain& outer);
 
 }  // namespace tessel::check

@@ -24,15 +24,9 @@ void require_complete(const syntax::Reduction& written) {
 }
 
 bool mentions(const tree::Block& block, VariableId variable) {
-  bool found = false;
-  auto reads = [&](const Expr& expr) {
+  return any_expr(block, [&](const Expr& expr) {
     return expr.op == Op::variable && expr.id == variable.value;
-  };
-  for_each_statement(block, [&](const tree::Stmt& statement) {
-    for_each_expression(statement,
-                        [&](const Expr& expr) { found = found || find_expr(expr, reads); });
   });
-  return found;
 }
 
 class Steps {
@@ -95,17 +89,12 @@ class Steps {
     context_.names.scopes.back().try_emplace("state", Symbol{state, written_.state->span});
   }
 
-  /// Declares a name for one step, which may not hide a field or a parameter.
-  void declare_in_step(const syntax::Name& name, VariableId variable) {
-    declare(context_, name, read_variable(context_, variable));
-  }
-
   tree::Block check_step(const Step& step, std::optional<Result> result, VariableId first_own,
                          std::optional<VariableId> argument = std::nullopt) {
+    // A copy of the scope, so that the step's argument cannot hide a field or a parameter.
     Pushed scope(context_.names.scopes, context_.names.scopes.back());
-    Temporarily routine(context_.routine,
-                        {.name = step.name.text, .result = std::move(result), .is_step = true});
-    if (argument) declare_in_step(*step.argument, *argument);
+    Temporarily routine(context_.routine, {Routine::Kind::step, step.name.text, std::move(result)});
+    if (argument) declare(context_, *step.argument, read_variable(context_, *argument));
     tree::Block block = check_body(context_, step.body, step.name.span);
     if (const auto effect = find_effect(context_, block, first_own))
       report(context_,
@@ -122,7 +111,7 @@ class Steps {
   void check_accumulation() {
     Pushed scope(context_.names.scopes, context_.names.scopes.back());
     for (std::size_t i = 0; i < checked_.inputs.size(); ++i)
-      declare_in_step(written_.inputs[i].name, checked_.inputs[i]);
+      declare(context_, written_.inputs[i].name, read_variable(context_, checked_.inputs[i]));
     const VariableId index =
         new_variable(context_, {"index", written_.name.span}, Type::integer(), Origin::argument);
     scope->try_emplace("index", Symbol{read_variable(context_, index), written_.name.span});
@@ -163,14 +152,10 @@ bool try_instance(Context& context, ReductionName reduction, std::int64_t trial)
   const std::size_t failures = context.failures;
   const Span span = reduction.syntax->name.span;
   const Signature signature = signature_of(reduction);
-  try {
-    instantiate(
-        context, reduction,
-        bind_arguments(context, signature, Arguments(signature.parameters.size()), span, trial),
-        span);
-  } catch (Mistake& mistake) {
-    report(context, std::move(mistake), span);
-  }
+  attempt(context, span, [&] {
+    const Arguments none(signature.parameters.size());
+    instantiate(context, reduction, bind_arguments(context, signature, none, span, trial), span);
+  });
   return context.failures == failures;
 }
 
@@ -182,7 +167,7 @@ tree::Reduction check_steps(Context& context, ReductionName reduction, const Bin
   const auto depth = deeper(context, use, kLevelsPerCall);
   Pushed in_use(context.uses, {use, !written.generics.empty()});
   Temporarily names(context.names, {reduction.module, {binding.generics}});
-  Temporarily nests(context.nests, {});
+  Temporarily domains(context.domains, {});
   Temporarily sizes(context.sizes_may_be_unknown, false);
   try {
     require_complete(written);
@@ -218,7 +203,7 @@ void check_unused(Context& context, ReductionName reduction) {
   const std::size_t reported = context.diagnostics.size();
   for (const std::int64_t trial : {3, 16}) {
     context.diagnostics.resize(reported);
-    const Mark before(context);
+    const Savepoint before(context);
     if (try_instance(context, reduction, trial)) return;
     before.roll_back(context);
   }

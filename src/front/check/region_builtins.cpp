@@ -134,10 +134,7 @@ Entity reshape(const BuiltinCall& call) {
   const tree::Text text = {{"an array over ", box},
                            {" cannot be reshaped to ", shape},
                            {", which has a different size"}};
-  emit(
-      context,
-      tree::If{compare(Op::not_equal, volume(box), volume(shape)), {{tree::Fail{text}, call.span}}},
-      call.span);
+  emit_assertion(context, compare(Op::equal, volume(box), volume(shape)), text, call.span);
   return ArrayView{array, shape};
 }
 

@@ -4,10 +4,10 @@
 
 #include "base/kernel/abi.h"
 #include "front/check/conversions.h"
+#include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/names.h"
-#include "front/check/nests.h"
 
 namespace tessel::check {
 namespace {
@@ -49,14 +49,10 @@ Expr checked_step(Expr step, Span span) {
 
 }  // namespace
 
-bool is_region_operator(std::string_view operation) {
-  return operation == ".." || operation == "by" || operation == "at" || operation == "of" ||
-         operation == "in";
-}
-
 Region check_region_operator(Context& context, const Syntax& written) {
-  if (written.text == "..") return check_range(context, written);
-  const bool is_step = written.text == "by", region_first = is_step || written.text == "at";
+  if (written.op == Operator::range) return check_range(context, written);
+  const bool is_step = written.op == Operator::by;
+  const bool region_first = is_step || written.op == Operator::at;
   const Syntax &whole = written.operands[!region_first], &amount = written.operands[region_first];
   const Expr box = box_of(check_region(context, whole), whole.span);
   spend(context, node_count(box) * rank_of(box), written.span);
@@ -69,7 +65,7 @@ Region check_region_operator(Context& context, const Syntax& written) {
       continue;
     }
     if (is_step) amounts[d] = checked_step(std::move(amounts[d]), amount.span);
-    ranges.push_back(builtin("range_" + written.text, Type::region(1),
+    ranges.push_back(builtin(fmt::format("range_{}", spelling_of(*written.op)), Type::region(1),
                              list(axis(box, d), std::move(amounts[d]))));
   }
   return Region::whole(with_span(product(std::move(ranges)), written.span));

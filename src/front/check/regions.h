@@ -5,7 +5,6 @@
 
 namespace tessel::check {
 
-bool is_region_operator(std::string_view operation);
 Region check_region_operator(Context& context, const Syntax& written);
 
 Region as_region(const Context& context, Entity entity, Span span);

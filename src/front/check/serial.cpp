@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "front/check/domains.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
-#include "front/check/nests.h"
 #include "front/check/per_element.h"
 #include "front/check/reductions.h"
 #include "front/tree/walk.h"
@@ -14,9 +14,9 @@ namespace {
 
 constexpr std::int64_t kMostIndices = 1024;
 
-bool has_few_indices(const Context& context, const Nest& nest) {
+bool has_few_indices(const Context& context, const Domain& domain) {
   std::int64_t count = 1;
-  for (VariableId index : nest.indices) {
+  for (VariableId index : domain.indices) {
     const auto bounds = context.variables[index].bounds;
     if (!bounds || (count *= bounds->most - bounds->least + 1) > kMostIndices) return false;
   }
@@ -48,27 +48,28 @@ void append(tree::Block& block, tree::Block more) {
 
 }  // namespace
 
-bool is_serial(const Context& context, const Nest& nest, const Binding& binding) {
-  if (context.routine.per_element && nest.names_indices) return true;
-  if (context.routine.name.empty() || !(context.routine.is_step || has_few_indices(context, nest)))
+bool is_serial(const Context& context, const Domain& domain, const Binding& binding) {
+  if (context.routine.kind == Routine::Kind::per_element && domain.names_indices) return true;
+  if (context.routine.kind == Routine::Kind::main ||
+      !(context.routine.kind == Routine::Kind::step || has_few_indices(context, domain)))
     return false;
   std::vector<Expr> all = values_of(binding);
-  all.push_back(nest.region->box);
-  all.insert(all.end(), nest.mask.begin(), nest.mask.end());
+  all.push_back(domain.region->box);
+  all.insert(all.end(), domain.mask.begin(), domain.mask.end());
   return std::ranges::none_of(all,
                               [](const Expr& expr) { return find_expr(expr, is_distributed); });
 }
 
-std::optional<Expr> fold_serially(Context& context, ReductionName reduction, const Nest& nest,
+std::optional<Expr> fold_serially(Context& context, ReductionName reduction, const Domain& domain,
                                   const Binding& binding, Span span) {
   tree::Reduction steps = check_steps(context, reduction, binding, span);
   continue_instead_of_return(steps.accumulate);
   if (returns(steps.identity) || returns(steps.accumulate)) return std::nullopt;
   Closure closure{context};
-  for (VariableId index : nest.indices)
+  for (VariableId index : domain.indices)
     closure.renamed[index] = new_variable(context, {"", span}, Type::integer(), Origin::counter);
   std::vector<Expr> values = values_of(binding);
-  if (steps.sees_index) values.push_back(index_seen(context, nest));
+  if (steps.sees_index) values.push_back(index_seen(context, domain));
 
   tree::Block trip;
   auto value = values.begin();
@@ -76,11 +77,11 @@ std::optional<Expr> fold_serially(Context& context, ReductionName reduction, con
   for (VariableId input : steps.inputs)
     trip.push_back({tree::Declare{input, closure.adopt(*value++)}, span});
   append(trip, std::move(steps.accumulate));
-  for (const Expr& mask : nest.mask)
+  for (const Expr& mask : domain.mask)
     trip = {{tree::If{closure.adopt(mask), std::move(trip)}, span}};
-  for (int d = nest.region->rank(); d-- > 0;) {
-    tree::Loop::Counter counter{closure.renamed[nest.indices[d]],
-                                closure.adopt(axis(nest.region->box, d))};
+  for (int d = domain.region->rank(); d-- > 0;) {
+    tree::Loop::Counter counter{closure.renamed[domain.indices[d]],
+                                closure.adopt(axis(domain.region->box, d))};
     trip = {{tree::Loop{.counter = std::move(counter), .body = std::move(trip)}, span}};
   }
   tree::Block body = {{tree::Declare{steps.state}, span}};

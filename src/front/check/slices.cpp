@@ -4,9 +4,9 @@
 
 #include "front/check/arrays.h"
 #include "front/check/conversions.h"
+#include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
-#include "front/check/nests.h"
 #include "front/check/reduction_uses.h"
 #include "front/check/types.h"
 
@@ -93,7 +93,8 @@ class Slice {
   Expr make_value() {
     const bool is_uniform = std::ranges::none_of(
         operands_, [&](const Expr& operand) { return find_free_index(context_, operand); });
-    if (array_ && is_uniform && !context_.routine.per_element) return collected(operands_, 0);
+    if (array_ && is_uniform && context_.routine.kind != Routine::Kind::per_element)
+      return collected(operands_, 0);
     if (array_ && size_ <= (moves_ ? kLongestWindow : kLongestWrittenOut))
       return written_out(operands_, 0);
     return share(
@@ -137,10 +138,10 @@ class Slice {
     if (d == lengths_.size()) return element(at);
     if (!lengths_[d]) return collected(at, d + 1);
     const Expr length = integer(*lengths_[d]);
-    Nest nest;
-    close_nest(context_, nest, Region::whole(range(integer(0), length)), span_);
-    Expr part = collected(moved(at, d, read_variable(context_, nest.indices[0])), d + 1);
-    return fold_with_library(context_, "in_order", nest, {length, std::move(part)}, span_);
+    Domain domain;
+    close_domain(context_, domain, Region::whole(range(integer(0), length)), span_);
+    Expr part = collected(moved(at, d, read_variable(context_, domain.indices[0])), d + 1);
+    return fold_with_library(context_, "in_order", domain, {length, std::move(part)}, span_);
   }
 
   Expr looped(const Operands& at, std::size_t d) {

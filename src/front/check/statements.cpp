@@ -18,7 +18,7 @@ namespace {
 void check_if(Context& context, const syntax::If& branch, Span span) {
   Expr condition = boolean(true);
   attempt(context, span, [&] { condition = check_condition(context, branch.condition); });
-  if (find_free_index(context, condition) && !context.nests.empty())
+  if (find_free_index(context, condition) && !context.domains.empty())
     return check_masked_if(context, branch, std::move(condition));
   require_uniform(context, condition, "a condition");
   emit(context,
@@ -29,10 +29,10 @@ void check_if(Context& context, const syntax::If& branch, Span span) {
 
 void check_print(Context& context, const syntax::Print& print, Span span) {
   // What a mask leaves of an array has no shape to be shown in.
-  const bool is_masked =
-      std::ranges::any_of(context.nests, [](const Nest& nest) { return !nest.mask.empty(); });
+  const bool is_masked = std::ranges::any_of(
+      context.domains, [](const Domain& domain) { return !domain.mask.empty(); });
   const auto arrays = is_masked ? ArraysInText::refused : ArraysInText::shown;
-  Temporarily nests(context.nests, is_masked ? std::deque<Nest>() : context.nests);
+  Temporarily domains(context.domains, is_masked ? std::deque<Domain>() : context.domains);
   tree::Text text;
   for (const Syntax& value : print.values) {
     if (&value != &print.values[0]) text.push_back({" "});
@@ -46,11 +46,12 @@ void check_print(Context& context, const syntax::Print& print, Span span) {
 void check_assert(Context& context, const syntax::Assert& assertion, Span span) {
   const Syntax& written = assertion.condition;
   Expr failed = negation(check_condition(context, written));
-  if (!context.nests.empty())
-    failed = fold_with_library(context, "any", context.nests.back(), list(std::move(failed)), span);
+  if (!context.domains.empty())
+    failed =
+        fold_with_library(context, "any", context.domains.back(), list(std::move(failed)), span);
   require_uniform(context, with_span(failed, written.span), "this condition");
   tree::Block failure = collect(context, [&] {
-    Temporarily nests(context.nests, {});
+    Temporarily domains(context.domains, {});
     const std::string source = context.program.sources[span.file].text.substr(
         written.span.begin, written.span.end - written.span.begin);
     emit(context,
@@ -59,7 +60,7 @@ void check_assert(Context& context, const syntax::Assert& assertion, Span span) 
          span);
   });
   const bool always =
-      written.kind == Syntax::Kind::boolean && !written.integer && context.nests.empty();
+      written.kind == Syntax::Kind::boolean && !written.integer && context.domains.empty();
   if (!always) return emit(context, tree::If{std::move(failed), std::move(failure)}, span);
   append(context, std::move(failure));
 }

@@ -1,4 +1,4 @@
-// Checking statements. Under a prefix `[R]` the innermost nest is that prefix's; elsewhere there
+// Checking statements. Under a prefix `[R]` the innermost domain is that prefix's; elsewhere there
 // is none.
 #pragma once
 
@@ -25,8 +25,8 @@ std::vector<Expr> take_apart(Context& context, const Syntax& pattern, Expr value
 
 // assignments.cpp
 void check_assign(Context& context, const syntax::Assign& assign, Span span);
-/// `target` has been checked, and was `written` there. `operation` is as in syntax::Assign.
-void assign(Context& context, Span written, Expr target, const std::string& operation, Expr value,
+/// `target` has been checked, and was `written` there. `op` is as in syntax::Assign.
+void assign(Context& context, Span written, Expr target, std::optional<Operator> op, Expr value,
             Span span);
 void require_writable(const Context& context, ArrayId array, Span span);
 

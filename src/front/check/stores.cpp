@@ -4,9 +4,9 @@
 
 #include "front/check/arrays.h"
 #include "front/check/conversions.h"
+#include "front/check/domains.h"
 #include "front/check/effects.h"
 #include "front/check/facts.h"
-#include "front/check/nests.h"
 #include "front/check/operators.h"
 #include "front/check/reduction_uses.h"
 #include "front/check/regions.h"
@@ -26,7 +26,7 @@ Expr with_element(Context& context, Expr small, Expr subscript, Expr value) {
 }
 
 /// Arrays are stored a whole element at a time, so the rest of the element is stored again.
-void store_part(Context& context, const Nest& nest, Expr target, Expr value, Span span) {
+void store_part(Context& context, const Domain& domain, Expr target, Expr value, Span span) {
   while (target.op != Op::element) {
     Expr whole = std::move(target.operands[0]);
     if (target.op == Op::field) {
@@ -38,7 +38,7 @@ void store_part(Context& context, const Nest& nest, Expr target, Expr value, Spa
     }
     target = std::move(whole);
   }
-  store(context, nest, std::move(target), std::move(value), span);
+  store(context, domain, std::move(target), std::move(value), span);
 }
 
 /// Whether `subscript` differs for every two values of `index`, and uses no other index.
@@ -57,20 +57,21 @@ bool separates(const Context& context, const Expr& subscript, VariableId index) 
 }
 
 /// `h[key] += v` is `h += sum[... per key](v)`, so that colliding updates all count.
-void scatter(Context& context, const Nest& nest, Expr target, Expr value, const Update& update) {
-  const auto& [operation, what, span] = update;
-  const bool adds = operation == "+" || operation == "-";
-  if (operation == "%")
+void scatter(Context& context, const Domain& domain, Expr target, Expr value,
+             const Update& update) {
+  const auto& [op, what, span] = update;
+  const bool adds = op == Operator::add || op == Operator::subtract;
+  if (op == Operator::remainder)
     throw Mistake("colliding-update", span,
                   "several indices may update one element, and these updates cannot be combined")
         .help("`+=`, `-=`, `*=` and `/=` can; for others, use a reduction with `per`");
   const ArrayId array(target.id);
-  Nest all;
-  close_nest(context, all, context.arrays[array].region, span);
+  Domain all;
+  close_domain(context, all, context.arrays[array].region, span);
   if (value.type.is_number() == target.type.is_number())
     value = coerce(context, std::move(value), target.type, what);
   Expr total =
-      fold_with_library(context, adds ? "sum" : "product", nest, list(std::move(value)), span);
+      fold_with_library(context, adds ? "sum" : "product", domain, list(std::move(value)), span);
   make_keyed(context, total, std::move(target.operands), all);
   // Integers wrap, so a total may be narrowed before it is applied.
   if (total.type.is_integer() && target.type.is_integer())
@@ -120,7 +121,7 @@ Expr with_components(Context& context, const Expr& target, Expr whole, Expr row,
 
 /// Indices that reach one element may each change another component of it. So the components are
 /// made the elements of an array with a dimension more for each subscript, and put back afterwards.
-void store_by_component(Context& context, const Nest& nest, const Expr& target, Expr value,
+void store_by_component(Context& context, const Domain& domain, const Expr& target, Expr value,
                         const Update& update) {
   const Span span = update.span;
   const ArrayId array(root_of(target).id);
@@ -135,23 +136,23 @@ void store_by_component(Context& context, const Nest& nest, const Expr& target, 
     factors.push_back(Region::whole(ranges.back()));
   }
 
-  Nest all;
-  close_nest(context, all, multiply_regions(std::move(factors), span), span);
+  Domain all;
+  close_domain(context, all, multiply_regions(std::move(factors), span), span);
   const std::vector<Expr> at = read_variables(context, all.indices);
   Expr old = element_at(context, array, {at.begin(), at.begin() + region.rank()}, span);
   Expr components = store_hidden(context, all, {context.program.arrays[array].name, span},
                                  same_component(target, std::move(old), at));
   components.operands = std::move(subscripts);
-  store_to(context, nest, components, std::move(value), update);
+  store_to(context, domain, components, std::move(value), update);
 
-  Nest each, within;
-  close_nest(context, each, region, span);
+  Domain each, within;
+  close_domain(context, each, region, span);
   components.operands = read_variables(context, each.indices);
   Expr element = element_at(context, array, components.operands, span);
   if (ranges.empty())
     return store_part(context, each, same_component(target, element, {}), components, span);
   const Expr shape = product(std::move(ranges));
-  close_nest(context, within, Region::whole(shape), span);
+  close_domain(context, within, Region::whole(shape), span);
   for (VariableId index : within.indices)
     components.operands.push_back(read_variable(context, index));
   Expr row = fold_with_library(context, "in_order", within, list(integer(count), components), span);
@@ -161,8 +162,8 @@ void store_by_component(Context& context, const Nest& nest, const Expr& target, 
 
 }  // namespace
 
-bool may_collide(const Context& context, const Nest& nest, const Expr& element) {
-  return !std::ranges::all_of(nest.indices, [&](VariableId index) {
+bool may_collide(const Context& context, const Domain& domain, const Expr& element) {
+  return !std::ranges::all_of(domain.indices, [&](VariableId index) {
     return std::ranges::any_of(element.operands, [&](const Expr& subscript) {
       return separates(context, subscript, index);
     });
@@ -171,26 +172,26 @@ bool may_collide(const Context& context, const Nest& nest, const Expr& element) 
 
 Expr new_value(Context& context, const Expr& target, Expr value, const Update& update) {
   const Span source = value.span;
-  if (!update.operation.empty())
-    value = with_span(
-        apply_binary(context, update.operation, target, std::move(value), update.span), source);
+  if (update.op)
+    value =
+        with_span(apply_binary(context, *update.op, target, std::move(value), update.span), source);
   return coerce(context, std::move(value), target.type, update.what);
 }
 
-void store_to(Context& context, const Nest& nest, Expr target, Expr value, const Update& update) {
+void store_to(Context& context, const Domain& domain, Expr target, Expr value,
+              const Update& update) {
   const Expr& element = root_of(target);
-  const bool is_parallel = !context.nests.empty();
-  if (is_parallel && may_collide(context, nest, element)) {
+  const bool is_parallel = !context.domains.empty();
+  if (is_parallel && may_collide(context, domain, element)) {
     const bool components_differ = std::ranges::any_of(small_steps(target), [&](const Expr* step) {
       return find_free_index(context, step->operands[1]) != nullptr;
     });
-    if (&element != &target && (components_differ || !update.operation.empty()))
-      return store_by_component(context, nest, target, std::move(value), update);
-    if (!update.operation.empty())
-      return scatter(context, nest, std::move(target), std::move(value), update);
+    if (&element != &target && (components_differ || update.op))
+      return store_by_component(context, domain, target, std::move(value), update);
+    if (update.op) return scatter(context, domain, std::move(target), std::move(value), update);
   }
   value = new_value(context, target, std::move(value), update);
-  store_part(context, nest, std::move(target), std::move(value), update.span);
+  store_part(context, domain, std::move(target), std::move(value), update.span);
 }
 
 }  // namespace tessel::check

@@ -6,19 +6,20 @@
 namespace tessel::check {
 
 struct Update {
-  std::string operation;  // "+" for `+=`, and so on; empty for `=`.
-  std::string what;       // What messages call the value.
+  std::optional<Operator> op;  // As in syntax::Assign.
+  std::string what;            // What messages call the value.
   Span span;
 };
 
-/// Whether two indices of `nest` might name the same element.
-bool may_collide(const Context& context, const Nest& nest, const Expr& element);
+/// Whether two indices of `domain` might name the same element.
+bool may_collide(const Context& context, const Domain& domain, const Expr& element);
 
 /// What `target` holds after it is updated with `value`.
 Expr new_value(Context& context, const Expr& target, Expr value, const Update& update);
 
-/// Emits the update for each index of `nest`. `target` is an element, under any number of fields
+/// Emits the update for each index of `domain`. `target` is an element, under any number of fields
 /// and subscripts. Only stores to the very same component hide one another.
-void store_to(Context& context, const Nest& nest, Expr target, Expr value, const Update& update);
+void store_to(Context& context, const Domain& domain, Expr target, Expr value,
+              const Update& update);
 
 }  // namespace tessel::check

@@ -18,11 +18,6 @@ std::int64_t check_length(Context& context, const Syntax& length);
 /// Throws unless a tuple or small array can be laid out and has a reasonable size.
 void require_storable(Context& context, const Type& type, Span span);
 
-inline bool is_scalar(const Type& type) { return type.is_number() || type == Type::boolean(); }
-inline bool is_composite(const Type& type) {
-  return type.kind == Type::Kind::tuple || type.kind == Type::Kind::small;
-}
-
 /// Unlike `to_string`, this differs for any two types that differ.
 std::string type_key(const Type& type);
 

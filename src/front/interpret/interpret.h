@@ -28,7 +28,8 @@ struct Outcome {
 /// Takes what one `print` shows, without the newline.
 using Printer = std::function<void(std::string_view)>;
 
-/// Throws a UserError for a mistake in the program, its parameters or its inputs.
+/// Every required parameter must be set. Throws a UserError for a mistake in the program, its
+/// parameters or its inputs.
 Outcome run(const tree::Program& program, const Settings& settings, const Printer& print);
 
 }  // namespace tessel::interpret

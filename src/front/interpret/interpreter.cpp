@@ -10,16 +10,6 @@
 namespace tessel::interpret {
 
 Outcome run(const tree::Program& program, const Settings& settings, const Printer& print) {
-  for (const tree::Parameter& parameter : program.parameters) {
-    const tree::Variable& variable = program.variables[parameter.variable];
-    if (parameter.required && !settings.parameters.contains(variable.name))
-      throw UserError(
-          render(program.sources,
-                 {.code = "parameter",
-                  .message = fmt::format("the parameter `{}` has no value", variable.name),
-                  .labels = {{variable.span}},
-                  .help = fmt::format("give it one with `--set {}=VALUE`", variable.name)}));
-  }
   const SubnormalMode mode(program.subnormals);
   Interpreter interpreter(program, settings, print);
   on_large_stack([&] { interpreter.execute(program.main); });

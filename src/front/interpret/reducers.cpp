@@ -21,17 +21,6 @@ bool is_known(const Expr& expr, const Known& known) {
          std::ranges::all_of(expr.operands, [&](const Expr& x) { return is_known(x, known); });
 }
 
-void find_uses(const Expr& expr, Uses& uses) {
-  for (const tree::Reduce& use : expr.reduce) uses.emplace(use.reduction, &use);
-  tree::for_each_child(expr, [&](const Expr& child) { find_uses(child, uses); });
-}
-
-void find_uses(const tree::Block& block, Uses& uses) {
-  tree::for_each_statement(block, [&](const tree::Stmt& stmt) {
-    tree::for_each_expression(stmt, [&](const Expr& expr) { find_uses(expr, uses); });
-  });
-}
-
 Known declare_variables(const tree::Program& program, const Settings& settings,
                         Interpreter& interpreter) {
   for (tree::VariableId id : program.variables.ids())
@@ -58,8 +47,12 @@ std::vector<Reducer> prepare_reducers(const tree::Program& program, const Settin
                                       Interpreter& interpreter) {
   const Known known = declare_variables(program, settings, interpreter);
   Uses uses;
-  find_uses(program.main, uses);
-  for (const tree::Function& function : program.functions) find_uses(function.body, uses);
+  tree::for_each_body(program, [&](const tree::Block& body) {
+    any_expr(body, [&](const Expr& expr) {
+      for (const tree::Reduce& use : expr.reduce) uses.emplace(use.reduction, &use);
+      return false;
+    });
+  });
 
   std::vector<Reducer> reducers;
   for (tree::ReductionId id : program.reductions.ids()) {

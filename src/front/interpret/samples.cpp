@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/kernel/builtins.h"
+#include "base/types/scalars.h"
 #include "base/types/values.h"
 
 namespace tessel::interpret {
@@ -33,22 +34,10 @@ void for_each_leaf(const Type& type, std::size_t offset, const LeafVisitor& visi
 }
 
 Bytes leaf_value(const Type& leaf, double number) {
-  switch (leaf.kind) {
-    case Kind::boolean:
-      return to_bytes(std::int64_t(number) % 2 != 0);
-    case Kind::i32:
-      return to_bytes(std::int32_t(number));
-    case Kind::i64:
-      return to_bytes(std::int64_t(number));
-    case Kind::f32:
-      return to_bytes(float(number));
-    case Kind::f64:
-      return to_bytes(number);
-    case Kind::region:
-      return to_bytes(kernel::range_make(0, std::int64_t(number)));
-    default:
-      return Bytes(size_of(leaf));
-  }
+  if (leaf.kind == Kind::boolean) return to_bytes(std::int64_t(number) % 2 != 0);
+  if (leaf.kind == Kind::region) return to_bytes(kernel::range_make(0, std::int64_t(number)));
+  if (!leaf.is_number()) return Bytes(size_of(leaf));
+  return with_scalar(leaf, [&]<class T>(T) { return to_bytes(kernel::convert<T>(number)); });
 }
 
 Bytes make_value(const Type& type, const std::function<double()>& next_number) {

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "base/kernel/builtins.h"
+#include "base/types/scalars.h"
 #include "base/types/values.h"
 
 namespace tessel::interpret {
@@ -14,29 +15,6 @@ using Kind = Type::Kind;
 using kernel::c128, kernel::c64, kernel::Range;
 using std::int32_t, std::int64_t;
 using tree::Op;
-
-/// Calls `visit` with a zero of the C++ type that stands for a scalar type.
-template <class Visit>
-auto with_scalar(const Type& type, Visit visit) {
-  switch (type.kind) {
-    case Kind::boolean:
-      return visit(false);
-    case Kind::i32:
-      return visit(int32_t{});
-    case Kind::i64:
-      return visit(int64_t{});
-    case Kind::f32:
-      return visit(float{});
-    case Kind::f64:
-      return visit(double{});
-    case Kind::c64:
-      return visit(c64{});
-    case Kind::c128:
-      return visit(c128{});
-    default:
-      TESSEL_UNREACHABLE("a scalar operation on " + to_string(type));
-  }
-}
 
 template <class T>
 Bytes apply_operator(Op op, T x, T y) {

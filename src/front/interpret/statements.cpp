@@ -8,6 +8,7 @@
 #include "base/files/reader.h"
 #include "base/files/writer.h"
 #include "base/kernel/ranges.h"
+#include "base/types/scalars.h"
 #include "base/types/values.h"
 #include "front/interpret/interpreter.h"
 #include "front/interpret/scalars.h"
@@ -159,8 +160,7 @@ files::Location Interpreter::input_location(const tree::File& file, tree::ArrayI
   files::Location location = files::locate(show(file.path), settings_.output_directory);
   if (!std::ranges::count(outcome_.outputs, location.path))
     location = files::locate(show(file.path), settings_.input_directory);
-  location = files::for_array(location, program_.arrays[array].name);
-  return location;
+  return files::for_array(location, program_.arrays[array].name);
 }
 
 files::Declared Interpreter::describe(tree::ArrayId id, files::Shape shape) const {
@@ -180,8 +180,7 @@ Flow Interpreter::run(const tree::Assemble& stmt, Span) {
   Array& target = *array(stmt.array);
   const tree::Extern& function = program_.externs[stmt.row.id];
   const Region rows = to_region(evaluate(stmt.domain.region));
-  const tree::Expr typed{.type = *function.entry},
-      sum{tree::Op::add, typed.type, {}, {typed, typed}};
+  const Adder add = adder_of(*function.entry);
   std::int64_t room = 0;
   for_each_index(stmt.domain, [&](const Index& index) {
     std::vector<Bytes> arguments = arguments_of(stmt.row);
@@ -197,10 +196,8 @@ Flow Interpreter::run(const tree::Assemble& stmt, Span) {
       const std::int64_t position = row->positions()[i], bytes = target.element_bytes;
       if (position < 0 || position >= length)
         refuse(tree::bad_position_message(function), position, length);
-      std::byte* place = target.at(*position_in(rows, index) * length + position);
-      const auto* value = reinterpret_cast<const std::byte*>(row->values()) + i * bytes;
-      const std::vector<Bytes> terms = {{place, place + bytes}, {value, value + bytes}};
-      std::ranges::copy(apply_scalar(sum, terms), place);
+      add(target.at(*position_in(rows, index) * length + position),
+          reinterpret_cast<const std::byte*>(row->values()) + i * bytes);
     }
   });
   return Flow::next;

@@ -1,1 +1,1 @@
-tessel_component(syntax tessel_base)
+tessel_component(syntax tessel_types)

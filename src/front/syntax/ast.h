@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/source.h"
+#include "base/types/type.h"
 
 namespace tessel::syntax {
 
@@ -16,6 +17,20 @@ struct Name {
   std::string text;
   Span span;
 };
+
+// clang-format off
+enum class Operator {
+  add, subtract, multiply, divide, floor_divide, remainder, power,
+  bit_and, bit_or, shift_left, shift_right,
+  equal, not_equal, less, less_equal, greater, greater_equal,
+  logical_and, logical_or, logical_not, negate,
+  shift,                  // array@direction
+  range, by, at, of, in,  // These make regions.
+};
+// clang-format on
+
+/// Of a binary operator.
+std::string_view spelling_of(Operator op);
 
 struct Expr {
   enum class Kind {
@@ -28,27 +43,29 @@ struct Expr {
     hole,          // The value. `text` is its format.
     name,          // `text`
     unknown_size,  // ?
-    unary,         // `text` is the operator.
-    binary,        // `text` is the operator, which may be .. by in of at or @.
+    unary,         // `op`, and its operand.
+    binary,        // `op`, and its two operands.
     conditional,   // condition, if true, if false
     call,          // The callee, then the arguments.
     subscript,     // What is subscripted, and a `bracket`.
     field,         // The tuple. `text` is the field's name or number.
     tuple,         // The fields.
     named,         // `text = operand`, in a tuple or among arguments.
-    bracket,       // The items, then any `clause`s.
-    clause,        // `text` is where or per.
+    bracket,       // The items, then any `mask`s and `key`s.
+    mask,          // where condition
+    key,           // per key
     fill,          // [value; length]
-    scan,          // The use of a reduction. `text` is "exclusive" or empty.
+    scan,          // The use of a reduction.
+    exclusive_scan,
   };
-  bool is(Kind wanted, std::string_view spelling) const {
-    return kind == wanted && text == spelling;
-  }
+  bool is_name(std::string_view name) const { return kind == Kind::name && text == name; }
+  bool is_clause() const { return kind == Kind::mask || kind == Kind::key; }
 
   Kind kind = Kind::name;
   Span span;
   std::string text;
   std::vector<Expr> operands;
+  std::optional<Operator> op;
   std::int64_t integer = 0;
   double real = 0;
   int height = 1;  // Of this tree. The parser bounds it, so later stages may recurse.
@@ -70,7 +87,7 @@ struct TypeExpr {
   std::vector<TypeExpr> parts;
   std::vector<Name> field_names;
   std::optional<Expr> extent;
-  std::optional<Name> storage;  // sparse or dense
+  Storage storage = Storage::automatic;
   std::optional<Expr> border;
 };
 
@@ -88,7 +105,7 @@ struct Declare {
 
 struct Assign {
   Expr target;
-  std::string operation;  // "+" for +=, and empty for =.
+  std::optional<Operator> op;  // `add` for +=, and none for =.
   Expr value;
 };
 

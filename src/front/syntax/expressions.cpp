@@ -1,6 +1,5 @@
 // Parses expressions, by precedence climbing.
 #include <algorithm>
-#include <map>
 
 #include "front/syntax/grammar.h"
 
@@ -12,35 +11,34 @@ using Nesting = Cursor::Nesting;
 
 constexpr int kMaxHeight = 400;
 
+// clang-format off
 enum Precedence {
-  kNone,
-  kEdge,
-  kMove,
-  kRange,
-  kOr,
-  kAnd,
-  kNot,
-  kCompare,
-  kBitOr,
-  kBitAnd,
-  kShift,
-  kSum,
-  kProduct,
-  kNegate,
-  kPower
+  kNone, kEdge, kMove, kRange, kOr, kAnd, kNot, kCompare, kBitOr, kBitAnd, kShift, kSum, kProduct,
+  kNegate, kPower
 };
 
+struct Binary {
+  std::string_view spelling;
+  Operator op;
+  Precedence precedence;
+};
+using enum Operator;
+constexpr Binary kBinaries[] = {
+    {"in", in, kEdge}, {"of", of, kEdge}, {"at", at, kMove}, {"by", by, kMove},
+    {"..", range, kRange}, {"or", logical_or, kOr}, {"and", logical_and, kAnd},
+    {"==", equal, kCompare}, {"<", less, kCompare}, {"<=", less_equal, kCompare},
+    {"!=", not_equal, kCompare}, {">", greater, kCompare}, {">=", greater_equal, kCompare},
+    {"|", bit_or, kBitOr}, {"&", bit_and, kBitAnd},
+    {"<<", shift_left, kShift}, {">>", shift_right, kShift},
+    {"+", add, kSum}, {"-", subtract, kSum}, {"*", multiply, kProduct}, {"/", divide, kProduct},
+    {"div", floor_divide, kProduct}, {"%", Operator::remainder, kProduct}, {"^", power, kPower}};
+// clang-format on
+
 /// No statement starts with an operator, so a line may. `of`, `at`, `by` and `div` are also names.
-Precedence binary_precedence(const Cursor& in) {
-  static const std::map<std::string_view, Precedence> kOperators = {
-      {"in", kEdge},    {"of", kEdge},     {"at", kMove},    {"by", kMove},    {"..", kRange},
-      {"or", kOr},      {"and", kAnd},     {"==", kCompare}, {"!=", kCompare}, {"<", kCompare},
-      {"<=", kCompare}, {">", kCompare},   {">=", kCompare}, {"|", kBitOr},    {"&", kBitAnd},
-      {"<<", kShift},   {">>", kShift},    {"+", kSum},      {"-", kSum},      {"*", kProduct},
-      {"/", kProduct},  {"div", kProduct}, {"%", kProduct},  {"^", kPower}};
-  if (in.peek().kind == Token::Kind::name && !in.continues_line()) return kNone;
-  const auto found = kOperators.find(in.peek().text);
-  return found == kOperators.end() ? kNone : found->second;
+Binary binary_ahead(const Cursor& in) {
+  if (in.peek().kind == Token::Kind::name && !in.continues_line()) return {};
+  const auto found = std::ranges::find(kBinaries, in.peek().text, &Binary::spelling);
+  return found == std::end(kBinaries) ? Binary{} : *found;
 }
 
 /// Unlike a braced list, this moves the operands.
@@ -49,6 +47,14 @@ Expr node(Kind kind, Span span, std::string_view text, Operands... operands) {
   std::vector<Expr> list;
   (list.push_back(std::move(operands)), ...);
   return make_expr(kind, span, std::string(text), std::move(list));
+}
+
+template <class... Operands>
+Expr operation(Operator op, Span span, Operands... operands) {
+  Expr expr =
+      node(sizeof...(operands) == 1 ? Kind::unary : Kind::binary, span, "", std::move(operands)...);
+  expr.op = op;
+  return expr;
 }
 
 Expr parse_name(Cursor& in, std::string_view what) {
@@ -117,7 +123,7 @@ Expr parse_direction(Cursor& in) {
   const Span start = in.peek().span;
   if (!in.accept("-")) return parse_primary(in);
   Expr direction = parse_primary(in);
-  return node(Kind::unary, in.since(start), "-", std::move(direction));
+  return operation(negate, in.since(start), std::move(direction));
 }
 
 Expr parse_postfix(Cursor& in) {
@@ -139,7 +145,7 @@ Expr parse_postfix(Cursor& in) {
       expr = node(Kind::field, in.since(start), field, std::move(expr));
     } else if (in.accept("@")) {
       Expr direction = parse_direction(in);
-      expr = node(Kind::binary, in.since(start), "@", std::move(expr), std::move(direction));
+      expr = operation(shift, in.since(start), std::move(expr), std::move(direction));
     } else {
       break;
     }
@@ -152,8 +158,9 @@ Expr parse_above(Cursor& in, int floor);
 Expr parse_prefix(Cursor& in) {
   const Token& first = in.peek();
   if (in.accept("-") || in.accept("not")) {
-    Expr operand = parse_above(in, first.text == "-" ? kNegate : kNot);
-    return node(Kind::unary, in.since(first.span), first.text, std::move(operand));
+    const Operator op = first.text == "-" ? negate : logical_not;
+    Expr operand = parse_above(in, op == negate ? kNegate : kNot);
+    return operation(op, in.since(first.span), std::move(operand));
   }
   const bool exclusive = in.at("exclusive") && in.peek(1).text == "scan";
   const Token& after = in.peek(1 + exclusive);
@@ -161,7 +168,8 @@ Expr parse_prefix(Cursor& in) {
     in.accept("exclusive");
     in.next();
     Expr use = parse_postfix(in);
-    return node(Kind::scan, in.since(first.span), exclusive ? "exclusive" : "", std::move(use));
+    return node(exclusive ? Kind::exclusive_scan : Kind::scan, in.since(first.span), "",
+                std::move(use));
   }
   return parse_postfix(in);
 }
@@ -171,14 +179,13 @@ Expr parse_above(Cursor& in, int floor) {
   Nesting nesting(in);
   const Span start = in.peek().span;
   Expr left = parse_prefix(in);
-  for (Precedence level, last = kNone; (level = binary_precedence(in)) > floor; last = level) {
-    const Token& operation = in.next();
-    if (level == kCompare && last == kCompare)
-      fail("chained-comparison", "comparisons cannot be chained", operation.span,
-           "write `a < b and b < c`");
-    const bool groups_right = level == kPower || level == kEdge;
-    Expr right = parse_above(in, level - groups_right);
-    left = node(Kind::binary, in.since(start), operation.text, std::move(left), std::move(right));
+  for (Binary next, last{}; (next = binary_ahead(in)).precedence > floor; last = next) {
+    const Span place = in.next().span;
+    if (next.precedence == kCompare && last.precedence == kCompare)
+      fail("chained-comparison", "comparisons cannot be chained", place, "write `a < b and b < c`");
+    const bool groups_right = next.precedence == kPower || next.precedence == kEdge;
+    Expr right = parse_above(in, next.precedence - groups_right);
+    left = operation(next.op, in.since(start), std::move(left), std::move(right));
   }
   return left;
 }
@@ -186,10 +193,15 @@ Expr parse_above(Cursor& in, int floor) {
 Expr parse_clause(Cursor& in) {
   const Token& word = in.next();
   Expr value = parse_expr(in);
-  return node(Kind::clause, in.since(word.span), word.text, std::move(value));
+  return node(word.text == "where" ? Kind::mask : Kind::key, in.since(word.span), "",
+              std::move(value));
 }
 
 }  // namespace
+
+std::string_view spelling_of(Operator op) {
+  return std::ranges::find(kBinaries, op, &Binary::op)->spelling;
+}
 
 Expr make_expr(Kind kind, Span span, std::string text, std::vector<Expr> operands) {
   Expr expr{kind, span, std::move(text), std::move(operands)};

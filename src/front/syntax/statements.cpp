@@ -92,8 +92,11 @@ Transfer parse_transfer(Cursor& in) {
 
 decltype(Stmt::node) parse_assignment_or_call(Cursor& in) {
   Expr target = parse_expr(in);
-  for (const std::string operation : {"", "+", "-", "*", "/", "%"})
-    if (in.accept(operation + "=")) return Assign{std::move(target), operation, parse_expr(in)};
+  if (in.accept("=")) return Assign{std::move(target), std::nullopt, parse_expr(in)};
+  for (const Operator op : {Operator::add, Operator::subtract, Operator::multiply, Operator::divide,
+                            Operator::remainder})
+    if (in.accept(std::string(spelling_of(op)) + "="))
+      return Assign{std::move(target), op, parse_expr(in)};
   if (target.kind == Expr::Kind::call) return Evaluate{std::move(target)};
   if (!at_statement_end(in)) in.unexpected("`=`");
   fail("unused-value", "this value is computed and never used", target.span,

@@ -43,9 +43,9 @@ TypeExpr parse_lengths(Cursor& in, TypeExpr type) {
   return type;
 }
 
-std::optional<Name> parse_storage(Cursor& in) {
-  if (!in.continues_line() || !(in.at("sparse") || in.at("dense"))) return std::nullopt;
-  return in.expect_name("a storage");
+Storage parse_storage(Cursor& in) {
+  if (in.accept_on_line("sparse")) return Storage::sparse;
+  return in.accept_on_line("dense") ? Storage::dense : Storage::automatic;
 }
 
 TypeExpr parse_array(Cursor& in) {
@@ -54,7 +54,7 @@ TypeExpr parse_array(Cursor& in) {
   array.extent = parse_bracket(in);
   if (!in.continues_line()) in.unexpected("the type of the elements", "as in `[Grid] f64`");
   array.parts.push_back(parse_type(in));
-  if (!array.storage) array.storage = parse_storage(in);
+  if (array.storage == Storage::automatic) array.storage = parse_storage(in);
   if (in.accept_on_line("border")) array.border = parse_expr(in);
   array.span = in.since(array.span);
   return array;

@@ -79,8 +79,8 @@ struct Expr {
   std::vector<Reduce> reduce;  // One for Op::reduce, else none.
 };
 
-/// An Op::element of a table's type is not one element. It hands all of its array to the call that
-/// it is an operand of, and its subscripts mean nothing until it is lowered.
+/// An Op::element of a table's type is not one element. It passes the whole array, by reference,
+/// to the call that it is an operand of. Its subscripts are zeros until it is lowered.
 inline bool is_table(const Expr& expr) {
   return expr.op == Op::element && expr.type.kind == Type::Kind::table;
 }

@@ -248,8 +248,8 @@ struct Program {
   std::vector<Parameter> parameters;
   Block main;
   Subnormals subnormals = Subnormals::kept;
-  /// The launch settings that the checker looked at. With `sources` and `subnormals` they decide
-  /// all the rest.
+  /// The launch settings that the program is specialised for. With `sources` and `subnormals` they
+  /// decide all the rest.
   std::map<std::string, std::string> fixed_settings;
 };
 

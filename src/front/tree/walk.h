@@ -98,6 +98,17 @@ void for_each_statement(Code& code, Visit&& visit) {
   }
 }
 
+/// Whether any expression of a statement or a block, at any depth, passes `test`.
+template <class Code, class Test>
+bool any_expr(const Code& code, Test&& test) {
+  bool found = false;
+  for_each_statement(code, [&](const Stmt& statement) {
+    for_each_expression(statement,
+                        [&](const Expr& expr) { found = found || find_expr(expr, test); });
+  });
+  return found;
+}
+
 /// Main's statements, each function's, and those of each step of each reduction.
 template <class AnyProgram, class Visit>
 void for_each_body(AnyProgram& program, Visit&& visit) {
@@ -109,6 +120,16 @@ void for_each_body(AnyProgram& program, Visit&& visit) {
       visit(*step);
     if (reduction.accumulate_run) visit(reduction.accumulate_run->body);
   }
+}
+
+/// Every statement of a program that is a `Node`.
+template <class Node, class Visit>
+void for_each_node(const Program& program, Visit&& visit) {
+  for_each_body(program, [&](const Block& body) {
+    for_each_statement(body, [&](const Stmt& statement) {
+      if (const Node* node = std::get_if<Node>(&statement.node)) visit(*node, statement.span);
+    });
+  });
 }
 
 }  // namespace tessel::tree

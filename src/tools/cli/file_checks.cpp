@@ -18,12 +18,9 @@ namespace {
 template <class Transfer>
 std::set<std::string> names_of(const tree::Program& program) {
   std::set<std::string> names;
-  const auto note = [&](const tree::Stmt& statement) {
-    const auto* transfer = std::get_if<Transfer>(&statement.node);
-    if (transfer && !transfer->file.name.empty()) names.insert(transfer->file.name);
-  };
-  tree::for_each_statement(program.main, note);
-  for (const auto& function : program.functions) tree::for_each_statement(function.body, note);
+  tree::for_each_node<Transfer>(program, [&](const Transfer& transfer, Span) {
+    if (!transfer.file.name.empty()) names.insert(transfer.file.name);
+  });
   return names;
 }
 
@@ -99,18 +96,14 @@ lower::FileFormats formats_of_files(const tree::Program& program,
                                     const files::Bindings& bindings) {
   lower::FileFormats formats;
   std::set<std::uint32_t> written_whole;
-  const auto note = [&](const tree::Stmt& statement) {
-    const auto* read = std::get_if<tree::Read>(&statement.node);
-    if (read && !may_list_entries(read->file, input_directory, bindings))
-      formats.read_whole.insert(read->array.value);
-    const auto* write = std::get_if<tree::Write>(&statement.node);
-    if (write && will_list_entries(write->file, bindings))
-      formats.written_as_entries.insert(write->array.value);
-    else if (write)
-      written_whole.insert(write->array.value);
-  };
-  tree::for_each_statement(program.main, note);
-  for (const auto& function : program.functions) tree::for_each_statement(function.body, note);
+  tree::for_each_node<tree::Read>(program, [&](const tree::Read& read, Span) {
+    if (!may_list_entries(read.file, input_directory, bindings))
+      formats.read_whole.insert(read.array.value);
+  });
+  tree::for_each_node<tree::Write>(program, [&](const tree::Write& write, Span) {
+    (will_list_entries(write.file, bindings) ? formats.written_as_entries : written_whole)
+        .insert(write.array.value);
+  });
   for (const std::uint32_t array : written_whole) formats.written_as_entries.erase(array);
   return formats;
 }

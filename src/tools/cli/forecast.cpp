@@ -25,14 +25,9 @@ bool may_end_early(const Block& body) {
 class Forecast {
  public:
   explicit Forecast(const LoadedProgram& loaded) : program_(loaded.tree) {
-    const auto note_assignment = [&](const Stmt& statement) {
-      const auto* assign = std::get_if<Assign>(&statement.node);
-      if (assign && assign->target.op == Op::variable) changing_.insert(assign->target.id);
-    };
-    tree::for_each_statement(program_.main, note_assignment);
-    for (const Function& function : program_.functions)
-      tree::for_each_statement(function.body, note_assignment);
-
+    for_each_node<Assign>(program_, [&](const Assign& assign, Span) {
+      if (assign.target.op == Op::variable) changing_.insert(assign.target.id);
+    });
     for (const Parameter& parameter : program_.parameters) {
       const auto& [name, type, span] = program_.variables[parameter.variable];
       if (type != Type::integer() || !loaded.parameters.contains(name)) continue;

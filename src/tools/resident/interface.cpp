@@ -19,8 +19,7 @@ std::optional<GenericRegion> find_region(const syntax::Function& function,
   for (const syntax::Parameter& parameter : function.parameters) {
     if (parameter.type.kind != TypeKind::array || parameter.default_value) continue;
     for (int d = 0; const syntax::Expr& item : parameter.type.extent->operands) {
-      if (item.is(syntax::Expr::Kind::name, name))
-        return GenericRegion{name, parameter.name.text, d};
+      if (item.is_name(name)) return GenericRegion{name, parameter.name.text, d};
       ++d;
     }
   }

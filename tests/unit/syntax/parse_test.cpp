@@ -18,6 +18,9 @@ std::string show(const Expr& expr) {
   if (expr.kind == Expr::Kind::integer) return std::to_string(expr.integer);
   if (expr.operands.empty()) return expr.text;
   std::string shown = "(" + expr.text;
+  if (expr.kind == Expr::Kind::unary) shown += expr.op == Operator::negate ? "-" : "not";
+  if (expr.kind == Expr::Kind::binary)
+    shown += expr.op == Operator::shift ? "@" : spelling_of(*expr.op);
   for (const Expr& operand : expr.operands) shown += (shown == "(" ? "" : " ") + show(operand);
   return shown + ")";
 }

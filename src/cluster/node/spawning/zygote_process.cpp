@@ -14,8 +14,8 @@
 #include <map>
 
 #include "base/errors.h"
-#include "base/last_words.h"
 #include "base/process.h"
+#include "base/running_externs.h"
 #include "cluster/net/frames.h"
 #include "cluster/node/spawning/cores.h"
 
@@ -34,7 +34,7 @@ struct Testament {
   bool written;
   Kind kind;
   char message[16384];
-  LastWords last_words;
+  RunningExterns externs;
 };
 
 void mask_child_signals(int how, sigset_t& set) {
@@ -51,7 +51,7 @@ void mask_child_signals(int how, sigset_t& set) {
     std::fflush(nullptr);
     ::_exit(static_cast<int>(status));
   };
-  LastWords::keep_in(testament.last_words);
+  RunningExterns::keep_in(testament.externs);
   try {
     main(std::move(start));
     end(Kind::done, "", ExitStatus::done);
@@ -72,7 +72,7 @@ WorkerEnd end_of(int index, pid_t pid, ProcessEnd how, const Testament& testamen
   if (testament.written) return {index, pid, testament.kind, testament.message};
   constexpr int kCrashes[] = {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP, SIGSYS};
   const bool killed = how.signal != 0 && std::ranges::count(kCrashes, how.signal) == 0;
-  const std::string culprit = killed ? "" : testament.last_words.running_extern();
+  const std::string culprit = killed ? "" : testament.externs.running_extern();
   return {index, pid, killed ? Kind::killed : Kind::bug,
           how.describe() + (culprit.empty() ? "" : " in the `extern fn` `" + culprit + "`")};
 }

@@ -1,4 +1,4 @@
-#include "front/check/tidy.h"
+#include "front/check/normalise.h"
 
 #include <map>
 #include <set>
@@ -10,18 +10,18 @@ namespace {
 
 using Renaming = std::map<std::uint32_t, std::uint32_t>;
 
-class Tidier {
+class Normaliser {
  public:
-  explicit Tidier(tree::Program& program) : program_(program) {}
+  explicit Normaliser(tree::Program& program) : program_(program) {}
 
-  void tidy(tree::Block& block) {
+  void normalise(tree::Block& block) {
     for_each_statement(block, [&](tree::Stmt& statement) {
       Renaming renaming;
       if (auto* store = std::get_if<tree::Parallel>(&statement.node))
         claim(store->domain, renaming);
       if (auto* assemble = std::get_if<tree::Assemble>(&statement.node))
         claim(assemble->domain, renaming);
-      for_each_expression(statement, [&](tree::Expr& expr) { tidy(expr, renaming); });
+      for_each_expression(statement, [&](tree::Expr& expr) { normalise(expr, renaming); });
     });
   }
 
@@ -35,17 +35,17 @@ class Tidier {
     }
   }
 
-  void tidy(tree::Expr& expr, const Renaming& outer) {
+  void normalise(tree::Expr& expr, const Renaming& outer) {
     while (expr.op == tree::Op::convert && expr.operands[0].type == expr.type)
       expr = tree::Expr(std::move(expr.operands[0]));
     if (expr.op == tree::Op::literal && program_.subnormals == Subnormals::flushed)
       flush_subnormals(expr.type, expr.value.data());
     if (expr.op == tree::Op::variable && outer.contains(expr.id)) expr.id = outer.at(expr.id);
     if (expr.op != tree::Op::reduce)
-      return for_each_child(expr, [&](tree::Expr& child) { tidy(child, outer); });
+      return for_each_child(expr, [&](tree::Expr& child) { normalise(child, outer); });
     Renaming inner = outer;
     claim(expr.reduce[0].domain, inner);
-    for_each_child(expr, [&](tree::Expr& child) { tidy(child, inner); });
+    for_each_child(expr, [&](tree::Expr& child) { normalise(child, inner); });
   }
 
   tree::Program& program_;
@@ -54,9 +54,9 @@ class Tidier {
 
 }  // namespace
 
-void tidy(tree::Program& program) {
-  Tidier tidier(program);
-  for_each_body(program, [&](tree::Block& body) { tidier.tidy(body); });
+void normalise(tree::Program& program) {
+  Normaliser normaliser(program);
+  for_each_body(program, [&](tree::Block& body) { normaliser.normalise(body); });
 }
 
 }  // namespace tessel::check

@@ -1,4 +1,4 @@
-#include "front/check/formulas.h"
+#include "front/check/inlining.h"
 
 #include <algorithm>
 
@@ -49,7 +49,7 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
   if (!last || !last->value || !std::ranges::all_of(lets, is_plain_let)) return std::nullopt;
 
   Temporarily names(context.names, binding.names);
-  Temporarily nests(context.nests, {});
+  Temporarily domains(context.domains, {});
   for (const syntax::Parameter& parameter : function.parameters)
     if (const auto symbol = context.names.scopes.back().find(parameter.name.text);
         symbol != context.names.scopes.back().end())
@@ -67,8 +67,8 @@ std::optional<Expr> substitute(Context& context, const syntax::Function& functio
 
 }  // namespace
 
-std::optional<Expr> write_out(Context& context, const syntax::Function& function,
-                              const Binding& binding, const Result& result) {
+std::optional<Expr> inline_call(Context& context, const syntax::Function& function,
+                                const Binding& binding, const Result& result) {
   try {
     return substitute(context, function, binding, result);
   } catch (const Mistake& mistake) {

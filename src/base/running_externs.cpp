@@ -1,24 +1,24 @@
-#include "base/last_words.h"
+#include "base/running_externs.h"
 
 #include <cstring>
 
 namespace tessel {
 namespace {
 
-LastWords private_words;
-LastWords* own_words = &private_words;
+RunningExterns private_record;
+RunningExterns* own_record = &private_record;
 
 }  // namespace
 
-LastWords& LastWords::own() { return *own_words; }
-void LastWords::keep_in(LastWords& shared) { own_words = &shared; }
+RunningExterns& RunningExterns::own() { return *own_record; }
+void RunningExterns::keep_in(RunningExterns& shared) { own_record = &shared; }
 
-void LastWords::name_externs(const std::vector<std::string>& names) {
+void RunningExterns::name_externs(const std::vector<std::string>& names) {
   for (std::size_t i = 0; i < std::min(names.size(), names_.size()); ++i)
     names[i].copy(names_[i].data(), names_[i].size());
 }
 
-std::string LastWords::running_extern() const {
+std::string RunningExterns::running_extern() const {
   for (const Thread& thread : threads_) {
     const std::int64_t running = thread.running;
     if (running < 1 || running > std::ssize(names_)) continue;

@@ -1,4 +1,4 @@
-#include "base/files/quarantine.h"
+#include "base/files/sandbox.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -52,7 +52,7 @@ std::optional<Kind> receive_message(int socket, std::string& text) {
   return header.kind;
 }
 
-/// A crash here must be quiet: no handler, no last words and no core file.
+/// A crash here must be quiet: no handler, no message and no core file.
 void isolate(int socket) {
   for (int number = 1; number < NSIG; ++number) ::signal(number, SIG_DFL);
   // What these mean is for the parent to decide.
@@ -67,7 +67,7 @@ void isolate(int socket) {
   for (int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) ::dup2(nothing, stream);
 }
 
-[[noreturn]] void run_child(pid_t parent, int socket, const Quarantine::Server& serve) noexcept {
+[[noreturn]] void run_child(pid_t parent, int socket, const Sandbox::Server& serve) noexcept {
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) ::_exit(1);
   isolate(socket);
   for (std::string request; receive_message(kChildSocket, request);) {
@@ -87,7 +87,7 @@ void isolate(int socket) {
 
 }  // namespace
 
-Quarantine::Quarantine(std::string library, const Server& serve) : library_(std::move(library)) {
+Sandbox::Sandbox(std::string library, const Server& serve) : library_(std::move(library)) {
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0)
     throw_errno("cannot make a socket for " + library_);
@@ -99,13 +99,13 @@ Quarantine::Quarantine(std::string library, const Server& serve) : library_(std:
   if (child_ == 0) run_child(parent, theirs.get(), serve);
 }
 
-Quarantine::~Quarantine() {
+Sandbox::~Sandbox() {
   if (child_ < 0) return;
   ::kill(child_, SIGKILL);
   TEMP_FAILURE_RETRY(::waitpid(child_, nullptr, 0));
 }
 
-std::string_view Quarantine::ask(std::string_view request) {
+std::string_view Sandbox::ask(std::string_view request) {
   TESSEL_CHECK(child_ > 0, "a request for a process that has died");
   send_message(socket_.get(), Kind::data, request);
   const std::optional<Kind> kind = receive_message(socket_.get(), answer_);
@@ -115,7 +115,7 @@ std::string_view Quarantine::ask(std::string_view request) {
   return answer_;
 }
 
-void Quarantine::report_death() {
+void Sandbox::report_death() {
   int status = 0;
   TEMP_FAILURE_RETRY(::waitpid(child_, &status, 0));
   child_ = -1;

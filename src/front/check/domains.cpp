@@ -1,4 +1,4 @@
-#include "front/check/nests.h"
+#include "front/check/domains.h"
 
 #include <algorithm>
 
@@ -21,7 +21,7 @@ bool is_pattern(const Syntax& written) {
 
 /// `i in R` declares an index, unless `i` is a direction.
 bool declares_index(const Context& context, const Syntax& item) {
-  if (!item.is(Kind::binary, "in") || !is_pattern(item.operands[0])) return false;
+  if (item.op != Operator::in || !is_pattern(item.operands[0])) return false;
   const Syntax& pattern = item.operands[0];
   const Symbol* symbol = find_symbol(context, pattern.text, Wanted::anything);
   if (!symbol) return true;
@@ -88,11 +88,11 @@ struct Item {
   std::vector<VariableId> replaced;
 };
 
-/// In `sum[j](a)`, with `j` an index of the nest around, the reduction runs along that dimension.
+/// In `sum[j](a)`, with `j` an index of the domain around, the reduction runs along that dimension.
 std::optional<std::vector<Item>> items_along(const Context& context,
                                              std::span<const Syntax> written) {
-  if (!context.nests.back().is_reduction || context.nests.size() < 2) return std::nullopt;
-  const Nest& outer = context.nests.end()[-2];
+  if (!context.domains.back().is_reduction || context.domains.size() < 2) return std::nullopt;
+  const Domain& outer = context.domains.end()[-2];
   std::vector<Item> items;
   for (const Syntax& name : written) {
     const auto indices = indices_named(context, name);
@@ -108,10 +108,10 @@ std::optional<std::vector<Item>> items_along(const Context& context,
   return items;
 }
 
-/// The regions are checked outside the nest that they are to close.
+/// The regions are checked outside the domain that they are to close.
 std::vector<Item> check_items(Context& context, std::span<const Syntax> written) {
   std::vector<Item> items;
-  Temporarily nests(context.nests, {});
+  Temporarily domains(context.domains, {});
   for (const Syntax& item : written) {
     if (declares_index(context, item))
       items.push_back({&item.operands[0], check_region(context, item.operands[1]),
@@ -124,66 +124,66 @@ std::vector<Item> check_items(Context& context, std::span<const Syntax> written)
   return items;
 }
 
-void close_with_items(Context& context, Nest& nest, const std::vector<Item>& items, Span span) {
+void close_with_items(Context& context, Domain& domain, const std::vector<Item>& items, Span span) {
   std::vector<Region> regions;
   for (const Item& item : items) regions.push_back(item.region);
-  close_nest(context, nest, multiply_regions(std::move(regions), span), span);
-  std::span<const VariableId> rest = nest.indices;
+  close_domain(context, domain, multiply_regions(std::move(regions), span), span);
+  std::span<const VariableId> rest = domain.indices;
   for (const Item& item : items) {
     if (item.pattern)
       name_indices(context, *item.pattern, rest.first(item.region.rank()), item.region.parts);
-    nest.names_indices |= item.pattern != nullptr;
-    nest.replaced.insert(nest.replaced.end(), item.replaced.begin(), item.replaced.end());
+    domain.names_indices |= item.pattern != nullptr;
+    domain.replaced.insert(domain.replaced.end(), item.replaced.begin(), item.replaced.end());
     rest = rest.subspan(item.region.rank());
   }
-  if (nest.replaced.size() != nest.indices.size()) nest.replaced.clear();
+  if (domain.replaced.size() != domain.indices.size()) domain.replaced.clear();
 }
 
 }  // namespace
 
-void close_nest(Context& context, Nest& nest, Region region, Span span) {
+void close_domain(Context& context, Domain& domain, Region region, Span span) {
   require_fixed(context, region, span);
   for (int d = 0; d < region.rank(); ++d) {
     const Expr range = axis(region.box, d);
-    nest.indices.push_back(
+    domain.indices.push_back(
         new_variable(context, {"", span}, Type::integer(), Origin::index, &range));
   }
-  nest.position = nest.indices;
+  domain.position = domain.indices;
   for (const Region::Mask& mask : region.masks) {
-    const auto first = nest.indices.begin() + mask.first;
+    const auto first = domain.indices.begin() + mask.first;
     Expr kept = element_at(
         context, mask.array,
         read_variables(context, {first, first + context.program.arrays[mask.array].rank}), span);
     const Type type = kept.type;
-    add_mask(nest, type == Type::boolean()
-                       ? std::move(kept)
-                       : compare(Op::not_equal, std::move(kept), zero_of(type)));
+    add_mask(domain, type == Type::boolean()
+                         ? std::move(kept)
+                         : compare(Op::not_equal, std::move(kept), zero_of(type)));
   }
   region.masks.clear();
-  nest.region = std::move(region);
+  domain.region = std::move(region);
 }
 
 const Syntax* check_domain(Context& context, const Syntax& bracket) {
   if (bracket.kind != Kind::bracket)
     as_region(context, check_entity(context, bracket), bracket.span);
-  const auto clauses = std::ranges::find(bracket.operands, Kind::clause, &Syntax::kind);
+  const auto clauses = std::ranges::find_if(bracket.operands, &Syntax::is_clause);
   const std::span written(bracket.operands.begin(), clauses);
   const auto along = items_along(context, written);
   const std::vector<Item> items = along ? *along : check_items(context, written);
-  Nest& nest = context.nests.back();
-  close_with_items(context, nest, items, bracket.span);
+  Domain& domain = context.domains.back();
+  close_with_items(context, domain, items, bracket.span);
   if (along) {
-    nest.position = context.nests.end()[-2].position;
-    for (std::size_t d = 0; d < nest.indices.size(); ++d)
-      std::ranges::replace(nest.position, nest.replaced[d], nest.indices[d]);
-    nest.names_indices = false;
+    domain.position = context.domains.end()[-2].position;
+    for (std::size_t d = 0; d < domain.indices.size(); ++d)
+      std::ranges::replace(domain.position, domain.replaced[d], domain.indices[d]);
+    domain.names_indices = false;
   }
   const Syntax* key = nullptr;
   for (const Syntax& clause : std::span(clauses, bracket.operands.end())) {
-    if (clause.text == "where")
-      add_mask(nest, coerce(context, check_value(context, clause.operands[0]), Type::boolean(),
-                            "a mask"));
-    else if (std::exchange(key, &clause.operands[0]) || !nest.is_reduction)
+    if (clause.kind == Kind::mask)
+      add_mask(domain, coerce(context, check_value(context, clause.operands[0]), Type::boolean(),
+                              "a mask"));
+    else if (std::exchange(key, &clause.operands[0]) || !domain.is_reduction)
       throw Mistake("misplaced", clause.span, "only a reduction has a key, and only one")
           .help("as in `[Buckets] counts = sum[Grid per (z, bin)](1)`");
   }
@@ -192,62 +192,66 @@ const Syntax* check_domain(Context& context, const Syntax& bracket) {
 
 bool declares_indices_or_mask(const Context& context, const Syntax& bracket) {
   return std::ranges::any_of(bracket.operands, [&](const Syntax& item) {
-    return item.kind == Kind::clause || declares_index(context, item);
+    return item.is_clause() || declares_index(context, item);
   });
 }
 
 Region check_masked_region(Context& context, const Syntax& bracket) {
   Pushed scope(context.names.scopes);
-  Pushed nest(context.nests);
+  Pushed domain(context.domains);
   check_domain(context, bracket);
-  nest->region = settle(context, *nest->region, bracket.span);
-  Region region = *nest->region;
-  if (nest->mask.empty()) return region;
-  Expr condition = std::move(nest->mask[0]);
-  nest->mask.clear();
+  domain->region = settle(context, *domain->region, bracket.span);
+  Region region = *domain->region;
+  if (domain->mask.empty()) return region;
+  Expr condition = std::move(domain->mask[0]);
+  domain->mask.clear();
   region.masks = {
-      {ArrayId(store_hidden(context, *nest, {"", bracket.span}, std::move(condition)).id)}};
+      {ArrayId(store_hidden(context, *domain, {"", bracket.span}, std::move(condition)).id)}};
   return region;
 }
 
-tree::Domain domain_of(const Nest& nest) { return {nest.indices, nest.region->box, nest.mask}; }
+tree::Domain to_tree(const Domain& domain) {
+  return {domain.indices, domain.region->box, domain.mask};
+}
 
-bool are_indices_of(const Nest& nest, std::span<const Expr> subscripts) {
-  return std::ranges::equal(subscripts, nest.indices, [](const Expr& one, VariableId index) {
+bool are_indices_of(const Domain& domain, std::span<const Expr> subscripts) {
+  return std::ranges::equal(subscripts, domain.indices, [](const Expr& one, VariableId index) {
     return one.op == Op::variable && one.id == index.value;
   });
 }
 
-Expr index_seen(Context& context, const Nest& nest) {
-  std::vector<Expr> index = read_variables(context, nest.indices);
-  return index.size() == 1 ? index[0] : flatten(context, nest.region->box, std::move(index));
+Expr index_seen(Context& context, const Domain& domain) {
+  std::vector<Expr> index = read_variables(context, domain.indices);
+  return index.size() == 1 ? index[0] : flatten(context, domain.region->box, std::move(index));
 }
 
-void add_mask(Nest& nest, Expr condition) {
-  nest.mask = list(nest.mask.empty() ? std::move(condition)
-                                     : both(std::move(nest.mask[0]), std::move(condition)));
+void add_mask(Domain& domain, Expr condition) {
+  domain.mask = list(domain.mask.empty() ? std::move(condition)
+                                         : both(std::move(domain.mask[0]), std::move(condition)));
 }
 
-void store(Context& context, const Nest& nest, Expr target, Expr value, Span span) {
-  for (const Expr* expr :
-       {&std::as_const(value), &std::as_const(target), nest.mask.empty() ? &value : &nest.mask[0]})
-    if (const Expr* index = find_free_index(context, *expr, nest.indices))
+void store(Context& context, const Domain& domain, Expr target, Expr value, Span span) {
+  for (const Expr* expr : {&std::as_const(value), &std::as_const(target),
+                           domain.mask.empty() ? &value : &domain.mask[0]})
+    if (const Expr* index = find_free_index(context, *expr, domain.indices))
       throw Mistake("outer-index", index->span,
                     "a whole array cannot depend on an index of the statement around it")
           .note("it is computed once, not once for each element")
           .help("move it out of that statement, or give it a dimension for that index");
-  spend(context, node_count(nest.region->box) + (nest.mask.empty() ? 0 : node_count(nest.mask[0])),
+  spend(context,
+        node_count(domain.region->box) + (domain.mask.empty() ? 0 : node_count(domain.mask[0])),
         span);
   emit(context,
-       tree::Parallel{domain_of(nest), ArrayId(target.id), std::move(target.operands),
+       tree::Parallel{to_tree(domain), ArrayId(target.id), std::move(target.operands),
                       std::move(value)},
        span);
 }
 
-Expr store_hidden(Context& context, const Nest& nest, const syntax::Name& name, Expr value) {
-  const ArrayId array = declare_array(context, name, value.type, *nest.region);
-  const Expr element = element_at(context, array, read_variables(context, nest.indices), name.span);
-  store(context, nest, element, std::move(value), name.span);
+Expr store_hidden(Context& context, const Domain& domain, const syntax::Name& name, Expr value) {
+  const ArrayId array = declare_array(context, name, value.type, *domain.region);
+  const Expr element =
+      element_at(context, array, read_variables(context, domain.indices), name.span);
+  store(context, domain, element, std::move(value), name.span);
   return element;
 }
 

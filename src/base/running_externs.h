@@ -1,4 +1,5 @@
-// What a worker was doing, kept where its parent can still read it after a crash.
+// Which `extern fn` each thread of a worker is in. This lies in memory that the worker shares with
+// its parent, so that after a crash the parent can name the user's function that caused it.
 #pragma once
 
 #include <array>
@@ -9,11 +10,11 @@
 namespace tessel {
 
 /// Plain bytes, which start as zeros.
-class LastWords {
+class RunningExterns {
  public:
   /// This process's. They are private to it until `keep_in` says otherwise.
-  static LastWords& own();
-  static void keep_in(LastWords& shared);
+  static RunningExterns& own();
+  static void keep_in(RunningExterns& shared);
 
   void name_externs(const std::vector<std::string>& names);
   /// Where a thread notes 1 + the number of the extern function that it is in, or 0.
