@@ -99,9 +99,7 @@ def test_of_two_real_numbers(tessel, how, kind):
     failures = []
     for (name, function), got in zip(PAIRS.items(), evaluate(tessel, how, PAIRS, x=x, y=y)):
         exact = function(x.astype(np.longdouble), y.astype(np.longdouble))
-        # A power may overflow when it is within a few millionths of doing so.
-        on_the_brink = (name == "x^y") & np.isinf(got) & (abs(exact) > 0.99999 * np.finfo(kind).max)
-        report(failures, name, misses(got, exact, 2) & ~on_the_brink, got, exact, x, y)
+        report(failures, name, misses(got, exact, 2), got, exact, x, y)
     assert not failures, "\n".join(failures)
 
 

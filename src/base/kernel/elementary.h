@@ -23,9 +23,9 @@ inline float power(float x, float y) { return sleef_pow(x, y); }
 inline double power(double x, double y) {
   using namespace detail;
   const double plain = sleef_pow(x, y);
-  const uint64_t is_doubtful = 0 - uint64_t(is_inf(plain) & (x != 0));
+  const uint64_t is_doubtful = 0 - uint64_t(is_inf(plain) & is_finite(x) & (x != 0));
   const double root = pow_of_large(from_bits<double>(bits_of(abs(x)) & is_doubtful), y / 2);
-  return from_bits<double>((bits_of(copysign(root * root, plain)) & is_doubtful) |
+  return from_bits<double>((bits_of(copysign(y == 1 ? x : root * root, plain)) & is_doubtful) |
                            (bits_of(plain) & ~is_doubtful));
 }
 template <Float T>

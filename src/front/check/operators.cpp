@@ -91,7 +91,7 @@ std::optional<Expr> catch_overflow(Context& context, Operator op, const Expr& le
       context.program.fixed_settings[context.program.variables[parameter.variable].name] =
           std::to_string(*value);
   Expr failure = make(Op::nonzero, type, list(zero_of(type)));
-  failure.name = problem + "; " + cure;
+  failure.name = problem + "; " + cure + "; to have it wrap, start from a `var`";
   return failure;
 }
 
