@@ -28,9 +28,8 @@ std::string dump_ir(const tree::Program& checked, Options options) {
   for_each_statement(program, [&](const ir::Statement& statement) {
     const auto* sweep = statement.as<ir::Sweep>();
     if (!sweep) return;
-    const auto no_slot = [](ir::VariableId) { return plan::Slot(); };
     text += fmt::format("sweep at line {}\n{}", line_of(checked.sources, statement.span),
-                        loops::print(program, loops::pipeline_for(program, *sweep, no_slot)));
+                        loops::print(program, loops::pipeline_for(program, *sweep)));
   });
   return text;
 }

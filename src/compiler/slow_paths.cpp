@@ -10,6 +10,7 @@
 #include "compiler/ir/expressions.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
+#include "compiler/loops/loops.h"
 
 namespace tessel::compiler {
 namespace {
@@ -177,8 +178,10 @@ class Pricer {
       return;
     const double half = each * sizes_.size(sweep.region) / 2;
     pay(-half);
+    for (const loops::Stage& stage : loops::pipeline_for(program_, sweep).stages)
+      if (!stage.nests.back().limits.empty()) return;
     waste(half, task.span, "every index is visited, also where the mask is false",
-          "leave those indices out of the region, or compare the last index itself with a bound");
+          "leave those indices out of the region, or compare the last index with bounds");
   }
 
   void price_access(const Sweep& sweep, const Task& task, const Expr& element) {
@@ -197,6 +200,10 @@ class Pricer {
           "this goes down the columns of " + quoted(named.info) + ", whose elements lie far apart",
           "put the dimension that varies fastest last; or, in a loop along rows that do not read "
           "one another, leave only plain parallel statements");
+    if (&element == target_of(task) && subscripts.back().factors.back().constant > 1)
+      waste(3 * traffic(named), task.span,
+            "this stores at a stride, so passes over " + quoted(named.info) + " move the gaps too",
+            "compute the values where they are used, as in `coarse[i div 2]`");
     if (named.region.axes == sweep.region.axes && is_far_shift(subscripts))
       waste(2 * traffic(named), task.span,
             "the shift of " + quoted(named.info) +

@@ -13,6 +13,9 @@ using dense::Box;
 /// Less work than this is done before other threads have woken.
 constexpr std::int64_t kLeastForThreads = 8192;
 
+/// A few arrays of so many elements fit any second-level cache.
+constexpr std::int64_t kMostCached = 32768;
+
 std::size_t whole_lines(std::size_t bytes) { return (bytes + 63) / 64 * 64; }
 
 Box box_of(const kernel::Block& block, int rank) {
@@ -236,8 +239,9 @@ void Stages::run_slab(Workspace& workspace, const Binding& binding, Pass pass,
   open_lanes(workspace, pass);
   kernel::Block block{.operands = share.views,
                       .columns = workspace.columns.data(),
-                      .lanes = workspace.lanes.data()};
-  kernel::Block moved{.operands = share.views, .lanes = workspace.lanes.data()};
+                      .lanes = workspace.lanes.data(),
+                      .is_cached = binding.elements() <= kMostCached};
+  kernel::Block moved = block;
   const std::int64_t end = share.blocks.first_of_slab(slab + 1);
   for (std::int64_t number = share.blocks.first_of_slab(slab); number < end; ++number) {
     share.blocks.get_bounds(number, block.low, block.high);

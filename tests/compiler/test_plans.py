@@ -36,6 +36,11 @@ def explained(tessel, text):
     return tessel("explain", tessel.write(text)).stdout
 
 
+def test_a_mask_that_compares_indices_bounds_the_rows_of_fused_sums(tessel):
+    band = "sum[(i, j) in Grid where abs(i - j) < 3]"
+    assert tessel("explain", tessel.write(GRID + f"print {band}(a), {band}(b)"), "--dump-ir").stdout.count("only where") == 2
+
+
 def test_the_main_job_takes_one_round_and_one_pass_over_the_grid_or_else_two_and_one_reading(tessel):
     program = ROOT / "examples/tomography.tsl"
     loops = json.loads(tessel("explain", program, "--json").stdout)["loops"]

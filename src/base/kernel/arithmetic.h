@@ -44,10 +44,12 @@ inline T abs(T x) {
   return x < 0 ? negate(x) : x;
 }
 
-/// -1 or 1; a zero or a NaN gives itself.
-template <Real T>
+/// -1 or 1; a zero or a NaN gives itself. GCC vectorises one comparison far better than two.
+inline float sign(float x) { return abs(x) > 0 ? __builtin_copysignf(1, x) : x; }
+inline double sign(double x) { return abs(x) > 0 ? __builtin_copysign(1, x) : x; }
+template <Integer T>
 inline T sign(T x) {
-  return x > 0 ? T(1) : x < 0 ? T(-1) : x;
+  return (x > 0) - (x < 0);
 }
 
 /// A NaN counts as positive.

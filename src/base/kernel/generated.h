@@ -66,6 +66,23 @@ inline R product(const Factors&... factors) {
   return region;
 }
 
+/// The positions begin <= x < end of a row whose position 0 has the index `first`.
+struct Interval {
+  int64_t first, begin, end;
+
+  /// Drops those at which slope * index + left < right + slack is false, unless sums could wrap.
+  Interval where(int64_t slope, int64_t left, int64_t right, int64_t slack) const {
+    constexpr uint64_t kSafe = uint64_t(1) << 55;
+    if (((first + kSafe) | (end + kSafe) | (left + kSafe) | (right + kSafe)) >= 2 * kSafe)
+      return *this;
+    const int64_t room = right + slack - left - slope * first;  // It needs slope * x < room.
+    const int64_t low = slope < 0 ? max(begin, divide(-room, -slope) + 1) : begin;
+    const int64_t high = slope > 0 ? min(end, divide(room - 1, slope) + 1) : end;
+    return low < high && (slope != 0 || room > 0) ? Interval{first, low, high}
+                                                  : Interval{first, 0, 0};
+  }
+};
+
 /// Asks for what a stream will read a few microseconds from now. The hardware alone falls behind.
 template <int kElements, class T>
 inline void prefetch_ahead(const T* first) {

@@ -15,22 +15,30 @@ class Speller {
 
   /// Neighbours with one mask share a branch, and so a scope for their locals.
   std::string spell(const loops::Code& code) {
-    std::string lines, open_mask;
-    for (const loops::Instruction& instruction : code) {
-      const std::string mask = instruction.mask ? value(*instruction.mask) : "";
-      if (mask != open_mask)
-        lines += (open_mask.empty() ? "" : "}\n") + (mask.empty() ? "" : "if (" + mask + ") {\n");
-      open_mask = mask;
-      const std::string work =
-          std::visit([this](const auto& s) { return spell(s); }, instruction.work);
-      lines += instruction.result
-                   ? fmt::format("const auto {} = {};\n", value(*instruction.result), work)
-                   : work;
+    std::string lines;
+    for (auto next = code.begin(); next != code.end();) {
+      const std::string mask = mask_of(*next);
+      std::string branch;
+      for (; next != code.end() && mask_of(*next) == mask; ++next) {
+        const std::string work = std::visit([this](const auto& s) { return spell(s); }, next->work);
+        branch +=
+            next->result ? fmt::format("const auto {} = {};\n", value(*next->result), work) : work;
+      }
+      lines += std::exchange(before_branch_, "") +
+               (mask.empty() ? branch : "if (" + mask + ") {\n" + branch + "}\n") +
+               std::exchange(after_branch_, "");
     }
-    return lines + (open_mask.empty() ? "" : "}\n");
+    return lines;
+  }
+
+  std::string spell(const loops::Limit& limit) {
+    return fmt::format(".where({}, {}, {}, {})", limit.slope, value(limit.left), value(limit.right),
+                       limit.slack);
   }
 
  private:
+  std::string mask_of(const loops::Instruction& of) { return of.mask ? value(*of.mask) : ""; }
+
   std::string value(const Expr& expr) {
     text_.variables.merge(writer_.effects.of(expr).variables.read);
     return writer_.expression(expr);
@@ -89,13 +97,21 @@ class Speller {
     }
     const Lanes lanes(writer_, accumulate.reduction);
     text_.lanes[accumulate.lanes] = lanes.type();
-    inputs.insert(inputs.begin(), "");
-    return lanes.accumulate(state, fmt::format("{}", fmt::join(inputs, ", ")));
+    // A lane that is stored only under the mask cannot stay in a register.
+    const std::string held = "held_" + state;
+    before_branch_ +=
+        fmt::format("auto {} = [&] {{\n{}return state;\n}}();\n", held, lanes.get(state));
+    after_branch_ += fmt::format("{{\nconst auto& state = {};\n{}}}\n", held, lanes.put(state));
+    inputs.insert(inputs.begin(), held);
+    return call_step(writer_, accumulate.reduction, "accumulate",
+                     fmt::format("{}", fmt::join(inputs, ", "))) +
+           ";\n";
   }
 
   Writer& writer_;
   const Operands& operands_;
   NestText& text_;
+  std::string before_branch_, after_branch_;
 };
 
 }  // namespace
@@ -107,6 +123,7 @@ NestText spell(Writer& writer, const Operands& operands, const loops::Pipeline& 
   text.per_call = speller.spell(nest.per_call);
   text.per_row = "constexpr int64_t x = 0;\n" + speller.spell(nest.per_row);
   text.per_index = speller.spell(nest.per_index);
+  for (const loops::Limit& limit : nest.limits) text.limits += speller.spell(limit);
   text.variables.erase(text.variables.lower_bound(VariableId(pipeline.first_local)),
                        text.variables.end());
   for (VariableId index : writer.program.indices) text.variables.erase(index);

@@ -9,6 +9,7 @@ namespace tessel::emit {
 /// A nest's instructions as C++ for position `x` of a row, in lane `l`, and all that this names.
 struct NestText {
   std::string per_call, per_row, per_index;
+  std::string limits;                      // Calls that narrow a kernel::Interval.
   std::set<VariableId> variables;          // Of the frame.
   std::set<std::uint32_t> operands;        // The row starts at aN, and goes on by stepN.
   std::set<std::uint32_t> columns;         // The row starts at cN.

@@ -226,8 +226,7 @@ void write_lines(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
   if (use.is_scan()) tasks.push_back({Store{stored, zero(stored.type)}});
   const Operands operands(writer, sweep.region, tasks, out);
 
-  const loops::Pipeline pipeline =
-      loops::pipeline_for(program, sweep, std::bind_front(&Writer::slot, &writer));
+  const loops::Pipeline pipeline = loops::pipeline_for(program, sweep);
   const loops::Nest& nest = pipeline.stages[0].nests[0];
   const auto kernel = [&](std::optional<std::uint32_t> target) {
     return LineWriter(writer, sweep.region, operands, lines,

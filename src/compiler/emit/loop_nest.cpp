@@ -31,7 +31,7 @@ class NestWriter {
 
   std::string write(Checks checks) const {
     std::string code = open_loops(last_);
-    code += "{\n" + start_row() + nest_.per_row + row(checks);
+    code += "{\n" + start_row() + nest_.per_row + "{\n" + narrow_row() + row(checks) + "}\n";
     for (std::uint32_t i : nest_.columns) code += fmt::format("c{} += length;\n", i);
     for (int d = 0; d <= last_; ++d) code += "}\n";
     return code;
@@ -111,7 +111,8 @@ class NestWriter {
   }
 
   std::string set_up() const {
-    std::string code = bounds_and_views(operands_, region_, nest_.operands);
+    std::string code = bounds_and_views(operands_, region_, nest_.operands) +
+                       "const bool is_cached = block->is_cached;\n";
     for (const auto& [follower, leader] : leaders_)
       code += fmt::format("const int64_t apart{0} = tk::bytes_apart<{1}, {2}>(*block, {0}, {3});\n",
                           follower, element_type(follower), region_.rank(), leader);
@@ -139,6 +140,15 @@ class NestWriter {
       code += row_of(writer_, operands_, region_, i);
     }
     return code;
+  }
+
+  /// Declares `start`, which stays a multiple of kLanes so that each element keeps its lane.
+  std::string narrow_row() const {
+    if (nest_.limits.empty()) return "int64_t start = 0;\n";
+    return fmt::format(
+        "const auto wanted = tk::Interval{{tk::axis({0}, {1}).first + low{1}, 0, length}}{2};\n"
+        "const int64_t length = wanted.end;\nint64_t start = wanted.begin & -tk::kLanes;\n",
+        Writer::name(region_.variable), last_, nest_.limits);
   }
 
   /// Of the operands of one array, only the one farthest along memory meets new cache lines.
@@ -184,12 +194,12 @@ class NestWriter {
   std::string row(const std::string& body) const {
     if (nest_.lanes.empty() && !streams().empty()) return row_in_strips(body);
     if (nest_.lanes.empty())
-      return fmt::format("#pragma GCC ivdep\nfor (int64_t x = 0; x < length; ++x) {{\n{}}}\n",
+      return fmt::format("#pragma GCC ivdep\nfor (int64_t x = start; x < length; ++x) {{\n{}}}\n",
                          body);
     std::string before;
     for (const Sifter& sifter : nest_.sifters) before += sifter.before;
     return fmt::format(
-        "int64_t start = 0;\nfor (; start + tk::kLanes <= length; start += tk::kLanes) "
+        "for (; start + tk::kLanes <= length; start += tk::kLanes) "
         "{{\n{prefetches}{before}"
         "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < tk::kLanes; ++l) {{\n"
         "const int64_t x = start + l;\n{body}}}\n{sift}}}\n{before}"
@@ -202,10 +212,10 @@ class NestWriter {
   /// Strips are short enough to spread the prefetches out, and long enough for any vector.
   std::string row_in_strips(const std::string& body) const {
     return fmt::format(
-        "int64_t start = 0;\nfor (; start + 64 <= length; start += 64) {{\n{prefetches}"
+        "for (; !is_cached && start + 64 <= length; start += 64) {{\n{prefetches}"
         "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t j = 0; j < 64; ++j) {{\n"
         "const int64_t x = start + j;\n{body}}}\n}}\n"
-        "if (length - start >= 32) {{\n{prefetches}}}\n"
+        "if (!is_cached && length - start >= 32) {{\n{prefetches}}}\n"
         "#pragma GCC ivdep\nfor (int64_t x = start; x < length; ++x) {{\n{body}}}\n",
         "prefetches"_a = prefetches("64"), "body"_a = body);
   }

@@ -35,7 +35,7 @@ class LaneWriter {
       bound += fmt::format("auto {} = {};\n", Writer::name(function_.parameters[i]),
                            writer_.expression(call.operands[i]));
     return fmt::format(
-        "for (int64_t start = 0; start < length; start += tk::kLoopLanes) {{\n"
+        "for (; start < length; start += tk::kLoopLanes) {{\n"
         "constexpr int kWidth = tk::kLoopLanes;\ntk::Hopeful k{{context}};\n"
         "alignas(64) int64_t all_active[kWidth];\n{arrays}"
         "{each}const int64_t x = tk::min(start + l, length - 1);\n{arguments}{bound}{before}{put}"

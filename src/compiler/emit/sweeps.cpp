@@ -11,9 +11,8 @@ namespace tessel::emit {
 namespace {
 
 void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
-  const loops::Pipeline pipeline =
-      loops::pipeline_for(writer.program, sweep, std::bind_front(&Writer::slot, &writer),
-                          out.recurrence ? loops::Order::along_rows : loops::Order::any);
+  const loops::Pipeline pipeline = loops::pipeline_for(
+      writer.program, sweep, out.recurrence ? loops::Order::along_rows : loops::Order::any);
   for (const Type& column : pipeline.columns) out.columns.add(size_of(column));
 
   auto stage = pipeline.stages.begin();
@@ -26,6 +25,8 @@ void write_stages(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
       out.can_fail |= can_fail(writer, nest);
     }
     std::ranges::copy(stage++->after, std::back_inserter(written.actions));
+    if (const auto* append = std::get_if<Append>(&tasks[0].work); append && append->if_few)
+      std::get<plan::Append>(written.actions.back()).if_few = writer.slot(*append->if_few);
     out.stages.push_back(std::move(written));
   }
 }

@@ -19,8 +19,7 @@ Term operator*(const Term& left, const Term& right) {
   if (left.is(1)) return right;
   if (right.is(1)) return left;
   // A factor of zero may hide only what cannot fail.
-  auto plain = [](const Term& term) { return !term.rest || term.rest->op == Op::variable; };
-  if ((left.is(0) && plain(right)) || (right.is(0) && plain(left))) return {};
+  if ((left.is(0) && right.is_normal()) || (right.is(0) && left.is_normal())) return {};
   if (!left.rest && !right.rest)
     return {std::int64_t(std::uint64_t(left.constant) * right.constant)};
   return {0, multiply(left.expr(), right.expr())};
@@ -110,6 +109,17 @@ std::optional<std::vector<std::int64_t>> shift_of(const Program& program, const 
     shift.push_back(subscript.offset.constant);
   }
   return shift;
+}
+
+bool runs_over_axes(const Program& program, const Expr& element,
+                    std::span<const VariableId> indices, const Region& region) {
+  const auto runs_over = [&](const Expr& subscript, Axis axis) {
+    for (int d = 0; d < region.rank(); ++d)
+      if (is_variable(subscript, indices[d])) return region.axes[d] == axis;
+    return false;
+  };
+  return std::ranges::equal(element.operands, program.arrays[array_of(element)].region.axes,
+                            runs_over);
 }
 
 bool is_aligned(const Program& program, const Expr& element, const Region& region) {

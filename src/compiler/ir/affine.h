@@ -44,6 +44,11 @@ std::vector<Affine> subscripts_of(const Program& program, const Expr& element, i
 std::optional<std::vector<std::int64_t>> shift_of(const Program& program, const Expr& element,
                                                   int rank);
 
+/// Whether each subscript is one of the `indices`, which runs over just that dimension of the
+/// array, as in a flood or a transpose. Such an element is never outside.
+bool runs_over_axes(const Program& program, const Expr& element,
+                    std::span<const VariableId> indices, const Region& region);
+
 /// Whether the element is at the sweep's own index, in an array over the sweep's own region.
 bool is_aligned(const Program& program, const Expr& element, const Region& region);
 

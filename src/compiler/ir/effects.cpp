@@ -110,7 +110,7 @@ std::vector<Region> regions_laid_out(const Program& program, const Statement& st
 }
 
 bool always_readable(const Program& program, const Expr& element, const Region& region) {
-  if (is_aligned(program, element, region)) return true;
+  if (runs_over_axes(program, element, program.indices, region)) return true;
   const Array& array = program.arrays[array_of(element)];
   // Even with a border, an index between the strides is an error.
   return constant_of(array.border).value_or(0) != std::int64_t(Border::none) &&

@@ -7,18 +7,14 @@
 
 namespace tessel::loops {
 
-/// Where a variable lies in the frame.
-using SlotOf = std::function<plan::Slot(ir::VariableId)>;
-
 enum class Order { any, along_rows };
 
 /// Translates the sweep and runs the passes.
-Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, const SlotOf& slot_of,
-                      Order order = Order::any);
+Pipeline pipeline_for(const ir::Program& program, const ir::Sweep& sweep, Order order = Order::any);
 
 /// Gives each stage one nest, with everything done at each index. An element is loaded once, and
 /// one that the stage has stored is taken from the local that was stored.
-Pipeline translate(const ir::Program& program, const ir::Sweep& sweep, const SlotOf& slot_of);
+Pipeline translate(const ir::Program& program, const ir::Sweep& sweep);
 
 /// Computes once, into a local, each large expression that the nest repeats.
 void share_subexpressions(Pipeline& pipeline, Nest& nest);
@@ -28,6 +24,9 @@ void hoist_invariants(const ir::Program& program, int rank, Pipeline& pipeline, 
 
 /// Cuts the nest around what would keep the rest from vectorising, if that is worth some columns.
 std::vector<Nest> split_loop(const ir::Program& program, Pipeline& pipeline, const Nest& nest);
+
+/// Finds the nest's limits.
+void narrow_rows(const ir::Program& program, const ir::Region& region, Nest& nest);
 
 std::string print(const ir::Program& program, const Pipeline& pipeline);
 

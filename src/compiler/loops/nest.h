@@ -67,9 +67,17 @@ struct Instruction {
 };
 using Code = std::vector<Instruction>;
 
+/// A row has nothing to do but where  slope * (its index) + left < right + slack.
+struct Limit {
+  std::int64_t slope = 0;
+  Expr left, right;  // Ints that are the same along the row.
+  std::int64_t slack = 0;
+};
+
 /// No index depends on another, so they may run in any order, or side by side.
 struct Nest {
   Code per_call, per_row, per_index;
+  std::vector<Limit> limits;
 };
 
 /// The expressions that an instruction evaluates, without its mask and its subscripts.

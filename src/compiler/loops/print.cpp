@@ -43,6 +43,9 @@ std::string print(const ir::Program& program, const Pipeline& pipeline) {
       text += fmt::format("  nest of stage {}\n", number);
       add("once", nest.per_call);
       add("for each row", nest.per_row);
+      for (const auto& [slope, left, right, slack] : nest.limits)
+        text += fmt::format("      only where {} * index + {} < {} + {}\n", slope,
+                            ir::print(program, left), ir::print(program, right), slack);
       add("for each index", nest.per_index);
     }
     ++number;

@@ -10,13 +10,13 @@ namespace {
 
 class StageTranslator {
  public:
-  StageTranslator(const ir::Program& program, const SlotOf& slot_of, Pipeline& pipeline)
-      : program_(program), slot_of_(slot_of), pipeline_(pipeline) {}
+  StageTranslator(const ir::Program& program, Pipeline& pipeline)
+      : program_(program), pipeline_(pipeline) {}
 
   void add(const ir::Task& task) {
     // Loads outside branches vectorise best.
     for (const Expr* read : elements_read(task)) load(*read);
-    if (task.mask) mask_ = let(*task.mask);
+    if (task.mask) mask_ = mask(*task.mask);
     std::visit([this](const auto& work) { add(work); }, task.work);
     mask_.reset();
   }
@@ -45,11 +45,24 @@ class StageTranslator {
     return code_.back().result.emplace(pipeline_.new_local(type));
   }
 
-  Expr let(Expr value) {
+  Expr in_locals(Expr value) {
     ir::rewrite(value, [&](Expr& part) {
       if (part.op == ir::Op::element) part = find(elements_, part)->second;
     });
+    return value;
+  }
+
+  Expr let(const Expr& source) {
+    const Expr value = in_locals(source);
     return pipeline_.is_local(value) ? value : append(Let{value}, value.type);
+  }
+
+  /// Tasks with one condition get one mask, which can then narrow the loop.
+  Expr mask(const Expr& source) {
+    const Expr condition = in_locals(source);
+    const auto known = find(masks_, condition);
+    return known != masks_.end() ? known->second
+                                 : masks_.emplace_back(condition, let(source)).second;
   }
 
   void load(const Expr& element) {
@@ -115,7 +128,6 @@ class StageTranslator {
   void add(const ir::Append& stored) {
     plan::Append action{stored.array, column(stored.value), {}, stored.adds, stored.replaces};
     if (stored.position) action.positions = column(*stored.position);
-    if (stored.if_few) action.if_few = slot_of_(*stored.if_few);
     stage_.after.push_back(action);
   }
 
@@ -124,22 +136,22 @@ class StageTranslator {
   }
 
   const ir::Program& program_;
-  const SlotOf& slot_of_;
   Pipeline& pipeline_;
   Stage stage_;
   Code code_;
   ByExpr<Expr> elements_;  // The local that holds each one now.
+  ByExpr<Expr> masks_;
   ByExpr<ColumnId> columns_;
   std::optional<Expr> mask_;  // Of the task in hand.
 };
 
 }  // namespace
 
-Pipeline translate(const ir::Program& program, const ir::Sweep& sweep, const SlotOf& slot_of) {
+Pipeline translate(const ir::Program& program, const ir::Sweep& sweep) {
   Pipeline pipeline;
   pipeline.first_local = pipeline.next_local = program.source.variables.size();
   for (const std::span<const ir::Task> tasks : stages_of(sweep)) {
-    StageTranslator stage(program, slot_of, pipeline);
+    StageTranslator stage(program, pipeline);
     for (const ir::Task& task : tasks) stage.add(task);
     pipeline.stages.push_back(std::move(stage).finish());
   }

@@ -44,11 +44,6 @@ bool is_sparse_diagonal(const Builder& builder, const Expr& element, const Space
          });
 }
 
-bool at_own_index(const Builder& builder, const Expr& element, const Space& space) {
-  return builder.program.arrays[array_of(element)].region.axes == space.region.axes &&
-         std::ranges::equal(element.operands, space.indices, is_variable);
-}
-
 }  // namespace
 
 Expr has_border(const Array& array, Border border) {
@@ -147,7 +142,9 @@ Expr lower_element(Builder& builder, Expr element, const Site& site) {
     return computed_read(std::move(element));
   // The runtime checks the box of an unguarded read before the sweep. Under a guard only the kernel
   // knows which indices are really read.
-  if (!site.is_guarded() || at_own_index(builder, element, site.space)) return element;
+  if (!site.is_guarded() ||
+      runs_over_axes(builder.program, element, site.space.indices, site.space.region))
+    return element;
   const Array& array = builder.program.arrays[array_of(element)];
   const Expr checked =
       select(has_border(array, Border::none),

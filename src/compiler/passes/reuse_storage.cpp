@@ -72,6 +72,59 @@ Block overwrite_inputs(const Program& program, Statement& statement, ArraySet sp
   return swaps;
 }
 
+/// Whether each trip stores the same elements of the array before it reads any, and no others. The
+/// rest are then zeros on every trip.
+bool is_filled_alike(EffectAnalysis& analysis, const Statement& loop, ArrayId array) {
+  const Effects changing{.variables = analysis.of(loop).variables};
+  bool is_filled = false;
+  for (const Statement& statement : loop.as<Repeat>()->body) {
+    const Touched<ArrayId> arrays = analysis.of(statement).arrays;
+    if (!arrays.has(array) || statement.as<Declare>() ||
+        (is_filled && !arrays.written.contains(array)))
+      continue;
+    const auto* sweep = statement.as<Sweep>();
+    if (!sweep) return false;
+    for (const Task& task : sweep->tasks) {
+      const Touched<ArrayId> own = analysis.of(task, sweep->region).arrays;
+      if (!own.has(array)) continue;
+      if (own.read.contains(array) || !target_of(task) || task.mask) return false;
+      Effects place{.variables = analysis.of(*target_of(task)).variables};
+      place.variables.read.insert(sweep->region.variable);
+      if (std::exchange(is_filled, true) || conflict(place, changing)) return false;
+    }
+  }
+  return is_filled;
+}
+
+bool can_outlive_trip(const Program& program, const Liveness& liveness, const Statement& loop,
+                      const Statement& declaration) {
+  EffectAnalysis analysis(program);
+  const ArrayId array = declaration.as<Declare>()->array;
+  bool is_swapped = false, renames = false;
+  walk(loop.as<Repeat>()->body, [&](const Statement& inner) {
+    const auto* swap = inner.as<Swap>();
+    is_swapped |= swap && (swap->first == array || swap->second == array);
+    renames |= inner.as<Call>() || inner.as<Alias>() || inner.as<Return>();
+  });
+  if (renames || !program.arrays[array].is_swappable() ||
+      conflict({.variables = analysis.of(declaration).variables},
+               {.variables = analysis.of(loop).variables}))
+    return false;
+  return liveness.after(declaration).contains(array) ? is_filled_alike(analysis, loop, array)
+                                                     : is_swapped;
+}
+
+void move_before_loops(Program& program, const std::function<bool(const Statement&)>& moves) {
+  for_each_block(program, [&](Block& block) {
+    for (Statement& statement : std::exchange(block, {})) {
+      if (auto* loop = statement.as<Repeat>())
+        for (Statement& inner : std::exchange(loop->body, {}))
+          (moves(inner) ? block : loop->body).push_back(std::move(inner));
+      block.push_back(std::move(statement));
+    }
+  });
+}
+
 }  // namespace
 
 void overwrite_dying_arrays(Program& program) {
@@ -95,42 +148,29 @@ void overwrite_dying_arrays(Program& program) {
 }
 
 void keep_spare_arrays(Program& program) {
-  const Liveness liveness(program);
   EffectAnalysis analysis(program);
-  ArraySet spares;
+  std::map<VariableId, int> writers;
   for_each_statement(program, [&](const Statement& statement) {
-    const auto* loop = statement.as<Repeat>();
-    if (!loop) return;
-    const Effects inside = analysis.of(statement);
-    ArraySet swapped;
-    bool renames = false;
-    walk(loop->body, [&](const Statement& inner) {
-      if (const auto* swap = inner.as<Swap>()) swapped.insert({swap->first, swap->second});
-      renames |= inner.as<Call>() || inner.as<Alias>() || inner.as<Return>();
-    });
-    for (const Statement& inner : loop->body) {
-      const auto* declare = inner.as<Declare>();
-      if (declare && !renames && swapped.contains(declare->array) &&
-          program.arrays[declare->array].is_swappable() &&
-          !liveness.after(inner).contains(declare->array) &&
-          !conflict({.variables = analysis.of(inner).variables}, {.variables = inside.variables}))
-        spares.insert(declare->array);
-    }
+    if (!blocks_of(statement).empty()) return;
+    for (VariableId variable : analysis.of(statement).variables.written) ++writers[variable];
   });
-  const auto stays = [&](const Statement& statement) {
-    return !statement.as<Declare>() || !spares.contains(statement.as<Declare>()->array);
-  };
-  for_each_block(program, [&](Block& block) {
-    for (std::size_t i = 0; i < block.size(); ++i) {
-      auto* loop = block[i].as<Repeat>();
-      if (!loop) continue;
-      const auto leaving = std::ranges::stable_partition(loop->body, stays);
-      const Block moved(leaving.begin(), leaving.end());
-      loop->body.erase(leaving.begin(), leaving.end());
-      block.insert(block.begin() + i, moved.begin(), moved.end());
-      i += moved.size();
-      for (const Statement& statement : moved) spares.erase(statement.as<Declare>()->array);
-    }
+  move_before_loops(program, [&](const Statement& statement) {  // Such as a border's value.
+    const auto* scalar = statement.as<Scalar>();
+    const auto* declare = scalar ? std::get_if<tree::Declare>(&scalar->code.node) : nullptr;
+    return declare && declare->value && real_constant(*declare->value) &&
+           writers[declare->variable] == 1;
+  });
+
+  const Liveness liveness(program);
+  ArraySet spares;
+  for_each_statement(program, [&](const Statement& loop) {
+    if (!loop.as<Repeat>()) return;
+    for (const Statement& inner : loop.as<Repeat>()->body)
+      if (inner.as<Declare>() && can_outlive_trip(program, liveness, loop, inner))
+        spares.insert(inner.as<Declare>()->array);
+  });
+  move_before_loops(program, [&](const Statement& statement) {
+    return statement.as<Declare>() && spares.erase(statement.as<Declare>()->array);
   });
 }
 

@@ -63,13 +63,12 @@ scatter::Combiner combining_words(auto combine) {
           }};
 }
 
-/// A box that has all of a tile's `roots`: the planes from the first to the last, or if those are
-/// one, its rows, and so on.
+/// A box that has all of a tile's rising `roots`: the planes from the first to the last, or if
+/// those are one, its rows, and so on.
 Box box_around(const Tile& tile, std::span<const Index> roots) {
   if (roots.empty()) return {.rank = 1};
-  const auto [least, greatest] = std::ranges::minmax(roots);
   Box box = tile.box;
-  std::int64_t first = least, last = greatest;
+  std::int64_t first = roots.front(), last = roots.back();
   for (int d = 0; d < box.rank; ++d) {
     const std::int64_t step = tile.patch.step[d];
     box.high[d] = box.low[d] + last / step + 1;

@@ -1,0 +1,93 @@
+// Index-set splitting, as far as it pays: where one mask covers all that a nest does, and compares
+// the last index with something, each row need be run only between the bounds that this implies.
+//
+//   [i in R, j in R where abs(i - j) <= w]      has the limits   i - j < w + 1   and   j - i < w +
+//   1
+//
+// The mask stays, so a limit need only be true wherever the mask is.
+#include <algorithm>
+
+#include "compiler/ir/affine.h"
+#include "compiler/ir/effects.h"
+#include "compiler/ir/expressions.h"
+#include "compiler/loops/loops.h"
+
+namespace tessel::loops {
+namespace {
+
+using ir::Op;
+
+class Narrower {
+ public:
+  Narrower(const ir::Program& program, int rank, Nest& nest)
+      : index_(program.indices[rank - 1]), nest_(nest) {
+    for (const Instruction& instruction : nest.per_index)
+      if (instruction.result) varying_[instruction.result->id] = instruction.as<Let>();
+  }
+
+  void add(const Expr& condition) {
+    const auto& sides = condition.operands;
+    if (condition.op == Op::variable && varying_.contains(condition.id)) {
+      if (const Let* let = varying_.at(condition.id)) add(let->value);
+    } else if (condition.op == Op::logical_and) {
+      add(sides[0]);
+      add(sides[1]);
+    } else if (is_fixed_in_row(condition) && !ir::uses(condition, {&index_, 1})) {
+      add_less(ir::integer(0), ir::apply(Op::convert, Type::integer(), {condition}), 0);
+    } else if (condition.op == Op::less || condition.op == Op::less_equal) {
+      add_less(sides[0], sides[1], condition.op == Op::less_equal);
+    } else if (condition.op == Op::equal) {
+      add_less(sides[0], sides[1], 1);
+      add_less(sides[1], sides[0], 1);
+    }
+  }
+
+ private:
+  /// But for the index itself. It must also be harmless where the mask would not have reached it.
+  bool is_fixed_in_row(const Expr& expr) const {
+    return !ir::contains(expr, [&](const Expr& part) {
+      return part.op == Op::call || (part.op == Op::variable && varying_.contains(part.id));
+    });
+  }
+
+  /// left < right + slack
+  void add_less(const Expr& left, const Expr& right, std::int64_t slack) {
+    if (left.type != Type::integer() || !is_fixed_in_row(left) || !is_fixed_in_row(right)) return;
+    if (left.op == Op::builtin && left.name == "abs" && ir::uses(left, {&index_, 1})) {
+      add_less(left.operands[0], right, slack);
+      return add_less(ir::apply(Op::negate, left.type, {left.operands[0]}), right, slack);
+    }
+    const auto low = ir::affine_in(left, {&index_, 1}), high = ir::affine_in(right, {&index_, 1});
+    if (low && high && low->factors[0].is_near() && high->factors[0].is_near())
+      nest_.limits.push_back({low->factors[0].constant - high->factors[0].constant,
+                              low->offset.expr(), high->offset.expr(), slack});
+  }
+
+  const ir::VariableId index_;
+  Nest& nest_;
+  std::map<std::uint32_t, const Let*> varying_;  // Locals, and their definitions if they are Lets.
+};
+
+/// The mask of everything in the nest that stores, accumulates or could fail, if they have one.
+std::optional<Expr> common_mask(const ir::Program& program, const Nest& nest) {
+  std::optional<Expr> mask;
+  for (const Instruction& instruction : nest.per_index) {
+    const bool matters = std::ranges::any_of(values_of(instruction), [&](const Expr* value) {
+      const ir::Effects effects = ir::EffectAnalysis(program).of(*value);
+      return effects.can_fail || effects.calls_extern;
+    });
+    if (instruction.result && !matters) continue;
+    if (!instruction.mask || (mask && !ir::same(*mask, *instruction.mask))) return std::nullopt;
+    mask = instruction.mask;
+  }
+  return mask;
+}
+
+}  // namespace
+
+void narrow_rows(const ir::Program& program, const ir::Region& region, Nest& nest) {
+  if (const auto mask = common_mask(program, nest); mask && region.axes.back().unit_stride)
+    Narrower(program, region.rank(), nest).add(*mask);
+}
+
+}  // namespace tessel::loops
