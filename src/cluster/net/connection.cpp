@@ -1,208 +1,203 @@
 #include "cluster/net/connection.h"
 
-#include <deque>
+#include <asio/generic/stream_protocol.hpp>
+#include <asio/io_context.hpp>
+#include <asio/ssl.hpp>
+#include <asio/write.hpp>
 
-#include "base/errors.h"
 #include "base/sockets.h"
-#include "cluster/net/frame_reader.h"
-#include "cluster/net/stream.h"
+#include "cluster/net/frames.h"
+#include "cluster/net/openssl.h"
 
 namespace tessel::net {
 namespace {
 
-// One turn moves at most this much each way, so an output file never holds up a heartbeat for long.
-constexpr std::size_t kTurnBytes = 1 << 20, kTurnReads = 512;
-constexpr std::size_t kWriteBytes = 256 << 10;  // Encrypted at a time; it stays in the cache.
+using Socket = asio::generic::stream_protocol::socket;
+using SecureSocket = asio::ssl::stream<Socket>;
 
-/// The state of a connection. It is shared so that it survives a callback that drops its owner.
-class Link : public std::enable_shared_from_this<Link> {
+/// The state of a connection. Operations that are under way share it, so it survives a callback
+/// that drops its owner.
+template <class Stream>
+class Link : public std::enable_shared_from_this<Link<Stream>> {
  public:
-  Link(Loop& loop, std::unique_ptr<Stream> stream) : loop_(loop), stream_(std::move(stream)) {}
+  explicit Link(auto&... arguments) : stream(arguments...) {}
 
-  void start(Clock::duration patience) {
-    deadline_ = loop_.after(patience, guarded([] { throw WorldError("no answer in time"); }));
-    readable_ = loop_.while_readable(stream_->socket(), guarded([this] { turn(); }));
-    come_back();
-  }
-
-  void fail_soon(const std::string& why) {
-    deadline_ = loop_.after({}, guarded([why] { throw WorldError(why); }));
-  }
-
-  void handle(Connection::Handlers handlers) {
-    handlers_ = std::make_shared<Connection::Handlers>(std::move(handlers));
-  }
-
-  void send(std::string frame) {
-    if (!stream_ || unwritable_) return;
-    queue(frame_header(frame.size()));
-    queue(std::move(frame));
-    if (open_ && !writable_) write();
-    if (handlers_->on_drained && !writable_) come_back();
-  }
-
-  std::size_t queued_bytes() const { return stream_ ? queued_ + stream_->unsent_bytes() : 0; }
-
-  void drop() {
-    readable_ = writable_ = deadline_ = next_turn_ = nullptr;
-    stream_.reset();
-    parts_.clear();
-  }
-
- private:
-  struct Part {
-    std::string bytes;
-    std::size_t passed = 0;
-  };
-
-  /// A WorldError out of `action` closes the connection, unless a handler threw it.
-  Callback guarded(Callback action) {
-    return [this, action] {
-      const auto self = shared_from_this();
-      in_handler_ = false;
-      try {
-        action();
-      } catch (const WorldError& error) {
-        if (in_handler_) throw;
-        drop();
-        tell(&Connection::Handlers::on_close, error.what());
-      }
+  /// The handler for one of Asio's operations: an error closes the connection.
+  auto then(auto next) {
+    return [self = this->shared_from_this(), next](std::error_code error, auto... results) {
+      if (self->dropped_) return;
+      if (!error) return next(results...);
+      const bool ended = error == asio::error::eof || error == asio::ssl::error::stream_truncated;
+      self->close(ended ? "the other end closed the connection" : error.message());
     };
   }
 
-  void tell(auto which, auto&&... arguments) {
-    const auto handlers = handlers_;
-    if (!((*handlers).*which)) return;
-    in_handler_ = true;
-    ((*handlers).*which)(std::forward<decltype(arguments)>(arguments)...);
-    in_handler_ = false;
+  void close_after(Loop& loop, Clock::duration delay, const std::string& why) {
+    deadline_ = loop.after(delay, [this, why] { this->shared_from_this()->close(why); });
   }
 
-  void come_back() {
-    if (!next_turn_) next_turn_ = loop_.after({}, guarded([this] { turn(); }));
+  void open() {
+    deadline_.reset();
+    writable_ = true;
+    write();
+    read();
+    tell(handlers.on_open);
   }
 
-  void queue(std::string bytes) {
-    if (bytes.empty()) return;
-    queued_ += bytes.size();
-    parts_.push_back({std::move(bytes)});
-    undrained_ = true;
+  void send(const std::string& frame) {
+    if (dropped_ || broken_) return;
+    waiting_.append(frame_header(frame.size())).append(frame);
+    write();
   }
 
-  void turn() {
-    next_turn_.reset();
-    if (!open_ && stream_->shake_hands()) {
-      open_ = true;
-      deadline_.reset();
-      tell(&Connection::Handlers::on_open);
-    }
-    if (stream_) write();
-    if (open_) read();
-    if (stream_ && undrained_ && queued_bytes() == 0) {
-      undrained_ = false;
-      tell(&Connection::Handlers::on_drained);
-    }
+  std::size_t queued_bytes() const { return dropped_ ? 0 : waiting_.size() + writing_.size(); }
+
+  void drop() {
+    dropped_ = true;
+    deadline_.reset();
+    std::error_code ignored;
+    stream.lowest_layer().close(ignored);
+  }
+
+  Stream stream;
+  Connection::Handlers handlers;
+
+ private:
+  /// It takes a copy, since the handler may replace itself.
+  static void tell(auto handler, auto&&... arguments) {
+    if (handler) handler(std::forward<decltype(arguments)>(arguments)...);
+  }
+
+  void close(const std::string& why) {
+    drop();
+    tell(handlers.on_close, why);
   }
 
   void read() {
-    for (std::size_t reads = 0, bytes = 0; readable_; ++reads) {
-      if (reads >= kTurnReads || bytes >= kTurnBytes) return come_back();
-      const std::size_t count = stream_->read(reader_.space());
-      if (count == 0) return;
-      bytes += count;
-      if (auto frame = reader_.filled(count)) {
-        tell(&Connection::Handlers::on_frame, std::move(*frame));
-      }
+    const std::span<char> space = reader_.space();
+    stream.async_read_some(asio::buffer(space.data(), space.size()),
+                           then([this](std::size_t count) { take(count); }));
+  }
+
+  void take(std::size_t count) {
+    std::optional<std::string> frame;
+    try {
+      frame = reader_.filled(count);
+    } catch (const WorldError& error) {
+      return close(error.what());
     }
+    read();
+    if (frame) tell(handlers.on_frame, std::move(*frame));
   }
 
   void write() {
-    if (unwritable_) return;
-    try {
-      for (std::size_t bytes = 0; stream_->flush() && open_ && queued_ > 0 && bytes < kTurnBytes;) {
-        bytes += pass_to_stream();
-      }
-      if ((open_ ? queued_bytes() : stream_->unsent_bytes()) == 0) {
-        writable_.reset();
-      } else if (!writable_) {
-        writable_ = loop_.while_writable(stream_->socket(), guarded([this] { turn(); }));
-      }
-    } catch (const WorldError& error) {
+    if (!writable_ || waiting_.empty()) return;
+    writable_ = false;
+    writing_ = std::exchange(waiting_, {});
+    asio::async_write(stream, asio::buffer(writing_),
+                      [self = this->shared_from_this()](std::error_code error, std::size_t) {
+                        if (!self->dropped_) self->written(error);
+                      });
+  }
+
+  void written(std::error_code error) {
+    writing_ = {};
+    if (error) {
       // The peer's last frames may still be unread. Reading them finds the end too.
-      unwritable_ = true;
-      writable_.reset();
-      ::shutdown(stream_->socket(), SHUT_RDWR);
-      if (!open_) fail_soon(error.what());
+      broken_ = true;
+      waiting_ = {};
+      stream.lowest_layer().shutdown(Socket::shutdown_both, error);
+      return;
     }
+    writable_ = true;
+    waiting_.empty() ? tell(handlers.on_drained) : write();
   }
 
-  std::size_t pass_to_stream() {
-    std::size_t passed = 0;
-    while (!parts_.empty() && passed < kWriteBytes) {
-      Part& part = parts_.front();
-      const auto bytes = std::string_view(part.bytes).substr(part.passed, kWriteBytes);
-      stream_->write(bytes);
-      passed += bytes.size();
-      if ((part.passed += bytes.size()) == part.bytes.size()) parts_.pop_front();
-    }
-    queued_ -= passed;
-    return passed;
-  }
-
-  Loop& loop_;
-  std::unique_ptr<Stream> stream_;  // None once closed.
-  std::shared_ptr<Connection::Handlers> handlers_ = std::make_shared<Connection::Handlers>();
   FrameReader reader_;
-  std::deque<Part> parts_;
-  std::size_t queued_ = 0;  // The bytes of `parts_`.
-  bool open_ = false, unwritable_ = false, undrained_ = false, in_handler_ = false;
-  Wait readable_, writable_, deadline_, next_turn_;
+  std::string writing_, waiting_;
+  bool writable_ = false, broken_ = false, dropped_ = false;
+  Wait deadline_;
 };
 
-class LinkOwner final : public Connection {
+template <class Stream>
+class Owner final : public Connection {
  public:
-  explicit LinkOwner(std::shared_ptr<Link> link) : link_(std::move(link)) {}
-  ~LinkOwner() override { link_->drop(); }
+  explicit Owner(std::shared_ptr<Link<Stream>> link) : link_(std::move(link)) {}
+  ~Owner() override { link_->drop(); }
 
-  void handle(Handlers handlers) override { link_->handle(std::move(handlers)); }
-  void send(std::string frame) override { link_->send(std::move(frame)); }
+  void handle(Handlers handlers) override { link_->handlers = std::move(handlers); }
+  void send(const std::string& frame) override { link_->send(frame); }
   std::size_t queued_bytes() const override { return link_->queued_bytes(); }
 
  private:
-  std::shared_ptr<Link> link_;
+  std::shared_ptr<Link<Stream>> link_;
 };
+
+void assign(auto& link, FileDescriptor socket, int family) {
+  std::error_code error;
+  link.stream.lowest_layer().assign({family, 0}, socket.get(), error);
+  if (error) throw WorldError("cannot watch a socket: " + error.message());
+  socket.release();
+}
+
+std::shared_ptr<Link<SecureSocket>> make_secure_link(Loop& loop, const Security& security,
+                                                     Clock::duration patience) {
+  auto link = std::make_shared<Link<SecureSocket>>(loop.context(), security.context());
+  link->close_after(loop, patience, "no answer in time");
+  return link;
+}
+
+void shake_hands(Link<SecureSocket>& link, SecureSocket::handshake_type role) {
+  link.stream.async_handshake(role, link.then([&link] { link.open(); }));
+}
 
 }  // namespace
 
-std::unique_ptr<Connection> make_connection(Loop& loop, std::unique_ptr<Stream> stream,
-                                            Clock::duration patience) {
-  const auto link = std::make_shared<Link>(loop, std::move(stream));
-  link->start(patience);
-  return std::make_unique<LinkOwner>(link);
+Security::Security(const Credentials& credentials)
+    : context_(std::make_shared<asio::ssl::context>(asio::ssl::context::tlsv13)) {
+  SSL_CTX* context = context_->native_handle();
+  require(SSL_CTX_load_verify_file(context, credentials.authority.c_str()) == 1 &&
+              SSL_CTX_use_certificate_file(context, credentials.certificate.c_str(),
+                                           SSL_FILETYPE_PEM) == 1 &&
+              SSL_CTX_use_PrivateKey_file(context, credentials.key.c_str(), SSL_FILETYPE_PEM) == 1,
+          "load the keys in " + credentials.key.parent_path().string());
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
 }
 
 std::unique_ptr<Connection> connect(Loop& loop, const Security& security, const Address& address,
                                     Clock::duration patience) {
+  const auto link = make_secure_link(loop, security, patience);
   try {
     const sockaddr_in peer = socket_address(address);
     FileDescriptor socket = tcp_socket();
     tune_for_control(socket);
-    if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&peer), sizeof peer) != 0 &&
-        errno != EINPROGRESS) {
-      throw_errno("cannot reach " + address.text());
-    }
-    return make_connection(loop, secure_stream(std::move(socket), security, Role::client),
-                           patience);
+    assign(*link, std::move(socket), AF_INET);
+    link->stream.lowest_layer().async_connect(
+        {&peer, sizeof peer},
+        link->then([&link = *link] { shake_hands(link, SecureSocket::client); }));
   } catch (const WorldError& error) {
-    const auto link = std::make_shared<Link>(loop, nullptr);
-    link->fail_soon(error.what());
-    return std::make_unique<LinkOwner>(link);
+    link->close_after(loop, {}, error.what());
   }
+  return std::make_unique<Owner<SecureSocket>>(link);
+}
+
+std::unique_ptr<Connection> answer(Loop& loop, const Security& security, FileDescriptor socket,
+                                   Clock::duration patience) {
+  const auto link = make_secure_link(loop, security, patience);
+  tune_for_control(socket);
+  assign(*link, std::move(socket), AF_INET);
+  shake_hands(*link, SecureSocket::server);
+  return std::make_unique<Owner<SecureSocket>>(link);
 }
 
 std::unique_ptr<Connection> adopt(Loop& loop, FileDescriptor socket) {
-  // There is no handshake to wait for, and a process that was frozen must not find it overdue.
-  return make_connection(loop, std::make_unique<Stream>(std::move(socket)), std::chrono::years(1));
+  const auto link = std::make_shared<Link<Socket>>(loop.context());
+  assign(*link, std::move(socket), AF_UNIX);
+  link->open();
+  return std::make_unique<Owner<Socket>>(link);
 }
 
 }  // namespace tessel::net

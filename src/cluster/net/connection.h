@@ -1,4 +1,4 @@
-// Connections that carry frames: a length of four bytes, least first, and then that many bytes.
+// Connections that carry the frames of frames.h.
 #pragma once
 
 #include <cstddef>
@@ -10,22 +10,21 @@
 #include "cluster/net/keys.h"
 #include "cluster/net/loop.h"
 
-struct ssl_ctx_st;
+namespace asio::ssl {
+class context;
+}
 
 namespace tessel::net {
-
-/// A longer frame ends the connection, so send bulk data in parts.
-inline constexpr std::size_t kMaxFrameBytes = 64 << 20;
 
 /// TLS 1.3 in which each end must show a certificate from the job's authority. Copies are cheap,
 /// and loops on different threads may share one.
 class Security {
  public:
   explicit Security(const Credentials& credentials);
-  ssl_ctx_st* context() const { return context_.get(); }
+  asio::ssl::context& context() const { return *context_; }
 
  private:
-  std::shared_ptr<ssl_ctx_st> context_;
+  std::shared_ptr<asio::ssl::context> context_;
 };
 
 /// Callbacks come only from the loop, never from inside a call to the connection, and never after
@@ -48,13 +47,17 @@ class Connection {
   virtual void handle(Handlers handlers) = 0;
 
   /// Queues a frame. It never blocks or throws, and does nothing once the connection has closed.
-  virtual void send(std::string frame) = 0;
+  virtual void send(const std::string& frame) = 0;
   virtual std::size_t queued_bytes() const = 0;
 };
 
 /// Starts to connect. If the peer has not proved itself within `patience`, the connection closes.
 std::unique_ptr<Connection> connect(Loop& loop, const Security& security, const Address& address,
                                     Clock::duration patience = std::chrono::seconds(10));
+
+/// The other end of that, over a socket that has been accepted. May throw a WorldError.
+std::unique_ptr<Connection> answer(Loop& loop, const Security& security, FileDescriptor socket,
+ Clock::duration patience);
 
 /// Frames without TLS, over one end of a socket pair that is shared with a child process.
 std::unique_ptr<Connection> adopt(Loop& loop, FileDescriptor socket);

@@ -1,6 +1,7 @@
-// The frames of connection.h, for a process that has no loop and may block.
+// A frame is a length of four bytes, least first, and then that many bytes.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,6 +12,29 @@
 #include "base/file.h"
 
 namespace tessel::net {
+
+/// A longer frame ends the connection, so send bulk data in parts.
+inline constexpr std::size_t kMaxFrameBytes = 64 << 20;
+
+/// The four bytes that go before a frame of this length.
+std::string frame_header(std::size_t bytes);
+
+/// Cuts a stream of bytes into frames. Bytes are read straight into the frame that they belong to.
+class FrameReader {
+ public:
+  /// Where the next bytes belong. It is never empty.
+  std::span<char> space();
+  /// `count` bytes were put at the start of `space`. Returns the frame if it is now whole.
+  /// Throws a WorldError if its length is over `kMaxFrameBytes`.
+  std::optional<std::string> filled(std::size_t count);
+
+ private:
+  std::array<char, 4> header_{};
+  std::string frame_;  // Empty while the header is being read.
+  std::size_t have_ = 0;
+};
+
+// The rest is for a process that has no loop, and may block.
 
 /// Two connected local sockets.
 std::pair<FileDescriptor, FileDescriptor> socket_pair();

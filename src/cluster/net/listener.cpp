@@ -2,7 +2,6 @@
 
 #include "base/errors.h"
 #include "base/sockets.h"
-#include "cluster/net/stream.h"
 
 namespace tessel::net {
 namespace {
@@ -27,10 +26,8 @@ void Listener::accept() {
   const bool crowded = socket ? unproved_.size() >= kMostUnproved : errno == EMFILE;
   if (crowded && !unproved_.empty()) unproved_.pop_front();
   if (!socket) return;
-  tune_for_control(socket);
   try {
-    unproved_.push_back(make_connection(
-        loop_, secure_stream(std::move(socket), security_, Role::server), kTimeToProve));
+    unproved_.push_back(answer(loop_, security_, std::move(socket), kTimeToProve));
   } catch (const WorldError&) {
     return;  // Out of descriptors. A peer that matters tries again.
   }

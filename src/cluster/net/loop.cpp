@@ -49,15 +49,6 @@ Wait start_repeating(Source source, Callback callback, Arm arm) {
   return waiter;
 }
 
-// Asio closes what it watches and can watch a descriptor only once, so it gets a copy.
-Wait watch(asio::io_context& context, int fd, asio::posix::descriptor_base::wait_type what,
-           Callback callback) {
-  const int copy = ::fcntl(fd, F_DUPFD_CLOEXEC, 0);
-  if (copy < 0) throw_errno("cannot watch a descriptor");
-  return start_repeating(asio::posix::stream_descriptor(context, copy), std::move(callback),
-                         [what](auto& source, auto handler) { source.async_wait(what, handler); });
-}
-
 }  // namespace
 
 struct Loop::State {
@@ -100,12 +91,15 @@ Wait Loop::on_signal(int number, Callback callback) {
                          [](auto& signals, auto handler) { signals->async_wait(handler); });
 }
 
+// Asio closes what it watches, so it gets a copy.
 Wait Loop::while_readable(int fd, Callback callback) {
-  return watch(state_->context, fd, asio::posix::descriptor_base::wait_read, std::move(callback));
+  const int copy = ::fcntl(fd, F_DUPFD_CLOEXEC, 0);
+  if (copy < 0) throw_errno("cannot watch a descriptor");
+  return start_repeating(
+      asio::posix::stream_descriptor(state_->context, copy), std::move(callback),
+      [](auto& source, auto handler) { source.async_wait(source.wait_read, handler); });
 }
 
-Wait Loop::while_writable(int fd, Callback callback) {
-  return watch(state_->context, fd, asio::posix::descriptor_base::wait_write, std::move(callback));
-}
+asio::io_context& Loop::context() { return state_->context; }
 
 }  // namespace tessel::net

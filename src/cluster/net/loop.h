@@ -1,9 +1,13 @@
-// An event loop. Asio does the work, and is compiled only in loop.cpp.
+// An event loop. Asio does the work, and is compiled only here and in connection.cpp.
 #pragma once
 
 #include <chrono>
 #include <functional>
 #include <memory>
+
+namespace asio {
+class io_context;
+}
 
 namespace tessel::net {
 
@@ -34,7 +38,8 @@ class Loop {
   /// For as long as `fd` has something to read, or is at its end. The caller still owns `fd`,
   /// but it no longer blocks.
   [[nodiscard]] Wait while_readable(int fd, Callback callback);
-  [[nodiscard]] Wait while_writable(int fd, Callback callback);
+
+  asio::io_context& context();
 
  private:
   struct State;

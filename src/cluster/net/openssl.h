@@ -17,15 +17,11 @@ struct Releaser {
 template <class Object, auto release>
 using Owned = std::unique_ptr<Object, Releaser<release>>;
 
-/// Why the last call on this thread failed, or `otherwise` if OpenSSL does not say.
-inline std::string openssl_reason(const char* otherwise) {
+inline void require(bool succeeded, const std::string& what) {
+  if (succeeded) return;
   const char* reason = ERR_reason_error_string(ERR_peek_last_error());
   ERR_clear_error();
-  return reason ? reason : otherwise;
-}
-
-inline void require(bool succeeded, const std::string& what) {
-  if (!succeeded) throw WorldError("cannot " + what + ": " + openssl_reason("OpenSSL failed"));
+  throw WorldError("cannot " + what + ": " + (reason ? reason : "OpenSSL failed"));
 }
 
 }  // namespace tessel::net

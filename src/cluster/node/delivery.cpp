@@ -28,7 +28,7 @@ void send_part(net::Connection& connection, const FileDescriptor& file, std::int
   if (part.empty()) return;
   file.read_at(sent, std::as_writable_bytes(std::span(part)));
   sent += part.size();
-  connection.send(std::move(part));
+  connection.send(part);
 }
 
 /// One exchange with the submitter.
