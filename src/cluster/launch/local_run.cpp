@@ -1,33 +1,64 @@
 #include "cluster/launch/local_run.h"
 
-#include <fmt/format.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/encoding.h"
 #include "base/overloaded.h"
-#include "base/process.h"
 #include "cluster/launch/display.h"
-#include "cluster/launch/local_worker.h"
 #include "cluster/launch/scribe.h"
-#include "cluster/net/connection.h"
 #include "cluster/node/spawning/cores.h"
-#include "cluster/node/spawning/zygote.h"
-#include "cluster/protocol/timing.h"
+#include "cluster/node/spawning/supervisor.h"
+#include "comm/transport/shared_memory.h"
+#include "runtime/run.h"
 
 namespace tessel::launch {
 namespace {
 
 using namespace std::chrono_literals;
-using Kind = node::WorkerEnd::Kind;
+namespace says = node::says;
+
+/// One machine cannot save anything, so its workers' host only passes reports on.
+class LocalHost final : public job::Host {
+ public:
+  LocalHost(int rank, int channel, job::Caller* caller)
+      : rank_(rank), channel_(channel), caller_(caller) {}
+
+  std::optional<std::vector<job::SavedImage>> restore() override { return std::nullopt; }
+  bool saves() const override { return false; }
+  void running(std::int64_t) override {}
+  job::Caller* caller() override { return caller_; }
+
+  void print(std::int64_t number, const std::string& line) override {
+    caller_ ? caller_->print(line) : node::tell(channel_, says::Line{number, line});
+  }
+
+  void end_iteration(std::int64_t iteration, const std::function<job::Snapshot()>&,
+                     const std::function<void()>&) override {
+    if (rank_ != 0) return;
+    const auto now = std::chrono::steady_clock::now();
+    if (now < next_report_) return;
+    next_report_ = now + 200ms;
+    node::tell(channel_, says::Reached{iteration});
+  }
+
+  void finished(const job::Summary& summary) override {
+    node::tell(channel_, says::Finished{encoding::encode(summary)});
+  }
+
+ private:
+  int rank_, channel_;
+  job::Caller* caller_;
+  std::chrono::steady_clock::time_point next_report_;
+};
 
 bool is_ignored(int signal) {
   struct sigaction action;
   return ::sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
 }
 
-/// Watches the workers from their start to their end.
 class LocalRun {
  public:
   LocalRun(const Request& request, Scribe& scribe, Display& display)
@@ -36,10 +67,7 @@ class LocalRun {
         scribe_(scribe),
         display_(display),
         memory_(transport::SharedMemory::create(job_.processes, job_.processes * job_.threads)),
-        zygote_([this](node::WorkerStart start) {
-          const auto caller = caller_.pid ? caller_.connect(std::move(start.shared)) : nullptr;
-          run_local_worker(job_, memory_, start.index, start.channel.get(), caller.get());
-        }) {
+        zygote_([this](node::WorkerStart start) { run_worker(std::move(start)); }) {
     for (const int number : {SIGINT, SIGTERM, SIGUSR1}) {
       waits_.push_back(loop_.on_signal(number, [this] { stop(); }));
     }
@@ -56,43 +84,34 @@ class LocalRun {
   }
 
   Ending run() {
-    start_workers();
+    cores_ = node::claim_cores({.workers = job_.processes, .threads = job_.threads});
+    workers_.emplace(
+        loop_, zygote_,
+        node::Zygote::Batch{
+            .count = job_.processes, .shared = caller_.descriptors, .cores = cores_.cores},
+        0,
+        node::Supervisor::Handlers{.on_message = [this](int, auto message) { hear(message); },
+                                   .on_gone = [this] { loop_.stop(); }});
+    scribe_.workers(workers_->pids());
     tell({.kind = protocol::Event::Kind::started, .processes = job_.processes, .machines = 1});
     loop_.run();
-    if (summary_) return {.summary = *summary_};
     TESSEL_CHECK(ending_, "the workers ended without finishing the job");
-    if (!failure_.empty())
+    if (ending_->status != ExitStatus::done && !failure_.empty())
       tell({protocol::Event::Kind::failed, scribe_.state().iteration, failure_});
     return *ending_;
   }
 
  private:
-  void start_workers() {
-    cores_ = node::claim_cores({.workers = job_.processes, .threads = job_.threads});
-    std::vector<node::Worker> workers = zygote_.start(
-        loop_, {.count = job_.processes, .shared = caller_.descriptors, .cores = cores_.cores},
-        [this](const node::WorkerEnd& end) { on_end(end); });
-    for (const node::Worker& worker : workers) pids_.push_back(worker.pid);
-    scribe_.workers(pids_);
-    seconds_stopped_.resize(pids_.size());
-    waits_.push_back(loop_.every(1s, [this] { watch_for_frozen(); }));
-    first_ = net::adopt(loop_, std::move(workers[0].channel));
-    first_->handle({.on_frame = [this](const std::string& frame) { on_report(frame); },
-                    .on_close =
-                        [this](const std::string&) {
-                          first_.reset();
-                          end_if_over();
-                        }});
-  }
-
-  /// Ctrl-Z and a scheduler stop this process too, so that time is not counted.
-  void watch_for_frozen() {
-    for (int index = 0; index < job_.processes && !ending_; ++index) {
-      int& seconds = seconds_stopped_[index];
-      seconds = is_stopped(pids_[index]) ? seconds + 1 : 0;
-      if (seconds * protocol::ticks::second <= protocol::ticks::silence) continue;
-      fail({index, pids_[index], Kind::killed, "is frozen"});
-      kill();
+  /// In the worker's own process.
+  void run_worker(node::WorkerStart start) const {
+    const auto caller = caller_.pid ? caller_.connect(std::move(start.shared)) : nullptr;
+    transport::Endpoint endpoint(memory_, transport::Placement::even(job_.processes), start.index);
+    LocalHost host(start.index, start.channel.get(), caller.get());
+    try {
+      runtime::run(job_, endpoint, host);
+    } catch (const UserError&) {
+      if (start.index != 0) std::this_thread::sleep_for(node::kTimeForRankZero);
+      throw;
     }
   }
 
@@ -102,70 +121,46 @@ class LocalRun {
     display_.event(event);
   }
 
-  void on_report(const std::string& frame) {
+  void hear(const node::WorkerMessage& message) {
     match(
-        encoding::decode<LocalReport>(frame).value(),
-        [&](const std::string& line) {
-          scribe_.lines({line});
-          display_.print(line + "\n");
+        message,
+        [&](const says::Line& line) {
+          scribe_.lines({line.text});
+          display_.print(line.text + "\n");
         },
-        [&](std::int64_t iteration) {
-          scribe_.progress(iteration, 0);
-          display_.progress(iteration, 0);
+        [&](const says::Reached& reached) {
+          scribe_.progress(reached.iteration, 0);
+          display_.progress(reached.iteration, 0);
         },
-        [&](const job::Summary& summary) {
-          summary_ = summary;
-          kill_after(2s);
-        });
+        [&](const says::Finished& finished) {
+          ending_ = {.summary = encoding::decode<job::Summary>(finished.summary).value()};
+          waits_.push_back(loop_.after(2s, [this] { workers_->kill(); }));
+        },
+        [&](const says::Failed& failed) { fail(failed); }, [](const auto&) {});
   }
 
-  void on_end(const node::WorkerEnd& end) {
-    ++ended_;
-    if (end.kind != Kind::done && !ending_) fail(end);
-    // Rank 0 may be a little behind, with lines still to print before it meets the same mistake.
-    if (ending_ && (end.kind != Kind::mistake || end.index == 0)) return kill();
-    end_if_over();
-  }
-
-  void fail(const node::WorkerEnd& end) {
-    if (end.kind == Kind::mistake) {
-      ending_ = {ExitStatus::mistake, end.message};
-      return kill_after(1500ms);
+  void fail(const says::Failed& failed) {
+    using Kind = protocol::Fault::Kind;
+    if (failed.kind == Kind::mistake) return end({ExitStatus::mistake, failed.text});
+    failure_ = failed.text;
+    if (failed.kind == Kind::bug) {
+      return end({ExitStatus::bug,
+                  failure_ + "\nThis is a bug in Tessel, or in an `extern fn` of the program."});
     }
-    failure_ = fmt::format("worker {} (process {}){} {}", end.index, end.pid,
-                           end.kind == Kind::killed ? "" : " failed:", end.message);
-    if (end.kind == Kind::bug) {
-      ending_ = {ExitStatus::bug,
-                 failure_ + "\nThis is a bug in Tessel, or in an `extern fn` of the program."};
-    } else {
-      ending_ = {
-          ExitStatus::try_later,
-          failure_ + (caller_.pid
-                          ? "\nA resident job is not saved, so start another."
-                          : "\nNothing was saved, so the same command starts from the beginning.")};
-    }
+    end({ExitStatus::try_later,
+         failure_ + (caller_.pid
+                         ? "\nA resident job is not saved, so start another."
+                         : "\nNothing was saved, so the same command starts from the beginning.")});
   }
 
   void stop() {
-    if (!ending_) {
-      ending_ = {ExitStatus::try_later,
-                 "stopped; nothing was saved, so the same command starts from the beginning", true};
-    }
-    kill();
+    end({ExitStatus::try_later,
+         "stopped; nothing was saved, so the same command starts from the beginning", true});
   }
 
-  void kill_after(net::Clock::duration delay) {
-    waits_.push_back(loop_.after(delay, [this] { kill(); }));
-  }
-
-  void kill() {
-    zygote_.kill_workers();
-    ended_ = job_.processes;
-    end_if_over();
-  }
-
-  void end_if_over() {
-    if (ended_ == job_.processes && !first_) loop_.stop();
+  void end(Ending ending) {
+    if (!ending_) ending_ = std::move(ending);
+    workers_->kill();
   }
 
   const job::Job& job_;
@@ -176,12 +171,8 @@ class LocalRun {
   node::CoreClaim cores_;
   net::Loop loop_;
   node::Zygote zygote_;
-  std::unique_ptr<net::Connection> first_;  // To rank 0, until all that it sent has been read.
+  std::optional<node::Supervisor> workers_;
   std::vector<net::Wait> waits_;
-
-  std::vector<int> pids_, seconds_stopped_;  // By rank.
-  int ended_ = 0;
-  std::optional<job::Summary> summary_;
   std::optional<Ending> ending_;
   std::string failure_;
 };

@@ -91,21 +91,14 @@ void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::B
 
   auto memory =
       transport::SharedMemory::create(count, (simulated ? job.processes : count) * job.threads);
-  std::vector<Worker> workers = zygote_.start(loop_,
-                                              {.count = count,
-                                               .order = encode(order_for(from, begin)),
-                                               .shared = {board.descriptor(), memory.descriptor()},
-                                               .cores = shift_->cores.cores},
-                                              [this](const WorkerEnd& end) { ended(end); });
-  for (int index = 0; index < count; ++index) {
-    auto channel = net::adopt(loop_, std::move(workers[index].channel));
-    channel->handle(
-        {.on_frame = [this,
-                      index](std::string frame) { hear(index, decode_worker_message(frame)); },
-         .on_close = [](const std::string&) {}});
-    shift_->gauges.add_worker(workers[index].pid);
-    shift_->children.push_back({workers[index].pid, std::move(channel)});
-  }
+  shift_->workers = std::make_unique<Supervisor>(
+      loop_, zygote_,
+      Zygote::Batch{.count = count,
+                    .order = encoding::encode(order_for(from, begin)),
+                    .shared = {board.descriptor(), memory.descriptor()},
+                    .cores = shift_->cores.cores},
+      rank_of(0), Supervisor::Handlers{std::bind_front(&Crew::hear, this)});
+  for (int pid : shift_->workers->pids()) shift_->gauges.add_worker(pid);
 }
 
 void Crew::hear(int index, WorkerMessage message) {
@@ -113,19 +106,19 @@ void Crew::hear(int index, WorkerMessage message) {
       message,
       [&](says::Listening& listening) {
         auto& all = shift_->listening;
-        all.push_back({rank_of(index), shift_->children[index].pid, std::move(listening.address)});
-        if (all.size() == shift_->children.size()) member_->workers_listening(std::move(all));
+        all.push_back({rank_of(index), shift_->workers->pids()[index], std::move(listening.address)});
+        if (std::ssize(all) == count()) member_->workers_listening(std::move(all));
       },
       [&](says::Seeking& seeking) { member_->locate(seeking.rank); },
       [&](says::Running&) {
-        if (++shift_->running == shift_->children.size()) member_->workers_running();
+        if (++shift_->running == count()) member_->workers_running();
       },
       [&](says::Line& line) { take_line(std::move(line)); },
       [&](says::Finished& finished) {
         flush_lines();
         member_->finished(std::move(finished.summary));
       },
-      [&](says::Failed& failed) { fail(failed.kind, std::move(failed.text)); });
+      [&](says::Failed& failed) { fail(failed.kind, std::move(failed.text)); }, [](says::Reached&) {});
 }
 
 void Crew::release(const protocol::Gate& gate) {
@@ -157,30 +150,12 @@ void Crew::forget_lines(std::int64_t logged) {
   if (shift_->board) shift_->board->post_logged_lines(logged);
 }
 
-void Crew::close() {
-  zygote_.kill_workers();
-  shift_.reset();
-}
-
 void Crew::disband(const protocol::JobTerms& job) {
   close();
   zygote_.wait_until_gone();
   if (const auto decoded = encoding::decode<job::Job>(job.payload)) {
     remove_drafts(*decoded, draft_mark_);
   }
-}
-
-void Crew::ended(const WorkerEnd& end) {
-  using End = WorkerEnd::Kind;
-  if (end.kind == End::mistake) return fail(Kind::mistake, end.message);
-  Kind kind = end.kind == End::killed    ? Kind::killed
-              : end.kind == End::trouble ? Kind::trouble
-                                         : Kind::bug;
-  fail(kind, fmt::format("worker {} (process {}){} {}", rank_of(end.index), end.pid,
-                         kind == Kind::killed    ? ""
-                         : kind == Kind::trouble ? " failed:"
-                                                 : " crashed:",
-                         end.message));
 }
 
 void Crew::fail(Kind kind, std::string text) {
@@ -193,15 +168,6 @@ void Crew::tick() {
   flush_lines();
   shift_->gauges.tick(shift_->board && shift_->job.saves &&
                       shift_->board->gate().holds(iteration()));
-  for (int index = 0; index < std::ssize(shift_->children); ++index) {
-    Child& child = shift_->children[index];
-    std::int64_t heartbeats = shift_->board->vitals(index).heartbeats;
-    child.silence =
-        std::exchange(child.heartbeats, heartbeats) == heartbeats ? child.silence + 1 : 0;
-    if (child.silence < protocol::ticks::silence) continue;
-    return fail(Kind::killed,
-                fmt::format("worker {} (process {}) is frozen", rank_of(index), child.pid));
-  }
   watch_disk();
 }
 
@@ -230,7 +196,7 @@ void Crew::watch_disk() {
 
 std::int64_t Crew::iteration() {
   std::optional<std::int64_t> least;
-  for (int index = 0; index < std::ssize(shift_->children); ++index) {
+  for (int index = 0; index < count(); ++index) {
     std::int64_t reached = shift_->board->vitals(index).iteration;
     least = std::min(least.value_or(reached), reached);
   }
@@ -240,7 +206,7 @@ std::int64_t Crew::iteration() {
 bool Crew::was_idle() {
   const Activity& activity = *setting_.activity;
   bool idle = std::exchange(operations_at_pulse_, activity.ended) == activity.begun;
-  for (int index = 0; index < std::ssize(shift_->children); ++index) {
+  for (int index = 0; index < count(); ++index) {
     idle = idle && shift_->board->vitals(index).is_waiting();
   }
   return idle;
@@ -248,7 +214,7 @@ bool Crew::was_idle() {
 
 std::vector<int> Crew::awaited_ranks() {
   std::vector<int> ranks;
-  for (int index = 0; index < std::ssize(shift_->children); ++index) {
+  for (int index = 0; index < count(); ++index) {
     const Board::Vitals& vitals = shift_->board->vitals(index);
     if (int rank = vitals.awaited_rank; rank >= 0 && vitals.is_waiting()) ranks.push_back(rank);
   }

@@ -2,14 +2,12 @@
 
 #include <optional>
 
-#include "cluster/net/connection.h"
 #include "cluster/node/copier.h"
 #include "cluster/node/gauges.h"
 #include "cluster/node/node.h"
 #include "cluster/node/spawning/cores.h"
-#include "cluster/node/spawning/zygote.h"
+#include "cluster/node/spawning/supervisor.h"
 #include "cluster/node/workers/board.h"
-#include "cluster/node/workers/worker_messages.h"
 #include "cluster/protocol/member.h"
 
 namespace tessel::node {
@@ -27,7 +25,6 @@ class Crew final : public protocol::Crew {
 
   Crew(net::Loop& loop, Zygote& zygote, Setting setting)
       : loop_(loop), zygote_(zygote), setting_(std::move(setting)) {}
-  ~Crew() override { close(); }
 
   void report_to(protocol::Member& member) { member_ = &member; }
   /// To be called every `protocol::kTickLength`.
@@ -46,19 +43,13 @@ class Crew final : public protocol::Crew {
   void release(const protocol::Gate& gate) override;
   std::int64_t hold() override;
   void forget_lines(std::int64_t logged) override;
-  void close() override;
+  void close() override { shift_.reset(); }
   std::int64_t iteration() override;
   bool was_idle() override;
   std::vector<int> awaited_ranks() override;
   std::optional<protocol::Health> health() override { return shift_->gauges.health(); }
 
  private:
-  struct Child {
-    pid_t pid = 0;
-    std::unique_ptr<net::Connection> channel;
-    std::int64_t heartbeats = 0;
-    int silence = 0;
-  };
   /// All that lasts for one epoch.
   struct Shift {
     const protocol::Roster& roster;
@@ -68,9 +59,9 @@ class Crew final : public protocol::Crew {
     CoreClaim cores;
     std::unique_ptr<Copier> copier;
     std::shared_ptr<Board> board;
-    std::vector<Child> children;
+    std::unique_ptr<Supervisor> workers;
     std::vector<protocol::WorkerContact> listening;
-    std::size_t running = 0;
+    int running = 0;
     protocol::Lines lines;
     net::Wait start_failure;
   };
@@ -80,10 +71,10 @@ class Crew final : public protocol::Crew {
   void hear(int index, WorkerMessage message);
   void take_line(says::Line line);
   void flush_lines();
-  void ended(const WorkerEnd& end);
   void fail(protocol::Fault::Kind kind, std::string text);
   void watch_disk();
   collectives::Run ranks() const { return shift_->roster.ranks_of(shift_->seat); }
+  int count() const { return shift_->workers ? ranks().size() : 0; }  // Of workers that run.
   int rank_of(int index) const { return ranks().begin + index; }
 
   net::Loop& loop_;

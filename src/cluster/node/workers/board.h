@@ -27,7 +27,7 @@ class Board {
  public:
   /// Written by one worker, and read by the node.
   struct alignas(64) Vitals {
-    std::atomic<std::int64_t> iteration, heartbeats;
+    std::atomic<std::int64_t> iteration;
     std::atomic<std::int64_t> last_waiting_ns;  // When it last found itself in a long wait.
     std::atomic<int> awaited_rank;
     std::atomic<std::uint64_t> parcel_bytes;  // Of the encoded `Staged`, until that is taken.

@@ -1,6 +1,5 @@
 #include "cluster/node/workers/worker.h"
 
-#include <csignal>
 #include <thread>
 
 #include "base/encoding.h"
@@ -12,17 +11,6 @@ namespace tessel::node {
 namespace {
 
 using namespace std::chrono_literals;
-
-/// A thread of its own beats, so that a long kernel is not taken for a frozen process.
-void start_heartbeat(Board::Vitals& vitals) {
-  sigset_t all, before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  std::thread([&vitals] {
-    for (;; std::this_thread::sleep_for(500ms)) ++vitals.heartbeats;
-  }).detach();
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-}
 
 transport::Placement placement_of(const WorkerOrder& order) {
   std::vector<int> workers_on;
@@ -49,14 +37,12 @@ void linger(transport::Endpoint& endpoint, Board::Vitals& vitals,
 }  // namespace
 
 void run_worker(WorkerStart start) {
-  WorkerOrder order = decode_order(std::exchange(start.order, {}));
+  WorkerOrder order = encoding::decode<WorkerOrder>(std::exchange(start.order, {})).value();
   const auto job = encoding::decode<job::Job>(std::exchange(order.job, {})).value();
   files::Temporary::mark_all(order.draft_mark);
   const int rank = order.first_rank + start.index;
-  // The heartbeat uses it until the process ends.
-  Board& board = *new Board(std::move(start.shared[0]), order.workers, job.processes);
+  Board board(std::move(start.shared[0]), order.workers, job.processes);
   Board::Vitals& vitals = board.vitals(start.index);
-  start_heartbeat(vitals);
 
   auto memory = transport::SharedMemory::adopt(start.shared[1].release());
   auto note_wait = [&vitals](double seconds, int awaited) {
@@ -78,8 +64,7 @@ void run_worker(WorkerStart start) {
   } catch (const checkpoint::Damaged& error) {
     host.tell(says::Failed{protocol::Fault::Kind::unreadable, error.what()});
   } catch (const UserError& error) {
-    // Rank 0 may be a little behind, with lines still to print before it meets the same mistake.
-    if (rank != 0) linger(endpoint, vitals, 1500ms);
+    if (rank != 0) linger(endpoint, vitals, kTimeForRankZero);
     host.tell(says::Failed{protocol::Fault::Kind::mistake, error.what()});
   } catch (const WorldError& error) {
     if (const auto* lost = dynamic_cast<const transport::LostContact*>(&error)) {

@@ -7,7 +7,6 @@
 #include "base/encoding.h"
 #include "cluster/checkpoint/archive.h"
 #include "cluster/checkpoint/bulk.h"
-#include "cluster/net/frames.h"
 #include "cluster/node/job_directory.h"
 
 namespace tessel::node {
@@ -29,10 +28,6 @@ WorkerHost::WorkerHost(const job::Job& job, const WorkerOrder& order, int index,
       channel_(channel),
       stager_(board.descriptor(), Board::staging_offset(index)),
       staged_(order.from.iteration) {}
-
-void WorkerHost::tell(const WorkerMessage& message) const {
-  net::write_frame(channel_, encode(message));
-}
 
 std::string WorkerHost::address_of(int rank) {
   std::optional<std::string> address = board_.address_of(rank);

@@ -18,7 +18,7 @@ class WorkerHost final : public job::Host {
 
   /// Reads this worker's tiles, if the job resumes, and has them saved again meanwhile.
   void load_checkpoint();
-  void tell(const WorkerMessage& message) const;
+  void tell(const WorkerMessage& message) const { node::tell(channel_, message); }
   /// Waits for the node to find it out, if it must.
   std::string address_of(int rank);
 

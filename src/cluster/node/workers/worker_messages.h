@@ -1,6 +1,7 @@
 // What a node and its workers tell one another, besides what is on their board.
 #pragma once
 
+#include <chrono>
 #include <variant>
 
 #include "base/address.h"
@@ -43,6 +44,11 @@ struct Seeking {
 struct Running {
   TESSEL_NO_FIELDS
 };
+/// Only where there is no board.
+struct Reached {
+  std::int64_t iteration = 0;
+  TESSEL_FIELDS(iteration)
+};
 struct Line {
   std::int64_t number = 0;
   std::string text;
@@ -60,13 +66,14 @@ struct Failed {
 
 }  // namespace says
 
-using WorkerMessage = std::variant<says::Listening, says::Seeking, says::Running, says::Line,
+using WorkerMessage = std::variant<says::Listening, says::Seeking, says::Running, says::Reached, says::Line,
                                    says::Finished, says::Failed>;
 
-std::string encode(const WorkerOrder& order);
-std::string encode(const WorkerMessage& message);
-/// Both ends are the same program, so bytes that make no sense are a bug.
-WorkerOrder decode_order(std::string_view bytes);
-WorkerMessage decode_worker_message(std::string_view bytes);
+/// For a worker, to its supervisor.
+void tell(int channel, const WorkerMessage& message);
+
+/// Other ranks wait so long before they report the program's error. Rank 0 may be a little behind,
+/// with lines still to print before it meets the same one.
+inline constexpr std::chrono::milliseconds kTimeForRankZero{1500};
 
 }  // namespace tessel::node

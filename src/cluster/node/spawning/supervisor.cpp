@@ -1,0 +1,88 @@
+#include "cluster/node/spawning/supervisor.h"
+
+#include <fmt/format.h>
+
+#include "base/encoding.h"
+#include "base/process.h"
+#include "cluster/protocol/timing.h"
+
+namespace tessel::node {
+namespace {
+
+says::Failed failure_of(const WorkerEnd& end, int rank) {
+  using Fault = protocol::Fault::Kind;
+  const auto describe = [&](const char* verb) {
+    return fmt::format("worker {} (process {}){} {}", rank, end.pid, verb, end.message);
+  };
+  switch (end.kind) {
+    case WorkerEnd::Kind::mistake:
+      return {Fault::mistake, end.message};
+    case WorkerEnd::Kind::killed:
+      return {Fault::killed, describe("")};
+    case WorkerEnd::Kind::trouble:
+      return {Fault::trouble, describe(" failed:")};
+    default:
+      return {Fault::bug, describe(" crashed:")};
+  }
+}
+
+}  // namespace
+
+Supervisor::Supervisor(net::Loop& loop, Zygote& zygote, const Zygote::Batch& batch, int first_rank,
+                       Handlers handlers)
+    : zygote_(zygote),
+      first_rank_(first_rank),
+      handlers_(std::move(handlers)),
+      seconds_stopped_(batch.count),
+      living_(batch.count),
+      watch_(loop.every(std::chrono::seconds(1), [this] { watch_for_frozen(); })) {
+  try {
+    for (Worker& worker : zygote.start(loop, batch, [this](auto& end) { ended(end); })) {
+      const int index = std::ssize(pids_);
+      pids_.push_back(worker.pid);
+      channels_.push_back(net::adopt(loop, std::move(worker.channel)));
+      channels_.back()->handle(
+          {.on_frame =
+               [index, hear = handlers_.on_message](const std::string& frame) {
+                 hear(index, encoding::decode<WorkerMessage>(frame).value());
+               },
+           .on_close =
+               [this, index](const std::string&) {
+                 channels_[index].reset();
+                 if (index == 0) tell_if_gone();
+               }});
+    }
+  } catch (const WorldError&) {
+    zygote.kill_workers();
+    throw;
+  }
+}
+
+void Supervisor::ended(const WorkerEnd& end) {
+  --living_;
+  if (end.kind == WorkerEnd::Kind::done) return tell_if_gone();
+  Handlers{handlers_}.on_message(end.index, failure_of(end, first_rank_ + end.index));
+}
+
+/// Ctrl-Z and a scheduler stop this process too, so that time is not counted.
+void Supervisor::watch_for_frozen() {
+  for (int index = 0; index < std::ssize(pids_); ++index) {
+    int& seconds = seconds_stopped_[index];
+    seconds = is_stopped(pids_[index]) ? seconds + 1 : 0;
+    if (seconds * protocol::ticks::second > protocol::ticks::silence)
+      return ended({index, pids_[index], WorkerEnd::Kind::killed, "is frozen"});
+  }
+}
+
+void Supervisor::kill() {
+  zygote_.kill_workers();
+  watch_.reset();
+  living_ = 0;
+  tell_if_gone();
+}
+
+void Supervisor::tell_if_gone() {
+  if (living_ == 0 && !channels_[0]) Handlers{handlers_}.on_gone();
+}
+
+}  // namespace tessel::node

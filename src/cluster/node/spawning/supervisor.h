@@ -1,0 +1,44 @@
+#pragma once
+
+#include "cluster/net/connection.h"
+#include "cluster/node/spawning/zygote.h"
+#include "cluster/node/workers/worker_messages.h"
+
+namespace tessel::node {
+
+/// Starts one machine's workers and watches them until they end, for a node and for a run on one
+/// machine alike. A worker that crashes, is killed or freezes is reported as if it had said `Failed`.
+class Supervisor {
+ public:
+  /// Either may destroy the supervisor.
+  struct Handlers {
+    /// `index` counts the workers of this machine.
+    std::function<void(int index, WorkerMessage)> on_message;
+    /// All have ended or been killed, and all that the first one said has been passed on.
+    net::Callback on_gone = [] {};
+  };
+
+  /// Throws a WorldError if they cannot all be started.
+  Supervisor(net::Loop& loop, Zygote& zygote, const Zygote::Batch& batch, int first_rank,
+             Handlers handlers);
+  ~Supervisor() { zygote_.kill_workers(); }
+
+  const std::vector<int>& pids() const { return pids_; }
+  /// No end is reported after this.
+  void kill();
+
+ private:
+  void ended(const WorkerEnd& end);
+  void watch_for_frozen();
+  void tell_if_gone();
+
+  Zygote& zygote_;
+  int first_rank_;
+  Handlers handlers_;
+  std::vector<int> pids_, seconds_stopped_;
+  std::vector<std::unique_ptr<net::Connection>> channels_;  // Null once closed.
+  int living_;
+  net::Wait watch_;
+};
+
+}  // namespace tessel::node
