@@ -6,9 +6,24 @@
 #include "cluster/launch/request.h"
 #include "cluster/protocol/reports.h"
 
+namespace tessel::protocol {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(JobState, {{JobState::starting, "starting"},
+                                        {JobState::waiting, "waiting"},
+                                        {JobState::running, "running"},
+                                        {JobState::recovering, "recovering"},
+                                        {JobState::paused, "paused"},
+                                        {JobState::ending, "ending"},
+                                        {JobState::finished, "finished"},
+                                        {JobState::stopped, "stopped"},
+                                        {JobState::failed, "failed"}})
+
+}  // namespace tessel::protocol
+
 namespace tessel::launch {
 
 using Json = nlohmann::ordered_json;
+using protocol::JobState;
 
 Json to_event(const protocol::Event& event, int tiles);
 Json notice_event(const std::string& text);

@@ -7,36 +7,20 @@
 
 #include <csignal>
 
+#include "base/encoding.h"
+#include "cluster/launch/client.h"
 #include "cluster/launch/fleet.h"
+#include "cluster/launch/inquiry.h"
 #include "cluster/launch/reception.h"
 #include "cluster/launch/scribe.h"
 #include "cluster/launch/status.h"
 #include "cluster/net/background.h"
 #include "cluster/net/frames.h"
-#include "cluster/node/client.h"
-#include "cluster/node/job_directory.h"
 
 namespace tessel::launch {
 namespace {
 
 using namespace std::chrono_literals;
-
-node::Submission submission_of(const Request& request, const job::Submitter& submitter) {
-  job::Job job = request.job;
-  job.submitter = submitter;
-  job.name = node::JobDirectory(request.job_directory).job_name();
-  job.inputs = Ledger(request.job_directory).inputs().read();
-  return {.job = job,
-          .machines = request.machines.count,
-          .spares = request.machines.spares,
-          .checkpoints = request.saves(),
-          .pause_limit = request.pause_limit,
-          .archive = request.archive,
-          .archive_period = request.archive_period,
-          .save_period = request.save_period,
-          .expected_iterations = request.expected_iterations,
-          .consent = request.consent};
-}
 
 class Keeper {
  public:
@@ -64,8 +48,7 @@ class Keeper {
     const auto live = live_status(ledger_);
     attached_ = live.has_value();
     reception_.emplace(request_);
-    client_.emplace(loop_, client_options(), submission_of(request_, reception_->submitter()),
-                    handlers());
+    client_.emplace(loop_, request_, reception_->submitter(), synced_lines_, handlers());
     if (attached_) {
       if (!live->machines.empty()) notice("attached to the running job");
       ask_revival();
@@ -80,16 +63,6 @@ class Keeper {
                loop_.every(500ms, [this] { leave_if_useless(); })};
   }
 
-  node::ClientOptions client_options() const {
-    const Machines& machines = request_.machines;
-    node::ClientOptions options{ledger_.directory(), machines.interface,
-                                net::PortRange::parse(machines.ports), synced_lines_};
-    if (machines.launcher != Launcher::simulated) {
-      options.lasting_ports = lasting_ports(request_, "client");
-    }
-    return options;
-  }
-
   /// Running the command again resumes a job whose pause has lasted too long, so it should do as
   /// much for one that is still paused. A node that turns out to be there keeps its scratch.
   void ask_revival() {
@@ -100,9 +73,9 @@ class Keeper {
   void revive() {
     if (request_.machines.launcher == Launcher::slurm || !wants_revival_) return;
     background_.run([this]() -> net::Callback {
-      return [this, status = node::ask_status(ledger_.directory())] {
-        if (status && status->state == "running") wants_revival_ = false;
-        if (ended_ || !wants_revival_ || !status || status->state != "paused") return;
+      return [this, status = ask_status(ledger_.directory())] {
+        if (status && status->state == JobState::running) wants_revival_ = false;
+        if (ended_ || !wants_revival_ || !status || status->state != JobState::paused) return;
         std::vector<NodeCommand> commands = node_commands(request_);
         std::erase_if(commands, [&](const NodeCommand& each) {
           return fleet_.has(each.name) ||
@@ -114,7 +87,7 @@ class Keeper {
     });
   }
 
-  node::Client::Handlers handlers() {
+  protocol::Watcher::Handlers handlers() {
     return {.on_event =
                 [this](const protocol::Event& event) {
                   if (event.kind == protocol::Event::Kind::started) progress(0, 0);
@@ -126,8 +99,8 @@ class Keeper {
             .on_lines = [this](const std::vector<std::string>& lines) { scribe_.lines(lines); },
             .on_progress = std::bind_front(&Keeper::progress, this),
             .on_end =
-                [this](const protocol::Outcome& outcome, const job::Summary& summary) {
-                  end({outcome.status, outcome.message, outcome.stopped, summary});
+                [this](const protocol::Outcome& outcome) {
+ end({outcome.status, outcome.message, outcome.stopped, encoding::decode<job::Summary>(outcome.summary).value_or(job::Summary{})});
                 },
             .on_lost_lines = [this](std::int64_t count) { scribe_.lost_lines(count); }};
   }
@@ -142,14 +115,14 @@ class Keeper {
   void obey() {
     const auto order = ledger_.take_order();
     if (order == Order::revive || order == Order::accept_older) {
-      if (order == Order::accept_older) client_->accept_older();
+      if (order == Order::accept_older) client_->watcher().accept_older();
       ask_revival();
     } else if (order == Order::leave) {
       abandon({ExitStatus::try_later, "the job's machines are gone; another command resumes it"});
     } else if (order && is_silent()) {
       abandon({ExitStatus::try_later, "stopped; the same command resumes the job", true});
     } else if (order) {
-      client_->stop();
+      client_->watcher().stop();
     }
   }
 
@@ -161,7 +134,7 @@ class Keeper {
     background_.run([this, length]() -> net::Callback {
       return [this, length, synced = scribe_.sync_log(length)] {
         syncing_ = false;
-        if (synced) client_->logged(synced_lines_ = length.lines);
+        if (synced) client_->watcher().logged(synced_lines_ = length.lines);
       };
     });
   }
@@ -173,7 +146,7 @@ class Keeper {
       return;
     }
     background_.run([this]() -> net::Callback {
-      return [this, alive = node::ask_status(ledger_.directory()).has_value()] {
+      return [this, alive = ask_status(ledger_.directory()).has_value()] {
         asking_ = false;
         if (!alive)
           end({ExitStatus::try_later, "every machine was lost; the same command resumes"});
@@ -225,7 +198,7 @@ class Keeper {
   net::Loop loop_;
   Fleet fleet_;
   std::optional<Reception> reception_;
-  std::optional<node::Client> client_;
+  std::optional<Client> client_;
   std::vector<net::Wait> timers_;
   net::Background background_{loop_};
 };

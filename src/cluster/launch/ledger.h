@@ -26,8 +26,8 @@
 namespace tessel::launch {
 
 struct RunState {
-  /// "starting" or "running", and at last "finished", "stopped", "paused" or "failed".
-  std::string state = "starting";
+  /// Starting or running, and at last finished, stopped, paused or failed.
+  JobState state = JobState::starting;
   bool ended = false;
   std::string reason;
   std::int64_t iteration = 0, saved = 0;

@@ -96,7 +96,7 @@ std::optional<Ending> recall(Request& request, const Ledger& ledger) {
   const std::optional<Json> earlier = ledger.description();
   const auto state = ledger.state();
   const auto summary = ledger.summary();
-  if (!earlier || !earlier->value("checkpoints", false) || !state || state->state != "finished" ||
+  if (!earlier || !earlier->value("checkpoints", false) || !state || state->state != JobState::finished ||
       !summary)
     return std::nullopt;
   settle(request, earlier);
@@ -131,14 +131,14 @@ void complete_consent(protocol::Consent& consent, const RunState& last,
     consent.named = last.at_stake;
   }
   // Whatever is left of a finished job will do, since running it again cannot lose anything.
-  consent.given |= last.state == "finished";
+  consent.given |= last.state == JobState::finished;
 }
 
 /// A job without checkpoints has nothing to resume, so its directory may be used for any other.
 void prepare(Request& request, const Ledger& ledger) {
   std::optional<Json> earlier = ledger.description();
   const auto live = earlier ? live_status(ledger) : std::nullopt;
-  if (live && live->state != "waiting") {
+  if (live && live->state != JobState::waiting) {
     check_attachment(request, *earlier);
   } else {
     if (earlier && !earlier->value("checkpoints", false)) earlier.reset();
@@ -157,7 +157,7 @@ void prepare(Request& request, const Ledger& ledger) {
   // A checkpoint lists its own inputs, so a user may mend a bad one that nothing else has come of.
   std::error_code no_log;
   if (const auto state = ledger.state();
-      state && state->state == "failed" && fs::is_empty(ledger.log(), no_log))
+      state && state->state == JobState::failed && fs::is_empty(ledger.log(), no_log))
     ledger.inputs().clear();
   if (request.machines.launcher != Launcher::none) make_keys(request);
   ledger.describe(describe(request));
@@ -171,7 +171,7 @@ FileDescriptor lock_unless_running(const Ledger& ledger) {
     if (FileDescriptor lock = ledger.lock_as_keeper()) return lock;
     const auto state = ledger.state();
     if (!state || state->ended || asked_to_leave) continue;
-    if (state->state == "starting" || !state->workers.empty() || live_status(ledger)) return {};
+    if (state->state == JobState::starting || !state->workers.empty() || live_status(ledger)) return {};
     ledger.give(Order::leave);
     asked_to_leave = true;
   }

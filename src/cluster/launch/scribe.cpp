@@ -12,10 +12,10 @@ namespace {
 
 constexpr std::chrono::milliseconds kStatePeriod{200};
 
-const char* last_state(const Ending& ending, bool saves) {
-  if (ending.status == ExitStatus::done) return "finished";
-  if (ending.stopped) return "stopped";
-  return ending.status == ExitStatus::try_later && saves ? "paused" : "failed";
+JobState last_state(const Ending& ending, bool saves) {
+  if (ending.status == ExitStatus::done) return JobState::finished;
+  if (ending.stopped) return JobState::stopped;
+  return ending.status == ExitStatus::try_later && saves ? JobState::paused : JobState::failed;
 }
 
 }  // namespace
@@ -79,7 +79,7 @@ void Scribe::lost_lines(std::int64_t count) {
 }
 
 void Scribe::progress(std::int64_t iteration, std::int64_t saved) {
-  const bool was_starting = std::exchange(state_.state, "running") == "starting";
+  const bool was_starting = std::exchange(state_.state, JobState::running) == JobState::starting;
   state_.saved = std::max(state_.saved, saved);
   state_.iteration = std::max(iteration, state_.saved);
   if (was_starting || std::chrono::steady_clock::now() - state_written_ >= kStatePeriod) {
@@ -89,7 +89,7 @@ void Scribe::progress(std::int64_t iteration, std::int64_t saved) {
 
 void Scribe::workers(std::vector<int> pids) {
   state_.workers = std::move(pids);
-  state_.state = "running";
+  state_.state = JobState::running;
   write_state();
 }
 

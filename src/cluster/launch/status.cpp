@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "cluster/node/client.h"
+#include "cluster/launch/inquiry.h"
 
 namespace tessel::launch {
 namespace {
@@ -25,13 +25,13 @@ protocol::Status recorded_status(const Ledger& ledger) {
   protocol::Status status{run.state, run.reason, run.iteration, run.saved};
   if (run.ended) return status;
   if (!ledger.has_keeper()) {
-    status.state = "stopped";
+    status.state = JobState::stopped;
   } else if (!run.workers.empty()) {
     auto& machine = status.machines.emplace_back(
         protocol::Status::Machine{.name = run.host, .pid = run.pid, .coordinator = true});
     for (const int pid : run.workers) machine.workers.push_back({int(machine.workers.size()), pid});
-  } else if (run.state != "starting") {
-    status.state = "paused";
+  } else if (run.state != JobState::starting) {
+    status.state = JobState::paused;
     status.reason = "no machine answers";
   }
   return status;
@@ -61,17 +61,17 @@ Json machine_json(const protocol::Status::Machine& machine) {
 
 std::optional<protocol::Status> live_status(const Ledger& ledger) {
   if (!has_had_nodes(ledger.directory())) return std::nullopt;
-  auto status = node::ask_status(ledger.directory());
-  for (int tries = 0; status && status->state == "ending" && tries < 300; ++tries) {
+  auto status = ask_status(ledger.directory());
+  for (int tries = 0; status && status->state == JobState::ending && tries < 300; ++tries) {
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
-    status = node::ask_status(ledger.directory());
+    status = ask_status(ledger.directory());
   }
   return status;
 }
 
 Json status_of(const fs::path& job_directory) {
   const Ledger ledger = open_ledger(job_directory);
-  const auto live = has_had_nodes(job_directory) ? node::ask_status(job_directory) : std::nullopt;
+  const auto live = has_had_nodes(job_directory) ? ask_status(job_directory) : std::nullopt;
   const protocol::Status status = live ? *live : recorded_status(ledger);
   Json machines = Json::array();
   for (const auto& machine : status.machines) machines.push_back(machine_json(machine));
@@ -99,7 +99,7 @@ std::string status_text(const Json& status) {
 
 std::string stop(const fs::path& job_directory) {
   const Ledger ledger = open_ledger(job_directory);
-  const bool stopped = has_had_nodes(job_directory) && node::stop_job(job_directory);
+  const bool stopped = has_had_nodes(job_directory) && stop_job(job_directory);
   if (!stopped && !ledger.has_keeper()) return "the job is not running";
   if (!stopped) ledger.give(Order::stop);
   for (int tries = 0; ledger.has_keeper(); ++tries) {
@@ -107,7 +107,7 @@ std::string stop(const fs::path& job_directory) {
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
   const RunState run = ledger.state().value_or(RunState{});
-  if (run.state == "finished") return "the job has finished";
+  if (run.state == JobState::finished) return "the job has finished";
   return run.ended ? run.reason : "stopped; the same `tessel run` resumes the job";
 }
 

@@ -209,11 +209,11 @@ Status Coordinator::status() const {
     status.reason = pause_->event.text;
     status.at_stake = pause_->event.at_stake;
   }
-  status.state = is_over()                                 ? "ending"
-                 : pause_                                  ? "paused"
-                 : conductor() && conductor()->computing() ? "running"
-                 : occasion_ <= Occasion::restart          ? "starting"
-                                                           : "recovering";
+  status.state = is_over()                                 ? JobState::ending
+                 : pause_                                  ? JobState::paused
+                 : conductor() && conductor()->computing() ? JobState::running
+                 : occasion_ <= Occasion::restart          ? JobState::starting
+                                                           : JobState::recovering;
   for (const auto& [peer, follower] : followers_) {
     const Profile& profile = follower.profile;
     if (follower.joining && !pause_) {

@@ -65,6 +65,18 @@ struct Outcome {
   TESSEL_FIELDS(status, stopped, message, summary, heard)
 };
 
+enum class JobState : std::uint8_t {
+  waiting,  // Its nodes have not been given the job.
+  starting,
+  running,
+  recovering,
+  paused,
+  ending,
+  finished,
+  stopped,
+  failed,
+};
+
 struct Status {
   struct Worker {
     int rank = 0, pid = 0;
@@ -79,7 +91,7 @@ struct Status {
     std::optional<Slowness> slowness;
     TESSEL_FIELDS(name, scratch, address, pid, coordinator, workers, health, slowness)
   };
-  std::string state;   // "starting", "running", "recovering", "paused" or "ending".
+  JobState state = JobState::starting;
   std::string reason;  // Why it is paused.
   std::int64_t iteration = 0, saved = 0;
   std::vector<Machine> machines;

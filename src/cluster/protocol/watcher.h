@@ -13,10 +13,15 @@ namespace tessel::protocol {
 class Watcher {
  public:
   struct Handlers {
+    /// `saved` iterations only rise.
     std::function<void(const Event&)> on_event;
+    /// The next lines, each once and in order. Call `logged` when they are safe.
     std::function<void(const std::vector<std::string>&)> on_lines;
+    /// A few times a second, for a progress bar.
     std::function<void(std::int64_t iteration, std::int64_t saved)> on_progress;
+    /// Once, after the last line. The nodes then exit by themselves.
     std::function<void(const Outcome&)> on_end;
+    /// So many lines come before the next, but were given to a client whose log is lost.
     std::function<void(std::int64_t count)> on_lost_lines;
   };
 
@@ -27,6 +32,7 @@ class Watcher {
   void lost(const Peer& peer);
   /// To be called every `kTickLength`, and once at the start.
   void tick();
+  /// The log now holds so many lines in all, synced, so later checkpoints may leave them out.
   void logged(std::int64_t lines) { logged_lines_ = lines; }
   void stop();
   /// The user agrees to give up what the present pause names. Without one, this does nothing.

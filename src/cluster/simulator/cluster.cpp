@@ -149,7 +149,7 @@ bool Cluster::all_are_listed() const {
   return std::ranges::any_of(hosts, [&](const Host& asked) {
     if (!asked.up() || !asked.node->machine.coordinator()) return false;
     const protocol::Status status = asked.node->machine.coordinator()->status();
-    return status.state == "running" && std::ranges::all_of(hosts, [&](const Host& host) {
+    return status.state == protocol::JobState::running && std::ranges::all_of(hosts, [&](const Host& host) {
              return host.up() && std::ranges::count(status.machines, host.node->peer(),
                                                     &protocol::Status::Machine::address) > 0;
            });

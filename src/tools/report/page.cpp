@@ -93,7 +93,7 @@ json facts_of(const launch::Ledger& ledger) {
   const launch::RunState state = ledger.state().value_or(launch::RunState{});
   std::ifstream log(ledger.log());
   return {{"job", *description},
-          {"state", state.ended || ledger.has_keeper() ? state.state : "interrupted"},
+          {"state", state.ended || ledger.has_keeper() ? launch::Json(state.state) : "interrupted"},
           {"reason", state.reason},
           {"iteration", std::max(state.iteration, summary.iterations)},
           {"events", events_of(ledger)},

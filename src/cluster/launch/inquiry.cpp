@@ -1,15 +1,16 @@
-// `ask_status` and `stop_job`: short visits to a job, which need no port of their own.
+#include "cluster/launch/inquiry.h"
+
 #include <limits>
 #include <set>
 
 #include "base/overloaded.h"
-#include "cluster/node/client.h"
 #include "cluster/node/mesh.h"
 
-namespace tessel::node {
+namespace tessel::launch {
 namespace {
 
 using namespace std::chrono_literals;
+using protocol::JobState;
 using protocol::Peer;
 
 class Inquiry {
@@ -22,21 +23,21 @@ class Inquiry {
 
   /// Asks a few addresses at a time, until one is the coordinator of a running job or all have
   /// answered. Once some coordinator has answered, the rest get only a moment more.
-  std::optional<protocol::Status> ask(net::Clock::duration patience) {
+  std::optional<protocol::Status> ask() {
     unasked_ = directory_.addresses(std::numeric_limits<std::size_t>::max());
     if (unasked_.empty()) return std::nullopt;
-    deadline_ = loop_.after(patience, [this] { loop_.stop(); });
+    deadline_ = loop_.after(3s, [this] { loop_.stop(); });
     net::Wait more = loop_.every(200ms, [this] { ask_more(awaited_.size() + kBatch); });
     ask_more(kBatch);
     loop_.run();
     if (!status_ && node_answered_)
-      return protocol::Status{.state = has_job_ ? "recovering" : "waiting"};
+      return protocol::Status{.state = has_job_ ? JobState::recovering : JobState::waiting};
     return status_;
   }
 
   bool stop() {
     for (int attempt = 0; coordinator_.empty(); ++attempt) {
-      if (attempt == 10 || !ask(3s)) return false;
+      if (attempt == 10 || !ask()) return false;
       if (coordinator_.empty()) std::this_thread::sleep_for(1s);
       asked_.clear();
       node_answered_ = false;
@@ -69,7 +70,7 @@ class Inquiry {
           coordinator_ = from;
           status_ = std::move(status);
           deadline_ =
-              loop_.after(status_->state == "running" ? 0ms : 200ms, [this] { loop_.stop(); });
+              loop_.after(status_->state == JobState::running ? 0ms : 200ms, [this] { loop_.stop(); });
         },
         [&](protocol::Elsewhere& hint) {
           node_answered_ |= !hint.from_client;
@@ -95,10 +96,10 @@ class Inquiry {
     if (awaited_.empty()) loop_.stop();
   }
 
-  JobDirectory directory_;
+  node::JobDirectory directory_;
   std::string end_mark_ = directory_.end_mark();
   net::Loop loop_;
-  Mesh mesh_;
+  node::Mesh mesh_;
   std::vector<Peer> unasked_;
   std::set<Peer> asked_, awaited_;
   net::Wait deadline_;
@@ -109,11 +110,10 @@ class Inquiry {
 
 }  // namespace
 
-std::optional<protocol::Status> ask_status(const std::filesystem::path& job_directory,
-                                           net::Clock::duration patience) {
-  return Inquiry(job_directory).ask(patience);
+std::optional<protocol::Status> ask_status(const std::filesystem::path& job_directory) {
+  return Inquiry(job_directory).ask();
 }
 
 bool stop_job(const std::filesystem::path& job_directory) { return Inquiry(job_directory).stop(); }
 
-}  // namespace tessel::node
+}  // namespace tessel::launch

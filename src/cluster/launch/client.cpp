@@ -1,0 +1,102 @@
+#include "cluster/launch/client.h"
+
+#include "base/encoding.h"
+#include "base/files/originals.h"
+#include "cluster/checkpoint/archive.h"
+#include "cluster/launch/reception.h"
+#include "cluster/node/drafts.h"
+#include "cluster/protocol/timing.h"
+
+namespace tessel::launch {
+namespace {
+
+job::Job job_of(const Request& request, const job::Submitter& submitter, const std::string& name) {
+  job::Job job = request.job;
+  job.submitter = submitter;
+  job.name = name;
+  job.inputs = node::InputList(request.job_directory).read();
+  return job;
+}
+
+protocol::JobTerms terms_of(const Request& request, const job::Job& job) {
+  protocol::JobTerms terms{.processes = job.processes,
+                           .tiles = job.tiles,
+                           .threads = job.threads,
+                           .machines = request.machines.count,
+                           .spares = request.machines.spares,
+                           .saves = request.saves(),
+                           .pause_limit_s = request.pause_limit.count(),
+                           .save_period_s = request.save_period.count(),
+                           .archive_period_s = request.archive_period.count(),
+                           .iterations = request.expected_iterations,
+                           .payload = encoding::encode(job)};
+  if (request.archive.empty() || !terms.saves) return terms;
+  terms.archive = std::filesystem::absolute(request.archive) / ("job-" + job.name);
+  terms.archived = checkpoint::Archive(terms.archive, job.tiles).latest();
+  return terms;
+}
+
+}  // namespace
+
+Client::Client(net::Loop& loop, const Request& request, const job::Submitter& submitter,
+               std::int64_t logged_lines, protocol::Watcher::Handlers handlers)
+    : directory_(request.job_directory),
+      job_(job_of(request, submitter, directory_.job_name())),
+      host_(net::own_host(request.machines.interface)),
+      lasting_ports_(request.machines.launcher == Launcher::simulated
+                         ? std::vector<std::uint16_t>()
+                         : lasting_ports(request, "client")),
+      mesh_(loop, directory_, host_,
+            lasting_ports_.empty() ? net::PortRange::parse(request.machines.ports)
+                                   : net::PortRange{lasting_ports_[0], lasting_ports_[0]},
+            {.on_message = [this](auto& from, auto message) { hear(from, std::move(message)); },
+             .on_lost = [this](auto& peer) { watcher_.lost(peer); }},
+            lasting_ports_.empty() ? unique_suffix() : job_.name),
+      watcher_(mesh_, terms_of(request, job_),
+               {request.saves() ? directory_.witnessed() : protocol::Witness{}, logged_lines,
+                request.consent},
+               with_bookkeeping(std::move(handlers))),
+      timer_(loop.every(protocol::kTickLength, [this] { tick(); })) {
+  for (std::size_t i = 1; i < lasting_ports_.size(); ++i) {
+    directory_.publish("later." + std::to_string(i),
+                       node::Mesh::peer({host_, lasting_ports_[i]}, job_.name));
+  }
+  directory_.publish(node::JobDirectory::kClientName, mesh_.self());
+  watcher_.tick();
+}
+
+protocol::Watcher::Handlers Client::with_bookkeeping(protocol::Watcher::Handlers handlers) {
+  handlers.on_event = [this, then = handlers.on_event](const protocol::Event& event) {
+    using enum protocol::Event::Kind;
+    if (event.kind == saved || event.kind == resumed) directory_.witness(watcher_.witnessed());
+    then(event);
+  };
+  handlers.on_end = [this, then = handlers.on_end](const protocol::Outcome& outcome) {
+    directory_.mark_end();
+    files::remove_prefixed(files::Originals(job_.name).fence_prefix_in(job_.output_directory));
+    node::remove_drafts(job_, job_.name);
+    then(outcome);
+  };
+  return handlers;
+}
+
+/// Nodes that have only a copy of the directory cannot leave their addresses in it, so some are
+/// left for them. The next client finds the job by those.
+void Client::hear(const protocol::Peer& from, protocol::Message message) {
+  constexpr std::size_t kMostNoted = 8;
+  const bool wanted =
+      std::holds_alternative<protocol::Call>(message) ||
+      (std::holds_alternative<protocol::Seek>(message) && noted_.size() < kMostNoted);
+  if (wanted && noted_.insert(from).second)
+    directory_.publish("heard." + std::to_string(noted_.size()), from);
+  watcher_.receive(from, std::move(message));
+}
+
+void Client::tick() {
+  watcher_.tick();
+  if (++ticks_ % protocol::ticks::second != 0) return;
+  if (std::string mark = directory_.end_mark(); !mark.empty() && mark != end_mark_)
+    watcher_.saw_end_mark();
+}
+
+}  // namespace tessel::launch

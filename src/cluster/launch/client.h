@@ -1,0 +1,44 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/launch/request.h"
+#include "cluster/node/mesh.h"
+#include "cluster/protocol/watcher.h"
+
+namespace tessel::launch {
+
+/// Joins the client's side of the protocol to real sockets and to the job's directory.
+///
+/// It attaches to the job if that is running, and otherwise hands it to the nodes, which may be
+/// started before or after this is made.
+class Client {
+ public:
+  /// `logged_lines` is how many printed lines the job's log already holds.
+  Client(net::Loop& loop, const Request& request, const job::Submitter& submitter,
+         std::int64_t logged_lines, protocol::Watcher::Handlers handlers);
+  ~Client() { directory_.withdraw(node::JobDirectory::kClientName, mesh_.self()); }
+
+  protocol::Watcher& watcher() { return watcher_; }
+
+ private:
+  protocol::Watcher::Handlers with_bookkeeping(protocol::Watcher::Handlers handlers);
+  void hear(const protocol::Peer& from, protocol::Message message);
+  void tick();
+
+  node::JobDirectory directory_;
+  job::Job job_;
+  std::string end_mark_ = directory_.end_mark();
+  std::string host_;
+  /// It listens on the first, if there are any. Any client of the job on one of these has the same
+  /// name, and all are published, so that old copies of `addresses/` still lead to it. No promise
+  /// rests on which client is which.
+  std::vector<std::uint16_t> lasting_ports_;
+  std::set<protocol::Peer> noted_;
+  std::int64_t ticks_ = 0;
+  node::Mesh mesh_;
+  protocol::Watcher watcher_;
+  net::Wait timer_;
+};
+
+}  // namespace tessel::launch
