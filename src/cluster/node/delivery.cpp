@@ -16,12 +16,6 @@ using namespace std::chrono_literals;
 constexpr std::int64_t kPartBytes = 4 << 20;
 constexpr auto kPatience = 30s;
 
-struct Attempt {
-  bool reached = false;  // The submitter was at that address.
-  bool answered = false;
-  std::string trouble;  // What went wrong, if anything did.
-};
-
 /// Sends the part of `file` that starts at `sent`, and moves that on.
 void send_part(net::Connection& connection, const FileDescriptor& file, std::int64_t& sent) {
   std::string part(std::min(kPartBytes, file.size() - sent), '\0');
@@ -31,85 +25,67 @@ void send_part(net::Connection& connection, const FileDescriptor& file, std::int
   connection.send(part);
 }
 
-/// One exchange with the submitter.
-struct Call {
-  Call(const net::Security& security, const std::string& address, const Heading& heading)
-      : connection(net::connect(loop, security, net::Address::parse(address))) {
-    connection->send(encoding::encode(heading));
-    expect_within(kPatience);
-  }
-  void expect_within(net::Clock::duration time) {
-    deadline = loop.after(time, [this] { end("it stopped answering"); });
-  }
-  void end(const std::string& trouble) {
-    if (!std::exchange(ended, true)) attempt.trouble = trouble;
-    loop.stop();
-  }
-  Attempt run(std::function<void(const std::string&)> on_frame, net::Callback on_drained) {
-    connection->handle({.on_frame = on_frame,
-                        .on_close = [this](const std::string& why) { end(why); },
-                        .on_open = [this] { attempt.reached = true; },
-                        .on_drained = on_drained});
-    loop.run();
-    return attempt;
-  }
-
-  net::Loop loop;
-  std::unique_ptr<net::Connection> connection;
-  net::Wait deadline;
-  Attempt attempt;
-  bool ended = false;
+/// Worth another try, unlike an error that the submitter reports.
+struct NoAnswer : std::runtime_error {
+  using std::runtime_error::runtime_error;
 };
 
-Attempt put(Call& call, const FileDescriptor& file) {
-  std::int64_t sent = 0;
-  return call.run(
-      [&](const std::string& answer) {
-        call.attempt.answered = true;
-        call.end(answer);
-      },
-      [&] {
-        // The last wait is for the submitter's disk, which may have it all to sync.
-        const bool last = sent == file.size();
-        call.expect_within(kPatience + last * sent / (10 << 20) * 1s);
-        send_part(*call.connection, file, sent);
-      });
-}
+/// One exchange with the submitter. Its calls block, and throw `NoAnswer`.
+class Call {
+ public:
+  Call(const net::Security& security, const std::string& address, const Heading& heading)
+      : connection_(net::connect(loop_, security, net::Address::parse(address))) {
+    connection_->handle({.on_frame = [this](auto frame) { answer_ = std::move(frame), loop_.stop(); },
+                         .on_close = [this](auto& why) { trouble_ = why, loop_.stop(); },
+                         .on_open = [this] { reached_ = true; },
+                         .on_drained = [this] { loop_.stop(); }});
+    connection_->send(encoding::encode(heading));
+  }
 
-/// `size` stays negative if the submitter has no such file.
-Attempt get(Call& call, const FileDescriptor& file, std::int64_t& size) {
-  std::int64_t received = size = -1;
-  const auto take = [&](const std::string& frame) {
-    call.expect_within(kPatience);
-    if (received < 0) {
-      const auto stated = encoding::decode<std::int64_t>(frame);
-      if (!stated) return call.end(frame);
-      size = *stated;
-      received = 0;
-    } else {
-      file.write_at(received, std::as_bytes(std::span(frame)));
-      received += frame.size();
+  /// Whether the submitter was at that address.
+  bool reached() const { return reached_; }
+
+  /// Stops early if the submitter answers.
+  void send(const FileDescriptor& file) {
+    for (std::int64_t sent = 0; sent < file.size() && !answer_;) {
+      send_part(*connection_, file, sent);
+      wait(kPatience, [this] { return answer_ || (reached_ && connection_->queued_bytes() == 0); });
     }
-    if (received >= size) call.end("");
-  };
-  file.resize(0);
-  return call.run(take, [] {});
-}
+  }
+
+  std::string receive(net::Clock::duration patience = kPatience) {
+    wait(patience, [this] { return answer_.has_value(); });
+    return *std::exchange(answer_, std::nullopt);
+  }
+
+ private:
+  void wait(net::Clock::duration patience, const std::function<bool()>& done) {
+    const net::Wait deadline = loop_.after(patience, [] { throw NoAnswer("it stopped answering"); });
+    for (; !done(); loop_.run()) {
+      if (trouble_) throw NoAnswer(*trouble_);
+    }
+  }
+
+  net::Loop loop_;
+  std::unique_ptr<net::Connection> connection_;
+  std::optional<std::string> answer_, trouble_;
+  bool reached_ = false;
+};
 
 void keep_trying(const Sender& sender, const Heading& heading,
-                 const std::function<Attempt(Call&)>& exchange) {
+                 const std::function<void(Call&)>& exchange) {
   const net::Security security = sender.keys();
   const auto give_up = net::Clock::now() + kPatience;
   for (;; std::this_thread::sleep_for(500ms)) {
     std::string trouble;
     for (const std::string& address : sender.submitter.addresses) {
       Call call(security, address, heading);
-      const Attempt attempt = exchange(call);
-      if (attempt.trouble.empty()) return;
-      if (attempt.answered)
-        throw WorldError("the submitter cannot take an output: " + attempt.trouble);
-      if (attempt.reached || trouble.empty()) trouble = attempt.trouble;
-      if (attempt.reached || net::Clock::now() >= give_up) break;
+      try {
+        return exchange(call);
+      } catch (const NoAnswer& error) {
+        if (call.reached() || trouble.empty()) trouble = error.what();
+      }
+      if (call.reached() || net::Clock::now() >= give_up) break;
     }
     if (net::Clock::now() < give_up) continue;
     throw WorldError(fmt::format(
@@ -129,15 +105,29 @@ void Sender::deliver(const std::string& path, WriteNumber number, bool keep_orig
   if (shares_directory(submitter)) return;
   const FileDescriptor file = FileDescriptor::open(path, O_RDONLY);
   keep_trying(*this, {Heading::Verb::put, path, number, file.size(), keep_original},
-              [&](Call& call) { return put(call, file); });
+              [&](Call& call) {
+    call.send(file);
+    // The submitter's disk may have it all to sync.
+    const std::string trouble = call.receive(kPatience + file.size() / (10 << 20) * 1s);
+    if (!trouble.empty()) throw WorldError("the submitter cannot take an output: " + trouble);
+  });
 }
 
 bool Sender::fetch(const std::string& path) const {
   if (shares_directory(submitter)) return false;
   files::Temporary copy(path, /*anonymous=*/false);
-  std::int64_t size = -1;
-  keep_trying(*this, {Heading::Verb::get, path},
-              [&](Call& call) { return get(call, copy.file(), size); });
+  std::optional<std::int64_t> size;
+  keep_trying(*this, {Heading::Verb::get, path}, [&](Call& call) {
+    const std::string answer = call.receive();
+    size = encoding::decode<std::int64_t>(answer);
+    if (!size) throw NoAnswer(answer);
+    copy.file().resize(0);
+    for (std::int64_t received = 0; received < *size;) {
+      const std::string part = call.receive();
+      copy.file().write_at(received, std::as_bytes(std::span(part)));
+      received += part.size();
+    }
+  });
   if (size >= 0) copy.publish(Durability::cached, "");
   return size >= 0;
 }
@@ -145,16 +135,10 @@ bool Sender::fetch(const std::string& path) const {
 std::optional<std::string> Sender::note(const job::Inputs& inputs) const {
   const net::Security security = keys();
   for (const std::string& address : submitter.addresses) {
-    Call call(security, address, {.verb = Heading::Verb::note, .inputs = inputs});
-    call.expect_within(1s);
-    std::optional<std::string> answer;
-    call.run(
-        [&](const std::string& frame) {
-          answer = frame;
-          call.end("");
-        },
-        [] {});
-    if (answer) return answer;
+    try {
+      return Call(security, address, {.verb = Heading::Verb::note, .inputs = inputs}).receive(1s);
+    } catch (const NoAnswer&) {
+    }
   }
   return std::nullopt;
 }

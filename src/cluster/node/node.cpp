@@ -22,6 +22,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+std::int64_t now_ns() { return net::Clock::now().time_since_epoch() / 1ns; }
+
 /// What the user must be told about this scratch directory, if it can be used at all.
 std::string judge_scratch(const NodeOptions& options) {
   std::vector all = options.more_scratch;
@@ -125,21 +127,15 @@ class Node {
     // Whoever runs the job again must not take a node of the last run for a live one.
     if (std::holds_alternative<protocol::Ask>(message)) check_end_mark(directory_.end_mark());
     if (status_) return;
-    if (const auto* echo = std::get_if<protocol::Echo>(&message)) return hear(from, *echo);
+    if (const auto* ping = std::get_if<protocol::Ping>(&message); ping && ping->answer && ping->sent_ns)
+      return crew_.note_round_trip(std::chrono::nanoseconds(now_ns() - ping->sent_ns));
     machine_.receive(from, std::move(message));
     leave_if_ended();
   }
 
-  void hear(const protocol::Peer& from, const protocol::Echo& echo) {
-    if (!echo.answer) return mesh_.send(from, protocol::Echo{echo.sent_ns, true});
-    crew_.note_round_trip(net::Clock::now().time_since_epoch() -
-                          std::chrono::nanoseconds(echo.sent_ns));
-  }
-
   void time_a_round_trip() {
-    const std::chrono::nanoseconds now = net::Clock::now().time_since_epoch();
     if (const protocol::Peer peer = crew_.next_to_time(); !peer.empty())
-      mesh_.send(peer, protocol::Echo{now.count()});
+      mesh_.send(peer, protocol::Ping{.sent_ns = now_ns()});
   }
 
   void tick() {

@@ -22,12 +22,12 @@ Coordinator::Coordinator(Post& post, Mandate mandate)
       iteration_(mandate.iteration),
       furthest_saved_(mandate.saved) {
   const std::optional<Record>& record = mandate.hard_state.record;
-  occasion_ = mandate.succession               ? Occasion::succession
+  occasion_ = mandate.predecessor               ? Occasion::succession
               : record && record->revision > 0 ? Occasion::restart
                                                : Occasion::first_start;
   audience_.tell_saved({mandate.saved});
-  if (mandate.succession && !mandate.succession->empty())
-    audience_.tell({Event::Kind::failed, iteration_, *mandate.succession});
+  if (mandate.predecessor && mandate.predecessor->failure)
+    audience_.tell({Event::Kind::failed, iteration_, *mandate.predecessor->failure});
   prepare();
   call_contacts();
 }

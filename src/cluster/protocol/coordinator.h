@@ -25,6 +25,11 @@
 
 namespace tessel::protocol {
 
+/// The coordinator that a node followed last.
+struct Predecessor {
+  std::optional<std::string> failure;  // Nothing if it resigned.
+};
+
 /// What a node brings along when it starts to coordinate.
 struct Mandate {
   JobTerms job;
@@ -33,9 +38,8 @@ struct Mandate {
   checkpoint::HardState hard_state;
   std::set<Peer> contacts;
   int expected = 0;  // How many nodes should soon follow it, itself included.
-  /// If it succeeds another: how that one failed, unless it resigned, and how far the job had come.
-  std::optional<std::string> succession;
-  std::int64_t iteration = 0, saved = 0;
+  std::optional<Predecessor> predecessor;
+  std::int64_t iteration = 0, saved = 0;  // As far as the node has heard.
 };
 
 /// Watches the nodes that follow it, gathers their promises for an epoch, and does so again after

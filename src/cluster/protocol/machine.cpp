@@ -37,12 +37,12 @@ void Machine::receive(const Peer& from, Message message) {
   if (auto* call = std::get_if<Call>(&message)) return answer(from, *call);
   if (auto* ping = std::get_if<Ping>(&message)) {
     if (ping->answer) return member_.answered_ping(from);
-    return world_.post.send(from, Ping{true});
+    return world_.post.send(from, Ping{true, ping->sent_ns});
   }
   if (auto* appoint = std::get_if<Appoint>(&message)) {
     if (!followed_.coordinator.empty()) return point_elsewhere(from);
     handed_job_ = appoint->job;
-    succession_.reset();
+    predecessor_.reset();
     coordinate(std::move(appoint->job), 0);
     return world_.post.send(from, Call{followed_});
   }
@@ -150,14 +150,14 @@ void Machine::lost(const Peer& peer) {
 void Machine::lose_coordinator(const std::string& why) {
   std::optional<int> old = member_.roster().seat_of(followed_.coordinator);
   std::string name = old ? ", machine " + member_.roster().seats.at(*old).name + "," : "";
-  await_successor(fmt::format("the coordinator{} {}", name, why));
+  await_successor({fmt::format("the coordinator{} {}", name, why)});
   if (job() && !job()->saves && member_.has_begun()) {
-    ended_ = Outcome{ExitStatus::try_later, false, *succession_};
+    ended_ = Outcome{ExitStatus::try_later, false, *predecessor_->failure};
   }
 }
 
-void Machine::await_successor(std::string failure) {
-  succession_ = std::move(failure);
+void Machine::await_successor(Predecessor predecessor) {
+  predecessor_ = std::move(predecessor);
   turn_ = member_.roster().turn_of(member_.seat(), member_.roster().seat_of(followed_.coordinator));
   followed_ = {};
   member_.leave();
@@ -188,7 +188,7 @@ void Machine::tick() {
   } else {
     hinted_.clear();
     // After a loss, the successor will call.
-    bool awaits_call = succession_ && !profile_.resigned && alone_for_ < ticks::latecomers;
+    bool awaits_call = predecessor_ && !profile_.resigned && alone_for_ < ticks::latecomers;
     if (alone_for_++ % ticks::call == 0 && !awaits_call) seek();
     // The first in line outranks any others who stand.
     if (job() && --stand_in_ <= 0) coordinate(*job(), member_.roster().epoch.number + (turn_ == 0));
@@ -207,14 +207,14 @@ void Machine::coordinate(JobTerms job, std::uint32_t term) {
                   .term = term,
                   .hard_state = member_.hard_state(),
                   .expected = job.machines + job.spares,
-                  .succession = succession_,
+                  .predecessor = predecessor_,
                   .iteration = last_beat_.iteration,
                   .saved = std::max(last_beat_.saved, member_.saved())};
   mandate.iteration = std::max(mandate.iteration, mandate.saved);
   mandate.job = std::move(job);
   for (const auto& [number, seat] : member_.roster().seats) mandate.contacts.insert(seat.peer);
   if (!mandate.contacts.empty()) {
-    const bool one_is_lost = succession_ != "";
+    const bool one_is_lost = !predecessor_ || predecessor_->failure;
     const int known = member_.roster().size() + std::ssize(last_beat_.newcomers);
     mandate.expected = std::min(last_beat_.followers, known) - one_is_lost;
   }

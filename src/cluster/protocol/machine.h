@@ -42,7 +42,7 @@ class Machine {
   void hint(const Peer& from, const Elsewhere& elsewhere);
   void point_elsewhere(const Peer& asker);
   void lose_coordinator(const std::string& why);
-  void await_successor(std::string failure);
+  void await_successor(Predecessor predecessor);
   void resign();
   void seek();
   void coordinate(JobTerms job, std::uint32_t term);
@@ -66,7 +66,7 @@ class Machine {
   std::set<Peer> seekers_;  // Who asked lately in vain. One may outrun the client's `Appoint`.
   std::optional<JobTerms> handed_job_;  // From a client.
 
-  std::optional<std::string> succession_;  // As in `Mandate`.
+  std::optional<Predecessor> predecessor_;
   int turn_ = 0, stand_in_ = 0;  // Its place in the line of succession, and the ticks to wait.
   bool stopping_ = false;
 };

@@ -62,7 +62,8 @@ void Member::obey(const Order& order) {
 void Member::take(const Adopt& adopt) {
   phase_ = Phase::seated;
   job_ = adopt.job;
-  addresses_ = {};
+  listings_.clear();
+  askers_.clear();
   tally_ = Tally(1 + roster_.children_of(seat_).size());
   awaited_copies_.clear();
   early_copies_.clear();
@@ -118,7 +119,10 @@ void Member::take(const Introduce& introduction) {
     if (std::ssize(listing.addresses) != roster_.ranks_of(listing.number).size()) continue;
     roster_.seats.emplace(listing.number, listing.seat);
     world_.crew.introduce(listing);
-    for (int asker : addresses_.add(listing)) {
+    listings_.emplace(listing.number, listing);
+    const auto askers = askers_.extract(listing.number);
+    if (!askers) continue;
+    for (int asker : askers.mapped()) {
       if (asker != seat_) introduce(listing, asker);
     }
   }
@@ -130,9 +134,13 @@ void Member::hear(const Peer& child, const Locate& locate) {
 }
 
 void Member::look_up(int seat, int asker) {
-  if (const Listing* listing = addresses_.find(seat)) {
-    if (asker != seat_) introduce(*listing, asker);
-  } else if (addresses_.await(seat, asker) && roster_.parent_of(seat_) != kRootSeat) {
+  if (listings_.contains(seat)) {
+    if (asker != seat_) introduce(listings_[seat], asker);
+    return;
+  }
+  const bool is_first = !askers_.contains(seat);
+  askers_[seat].insert(asker);
+  if (is_first && roster_.parent_of(seat_) != kRootSeat) {
     world_.post.send(roster_.seats.at(roster_.parent_of(seat_)).peer, Locate{roster_.epoch, seat});
   }
 }

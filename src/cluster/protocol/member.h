@@ -3,7 +3,6 @@
 #include <map>
 #include <optional>
 
-#include "cluster/protocol/address_book.h"
 #include "cluster/protocol/tally.h"
 #include "cluster/protocol/world.h"
 
@@ -96,7 +95,10 @@ class Member {
   std::optional<JobTerms> job_;
   Roster roster_;
   int seat_ = 0;
-  AddressBook addresses_;
+  /// The root's children are given every seat's listing. Any other seat asks its parent for those
+  /// that it or a child needs, once each, so it hears only of machines that its subtree talks to.
+  std::map<int, Listing> listings_;
+  std::map<int, std::set<int>> askers_;  // Of each listing that has not come.
   Tally tally_;
   Gate gate_;
   std::int64_t saved_ = 0;

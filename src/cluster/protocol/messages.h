@@ -74,15 +74,11 @@ struct Pulse {
   std::optional<Health> health;
   TESSEL_FIELDS(epoch, iteration, idle, awaited, health)
 };
+/// Tests a link. The receiver sends it back as an answer.
 struct Ping {
   bool answer = false;
-  TESSEL_FIELDS(answer)
-};
-/// Nodes time their round trips with these. The protocol itself has no clock, and never sees one.
-struct Echo {
-  std::int64_t sent_ns = 0;
-  bool answer = false;
-  TESSEL_FIELDS(sent_ns, answer)
+  std::int64_t sent_ns = 0;  // If the node is timing the round trip. The protocol has no clock.
+  TESSEL_FIELDS(answer, sent_ns)
 };
 
 // Preparing an epoch: the first phase of Paxos.
@@ -290,7 +286,7 @@ struct Ask {
 };
 
 using Message =
-    std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, Echo, Prepare, Promise,
+    std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, Prepare, Promise,
                  Order, Locate, Report, Fault, Lines, Finished, Halt, Halted, End, Attach, Attached,
                  Logged, Agree, Event, Farewell, Stop, Ask, Status>;
 

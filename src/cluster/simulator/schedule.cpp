@@ -63,20 +63,18 @@ class Schedule {
         cluster_(clock_, shape_, trace),
         mischief_(cluster_) {}
 
-  Verdict run() {
-    Verdict verdict;
+  std::optional<std::string> run(Totals& totals) {
     try {
       play();
     } catch (const Violation& violation) {
-      verdict.violation = violation.what();
+      return violation.what();
     }
-    verdict.finished = finished();
-    verdict.failures = cluster_.events[EventKind::failed];
-    verdict.resumptions = cluster_.events[EventKind::resumed];
-    verdict.pauses = cluster_.events[EventKind::paused];
-    verdict.stragglers = cluster_.events[EventKind::straggler];
-    verdict.simulated_s = clock_.now().count() / 1e6;
-    return verdict;
+    totals.failures += cluster_.events[EventKind::failed];
+    totals.resumptions += cluster_.events[EventKind::resumed];
+    totals.pauses += cluster_.events[EventKind::paused];
+    totals.stragglers += cluster_.events[EventKind::straggler];
+    totals.simulated_s += clock_.now().count() / 1e6;
+    return std::nullopt;
   }
 
  private:
@@ -279,21 +277,14 @@ class Schedule {
 
 }  // namespace
 
-Verdict run_schedule(std::uint64_t seed, std::ostream* trace) {
+std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std::ostream* trace) {
   const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
-  const Verdict first = Schedule(seed, kind, trace).run();
+  const auto violation = Schedule(seed, kind, trace).run(totals);
   const std::map<std::uint64_t, Kind> seconds{
       {3, Kind::divided}, {13, Kind::muted}, {5, Kind::slow},  {15, Kind::shaken},
       {7, Kind::late},    {17, Kind::moved}, {9, Kind::racks}, {19, Kind::dusk}};
-  if (!first.violation.empty() || !seconds.contains(seed % 20)) return first;
-  Verdict second = Schedule(seed, seconds.at(seed % 20), trace).run();
-  second.finished &= first.finished;
-  second.failures += first.failures;
-  second.resumptions += first.resumptions;
-  second.pauses += first.pauses;
-  second.stragglers += first.stragglers;
-  second.simulated_s += first.simulated_s;
-  return second;
+  if (violation || !seconds.contains(seed % 20)) return violation;
+  return Schedule(seed, seconds.at(seed % 20), trace).run(totals);
 }
 
 }  // namespace tessel::simulator

@@ -22,19 +22,20 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <ostream>
 #include <string>
 
 namespace tessel::simulator {
 
-struct Verdict {
-  std::string violation;  // Empty if all went well.
-  bool finished = false;
-  int failures = 0, resumptions = 0, pauses = 0, stragglers = 0;
+/// Added up over schedules.
+struct Totals {
+  std::int64_t failures = 0, resumptions = 0, pauses = 0, stragglers = 0;
   double simulated_s = 0;
 };
 
-/// What happens is written to `trace`, unless that is null.
-Verdict run_schedule(std::uint64_t seed, std::ostream* trace = nullptr);
+/// Returns the promise that was broken, if any. What happens is written to `trace`, unless that is
+/// null.
+std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std::ostream* trace);
 
 }  // namespace tessel::simulator
