@@ -38,7 +38,7 @@ PLANTED = {
         "ran with only",
     ),
     "announcing before the record is synced": (
-        "conductor.cpp",
+        "leader.cpp",
         "if (!last_commit_) commit(all->iteration);",
         "commit(all->iteration), release(*all);",
         "had its record",

@@ -85,8 +85,8 @@ protocol::Watcher::Handlers Client::with_bookkeeping(protocol::Watcher::Handlers
 void Client::hear(const protocol::Peer& from, protocol::Message message) {
   constexpr std::size_t kMostNoted = 8;
   const bool wanted =
-      std::holds_alternative<protocol::Call>(message) ||
-      (std::holds_alternative<protocol::Seek>(message) && noted_.size() < kMostNoted);
+      std::holds_alternative<protocol::Invitation>(message) ||
+      (std::holds_alternative<protocol::FindCoordinator>(message) && noted_.size() < kMostNoted);
   if (wanted && noted_.insert(from).second)
     directory_.publish("heard." + std::to_string(noted_.size()), from);
   watcher_.receive(from, std::move(message));

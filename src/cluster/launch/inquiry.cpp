@@ -58,7 +58,7 @@ class Inquiry {
       unasked_.erase(unasked_.begin());
       if (!asked_.insert(peer).second) continue;
       awaited_.insert(peer);
-      mesh_.send(peer, protocol::Ask{});
+      mesh_.send(peer, protocol::StatusRequest{});
     }
   }
 
@@ -69,10 +69,10 @@ class Inquiry {
           if (stopping_ || (status_ && status_->machines.size() >= status.machines.size())) return;
           coordinator_ = from;
           status_ = std::move(status);
-          deadline_ =
-              loop_.after(status_->state == JobState::running ? 0ms : 200ms, [this] { loop_.stop(); });
+          deadline_ = loop_.after(status_->state == JobState::running ? 0ms : 200ms,
+                                  [this] { loop_.stop(); });
         },
-        [&](protocol::Elsewhere& hint) {
+        [&](protocol::Redirect& hint) {
           node_answered_ |= !hint.from_client;
           has_job_ |= !hint.from_client && hint.has_job;
           if (!hint.coordinator.empty()) unasked_.insert(unasked_.begin(), hint.coordinator);

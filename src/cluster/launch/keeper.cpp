@@ -11,8 +11,8 @@
 #include "cluster/launch/client.h"
 #include "cluster/launch/fleet.h"
 #include "cluster/launch/inquiry.h"
+#include "cluster/launch/ledger_writer.h"
 #include "cluster/launch/reception.h"
-#include "cluster/launch/scribe.h"
 #include "cluster/launch/status.h"
 #include "cluster/net/background.h"
 #include "cluster/net/frames.h"
@@ -24,11 +24,11 @@ using namespace std::chrono_literals;
 
 class Keeper {
  public:
-  Keeper(const Request& request, Scribe& scribe)
+  Keeper(const Request& request, LedgerWriter& writer)
       : request_(request),
         ledger_(request.job_directory),
-        scribe_(scribe),
-        synced_lines_(scribe.log_length().lines),
+        writer_(writer),
+        synced_lines_(writer.log_length().lines),
         fleet_(loop_, ledger_.node_logs(), std::bind_front(&Keeper::on_exit, this)) {}
 
   void run() {
@@ -93,24 +93,25 @@ class Keeper {
                   if (event.kind == protocol::Event::Kind::started) progress(0, 0);
                   if (event.kind == protocol::Event::Kind::saved) wants_revival_ = false;
                   if (event.kind == protocol::Event::Kind::paused) revive();
-                  scribe_.note_stake(event);
-                  scribe_.event(to_event(event, request_.job.tiles));
+                  writer_.note_stake(event);
+                  writer_.event(to_event(event, request_.job.tiles));
                 },
-            .on_lines = [this](const std::vector<std::string>& lines) { scribe_.lines(lines); },
+            .on_lines = [this](const std::vector<std::string>& lines) { writer_.lines(lines); },
             .on_progress = std::bind_front(&Keeper::progress, this),
             .on_end =
                 [this](const protocol::Outcome& outcome) {
- end({outcome.status, outcome.message, outcome.stopped, encoding::decode<job::Summary>(outcome.summary).value_or(job::Summary{})});
+                  end({outcome.status, outcome.message, outcome.stopped,
+                       encoding::decode<job::Summary>(outcome.summary).value_or(job::Summary{})});
                 },
-            .on_lost_lines = [this](std::int64_t count) { scribe_.lost_lines(count); }};
+            .on_lost_lines = [this](std::int64_t count) { writer_.lost_lines(count); }};
   }
 
   void progress(std::int64_t iteration, std::int64_t saved) {
     last_heard_ = net::Clock::now();
-    scribe_.progress(iteration, saved);
+    writer_.progress(iteration, saved);
   }
 
-  void notice(const std::string& text) { scribe_.event(notice_event(text)); }
+  void notice(const std::string& text) { writer_.event(notice_event(text)); }
 
   void obey() {
     const auto order = ledger_.take_order();
@@ -129,10 +130,10 @@ class Keeper {
   bool is_silent() const { return !last_heard_ || net::Clock::now() - *last_heard_ > 5s; }
 
   void sync_log() {
-    const Scribe::Length length = scribe_.log_length();
+    const LedgerWriter::Length length = writer_.log_length();
     if (length.lines == synced_lines_ || std::exchange(syncing_, true)) return;
     background_.run([this, length]() -> net::Callback {
-      return [this, length, synced = scribe_.sync_log(length)] {
+      return [this, length, synced = writer_.sync_log(length)] {
         syncing_ = false;
         if (synced) client_->watcher().logged(synced_lines_ = length.lines);
       };
@@ -178,7 +179,7 @@ class Keeper {
   void end(const Ending& ending) {
     if (std::exchange(ended_, true)) return;
     reception_.reset();
-    scribe_.end(ending);
+    writer_.end(ending);
     const auto give_up = [this] {
       fleet_.signal(request_.machines.launcher == Launcher::simulated ? SIGKILL : SIGTERM);
       timers_ = {loop_.after(1s, [this] { loop_.stop(); })};
@@ -189,7 +190,7 @@ class Keeper {
 
   const Request& request_;
   Ledger ledger_;
-  Scribe& scribe_;
+  LedgerWriter& writer_;
   std::int64_t synced_lines_;
   std::optional<net::Clock::time_point> last_heard_;
   bool wants_revival_ = false;  // Until the job is seen to run, or its machines are started.
@@ -222,9 +223,9 @@ void leave_terminal(const Ledger& ledger, std::initializer_list<int> kept) {
   try {
     leave_terminal(Ledger(request.job_directory), {lock, starter});
     allow_many_descriptors();
-    Scribe scribe(request);
+    LedgerWriter writer(request);
     net::write_frame(starter, "");
-    Keeper keeper(request, scribe);
+    Keeper keeper(request, writer);
     keeper.run();
     ::_exit(0);
   } catch (const std::exception& error) {

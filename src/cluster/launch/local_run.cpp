@@ -8,7 +8,7 @@
 #include "base/encoding.h"
 #include "base/overloaded.h"
 #include "cluster/launch/display.h"
-#include "cluster/launch/scribe.h"
+#include "cluster/launch/ledger_writer.h"
 #include "cluster/node/spawning/cores.h"
 #include "cluster/node/spawning/supervisor.h"
 #include "comm/transport/shared_memory.h"
@@ -61,10 +61,10 @@ bool is_ignored(int signal) {
 
 class LocalRun {
  public:
-  LocalRun(const Request& request, Scribe& scribe, Display& display)
+  LocalRun(const Request& request, LedgerWriter& writer, Display& display)
       : job_(request.job),
         caller_(request.caller),
-        scribe_(scribe),
+        writer_(writer),
         display_(display),
         memory_(transport::SharedMemory::create(job_.processes, job_.processes * job_.threads)),
         zygote_([this](node::WorkerStart start) { run_worker(std::move(start)); }) {
@@ -92,12 +92,12 @@ class LocalRun {
         0,
         node::Supervisor::Handlers{.on_message = [this](int, auto message) { hear(message); },
                                    .on_gone = [this] { loop_.stop(); }});
-    scribe_.workers(workers_->pids());
+    writer_.workers(workers_->pids());
     tell({.kind = protocol::Event::Kind::started, .processes = job_.processes, .machines = 1});
     loop_.run();
     TESSEL_CHECK(ending_, "the workers ended without finishing the job");
     if (ending_->status != ExitStatus::done && !failure_.empty())
-      tell({protocol::Event::Kind::failed, scribe_.state().iteration, failure_});
+      tell({protocol::Event::Kind::failed, writer_.state().iteration, failure_});
     return *ending_;
   }
 
@@ -117,7 +117,7 @@ class LocalRun {
 
   void tell(const protocol::Event& what) {
     const Json event = to_event(what, job_.tiles);
-    scribe_.event(event);
+    writer_.event(event);
     display_.event(event);
   }
 
@@ -125,11 +125,11 @@ class LocalRun {
     match(
         message,
         [&](const says::Line& line) {
-          scribe_.lines({line.text});
+          writer_.lines({line.text});
           display_.print(line.text + "\n");
         },
         [&](const says::Reached& reached) {
-          scribe_.progress(reached.iteration, 0);
+          writer_.progress(reached.iteration, 0);
           display_.progress(reached.iteration, 0);
         },
         [&](const says::Finished& finished) {
@@ -165,7 +165,7 @@ class LocalRun {
 
   const job::Job& job_;
   const CallerAddress& caller_;
-  Scribe& scribe_;
+  LedgerWriter& writer_;
   Display& display_;
   transport::SharedMemory memory_;
   node::CoreClaim cores_;
@@ -180,10 +180,10 @@ class LocalRun {
 }  // namespace
 
 Ending run_locally(const Request& request) {
-  Scribe scribe(request);
+  LedgerWriter writer(request);
   Display display(request);
-  const Ending ending = LocalRun(request, scribe, display).run();
-  for (const Json& event : scribe.end(ending)) display.event(event);
+  const Ending ending = LocalRun(request, writer, display).run();
+  for (const Json& event : writer.end(ending)) display.event(event);
   return ending;
 }
 

@@ -15,9 +15,9 @@ namespace tessel::node {
 using Kind = protocol::Fault::Kind;
 
 void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTerms& job) {
-  shift_.emplace(Shift{roster, seat, job, Gauges(*setting_.activity, job.threads)});
+  epoch_.emplace(EpochState{roster, seat, job, Gauges(*setting_.activity, job.threads)});
   if (!job.saves) return;
-  shift_->copier = std::make_unique<Copier>(
+  epoch_->copier = std::make_unique<Copier>(
       loop_,
       Copier::Setting{.store = setting_.store,
                       .other_disks = other_stores(setting_.options, setting_.job_name),
@@ -30,27 +30,27 @@ void Crew::open(const protocol::Roster& roster, int seat, const protocol::JobTer
 }
 
 void Crew::take_delivery(const checkpoint::CopyName& copy, FileDescriptor socket) {
-  if (shift_ && shift_->copier) shift_->copier->receive(copy, std::move(socket));
+  if (epoch_ && epoch_->copier) epoch_->copier->receive(copy, std::move(socket));
 }
 
 void Crew::start(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {
   try {
     start_workers(from, begin);
-    const protocol::Roster& roster = shift_->roster;
-    const protocol::Dock& partner = roster.seats.at(roster.partner_of(shift_->seat)).dock;
-    if (shift_->copier) shift_->copier->serve(shift_->board, partner);
+    const protocol::Roster& roster = epoch_->roster;
+    const protocol::Dock& partner = roster.seats.at(roster.partner_of(epoch_->seat)).dock;
+    if (epoch_->copier) epoch_->copier->serve(epoch_->board, partner);
   } catch (const WorldError& error) {
-    shift_->start_failure =
+    epoch_->start_failure =
         loop_.after({}, [this, text = std::string(error.what())] { fail(Kind::trouble, text); });
   }
 }
 
 WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
                             const protocol::Begin& begin) const {
-  const protocol::Roster& roster = shift_->roster;
+  const protocol::Roster& roster = epoch_->roster;
   const char* rdma = std::getenv("TESSEL_RDMA");
   WorkerOrder order{
-      .job = shift_->job.payload,
+      .job = epoch_->job.payload,
       .job_name = setting_.job_name,
       .machine = setting_.machine,
       .draft_mark = draft_mark_,
@@ -63,74 +63,76 @@ WorkerOrder Crew::order_for(const checkpoint::CheckpointId& from,
       // The token is new with each node, so a job that starts afresh has new secrets too.
       .secret = fmt::format("{} {} {} {}", job_key_, roster.seats.at(0).dock.token,
                             roster.epoch.number, roster.epoch.tag),
-      .saves = shift_->job.saves,
+      .saves = epoch_->job.saves,
       .accept_older = begin.accept_older,
       .from = from,
       .store = setting_.store,
-      .archive = shift_->job.archive};
+      .archive = epoch_->job.archive};
   order.earlier_end_mark = setting_.earlier_end_mark;
   order.keys = setting_.options.job_directory / "keys";
-  checkpoint::TileRun own = roster.tiles_of(shift_->seat);
+  checkpoint::TileRun own = roster.tiles_of(epoch_->seat);
   for (const protocol::Source& source : begin.sources) {
-    bool is_own = source.peer == roster.seats.at(shift_->seat).peer;
+    bool is_own = source.peer == roster.seats.at(epoch_->seat).peer;
     if (source.tiles.overlaps(own) && !is_own) order.sources.push_back(source);
   }
   return order;
 }
 
 void Crew::start_workers(const checkpoint::CheckpointId& from, const protocol::Begin& begin) {
-  const protocol::JobTerms& job = shift_->job;
+  const protocol::JobTerms& job = epoch_->job;
   const int count = ranks().size();
   const bool simulated = setting_.options.simulated;
-  shift_->cores =
+  epoch_->cores =
       claim_cores({count, job.threads, simulated ? job.processes : 0, simulated ? rank_of(0) : 0});
-  shift_->board = std::make_shared<Board>(count, job.processes, !shift_->cores.cores.empty());
-  Board& board = *shift_->board;
+  epoch_->board = std::make_shared<Board>(count, job.processes, !epoch_->cores.cores.empty());
+  Board& board = *epoch_->board;
   board.post_gate(begin.gate);
   for (int index = 0; index < count; ++index) board.vitals(index).iteration = from.iteration;
 
   auto memory =
       transport::SharedMemory::create(count, (simulated ? job.processes : count) * job.threads);
-  shift_->workers = std::make_unique<Supervisor>(
+  epoch_->workers = std::make_unique<Supervisor>(
       loop_, zygote_,
       Zygote::Batch{.count = count,
                     .order = encoding::encode(order_for(from, begin)),
                     .shared = {board.descriptor(), memory.descriptor()},
-                    .cores = shift_->cores.cores},
+                    .cores = epoch_->cores.cores},
       rank_of(0), Supervisor::Handlers{std::bind_front(&Crew::hear, this)});
-  for (int pid : shift_->workers->pids()) shift_->gauges.add_worker(pid);
+  for (int pid : epoch_->workers->pids()) epoch_->gauges.add_worker(pid);
 }
 
 void Crew::hear(int index, WorkerMessage message) {
   match(
       message,
       [&](says::Listening& listening) {
-        auto& all = shift_->listening;
-        all.push_back({rank_of(index), shift_->workers->pids()[index], std::move(listening.address)});
+        auto& all = epoch_->listening;
+        all.push_back(
+            {rank_of(index), epoch_->workers->pids()[index], std::move(listening.address)});
         if (std::ssize(all) == count()) member_->workers_listening(std::move(all));
       },
       [&](says::Seeking& seeking) { member_->locate(seeking.rank); },
       [&](says::Running&) {
-        if (++shift_->running == count()) member_->workers_running();
+        if (++epoch_->running == count()) member_->workers_running();
       },
       [&](says::Line& line) { take_line(std::move(line)); },
       [&](says::Finished& finished) {
         flush_lines();
         member_->finished(std::move(finished.summary));
       },
-      [&](says::Failed& failed) { fail(failed.kind, std::move(failed.text)); }, [](says::Reached&) {});
+      [&](says::Failed& failed) { fail(failed.kind, std::move(failed.text)); },
+      [](says::Reached&) {});
 }
 
 void Crew::release(const protocol::Gate& gate) {
-  if (shift_->board) shift_->board->post_gate(gate);
+  if (epoch_->board) epoch_->board->post_gate(gate);
 }
 
-std::int64_t Crew::hold() { return shift_->board ? shift_->board->close_gate() : 0; }
+std::int64_t Crew::hold() { return epoch_->board ? epoch_->board->close_gate() : 0; }
 
 /// Lines go on in batches, at the latest with the next tick.
 void Crew::take_line(says::Line line) {
   constexpr std::size_t kBatchLines = 256, kLongLine = 4096;
-  protocol::Lines& batch = shift_->lines;
+  protocol::Lines& batch = epoch_->lines;
   if (line.number != batch.first + std::ssize(batch.lines)) flush_lines();
   if (batch.lines.empty()) batch.first = line.number;
   batch.lines.push_back(std::move(line.text));
@@ -138,16 +140,16 @@ void Crew::take_line(says::Line line) {
 }
 
 void Crew::flush_lines() {
-  if (!shift_->lines.lines.empty()) member_->printed(std::exchange(shift_->lines, {}));
+  if (!epoch_->lines.lines.empty()) member_->printed(std::exchange(epoch_->lines, {}));
 }
 
 void Crew::introduce(const protocol::Listing& listing) {
-  if (!shift_->board) return;
-  shift_->board->post_addresses(shift_->roster.ranks_of(listing.number).begin, listing.addresses);
+  if (!epoch_->board) return;
+  epoch_->board->post_addresses(epoch_->roster.ranks_of(listing.number).begin, listing.addresses);
 }
 
 void Crew::forget_lines(std::int64_t logged) {
-  if (shift_->board) shift_->board->post_logged_lines(logged);
+  if (epoch_->board) epoch_->board->post_logged_lines(logged);
 }
 
 void Crew::disband(const protocol::JobTerms& job) {
@@ -164,22 +166,22 @@ void Crew::fail(Kind kind, std::string text) {
 }
 
 void Crew::tick() {
-  if (!shift_) return;
+  if (!epoch_) return;
   flush_lines();
-  shift_->gauges.tick(shift_->board && shift_->job.saves &&
-                      shift_->board->gate().holds(iteration()));
+  epoch_->gauges.tick(epoch_->board && epoch_->job.saves &&
+                      epoch_->board->gate().holds(iteration()));
   watch_disk();
 }
 
 protocol::Peer Crew::next_to_time() {
-  if (!shift_) return {};
-  const std::vector<int> seats = shift_->roster.acquaintances_of(shift_->seat);
+  if (!epoch_) return {};
+  const std::vector<int> seats = epoch_->roster.acquaintances_of(epoch_->seat);
   const int seat = seats[round_trips_++ % seats.size()];
-  return seat == shift_->seat ? protocol::Peer() : shift_->roster.seats.at(seat).peer;
+  return seat == epoch_->seat ? protocol::Peer() : epoch_->roster.seats.at(seat).peer;
 }
 
 void Crew::note_round_trip(std::chrono::nanoseconds time) {
-  if (shift_) shift_->gauges.note_round_trip(time);
+  if (epoch_) epoch_->gauges.note_round_trip(time);
 }
 
 void Crew::watch_disk() {
@@ -197,7 +199,7 @@ void Crew::watch_disk() {
 std::int64_t Crew::iteration() {
   std::optional<std::int64_t> least;
   for (int index = 0; index < count(); ++index) {
-    std::int64_t reached = shift_->board->vitals(index).iteration;
+    std::int64_t reached = epoch_->board->vitals(index).iteration;
     least = std::min(least.value_or(reached), reached);
   }
   return least.value_or(0);
@@ -205,9 +207,9 @@ std::int64_t Crew::iteration() {
 
 bool Crew::was_idle() {
   const Activity& activity = *setting_.activity;
-  bool idle = std::exchange(operations_at_pulse_, activity.ended) == activity.begun;
+  bool idle = std::exchange(operations_at_heartbeat_, activity.ended) == activity.begun;
   for (int index = 0; index < count(); ++index) {
-    idle = idle && shift_->board->vitals(index).is_waiting();
+    idle = idle && epoch_->board->vitals(index).is_waiting();
   }
   return idle;
 }
@@ -215,7 +217,7 @@ bool Crew::was_idle() {
 std::vector<int> Crew::awaited_ranks() {
   std::vector<int> ranks;
   for (int index = 0; index < count(); ++index) {
-    const Board::Vitals& vitals = shift_->board->vitals(index);
+    const Board::Vitals& vitals = epoch_->board->vitals(index);
     if (int rank = vitals.awaited_rank; rank >= 0 && vitals.is_waiting()) ranks.push_back(rank);
   }
   return ranks;

@@ -43,15 +43,15 @@ class Crew final : public protocol::Crew {
   void release(const protocol::Gate& gate) override;
   std::int64_t hold() override;
   void forget_lines(std::int64_t logged) override;
-  void close() override { shift_.reset(); }
+  void close() override { epoch_.reset(); }
   std::int64_t iteration() override;
   bool was_idle() override;
   std::vector<int> awaited_ranks() override;
-  std::optional<protocol::Health> health() override { return shift_->gauges.health(); }
+  std::optional<protocol::Health> health() override { return epoch_->gauges.health(); }
 
  private:
   /// All that lasts for one epoch.
-  struct Shift {
+  struct EpochState {
     const protocol::Roster& roster;
     int seat;
     const protocol::JobTerms& job;
@@ -73,8 +73,8 @@ class Crew final : public protocol::Crew {
   void flush_lines();
   void fail(protocol::Fault::Kind kind, std::string text);
   void watch_disk();
-  collectives::Run ranks() const { return shift_->roster.ranks_of(shift_->seat); }
-  int count() const { return shift_->workers ? ranks().size() : 0; }  // Of workers that run.
+  collectives::Run ranks() const { return epoch_->roster.ranks_of(epoch_->seat); }
+  int count() const { return epoch_->workers ? ranks().size() : 0; }  // Of workers that run.
   int rank_of(int index) const { return ranks().begin + index; }
 
   net::Loop& loop_;
@@ -83,8 +83,8 @@ class Crew final : public protocol::Crew {
   std::string draft_mark_ = setting_.job_name + unique_suffix();
   std::string job_key_ = read_file(setting_.options.job_directory / "keys" / "job.key");
   protocol::Member* member_ = nullptr;
-  std::optional<Shift> shift_;
-  std::uint64_t operations_at_pulse_ = 0, operations_at_tick_ = 0;
+  std::optional<EpochState> epoch_;
+  std::uint64_t operations_at_heartbeat_ = 0, operations_at_tick_ = 0;
   int disk_silence_ = 0;
   std::size_t round_trips_ = 0;
 };

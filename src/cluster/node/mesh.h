@@ -15,7 +15,7 @@ namespace tessel::node {
 ///
 /// A peer is named "HOST:PORT/NONCE". A connection's first frame names both of its ends, so that
 /// a process which has taken over the port of a dead one is not taken for it.
-class Mesh final : public protocol::Post {
+class Mesh final : public protocol::Messenger {
  public:
   struct Handlers {
     std::function<void(const protocol::Peer& from, protocol::Message)> on_message;

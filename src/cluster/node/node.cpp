@@ -125,9 +125,11 @@ class Node {
   void hear(const protocol::Peer& from, protocol::Message message) {
     if (status_) return;
     // Whoever runs the job again must not take a node of the last run for a live one.
-    if (std::holds_alternative<protocol::Ask>(message)) check_end_mark(directory_.end_mark());
+    if (std::holds_alternative<protocol::StatusRequest>(message))
+      check_end_mark(directory_.end_mark());
     if (status_) return;
-    if (const auto* ping = std::get_if<protocol::Ping>(&message); ping && ping->answer && ping->sent_ns)
+    if (const auto* ping = std::get_if<protocol::Ping>(&message);
+        ping && ping->answer && ping->sent_ns)
       return crew_.note_round_trip(std::chrono::nanoseconds(now_ns() - ping->sent_ns));
     machine_.receive(from, std::move(message));
     leave_if_ended();

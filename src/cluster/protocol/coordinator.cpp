@@ -8,37 +8,37 @@
 
 namespace tessel::protocol {
 
-Coordinator::Coordinator(Post& post, Mandate mandate)
-    : post_(post),
-      job_(std::move(mandate.job)),
-      self_(mandate.self),
+Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
+    : messenger_(messenger),
+      job_(std::move(takeover.job)),
+      self_(takeover.self),
       phase_(Preparing{}),
-      term_(mandate.term),
-      epoch_{0, mandate.tag},
-      highest_promised_(std::max(mandate.hard_state.promised.number, job_.archived.epoch.number)),
-      contacts_(std::move(mandate.contacts)),
-      audience_(post),
-      arrivals_{mandate.expected},
-      iteration_(mandate.iteration),
-      furthest_saved_(mandate.saved) {
-  const std::optional<Record>& record = mandate.hard_state.record;
-  occasion_ = mandate.predecessor               ? Occasion::succession
+      term_(takeover.term),
+      epoch_{0, takeover.tag},
+      highest_promised_(std::max(takeover.hard_state.promised.number, job_.archived.epoch.number)),
+      contacts_(std::move(takeover.contacts)),
+      clients_(messenger),
+      arrivals_{takeover.expected},
+      iteration_(takeover.iteration),
+      furthest_saved_(takeover.saved) {
+  const std::optional<Record>& record = takeover.hard_state.record;
+  occasion_ = takeover.predecessor             ? Occasion::succession
               : record && record->revision > 0 ? Occasion::restart
                                                : Occasion::first_start;
-  audience_.tell_saved({mandate.saved});
-  if (mandate.predecessor && mandate.predecessor->failure)
-    audience_.tell({Event::Kind::failed, iteration_, *mandate.predecessor->failure});
+  clients_.tell_saved({takeover.saved});
+  if (takeover.predecessor && takeover.predecessor->failure)
+    clients_.tell({Event::Kind::failed, iteration_, *takeover.predecessor->failure});
   prepare();
-  call_contacts();
+  invite_contacts();
 }
 
-const Conductor* Coordinator::conductor() const {
+const Leader* Coordinator::leader() const {
   const auto* phase = std::get_if<Leading>(&phase_);
-  return phase ? &phase->conductor : nullptr;
+  return phase ? &phase->leader : nullptr;
 }
 
 Claim Coordinator::claim() const {
-  const bool working = conductor() || (is_over() && occasion_ == Occasion::recovery);
+  const bool working = leader() || (is_over() && occasion_ == Occasion::recovery);
   return working ? Claim{true, furthest_saved_, epoch_.number, self_}
                  : Claim{false, 0, term_, self_};
 }
@@ -50,20 +50,20 @@ std::optional<Outcome> Coordinator::ended() const {
 
 void Coordinator::receive(const Peer& from, Message message) {
   match(
-      message, [&](Seek&) { post_.send(from, Call{claim()}); },
-      [&](Ask&) { post_.send(from, status()); }, [&](Join& join) { enrol(from, std::move(join)); },
-      [&](Attach& what) { attach(from, what); },
+      message, [&](FindCoordinator&) { messenger_.send(from, Invitation{claim()}); },
+      [&](StatusRequest&) { messenger_.send(from, status()); },
+      [&](Join& join) { enrol(from, std::move(join)); }, [&](Attach& what) { attach(from, what); },
       [&](Logged& logged) {
-        if (audience_.has(from)) {
-          audience_.hear(from, logged);
+        if (clients_.has(from)) {
+          clients_.hear(from, logged);
         } else {
-          post_.send(from, Call{claim()});
+          messenger_.send(from, Invitation{claim()});
         }
       },
-      [&](Agree& agreement) {
+      [&](ConfirmEpoch& agreement) {
         if (preparing() && agreement.epoch == epoch_) try_to_lead(*preparing(), true);
       },
-      [&](Farewell&) {
+      [&](EndHeard&) {
         if (!ending()) return;
         ending()->outcome.heard = true;
         dismiss();
@@ -72,27 +72,28 @@ void Coordinator::receive(const Peer& from, Message message) {
         stoppers_.insert(from);
         stop();
       },
-      [&](Elsewhere& hint) {
+      [&](Redirect& hint) {
         if (!hint.coordinator.empty()) contacts_.insert(hint.coordinator);
-        audience_.detach(from);
+        clients_.detach(from);
         drop(from, "has left");
       },
       [&](auto&) {
         auto follower = followers_.find(from);
         if (follower != followers_.end()) return hear(from, follower->second, std::move(message));
-        if (std::holds_alternative<Pulse>(message)) post_.send(from, Call{claim()});
+        if (std::holds_alternative<HeartbeatReply>(message))
+          messenger_.send(from, Invitation{claim()});
       });
 }
 
 void Coordinator::enrol(const Peer& peer, Join join) {
   drop(peer, "lost touch with the coordinator");
   contacts_.insert(peer);
-  if (!join.profile.caveat.empty()) audience_.tell({Event::Kind::notice, 0, join.profile.caveat});
+  if (!join.profile.caveat.empty()) clients_.tell({Event::Kind::notice, 0, join.profile.caveat});
   if (join.profile.resigned) stragglers_.bench(peer, *join.profile.resigned, now_);
   followers_[peer] = {.profile = std::move(join.profile),
-                      .joining = conductor() || (occasion_ == Occasion::recovery && !pause_)};
+                      .joining = leader() || (occasion_ == Occasion::recovery && !pause_)};
   if (leading()) leading()->followers_changed = true;
-  post_.send(peer, make_beat());
+  messenger_.send(peer, make_heartbeat());
   arrivals_.last = now_;
   if (occasion_ != Occasion::recovery && !pause_) arrivals_.last_of_first_wave = now_;
   highest_promised_ = std::max(highest_promised_, join.promised.number);
@@ -107,14 +108,14 @@ void Coordinator::enrol(const Peer& peer, Join join) {
 
 void Coordinator::attach(const Peer& client, const Attach& attach) {
   contacts_.insert(client);
-  audience_.attach(client, attach);
-  post_.send(client, make_beat());
-  if (ending()) return post_.send(client, End{ending()->outcome});
-  if (pause_) post_.send(client, pause_->event);
-  if (conductor() && conductor()->computing()) return;
+  clients_.attach(client, attach);
+  messenger_.send(client, make_heartbeat());
+  if (ending()) return messenger_.send(client, End{ending()->outcome});
+  if (pause_) messenger_.send(client, pause_->event);
+  if (leader() && leader()->computing()) return;
   if (attach.consent.named != consent_.named) consent_since_ = now_;
   consent_ = attach.consent;
-  if (occasion_ == Occasion::first_start && audience_.saved() > 0) occasion_ = Occasion::restart;
+  if (occasion_ == Occasion::first_start && clients_.saved() > 0) occasion_ = Occasion::restart;
   if (!preparing()) return;
   highest_promised_ = std::max(highest_promised_, attach.witnessed.epoch);
   if (attach.witnessed.epoch < epoch_.number) {
@@ -126,8 +127,8 @@ void Coordinator::attach(const Peer& client, const Attach& attach) {
 
 void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
   follower.silence = 0;
-  if (auto* lines = std::get_if<Lines>(&message)) return audience_.print(std::move(*lines));
-  if (auto* pulse = std::get_if<Pulse>(&message)) follower.pulse = *pulse;
+  if (auto* lines = std::get_if<Lines>(&message)) return clients_.print(std::move(*lines));
+  if (auto* reply = std::get_if<HeartbeatReply>(&message)) follower.reply = *reply;
   if (auto* fault = std::get_if<Fault>(&message)) {
     if (fault->epoch != epoch_) return;
     if (fault->kind == Fault::Kind::disk) follower.unfit = fault->describe(follower.profile.name);
@@ -138,8 +139,8 @@ void Coordinator::hear(const Peer& peer, Follower& follower, Message message) {
 }
 
 void Coordinator::lost(const Peer& peer) {
-  // A client that has heard the end may exit before its farewell is out.
-  if (audience_.detach(peer) && ending()) return dismiss();
+  // A client that has heard the end may exit before its answer is out.
+  if (clients_.detach(peer) && ending()) return dismiss();
   drop(peer, "was lost");
 }
 
@@ -156,64 +157,64 @@ void Coordinator::drop(const Peer& peer, const std::string& why) {
 
 void Coordinator::tick() {
   ++now_;
-  audience_.tick();
+  clients_.tick();
   std::vector<Peer> silent;
   for (auto& [peer, follower] : followers_) {
     if (++follower.silence >= ticks::silence) silent.push_back(peer);
   }
   for (const Peer& peer : silent) drop(peer, "stopped answering");
-  if (now_ % ticks::beat == 0) beat();
-  if (now_ % ticks::call == 0) call_contacts();
+  if (now_ % ticks::heartbeat == 0) heartbeat();
+  if (now_ % ticks::call == 0) invite_contacts();
   if (pause_) ++paused_for_;
   std::visit([this](auto& phase) { tick(phase); }, phase_);
 }
 
-Beat Coordinator::make_beat() const {
+Heartbeat Coordinator::make_heartbeat() const {
   const auto* phase = std::get_if<Leading>(&phase_);
   return {.claim = claim(),
           .iteration = iteration_,
-          .saved = audience_.saved(),
-          .logged_lines = audience_.logged_lines(),
+          .saved = clients_.saved(),
+          .logged_lines = clients_.logged_lines(),
           .probe = phase && phase->stalled_for >= ticks::before_probes,
-          .computing = phase && phase->conductor.computing(),
+          .computing = phase && phase->leader.computing(),
           .followers = int(followers_.size())};
 }
 
-void Coordinator::beat() {
-  const Beat beat = make_beat();
-  Beat for_heirs = beat;
+void Coordinator::heartbeat() {
+  const Heartbeat heartbeat = make_heartbeat();
+  Heartbeat for_heirs = heartbeat;
   std::set<Peer> heirs;
-  if (const Conductor* epoch = conductor()) {
+  if (const Leader* epoch = leader()) {
     for (int seat : epoch->roster().heirs()) heirs.insert(epoch->roster().seats.at(seat).peer);
     for (const auto& [peer, follower] : followers_) {
       if (!epoch->has_seat(peer) && follower.unfit.empty()) for_heirs.newcomers.push_back(peer);
     }
   }
   for (const auto& [peer, follower] : followers_)
-    post_.send(peer, heirs.contains(peer) ? for_heirs : beat);
-  audience_.broadcast(beat);
+    messenger_.send(peer, heirs.contains(peer) ? for_heirs : heartbeat);
+  clients_.broadcast(heartbeat);
 }
 
-void Coordinator::call_contacts() {
+void Coordinator::invite_contacts() {
   std::set<Peer> peers = contacts_;
-  for (Peer& peer : post_.look_up()) peers.insert(std::move(peer));
+  for (Peer& peer : messenger_.look_up()) peers.insert(std::move(peer));
   for (const Peer& peer : peers) {
-    if (peer == self_ || followers_.contains(peer) || audience_.has(peer)) continue;
-    post_.send(peer, Call{claim()});
+    if (peer == self_ || followers_.contains(peer) || clients_.has(peer)) continue;
+    messenger_.send(peer, Invitation{claim()});
   }
 }
 
 Status Coordinator::status() const {
-  Status status{.iteration = std::max(iteration_, audience_.saved()), .saved = audience_.saved()};
+  Status status{.iteration = std::max(iteration_, clients_.saved()), .saved = clients_.saved()};
   if (pause_) {
     status.reason = pause_->event.text;
     status.at_stake = pause_->event.at_stake;
   }
-  status.state = is_over()                                 ? JobState::ending
-                 : pause_                                  ? JobState::paused
-                 : conductor() && conductor()->computing() ? JobState::running
-                 : occasion_ <= Occasion::restart          ? JobState::starting
-                                                           : JobState::recovering;
+  status.state = is_over()                           ? JobState::ending
+                 : pause_                            ? JobState::paused
+                 : leader() && leader()->computing() ? JobState::running
+                 : occasion_ <= Occasion::restart    ? JobState::starting
+                                                     : JobState::recovering;
   for (const auto& [peer, follower] : followers_) {
     const Profile& profile = follower.profile;
     if (follower.joining && !pause_) {
@@ -226,8 +227,8 @@ Status Coordinator::status() const {
          .address = peer,
          .pid = profile.pid,
          .coordinator = peer == self_,
-         .workers = conductor() ? conductor()->workers_of(peer) : std::vector<Status::Worker>(),
-         .health = follower.pulse.health});
+         .workers = leader() ? leader()->workers_of(peer) : std::vector<Status::Worker>(),
+         .health = follower.reply.health});
     if (const Slowness* slowness = stragglers_.slowness_of(peer, now_))
       status.machines.back().slowness = *slowness;
   }
@@ -236,11 +237,11 @@ Status Coordinator::status() const {
 }
 
 void Coordinator::give_way(const Peer& successor) {
-  const Elsewhere farewell{.coordinator = successor, .resigns = resignation_.has_value()};
+  const Redirect redirect{.coordinator = successor, .resigns = resignation_.has_value()};
   for (const auto& [peer, follower] : followers_) {
-    if (peer != self_) post_.send(peer, farewell);
+    if (peer != self_) messenger_.send(peer, redirect);
   }
-  audience_.broadcast(farewell);
+  clients_.broadcast(redirect);
 }
 
 }  // namespace tessel::protocol

@@ -17,9 +17,9 @@
 #include <set>
 #include <variant>
 
-#include "cluster/protocol/audience.h"
-#include "cluster/protocol/conductor.h"
-#include "cluster/protocol/setbacks.h"
+#include "cluster/protocol/clients.h"
+#include "cluster/protocol/crash_loops.h"
+#include "cluster/protocol/leader.h"
 #include "cluster/protocol/stragglers.h"
 #include "cluster/protocol/suspects.h"
 
@@ -31,7 +31,7 @@ struct Predecessor {
 };
 
 /// What a node brings along when it starts to coordinate.
-struct Mandate {
+struct Takeover {
   JobTerms job;
   Peer self;
   std::uint32_t tag = 0, term = 0;
@@ -46,7 +46,7 @@ struct Mandate {
 /// each failure. Several may exist at once: at most one gets a majority, and the others pause.
 class Coordinator {
  public:
-  Coordinator(Post& post, Mandate mandate);
+  Coordinator(Messenger& messenger, Takeover takeover);
 
   Claim claim() const;
   Status status() const;
@@ -79,9 +79,9 @@ class Coordinator {
     std::optional<std::int64_t> last_save;  // When it fell due. It waits for the next.
   };
   struct Leading {
-    Leading(Post& post, Audience& audience, const JobTerms& job, Choice choice, Ticks now)
-        : conductor(post, audience, job, std::move(choice)), since(now) {}
-    Conductor conductor;
+    Leading(Messenger& messenger, Clients& clients, const JobTerms& job, Choice choice, Ticks now)
+        : leader(messenger, clients, job, std::move(choice)), since(now) {}
+    Leader leader;
     Ticks since, stalled_for = 0;
     std::optional<Ticks> start_took;      // Until the first iteration was complete.
     std::deque<std::int64_t> iterations;  // At each of the last few seconds.
@@ -110,7 +110,8 @@ class Coordinator {
   };
   struct Arrivals {
     int expected = 0;
-    Ticks last = 0, last_of_first_wave = 0;
+    Ticks last = 0;
+    Ticks last_of_first_wave = 0;  // Before any epoch or pause. It shows how slowly machines start.
   };
   /// It lasts through attempts to go on, until the workers compute.
   struct Pause {
@@ -120,9 +121,9 @@ class Coordinator {
   struct Follower {
     Profile profile;
     int silence = 0;
-    Pulse pulse;
+    HeartbeatReply reply;
     bool joining = false;  // It may not be counted on until a new epoch has saved.
-    std::string unfit;
+    std::string unfit;  // Why it is left out of epochs, such as a full disk, if it is.
     bool pardonable = false;  // The job has run since it was found unfit, so try it if need be.
     int troubles = 0;         // That it has reported since the job last got further.
     int blame = 0;            // How many broken links it has been an end of.
@@ -134,7 +135,7 @@ class Coordinator {
   Leading* leading() { return std::get_if<Leading>(&phase_); }
   Halting* halting() { return std::get_if<Halting>(&phase_); }
   Ending* ending() { return std::get_if<Ending>(&phase_); }
-  const Conductor* conductor() const;
+  const Leader* leader() const;
   bool is_over() const {
     return std::holds_alternative<Halting>(phase_) || std::holds_alternative<Ending>(phase_);
   }
@@ -144,9 +145,9 @@ class Coordinator {
   void attach(const Peer& client, const Attach& attach);
   void hear(const Peer& peer, Follower& follower, Message message);
   void drop(const Peer& peer, const std::string& why);
-  void beat();
-  Beat make_beat() const;
-  void call_contacts();
+  void heartbeat();
+  Heartbeat make_heartbeat() const;
+  void invite_contacts();
 
   // preparing.cpp
   void prepare();
@@ -199,7 +200,7 @@ class Coordinator {
   bool swap_if_it_pays(Leading& phase, const Follower& follower, Stragglers::Case& slow,
                        double rate);
 
-  Post& post_;
+  Messenger& messenger_;
   const JobTerms job_;
   const Peer self_;
   std::variant<Preparing, Leading, Halting, Ending> phase_;
@@ -211,13 +212,13 @@ class Coordinator {
 
   std::map<Peer, Follower> followers_;
   std::set<Peer> contacts_, stoppers_;
-  Audience audience_;
+  Clients clients_;
   Occasion occasion_;
   Arrivals arrivals_;
 
   // What outlasts an epoch.
   std::int64_t iteration_ = 0, furthest_saved_ = 0;
-  Setbacks setbacks_;
+  CrashLoopDetector crash_loops_;
   Stragglers stragglers_;
   std::optional<Benched> resignation_;
   int reseatings_in_a_row_ = 0;

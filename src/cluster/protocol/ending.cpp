@@ -19,14 +19,14 @@ void Coordinator::stop() {
   if (halting()) return;
   if (Leading* phase = leading()) {
     phase->stopping = true;
-    phase->conductor.stop();
-    if (!phase->conductor.stopped()) return;
+    phase->leader.stop();
+    if (!phase->leader.stopped()) return;
   }
   std::string message = "the job was stopped with nothing saved";
-  if (const std::int64_t saved = audience_.saved(); saved > 0) {
+  if (const std::int64_t saved = clients_.saved(); saved > 0) {
     // Only a running epoch can write to the archive.
     const bool needs_these_disks = !job_.archive.empty() && saved > job_.archived.iteration &&
-                                   !(conductor() && conductor()->archived());
+                                   !(leader() && leader()->archived());
     message = fmt::format(
         "the job was stopped with iteration {} saved; the same command resumes it{}", saved,
         needs_these_disks ? ", but the archive may lack it, so keep these machines" : "");
@@ -35,17 +35,17 @@ void Coordinator::stop() {
 }
 
 void Coordinator::finish(Outcome outcome) {
-  const bool may_be_resumed = conductor() && job_.saves;
+  const bool may_be_resumed = leader() && job_.saves;
   for (const auto& [peer, follower] : followers_)
-    post_.send(peer, Halt{may_be_resumed ? epoch_ : Epoch{}});
+    messenger_.send(peer, Halt{may_be_resumed ? epoch_ : Epoch{}});
   if (!may_be_resumed) return announce(std::move(outcome));
 
   Halting phase{std::move(outcome)};
   for (const auto& [peer, follower] : followers_) {
-    if (conductor()->has_seat(peer)) phase.unanswered.insert(peer);
-    if (conductor()->is_holder(peer)) phase.holders.insert(peer);
+    if (leader()->has_seat(peer)) phase.unanswered.insert(peer);
+    if (leader()->is_holder(peer)) phase.holders.insert(peer);
   }
-  for (const checkpoint::Configuration& voters : conductor()->record().configurations)
+  for (const checkpoint::Configuration& voters : leader()->record().configurations)
     phase.votes_lacking.emplace_back(voters, voters.size() / 2 + 1);
   phase_ = std::move(phase);
 }
@@ -64,20 +64,20 @@ void Coordinator::hear(Halting& phase, const Peer& peer, const Message& message)
 void Coordinator::tick(Halting& phase) {
   if (!phase.unanswered.empty() && ++phase.waited < ticks::silence) return;
   if (phase.outcome.status != ExitStatus::done) return announce(std::move(phase.outcome));
-  audience_.tell({Event::Kind::failed, iteration_, "a machine was lost as the job finished"});
+  clients_.tell({Event::Kind::failed, iteration_, "a machine was lost as the job finished"});
   phase_ = Preparing{};
   prepare();
 }
 
 void Coordinator::announce(Outcome outcome) {
-  audience_.broadcast(End{outcome});
+  clients_.broadcast(End{outcome});
   phase_ = Ending{std::move(outcome)};
-  if (ending()->outcome.stopped && audience_.empty()) dismiss();
+  if (ending()->outcome.stopped && clients_.empty()) dismiss();
 }
 
 /// Waits for a client to come and hear how the job ended.
 void Coordinator::tick(Ending& phase) {
-  if (++phase.lingered >= (audience_.expects_one() ? ticks::long_linger : ticks::linger)) dismiss();
+  if (++phase.lingered >= (clients_.expects_one() ? ticks::long_linger : ticks::linger)) dismiss();
 }
 
 void Coordinator::dismiss() {
@@ -85,7 +85,7 @@ void Coordinator::dismiss() {
   End end{ending()->outcome, true};
   end.outcome.summary.clear();
   for (const auto& [peer, follower] : followers_) stoppers_.insert(peer);
-  for (const Peer& peer : stoppers_) post_.send(peer, end);
+  for (const Peer& peer : stoppers_) messenger_.send(peer, end);
 }
 
 }  // namespace tessel::protocol

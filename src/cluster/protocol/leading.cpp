@@ -1,4 +1,4 @@
-// A coordinator during an epoch: its conductor leads the saves, and it watches for the end.
+// A coordinator during an epoch: its leader leads the saves, and it watches for the end.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,92 +12,92 @@ namespace tessel::protocol {
 void Coordinator::lead(Choice choice) {
   const std::int64_t from = choice.record.checkpoint.iteration;
   iteration_ = std::min(iteration_, from);
-  if (!choice.caveat.empty()) audience_.tell({Event::Kind::notice, 0, choice.caveat});
-  if (consent_.given) audience_.rewind(from);
+  if (!choice.caveat.empty()) clients_.tell({Event::Kind::notice, 0, choice.caveat});
+  if (consent_.given) clients_.rewind(from);
   furthest_saved_ = consent_.given ? from : std::max(furthest_saved_, from);
   arrivals_.expected = 0;
   term_ = epoch_.number + 2;  // Above any that a node of this epoch can stand with.
-  phase_.emplace<Leading>(post_, audience_, job_, std::move(choice), now_);
-  beat();
+  phase_.emplace<Leading>(messenger_, clients_, job_, std::move(choice), now_);
+  heartbeat();
 }
 
 void Coordinator::hear(Leading& phase, const Peer& peer, Message message) {
   match(
       message,
-      [&](Pulse& pulse) {
-        if (pulse.epoch == epoch_) note_iteration(phase, pulse.iteration);
+      [&](HeartbeatReply& reply) {
+        if (reply.epoch == epoch_) note_iteration(phase, reply.iteration);
       },
       [&](Report& report) {
         phase.stalled_for = 0;
-        phase.conductor.hear(peer, std::move(report));
+        phase.leader.hear(peer, std::move(report));
         note_progress(phase);
       },
       [&](Finished& finished) {
         if (finished.epoch != epoch_) return;
-        phase.conductor.announce_computing();
+        phase.leader.announce_computing();
         finish({.summary = std::move(finished.summary)});
       },
       [&](Fault& fault) { handle(phase, followers_.at(peer), fault); }, [](auto&) {});
 }
 
 void Coordinator::tick(Leading& phase) {
-  phase.conductor.tick();
+  phase.leader.tick();
   note_progress(phase);
   if (leading()) watch_for_stall(phase);
   if (leading() && now_ % ticks::second == 0) watch_for_stragglers(phase);
 }
 
 void Coordinator::note_iteration(Leading& phase, std::int64_t reached) {
-  if (reached <= std::max(iteration_, phase.conductor.origin().iteration)) return;
+  if (reached <= std::max(iteration_, phase.leader.origin().iteration)) return;
   iteration_ = reached;
   if (!phase.start_took) phase.start_took = now_ - phase.since;
   phase.stalled_for = 0;
 }
 
 void Coordinator::note_progress(Leading& phase) {
-  if (phase.conductor.computing()) {
+  if (phase.leader.computing()) {
     stragglers_.note_start(now_);
     occasion_ = Occasion::recovery;
     consent_ = {};
     pause_.reset();
   }
-  std::int64_t saved = phase.conductor.saved().value_or(0);
+  std::int64_t saved = phase.leader.saved().value_or(0);
   iteration_ = std::max(iteration_, saved);
   if (saved > furthest_saved_) {
     furthest_saved_ = saved;
     paused_for_ = 0;
-    if (!setbacks_.empty()) {
+    if (!crash_loops_.empty()) {
       for (auto& [peer, follower] : followers_) {
         follower.troubles = 0;
-        if (phase.conductor.is_holder(peer) && saved > phase.conductor.origin().iteration)
+        if (phase.leader.is_holder(peer) && saved > phase.leader.origin().iteration)
           follower.suspicion = 0;
       }
     }
-    setbacks_.clear();
+    crash_loops_.clear();
   }
-  if (phase.conductor.stopped()) return stop();
-  if (phase.conductor.computing()) admit_newcomers(phase);
+  if (phase.leader.stopped()) return stop();
+  if (phase.leader.computing()) admit_newcomers(phase);
 }
 
 /// A long kernel or a slow disk keeps some machine busy. If all are idle, each is waiting for
 /// another, and some message between them is not getting through.
 void Coordinator::watch_for_stall(Leading& phase) {
-  const Roster& roster = phase.conductor.roster();
+  const Roster& roster = phase.leader.roster();
   const bool all_idle = std::ranges::all_of(roster.seats, [&](const auto& seat) {
-    if (!phase.conductor.has_seat(seat.second.peer)) return true;
-    const Pulse& pulse = followers_.at(seat.second.peer).pulse;
-    return pulse.epoch != epoch_ || pulse.idle ||
-           (roster.is_spare(seat.first) && !phase.conductor.awaits_spares());
+    if (!phase.leader.has_seat(seat.second.peer)) return true;
+    const HeartbeatReply& reply = followers_.at(seat.second.peer).reply;
+    return reply.epoch != epoch_ || reply.idle ||
+           (roster.is_spare(seat.first) && !phase.leader.awaits_spares());
   });
   phase.stalled_for = all_idle ? phase.stalled_for + 1 : 0;
   // The limit grows, in case the network is merely slow.
-  int limit = ticks::stall << std::min(setbacks_.count(Fault::Kind::trouble), 5);
+  int limit = ticks::stall << std::min(crash_loops_.count(Fault::Kind::trouble), 5);
   if (phase.stalled_for < limit) return;
   Waits waits;
   for (const auto& [number, seat] : roster.seats) {
     if (roster.ranks_of(number).size() == 0) continue;
     waits.try_emplace(number);
-    note_wait(waits, seat.peer, followers_.at(seat.peer).pulse.awaited);
+    note_wait(waits, seat.peer, followers_.at(seat.peer).reply.awaited);
   }
   suspect(waits);
   fail(Fault::Kind::trouble,
@@ -107,10 +107,10 @@ void Coordinator::watch_for_stall(Leading& phase) {
 }
 
 void Coordinator::note_wait(Waits& waits, const Peer& waiter, const std::vector<int>& ranks) const {
-  const int seat = conductor()->seat_of(waiter);
+  const int seat = leader()->seat_of(waiter);
   for (int rank : ranks) {
     if (rank < 0 || rank >= job_.processes) continue;
-    if (int owner = conductor()->roster().seat_with(rank); owner != seat) waits[seat].insert(owner);
+    if (int owner = leader()->roster().seat_with(rank); owner != seat) waits[seat].insert(owner);
   }
 }
 
@@ -118,15 +118,15 @@ void Coordinator::note_wait(Waits& waits, const Peer& waiter, const std::vector<
 /// spare, the right one is after the next failure.
 void Coordinator::suspect(const Waits& waits) {
   for (auto [seat, weight] : suspects(waits)) {
-    followers_.at(conductor()->roster().seats.at(seat).peer).suspicion += weight;
+    followers_.at(leader()->roster().seats.at(seat).peer).suspicion += weight;
   }
 }
 
 void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault) {
-  const Conductor& conductor = phase.conductor;
+  const Leader& leader = phase.leader;
   const Peer& peer = follower.profile.peer;
   std::string what = fault.describe(follower.profile.name);
-  if (!conductor.is_holder(peer)) return lose(phase, peer, what);
+  if (!leader.is_holder(peer)) return lose(phase, peer, what);
   note_iteration(phase, fault.iteration);
 
   if (fault.kind == Fault::Kind::mistake || fault.kind == Fault::Kind::refusal) {
@@ -143,9 +143,9 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
   }
   if (fault.kind == Fault::Kind::unreadable) {
     // Whatever this epoch has saved of it again is no better.
-    damaged_.insert({conductor.origin(), CheckpointId{epoch_, conductor.origin().iteration}});
+    damaged_.insert({leader.origin(), CheckpointId{epoch_, leader.origin().iteration}});
   }
-  if (fault.kind == Fault::Kind::unreachable && conductor.is_holder(fault.other)) {
+  if (fault.kind == Fault::Kind::unreachable && leader.is_holder(fault.other)) {
     Follower& accused = followers_.at(fault.other);
     if (accused.silence >= ticks::recent) return drop(fault.other, "stopped answering");
     what = cut_between(follower, accused);
@@ -163,20 +163,20 @@ std::string Coordinator::cut_between(Follower& accuser, Follower& accused) {
 
 void Coordinator::lose(Leading& phase, const Peer& peer, const std::string& what) {
   phase.followers_changed = true;
-  if (!phase.conductor.has_seat(peer)) return;
-  if (!phase.conductor.lose(peer)) return end_epoch(what);
-  audience_.tell({Event::Kind::notice, iteration_, what + "; it was a spare, so the job goes on"});
+  if (!phase.leader.has_seat(peer)) return;
+  if (!phase.leader.lose(peer)) return end_epoch(what);
+  clients_.tell({Event::Kind::notice, iteration_, what + "; it was a spare, so the job goes on"});
 }
 
 void Coordinator::fail(Fault::Kind kind, const std::string& what) {
-  Setbacks::Verdict verdict = setbacks_.add(kind);
-  if (verdict == Setbacks::Verdict::give_up || (!job_.saves && kind == Fault::Kind::bug)) {
-    audience_.tell({Event::Kind::failed, iteration_, what});
-    return finish(job_.saves ? setbacks_.diagnose(kind, what, audience_.saved())
+  CrashLoopDetector::Verdict verdict = crash_loops_.add(kind);
+  if (verdict == CrashLoopDetector::Verdict::give_up || (!job_.saves && kind == Fault::Kind::bug)) {
+    clients_.tell({Event::Kind::failed, iteration_, what});
+    return finish(job_.saves ? crash_loops_.diagnose(kind, what, clients_.saved())
                              : Outcome{ExitStatus::bug, false, what});
   }
   end_epoch(what);
-  if (verdict != Setbacks::Verdict::pause || !preparing()) return;
+  if (verdict != CrashLoopDetector::Verdict::pause || !preparing()) return;
   preparing()->resting = true;
   if (!pause_) pause(what);
 }
@@ -184,10 +184,10 @@ void Coordinator::fail(Fault::Kind kind, const std::string& what) {
 void Coordinator::end_epoch(const std::string& what) {
   for (auto& [peer, follower] : followers_) {
     follower.pardonable =
-        !follower.unfit.empty() && conductor()->computing() && !conductor()->has_seat(peer);
+        !follower.unfit.empty() && leader()->computing() && !leader()->has_seat(peer);
   }
   // An attempt to leave a pause that fails is no news.
-  if (!pause_) audience_.tell({Event::Kind::failed, iteration_, what});
+  if (!pause_) clients_.tell({Event::Kind::failed, iteration_, what});
   occasion_ = Occasion::recovery;
   const bool stopping = leading()->stopping;
   phase_ = Preparing{};

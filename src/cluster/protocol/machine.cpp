@@ -34,21 +34,21 @@ void Machine::receive(const Peer& from, Message message) {
   if (ended_) return;
   if (auto* order = std::get_if<Order>(&message)) return member_.obey(*order);
   if (auto* locate = std::get_if<Locate>(&message)) return member_.hear(from, *locate);
-  if (auto* call = std::get_if<Call>(&message)) return answer(from, *call);
+  if (auto* invitation = std::get_if<Invitation>(&message)) return answer(from, *invitation);
   if (auto* ping = std::get_if<Ping>(&message)) {
     if (ping->answer) return member_.answered_ping(from);
-    return world_.post.send(from, Ping{true, ping->sent_ns});
+    return world_.messenger.send(from, Ping{true, ping->sent_ns});
   }
-  if (auto* appoint = std::get_if<Appoint>(&message)) {
-    if (!followed_.coordinator.empty()) return point_elsewhere(from);
+  if (auto* appoint = std::get_if<SubmitJob>(&message)) {
+    if (!followed_.coordinator.empty()) return redirect(from);
     handed_job_ = appoint->job;
     predecessor_.reset();
     coordinate(std::move(appoint->job), 0);
-    return world_.post.send(from, Call{followed_});
+    return world_.messenger.send(from, Invitation{followed_});
   }
-  if (is<Beat, Prepare, Halt, End>(message)) {
+  if (is<Heartbeat, Prepare, Halt, End>(message)) {
     if (from == followed_.coordinator) return obey(std::move(message));
-    if (is<Beat>(message)) point_elsewhere(from);
+    if (is<Heartbeat>(message)) redirect(from);
     return;
   }
   if (auto* report = std::get_if<Report>(&message); report && !report->to_root) {
@@ -60,32 +60,33 @@ void Machine::receive(const Peer& from, Message message) {
     if (join && join->profile.store == 0) join->profile.store = ++last_named_;
     coordinator_->receive(from, std::move(message));
     ended_ = coordinator_->ended();
-  } else if (auto* elsewhere = std::get_if<Elsewhere>(&message)) {
-    hint(from, *elsewhere);
-  } else if (is<Seek, Ask, Stop, Join, Pulse, Attach, Logged>(message)) {
-    if (is<Seek>(message) && followed_.coordinator.empty()) seekers_.insert(from);
-    point_elsewhere(from);
+  } else if (auto* hint = std::get_if<Redirect>(&message)) {
+    take_hint(from, *hint);
+  } else if (is<FindCoordinator, StatusRequest, Stop, Join, HeartbeatReply, Attach, Logged>(
+                 message)) {
+    if (is<FindCoordinator>(message) && followed_.coordinator.empty()) seekers_.insert(from);
+    redirect(from);
   }
 }
 
-void Machine::point_elsewhere(const Peer& asker) {
-  world_.post.send(
-      asker, Elsewhere{.coordinator = silence_ < ticks::recent ? followed_.coordinator : Peer(),
-                       .has_job = job() != nullptr});
+void Machine::redirect(const Peer& asker) {
+  world_.messenger.send(
+      asker, Redirect{.coordinator = silence_ < ticks::recent ? followed_.coordinator : Peer(),
+                      .has_job = job() != nullptr});
 }
 
-void Machine::answer(const Peer& from, const Call& call) {
+void Machine::answer(const Peer& from, const Invitation& invitation) {
   if (from == profile_.peer) return;
   if (coordinator_) followed_ = coordinator_->claim();
   if (from == followed_.coordinator && joining_) return;
   // Otherwise its own coordinator calls only if it has given this node up.
-  if (from == followed_.coordinator || followed_.coordinator.empty() || call.claim > followed_) {
-    return follow(call.claim);
+  if (from == followed_.coordinator || followed_.coordinator.empty() || invitation.claim > followed_) {
+    return follow(invitation.claim);
   }
   if (coordinator_) {
-    world_.post.send(from, Call{followed_});
+    world_.messenger.send(from, Invitation{followed_});
   } else {
-    point_elsewhere(from);
+    redirect(from);
   }
 }
 
@@ -101,13 +102,13 @@ void Machine::follow(const Claim& claim) {
   seekers_.clear();
   joining_ = true;
   profile_.store = member_.hard_state().store;
-  world_.post.send(claim.coordinator, Join{profile_, member_.hard_state().promised});
+  world_.messenger.send(claim.coordinator, Join{profile_, member_.hard_state().promised});
 }
 
 void Machine::obey(Message message) {
   silence_ = 0;
   match(
-      message, [&](const Beat& beat) { hear(beat); },
+      message, [&](const Heartbeat& heartbeat) { hear(heartbeat); },
       [&](const Prepare& request) { member_.prepare(followed_.coordinator, request); },
       [&](const Halt& halt) { member_.halt(halt); },
       [&](const End& end) {
@@ -117,25 +118,25 @@ void Machine::obey(Message message) {
       [](const auto&) {});
 }
 
-void Machine::hear(const Beat& beat) {
-  followed_ = beat.claim;
+void Machine::hear(const Heartbeat& heartbeat) {
+  followed_ = heartbeat.claim;
   joining_ = false;
-  if (beat.claim.working) last_beat_ = beat;
-  if (beat.computing) profile_.resigned.reset();
-  world_.post.send(followed_.coordinator, member_.answer(beat));
-  if (stopping_) world_.post.send(followed_.coordinator, Stop{});
+  if (heartbeat.claim.working) last_heartbeat_ = heartbeat;
+  if (heartbeat.computing) profile_.resigned.reset();
+  world_.messenger.send(followed_.coordinator, member_.answer(heartbeat));
+  if (stopping_) world_.messenger.send(followed_.coordinator, Stop{});
 }
 
-void Machine::hint(const Peer& from, const Elsewhere& elsewhere) {
-  if (from == followed_.coordinator && elsewhere.resigns) {
+void Machine::take_hint(const Peer& from, const Redirect& hint) {
+  if (from == followed_.coordinator && hint.resigns) {
     await_successor({});
   } else if (from == followed_.coordinator) {
     lose_coordinator("gave way");
-    stand_in_ += ticks::turn;
+    until_candidacy_ += ticks::turn;
   }
-  const Peer& other = elsewhere.coordinator;
+  const Peer& other = hint.coordinator;
   if (!followed_.coordinator.empty() || other.empty() || other == profile_.peer) return;
-  if (hinted_.insert(other).second) world_.post.send(other, Seek{});
+  if (hinted_.insert(other).second) world_.messenger.send(other, FindCoordinator{});
 }
 
 void Machine::lost(const Peer& peer) {
@@ -161,7 +162,7 @@ void Machine::await_successor(Predecessor predecessor) {
   turn_ = member_.roster().turn_of(member_.seat(), member_.roster().seat_of(followed_.coordinator));
   followed_ = {};
   member_.leave();
-  stand_in_ = 1 + turn_ * ticks::turn;
+  until_candidacy_ = 1 + turn_ * ticks::turn;
 }
 
 void Machine::resign() {
@@ -170,7 +171,7 @@ void Machine::resign() {
   coordinator_.reset();
   await_successor({});
   turn_ = 1;
-  stand_in_ = ticks::silence;
+  until_candidacy_ = ticks::silence;
 }
 
 void Machine::tick() {
@@ -188,45 +189,45 @@ void Machine::tick() {
   } else {
     hinted_.clear();
     // After a loss, the successor will call.
-    bool awaits_call = predecessor_ && !profile_.resigned && alone_for_ < ticks::latecomers;
-    if (alone_for_++ % ticks::call == 0 && !awaits_call) seek();
+    bool awaits_invitation = predecessor_ && !profile_.resigned && alone_for_ < ticks::latecomers;
+    if (alone_for_++ % ticks::call == 0 && !awaits_invitation) seek();
     // The first in line outranks any others who stand.
-    if (job() && --stand_in_ <= 0) coordinate(*job(), member_.roster().epoch.number + (turn_ == 0));
+    if (job() && --until_candidacy_ <= 0) coordinate(*job(), member_.roster().epoch.number + (turn_ == 0));
   }
 }
 
 void Machine::seek() {
-  for (const Peer& peer : world_.post.look_up()) {
-    if (peer != profile_.peer) world_.post.send(peer, Seek{.wants_job = !job()});
+  for (const Peer& peer : world_.messenger.look_up()) {
+    if (peer != profile_.peer) world_.messenger.send(peer, FindCoordinator{.wants_job = !job()});
   }
 }
 
 void Machine::coordinate(JobTerms job, std::uint32_t term) {
-  Mandate mandate{.self = profile_.peer,
-                  .tag = tag_,
-                  .term = term,
-                  .hard_state = member_.hard_state(),
-                  .expected = job.machines + job.spares,
-                  .predecessor = predecessor_,
-                  .iteration = last_beat_.iteration,
-                  .saved = std::max(last_beat_.saved, member_.saved())};
-  mandate.iteration = std::max(mandate.iteration, mandate.saved);
-  mandate.job = std::move(job);
-  for (const auto& [number, seat] : member_.roster().seats) mandate.contacts.insert(seat.peer);
-  if (!mandate.contacts.empty()) {
+  Takeover takeover{.self = profile_.peer,
+                    .tag = tag_,
+                    .term = term,
+                    .hard_state = member_.hard_state(),
+                    .expected = job.machines + job.spares,
+                    .predecessor = predecessor_,
+                    .iteration = last_heartbeat_.iteration,
+                    .saved = std::max(last_heartbeat_.saved, member_.saved())};
+  takeover.iteration = std::max(takeover.iteration, takeover.saved);
+  takeover.job = std::move(job);
+  for (const auto& [number, seat] : member_.roster().seats) takeover.contacts.insert(seat.peer);
+  if (!takeover.contacts.empty()) {
     const bool one_is_lost = !predecessor_ || predecessor_->failure;
-    const int known = member_.roster().size() + std::ssize(last_beat_.newcomers);
-    mandate.expected = std::min(last_beat_.followers, known) - one_is_lost;
+    const int known = member_.roster().size() + std::ssize(last_heartbeat_.newcomers);
+    takeover.expected = std::min(last_heartbeat_.followers, known) - one_is_lost;
   }
-  mandate.contacts.insert(last_beat_.newcomers.begin(), last_beat_.newcomers.end());
-  mandate.contacts.merge(seekers_);
-  coordinator_ = std::make_unique<Coordinator>(world_.post, std::move(mandate));
+  takeover.contacts.insert(last_heartbeat_.newcomers.begin(), last_heartbeat_.newcomers.end());
+  takeover.contacts.merge(seekers_);
+  coordinator_ = std::make_unique<Coordinator>(world_.messenger, std::move(takeover));
   follow(coordinator_->claim());
 }
 
 void Machine::stop_job() {
   stopping_ = true;
-  if (!followed_.coordinator.empty()) world_.post.send(followed_.coordinator, Stop{});
+  if (!followed_.coordinator.empty()) world_.messenger.send(followed_.coordinator, Stop{});
 }
 
 }  // namespace tessel::protocol

@@ -35,12 +35,12 @@ class Machine {
   const Coordinator* coordinator() const { return coordinator_.get(); }
 
  private:
-  void answer(const Peer& from, const Call& call);
+  void answer(const Peer& from, const Invitation& invitation);
   void follow(const Claim& claim);
   void obey(Message message);
-  void hear(const Beat& beat);
-  void hint(const Peer& from, const Elsewhere& elsewhere);
-  void point_elsewhere(const Peer& asker);
+  void hear(const Heartbeat& heartbeat);
+  void take_hint(const Peer& from, const Redirect& hint);
+  void redirect(const Peer& asker);
   void lose_coordinator(const std::string& why);
   void await_successor(Predecessor predecessor);
   void resign();
@@ -58,16 +58,16 @@ class Machine {
   std::optional<Outcome> ended_;
 
   Claim followed_;  // Its own, if it coordinates. Nobody's while it has no coordinator.
-  Beat last_beat_;
-  bool joining_ = false;  // Until the first beat.
+  Heartbeat last_heartbeat_;
+  bool joining_ = false;  // Until the first heartbeat.
   int silence_ = 0;
   std::int64_t alone_for_ = 0;
-  std::set<Peer> hinted_;
-  std::set<Peer> seekers_;  // Who asked lately in vain. One may outrun the client's `Appoint`.
+  std::set<Peer> hinted_;  // Who has been asked in this tick.
+  std::set<Peer> seekers_;  // Who asked lately in vain. One may outrun the client's `SubmitJob`.
   std::optional<JobTerms> handed_job_;  // From a client.
 
   std::optional<Predecessor> predecessor_;
-  int turn_ = 0, stand_in_ = 0;  // Its place in the line of succession, and the ticks to wait.
+  int turn_ = 0, until_candidacy_ = 0;  // Its place in the line of succession, and the ticks to wait.
   bool stopping_ = false;
 };
 

@@ -16,9 +16,9 @@ void Member::prepare(const Peer& coordinator, const Prepare& request) {
   phase_ = Phase::promised;
   world_.disk.write_hard_state(
       hard_state_, once_written([this, request](Disk::Written written) {
-        world_.post.send(coordinator_,
-                         Promise{request.epoch, hard_state_.record, std::move(written.holdings),
-                                 current_, holder_, hard_state_.store, halted_});
+        world_.messenger.send(
+            coordinator_, Promise{request.epoch, hard_state_.record, std::move(written.holdings),
+                                  current_, holder_, hard_state_.store, halted_});
       }));
 }
 
@@ -26,7 +26,7 @@ void Member::halt(const Halt& halt) {
   leave();
   if (halt.epoch != hard_state_.promised || coordinator_.empty()) return;
   halted_ = halt.epoch;
-  world_.post.send(coordinator_, Halted{});
+  world_.messenger.send(coordinator_, Halted{});
 }
 
 void Member::leave() {
@@ -37,10 +37,10 @@ void Member::leave() {
   pings_.clear();
 }
 
-Pulse Member::answer(const Beat& beat) {
+HeartbeatReply Member::answer(const Heartbeat& heartbeat) {
   if (phase_ != Phase::seated) return {};
-  world_.crew.forget_lines(beat.logged_lines);
-  if (beat.probe) probe();
+  world_.crew.forget_lines(heartbeat.logged_lines);
+  if (heartbeat.probe) probe();
   return {roster_.epoch, world_.crew.iteration(), world_.crew.was_idle(),
           world_.crew.awaited_ranks(), world_.crew.health()};
 }
@@ -55,7 +55,8 @@ void Member::obey(const Order& order) {
     roster_ = adopt->roster;
     seat_ = *seat;
   }
-  if (!std::holds_alternative<Introduce>(order.what)) pass_down(world_.post, roster_, seat_, order);
+  if (!std::holds_alternative<Introduce>(order.what))
+    pass_down(world_.messenger, roster_, seat_, order);
   std::visit([this](const auto& what) { take(what); }, order.what);
 }
 
@@ -64,7 +65,7 @@ void Member::take(const Adopt& adopt) {
   job_ = adopt.job;
   listings_.clear();
   askers_.clear();
-  tally_ = Tally(1 + roster_.children_of(seat_).size());
+  reports_ = ReportMerger(1 + roster_.children_of(seat_).size());
   awaited_copies_.clear();
   early_copies_.clear();
   pruned_to_.reset();
@@ -141,12 +142,13 @@ void Member::look_up(int seat, int asker) {
   const bool is_first = !askers_.contains(seat);
   askers_[seat].insert(asker);
   if (is_first && roster_.parent_of(seat_) != kRootSeat) {
-    world_.post.send(roster_.seats.at(roster_.parent_of(seat_)).peer, Locate{roster_.epoch, seat});
+    world_.messenger.send(roster_.seats.at(roster_.parent_of(seat_)).peer,
+                          Locate{roster_.epoch, seat});
   }
 }
 
 void Member::introduce(const Listing& listing, int child) {
-  world_.post.send(roster_.seats.at(child).peer, Order{roster_.epoch, Introduce{{listing}}});
+  world_.messenger.send(roster_.seats.at(child).peer, Order{roster_.epoch, Introduce{{listing}}});
 }
 
 void Member::take(const Commit& commit) {
@@ -211,10 +213,10 @@ void Member::workers_listening(std::vector<WorkerContact> workers) {
 
 void Member::workers_running() { report(Stage::running); }
 
-void Member::printed(Lines lines) { world_.post.send(coordinator_, std::move(lines)); }
+void Member::printed(Lines lines) { world_.messenger.send(coordinator_, std::move(lines)); }
 
 void Member::finished(std::string summary) {
-  world_.post.send(coordinator_, Finished{roster_.epoch, std::move(summary)});
+  world_.messenger.send(coordinator_, Finished{roster_.epoch, std::move(summary)});
 }
 
 void Member::report(Stage stage, Report details) {
@@ -237,12 +239,12 @@ std::optional<int> Member::child_seat(const Peer& peer, Epoch epoch) const {
 }
 
 void Member::pass_up(int seat, Report report) {
-  std::optional<Report> merged = tally_.add(seat, std::move(report));
+  std::optional<Report> merged = reports_.add(seat, std::move(report));
   if (!merged) return;
   int parent = roster_.parent_of(seat_);
   merged->to_root = parent == kRootSeat;
-  world_.post.send(merged->to_root ? coordinator_ : roster_.seats.at(parent).peer,
-                   std::move(*merged));
+  world_.messenger.send(merged->to_root ? coordinator_ : roster_.seats.at(parent).peer,
+                        std::move(*merged));
 }
 
 Disk::OnWritten Member::once_written(std::function<void(Disk::Written)> then) {
@@ -267,7 +269,7 @@ void Member::send_fault(Fault::Kind kind, std::string text, Peer other) {
     fault.iteration = world_.crew.iteration();
     fault.awaited = world_.crew.awaited_ranks();
   }
-  world_.post.send(coordinator_, std::move(fault));
+  world_.messenger.send(coordinator_, std::move(fault));
   leave();
 }
 
@@ -313,7 +315,7 @@ void Member::ping(int seat) {
   const Peer& peer = roster_.seats.at(seat).peer;
   // The link to the coordinator has heartbeats.
   if (seat == seat_ || peer == coordinator_) return;
-  if (pings_.emplace(peer, 0).second) world_.post.send(peer, Ping{});
+  if (pings_.emplace(peer, 0).second) world_.messenger.send(peer, Ping{});
 }
 
 std::vector<int> Member::neighbours() const {

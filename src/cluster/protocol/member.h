@@ -3,12 +3,12 @@
 #include <map>
 #include <optional>
 
-#include "cluster/protocol/tally.h"
+#include "cluster/protocol/report_merger.h"
 #include "cluster/protocol/world.h"
 
 namespace tessel::protocol {
 
-/// A node's part in epochs: it keeps its promises, obeys the orders of the one epoch that it has
+/// A node's part in epochs, as Paxos's acceptor: it keeps its promises, obeys the orders of the one epoch that it has
 /// promised, passes them down the tree and reports back up.
 class Member {
  public:
@@ -29,7 +29,7 @@ class Member {
 
   // From the coordinator that the node follows.
   void prepare(const Peer& coordinator, const Prepare& request);
-  Pulse answer(const Beat& beat);
+  HeartbeatReply answer(const Heartbeat& heartbeat);
   void halt(const Halt& halt);
   /// Ends the epoch here. It cannot be taken up again.
   void leave();
@@ -99,7 +99,7 @@ class Member {
   /// that it or a child needs, once each, so it hears only of machines that its subtree talks to.
   std::map<int, Listing> listings_;
   std::map<int, std::set<int>> askers_;  // Of each listing that has not come.
-  Tally tally_;
+  ReportMerger reports_;
   Gate gate_;
   std::int64_t saved_ = 0;
   std::vector<TileRun> awaited_copies_;  // Of `gate_.next_save`.

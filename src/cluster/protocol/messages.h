@@ -19,19 +19,19 @@ namespace tessel::protocol {
 struct Claim {
   bool working = false;    // It has begun an epoch, so it had a majority.
   std::int64_t saved = 0;  // If it works: after an even split, the side that got further wins.
-  std::uint32_t term = 0;
+  std::uint32_t term = 0;  // Grows with the epochs, so a successor outranks those of the past.
   Peer coordinator;
   auto operator<=>(const Claim&) const = default;
   TESSEL_FIELDS(working, saved, term, coordinator)
 };
 
-/// Asks who coordinates. A coordinator answers with `Call`, and anyone else with `Elsewhere`.
-struct Seek {
+/// Asks who coordinates. A coordinator answers with `Invitation`, and anyone else with `Redirect`.
+struct FindCoordinator {
   bool wants_job = false;  // The sender is a node that has not been given the job.
   TESSEL_FIELDS(wants_job)
 };
 /// The sender does not coordinate, or no longer does. It names the one that it knows of, if any.
-struct Elsewhere {
+struct Redirect {
   Peer coordinator;
   bool from_client = false;
   bool has_job = true;   // The sender has been given the job.
@@ -39,12 +39,12 @@ struct Elsewhere {
   TESSEL_FIELDS(coordinator, from_client, has_job, resigns)
 };
 /// A client that knows of no coordinator hands the job to a node, which becomes one.
-struct Appoint {
+struct SubmitJob {
   JobTerms job;
   TESSEL_FIELDS(job)
 };
 /// A coordinator offers itself. Nodes answer with `Join`, and clients with `Attach`.
-struct Call {
+struct Invitation {
   Claim claim;
   TESSEL_FIELDS(claim)
 };
@@ -56,7 +56,7 @@ struct Join {
 
 // Heartbeats.
 
-struct Beat {
+struct Heartbeat {
   Claim claim;
   std::int64_t iteration = 0, saved = 0, logged_lines = 0;
   bool probe = false;  // All workers are waiting, so test the links between machines.
@@ -65,11 +65,11 @@ struct Beat {
   std::vector<Peer> newcomers;  // For the heirs: whom to call besides those in the roster.
   TESSEL_FIELDS(claim, iteration, saved, logged_lines, probe, computing, followers, newcomers)
 };
-/// A node's answer to a beat.
-struct Pulse {
+/// A node's answer to a heartbeat.
+struct HeartbeatReply {
   Epoch epoch;
   std::int64_t iteration = 0;  // That all its workers have completed.
-  bool idle = false;           // They have done nothing but wait since the last pulse.
+  bool idle = false;           // They have done nothing but wait since the last heartbeat.
   std::vector<int> awaited;    // Some of the ranks that they wait for.
   std::optional<Health> health;
   TESSEL_FIELDS(epoch, iteration, idle, awaited, health)
@@ -93,11 +93,11 @@ struct Promise {
   Epoch epoch;
   std::optional<Record> record;
   std::vector<Holding> holdings;
-  bool current =
-      false;  // Its disk is not old: it was empty at the start, or has had a record since.
+  /// Its disk cannot be an old copy: it was empty when the node started, or has had a record since.
+  bool current = false;
   bool holder = false;  // It is current and was a holder, so it knows of all that epoch's saves.
   StoreId store = 0;
-  Epoch halted;  // The last that it was told is the job's last, since the node started.
+  Epoch halted;  // In which it answered `Halt`, if it has since the node started.
   TESSEL_FIELDS(epoch, record, holdings, current, holder, store, halted)
 };
 
@@ -263,32 +263,32 @@ struct Attached {
   std::uint64_t serial = 0;
   TESSEL_FIELDS(serial)
 };
-/// A client's answer to a beat.
+/// A client's answer to a heartbeat.
 struct Logged {
   std::int64_t lines = 0;
   TESSEL_FIELDS(lines)
 };
 /// Asks a client whether it still follows the sender, whose epoch needs that. It answers in kind.
-struct Agree {
+struct ConfirmEpoch {
   Epoch epoch;
   TESSEL_FIELDS(epoch)
 };
 /// A client's answer to `End`.
-struct Farewell {
+struct EndHeard {
   TESSEL_NO_FIELDS
 };
 struct Stop {
   TESSEL_NO_FIELDS
 };
-/// Answered by a `Status` or by `Elsewhere`.
-struct Ask {
+/// Answered by a `Status` or by `Redirect`.
+struct StatusRequest {
   TESSEL_NO_FIELDS
 };
 
-using Message =
-    std::variant<Seek, Elsewhere, Appoint, Call, Join, Beat, Pulse, Ping, Prepare, Promise,
-                 Order, Locate, Report, Fault, Lines, Finished, Halt, Halted, End, Attach, Attached,
-                 Logged, Agree, Event, Farewell, Stop, Ask, Status>;
+using Message = std::variant<FindCoordinator, Redirect, SubmitJob, Invitation, Join, Heartbeat,
+                             HeartbeatReply, Ping, Prepare, Promise, Order, Locate, Report, Fault,
+                             Lines, Finished, Halt, Halted, End, Attach, Attached, Logged,
+                             ConfirmEpoch, Event, EndHeard, Stop, StatusRequest, Status>;
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.

@@ -19,9 +19,9 @@ void Coordinator::review_newcomers(Leading& phase) {
   std::set<std::string_view> kernels;
   for (auto& [peer, follower] : followers_) {
     follower.joining = false;
-    if (!phase.conductor.has_seat(peer)) continue;
+    if (!phase.leader.has_seat(peer)) continue;
     kernels.insert(follower.profile.kernel);
-    (phase.conductor.is_holder(peer) ? holders : spares).push_back(&follower.profile);
+    (phase.leader.is_holder(peer) ? holders : spares).push_back(&follower.profile);
   }
   for (const auto& [peer, follower] : followers_) {
     // A straggler may have been too slow to promise, and would be so again.
@@ -39,7 +39,7 @@ void Coordinator::review_newcomers(Leading& phase) {
 /// reseating in a row waits twice as long, beginning with what a restart costs.
 Coordinator::Ticks Coordinator::delay_of_reseating(const Leading& phase) {
   if (now_ - last_reseating_ > 2 * ticks::longest_before_reseating) reseatings_in_a_row_ = 0;
-  const Ticks restart = std::max<Ticks>(phase.start_took.value_or(0), ticks::beat);
+  const Ticks restart = std::max<Ticks>(phase.start_took.value_or(0), ticks::heartbeat);
   return std::min<Ticks>(restart << std::min(reseatings_in_a_row_, 16),
                          ticks::longest_before_reseating);
 }
@@ -47,17 +47,17 @@ Coordinator::Ticks Coordinator::delay_of_reseating(const Leading& phase) {
 void Coordinator::admit_newcomers(Leading& phase) {
   if (std::exchange(phase.followers_changed, false)) review_newcomers(phase);
   if (!phase.reseating || now_ < phase.reseating->due || phase.stopping) return;
-  const std::int64_t saved = phase.conductor.saved().value_or(0);
+  const std::int64_t saved = phase.leader.saved().value_or(0);
   if (!phase.reseating->last_save) {
     phase.reseating->last_save = saved;
-    phase.conductor.hasten();
+    phase.leader.hasten();
   }
   if (saved == phase.reseating->last_save) return;
 
-  audience_.tell({Event::Kind::notice, saved,
-                  fmt::format("restarting the workers at iteration {}, so that the machines that "
-                              "have joined can vote and keep copies",
-                              saved)});
+  clients_.tell({Event::Kind::notice, saved,
+                 fmt::format("restarting the workers at iteration {}, so that the machines that "
+                             "have joined can vote and keep copies",
+                             saved)});
   ++reseatings_in_a_row_;
   last_reseating_ = now_;
   phase_ = Preparing{};

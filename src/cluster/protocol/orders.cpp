@@ -23,11 +23,11 @@ auto part_for(const auto& whole, const Roster&, int) { return whole; }
 
 }  // namespace
 
-void pass_down(Post& post, const Roster& roster, int seat, const Order& order) {
+void pass_down(Messenger& messenger, const Roster& roster, int seat, const Order& order) {
   collectives::Run children = roster.children_of(seat);
   for (int child = children.begin; child < children.end; ++child) {
     auto cut = [&](const auto& what) { return Order{order.epoch, part_for(what, roster, child)}; };
-    post.send(roster.seats.at(child).peer, std::visit(cut, order.what));
+    messenger.send(roster.seats.at(child).peer, std::visit(cut, order.what));
   }
 }
 

@@ -18,7 +18,7 @@ void Coordinator::prepare() {
 
 void Coordinator::ask_for_promise(Preparing& phase, const Peer& peer) {
   phase.unanswered.insert(peer);
-  post_.send(peer, Prepare{epoch_, followers_.at(peer).profile.store});
+  messenger_.send(peer, Prepare{epoch_, followers_.at(peer).profile.store});
 }
 
 /// A fault is an answer too: that node cannot write its promise.
@@ -56,8 +56,8 @@ Circumstances Coordinator::circumstances() const {
   const Ticks quiet = now_ - arrivals_.last;
   return {.epoch = epoch_,
           .coordinator = self_,
-          .watched = !audience_.empty(),
-          .witnessed = audience_.witnessed(),
+          .watched = !clients_.empty(),
+          .witnessed = clients_.witnessed(),
           .consent = consent_,
           .all_have_arrived = occasion_ <= Occasion::restart || quiet >= ticks::recent,
           .absentees_are_overdue = std::min(quiet, now_ - consent_since_) >=
@@ -82,7 +82,7 @@ void Coordinator::try_to_lead(Preparing& phase, bool client_agrees) {
     if (!choice->needs_client || client_agrees) return lead(std::move(*choice));
     // The client may have gone over to another coordinator since it was last heard.
     phase.shortage = {};
-    return audience_.broadcast(Agree{epoch_});
+    return clients_.broadcast(ConfirmEpoch{epoch_});
   }
   if (pardon(phase)) return try_to_lead(phase);
   phase.shortage = std::get<Shortage>(std::move(result));
@@ -109,17 +109,17 @@ Coordinator::Ticks Coordinator::patience_before_pause(const Preparing& phase) co
     return ticks::before_first_pause(job_.pause_limit_s);
   // A node that follows but has not yet promised may only have a slow disk, and a client that has
   // gone silent may be back as soon as TCP sends again.
-  return more_may_come || phase.shortage.minority || !phase.unanswered.empty() || audience_.empty()
+  return more_may_come || phase.shortage.minority || !phase.unanswered.empty() || clients_.empty()
              ? ticks::before_unsure_pause
              : ticks::before_pause;
 }
 
 void Coordinator::tend_pause(Preparing& phase) {
   const Shortage& shortage = phase.shortage;
-  if (shortage.at_stake && consent_.named >= shortage.at_stake && !audience_.empty()) {
+  if (shortage.at_stake && consent_.named >= shortage.at_stake && !clients_.empty()) {
     if (now_ % ticks::second != 0) return;  // A client shows each notice once.
     const Ticks grace = ticks::first_arrivals(arrivals_.last_of_first_wave);
-    return audience_.tell(
+    return clients_.tell(
         {Event::Kind::notice, 0,
          fmt::format("iteration {} will be given up, unless the missing machines come within {} s",
                      *shortage.at_stake, grace / ticks::second)});
@@ -142,7 +142,7 @@ void Coordinator::pause(const std::string& reason, std::optional<std::int64_t> a
   if (pause_ && pause_->event.text == reason && pause_->event.at_stake == at_stake) return;
   pause_ = Pause{{.kind = Event::Kind::paused, .text = reason, .at_stake = at_stake},
                  pause_ ? pause_->since : now_};
-  audience_.tell(pause_->event);
+  clients_.tell(pause_->event);
 }
 
 /// The only way to learn that a disk has room again, or that a link works, is to try.

@@ -9,18 +9,21 @@ namespace tessel::protocol {
 
 using checkpoint::Configuration;
 
-Replicator::Replicator(Post& post, const JobTerms& job, const Choice& choice)
-    : post_(post), roster_(choice.roster), record_(choice.record), kept_(record_.checkpoint.epoch) {
+Replicator::Replicator(Messenger& messenger, const JobTerms& job, const Choice& choice)
+    : messenger_(messenger),
+      roster_(choice.roster),
+      record_(choice.record),
+      kept_(record_.checkpoint.epoch) {
   const auto holders = std::span(choice.voters).first(roster_.holders);
   for (const Voter& holder : holders) holders_.push_back(holder.store);
   for (const Configuration& voters : record_.configurations) {
     current_holders_in_.push_back(std::ranges::count_if(
         holders, [&](const Voter& one) { return one.current && voters.contains(one.store); }));
   }
-  pass_down(post_, roster_, kRootSeat, {record_.epoch, Adopt{roster_, record_, job}});
+  pass_down(messenger_, roster_, kRootSeat, {record_.epoch, Adopt{roster_, record_, job}});
   for (int seat = roster_.holders; seat < roster_.size(); ++seat) {
     const Peer& peer = roster_.seats.at(seat).peer;
-    post_.send(peer, Order{record_.epoch, Adopt{roster_.excerpt_for(seat), record_, job}});
+    messenger_.send(peer, Order{record_.epoch, Adopt{roster_.excerpt_for(seat), record_, job}});
     if (job.saves) spares_[peer] = {choice.voters[seat], record_.version()};
   }
 }
@@ -70,7 +73,7 @@ bool Replicator::lose_spare(const Peer& peer) {
 
 void Replicator::tick() {
   if (record_.revision > 0) reconfigure();
-  if (++ticks_ % ticks::beat == 0) update_spares();
+  if (++ticks_ % ticks::heartbeat == 0) update_spares();
 }
 
 /// Lost spares are voted out in two steps, or else they would count against every later majority.
@@ -90,7 +93,7 @@ void Replicator::reconfigure() {
   } else {
     return;
   }
-  pass_down(post_, roster_, kRootSeat, {record_.epoch, Accept{record_, kept_}});
+  pass_down(messenger_, roster_, kRootSeat, {record_.epoch, Accept{record_, kept_}});
   update_spares();
 }
 
@@ -102,7 +105,7 @@ void Replicator::update_spares() {
 void Replicator::update(const Peer& peer, Spare& spare) {
   if (spare.lost || spare.accepted != spare.sent || spare.sent == record_.version()) return;
   spare.sent = record_.version();
-  post_.send(peer, Order{record_.epoch, Accept{record_, kept_}});
+  messenger_.send(peer, Order{record_.epoch, Accept{record_, kept_}});
 }
 
 }  // namespace tessel::protocol

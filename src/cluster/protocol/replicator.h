@@ -17,7 +17,7 @@ namespace tessel::protocol {
 class Replicator {
  public:
   /// Has all the machines adopt the epoch.
-  Replicator(Post& post, const JobTerms& job, const Choice& choice);
+  Replicator(Messenger& messenger, const JobTerms& job, const Choice& choice);
 
   const Record& record() const { return record_; }
   /// The adoption is chosen, and the holders are being told to settle it.
@@ -47,7 +47,7 @@ class Replicator {
   void update_spares();
   void update(const Peer& peer, Spare& spare);
 
-  Post& post_;
+  Messenger& messenger_;
   const Roster& roster_;
   Record record_;
   Epoch kept_;

@@ -20,14 +20,14 @@ void Coordinator::watch_for_stragglers(Leading& phase) {
 
   std::vector<Health> working;
   for (const auto& [peer, follower] : followers_) {
-    if (follower.pulse.epoch == epoch_ && follower.pulse.health && phase.conductor.is_holder(peer))
-      working.push_back(*follower.pulse.health);
+    if (follower.reply.epoch == epoch_ && follower.reply.health && phase.leader.is_holder(peer))
+      working.push_back(*follower.reply.health);
   }
-  if (std::ssize(working) < std::max(2, phase.conductor.roster().holders)) return;
+  if (std::ssize(working) < std::max(2, phase.leader.roster().holders)) return;
   const Baseline baseline(working, rate);
   for (const auto& [peer, follower] : followers_) {
     Stragglers::Case* slow = stragglers_.observe(peer, judge(baseline, follower), now_);
-    const bool matters = phase.conductor.is_holder(peer) || peer == self_;
+    const bool matters = phase.leader.is_holder(peer) || peer == self_;
     if (slow && matters && swap_if_it_pays(phase, follower, *slow, rate)) return;
   }
 }
@@ -35,12 +35,12 @@ void Coordinator::watch_for_stragglers(Leading& phase) {
 /// A spare is judged too, so that it is not swapped in only to be swapped out.
 std::optional<Slowness> Coordinator::judge(const Baseline& baseline,
                                            const Follower& follower) const {
-  const Pulse& pulse = follower.pulse;
+  const HeartbeatReply& reply = follower.reply;
   // A machine that is silent is about to be lost, and its last reading is stale.
-  if (pulse.epoch != epoch_ || !pulse.health || follower.silence >= ticks::recent)
+  if (reply.epoch != epoch_ || !reply.health || follower.silence >= ticks::recent)
     return std::nullopt;
-  std::optional<Slowness> slowness = baseline.judge(*pulse.health);
-  if (!slowness || follower.profile.peer != self_ || conductor()->is_holder(self_)) return slowness;
+  std::optional<Slowness> slowness = baseline.judge(*reply.health);
+  if (!slowness || follower.profile.peer != self_ || leader()->is_holder(self_)) return slowness;
   // An idle coordinator is in the way only for a few messages of each save.
   constexpr double kMessagesPerIteration = 4.0 / kShortestInterval;
   slowness->cost *= kMessagesPerIteration;
@@ -67,32 +67,32 @@ bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, Stra
       std::max<Ticks>(phase.start_took.value_or(0), ticks::second) / double(ticks::second);
   // A slow disk only adds waits, but anything else has slowed the iterations that would be
   // repeated.
-  const double iteration_s = phase.conductor.pace().iteration_s *
+  const double iteration_s = phase.leader.pace().iteration_s *
                              (slowness.resource == Resource::disk ? 1 : 1 - slowness.cost);
-  const double swap_s = start_s + (iteration_ - audience_.saved()) * iteration_s;
+  const double swap_s = start_s + (iteration_ - clients_.saved()) * iteration_s;
   // The gauges may overstate the cost several times, so a swap must promise twice its price.
   const bool ends_soon = job_.iterations >= iteration_ && job_.iterations > 0 &&
                          (job_.iterations - iteration_) * slowness.cost < 2 * swap_s * rate;
   const char* obstacle =
       !job_.saves ? "Without checkpoints it cannot be replaced"
-      : phase.conductor.is_holder(peer) && !can_do_without(follower)
+      : phase.leader.is_holder(peer) && !can_do_without(follower)
           ? "No spare can take its place, unless you add one with `tessel node --join`"
       : ends_soon ? "The job ends too soon for a spare to pay"
                   : nullptr;
   if (slow.reported.insert(slowness.resource).second) {
-    audience_.tell({.kind = Event::Kind::straggler,
-                    .iteration = iteration_,
-                    .text = fmt::format("machine {} holds the job back: {}. {}",
-                                        follower.profile.name, slowness.evidence,
-                                        obstacle ? obstacle : "If that lasts, it will be replaced"),
-                    .machine = follower.profile.name,
-                    .resource = slowness.resource});
+    clients_.tell({.kind = Event::Kind::straggler,
+                   .iteration = iteration_,
+                   .text = fmt::format("machine {} holds the job back: {}. {}",
+                                       follower.profile.name, slowness.evidence,
+                                       obstacle ? obstacle : "If that lasts, it will be replaced"),
+                   .machine = follower.profile.name,
+                   .resource = slowness.resource});
   }
   if (obstacle || !stragglers_.has_cost_enough(slow, swap_s)) return false;
 
-  audience_.tell({Event::Kind::notice, iteration_,
-                  fmt::format("replacing machine {} at iteration {}; it stays as a spare",
-                              follower.profile.name, iteration_)});
+  clients_.tell({Event::Kind::notice, iteration_,
+                 fmt::format("replacing machine {} at iteration {}; it stays as a spare",
+                             follower.profile.name, iteration_)});
   const Benched benched = stragglers_.bench(peer, now_);
   // Coordinating writes nothing, so a slow disk is no reason to stop.
   if (peer == self_ && slowness.resource != Resource::disk) {

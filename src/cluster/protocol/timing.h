@@ -13,7 +13,7 @@ inline constexpr std::chrono::milliseconds kTickLength{100};
 namespace ticks {
 
 inline constexpr int second = 10;
-inline constexpr int beat = 3;         // Between heartbeats.
+inline constexpr int heartbeat = 3;    // Between heartbeats.
 inline constexpr int recent = 15;      // A peer heard within this is taken to be alive.
 inline constexpr int silence = 50;     // A peer not heard for this long is given up.
 inline constexpr int call = 5;         // Between attempts to find other nodes.

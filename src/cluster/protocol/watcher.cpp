@@ -15,8 +15,8 @@ constexpr char kNobodyAnswers[] =
 
 }  // namespace
 
-Watcher::Watcher(Post& post, JobTerms job, Attach memory, Handlers handlers)
-    : post_(post),
+Watcher::Watcher(Messenger& messenger, JobTerms job, Attach memory, Handlers handlers)
+    : messenger_(messenger),
       job_(std::move(job)),
       handlers_(std::move(handlers)),
       witnessed_(memory.witnessed),
@@ -27,24 +27,25 @@ Watcher::Watcher(Post& post, JobTerms job, Attach memory, Handlers handlers)
 void Watcher::receive(const Peer& from, Message message) {
   if (ended_) return;
   match(
-      message, [&](const Seek& seek) { introduce(from, seek); },
-      [&](const Ask&) {
-        post_.send(from, Elsewhere{followed_.coordinator, true});
+      message, [&](const FindCoordinator& seek) { introduce(from, seek); },
+      [&](const StatusRequest&) {
+        messenger_.send(from, Redirect{followed_.coordinator, true});
       },
-      [&](const Call& call) { answer(from, call); },
-      [&](const Elsewhere& hint) {
+      [&](const Invitation& invitation) { answer(from, invitation); },
+      [&](const Redirect& hint) {
         if (from == followed_.coordinator) lose_coordinator();
         if (!followed_.coordinator.empty() || hint.coordinator.empty()) return;
-        if (hinted_.insert(hint.coordinator).second) post_.send(hint.coordinator, Seek{});
+        if (hinted_.insert(hint.coordinator).second)
+          messenger_.send(hint.coordinator, FindCoordinator{});
       },
       [&](const auto&) {
         if (from == followed_.coordinator) return hear(std::move(message));
-        if (std::holds_alternative<Beat>(message))
-          post_.send(from, Elsewhere{followed_.coordinator});
+        if (std::holds_alternative<Heartbeat>(message))
+          messenger_.send(from, Redirect{followed_.coordinator});
       });
 }
 
-void Watcher::introduce(const Peer& seeker, const Seek& seek) {
+void Watcher::introduce(const Peer& seeker, const FindCoordinator& seek) {
   if (followed_.coordinator.empty()) {
     // Nodes that have the job elect one of themselves, so give them time.
     if (seek.wants_job && (!has_followed_ || alone_for_ >= ticks::silence)) appoint(seeker);
@@ -53,7 +54,7 @@ void Watcher::introduce(const Peer& seeker, const Seek& seek) {
   if (seek.wants_job && !followed_.working && ++vain_seeks_[seeker] == ticks::silence / ticks::call)
     ++strays_;
   if (followed_.working || !seek.wants_job || strays_ < job_.machines)
-    return post_.send(seeker, Elsewhere{followed_.coordinator});
+    return messenger_.send(seeker, Redirect{followed_.coordinator});
   // Enough machines to run the job cannot reach its coordinator.
   deposed_ = followed_.coordinator;
   appoint(seeker);
@@ -66,16 +67,16 @@ void Watcher::appoint(const Peer& seeker) {
   strays_ = 0;
   attaching_ = false;
   silence_ = 0;
-  post_.send(seeker, Appoint{job_});
+  messenger_.send(seeker, SubmitJob{job_});
 }
 
-void Watcher::answer(const Peer& from, const Call& call) {
+void Watcher::answer(const Peer& from, const Invitation& invitation) {
   if (from == followed_.coordinator && attaching_) return;
-  const bool is_worse = call.claim < followed_ || (from == deposed_ && !call.claim.working);
+  const bool is_worse = invitation.claim < followed_ || (from == deposed_ && !invitation.claim.working);
   if (from != followed_.coordinator && !followed_.coordinator.empty() && is_worse) {
-    return post_.send(from, Elsewhere{followed_.coordinator});
+    return messenger_.send(from, Redirect{followed_.coordinator});
   }
-  followed_ = call.claim;
+  followed_ = invitation.claim;
   has_followed_ = true;
   silence_ = 0;
   alone_for_ = 0;
@@ -84,8 +85,9 @@ void Watcher::answer(const Peer& from, const Call& call) {
 
 void Watcher::attach() {
   attaching_ = true;
-  post_.send(followed_.coordinator, Attach{witnessed_, logged_lines_, consent_, ++attachments_});
-  if (stopping_for_) post_.send(followed_.coordinator, Stop{});
+  messenger_.send(followed_.coordinator,
+                  Attach{witnessed_, logged_lines_, consent_, ++attachments_});
+  if (stopping_for_) messenger_.send(followed_.coordinator, Stop{});
 }
 
 void Watcher::accept_older() {
@@ -101,25 +103,25 @@ void Watcher::hear(Message message) {
   silence_ = 0;
   match(
       message,
-      [&](const Beat& beat) {
-        followed_ = beat.claim;
-        has_worked_ |= beat.claim.working;
-        if (beat.computing) {
+      [&](const Heartbeat& heartbeat) {
+        followed_ = heartbeat.claim;
+        has_worked_ |= heartbeat.claim.working;
+        if (heartbeat.computing) {
           consent_ = {};
           at_stake_.reset();
         }
-        if (pause_reason_ == kNobodyAnswers && beat.claim.working) {
+        if (pause_reason_ == kNobodyAnswers && heartbeat.claim.working) {
           pause_reason_.clear();
           handlers_.on_event({Event::Kind::notice, 0, "the job's machines answer again"});
         }
-        post_.send(followed_.coordinator, Logged{logged_lines_});
-        if (beat.claim.working) handlers_.on_progress(beat.iteration, beat.saved);
+        messenger_.send(followed_.coordinator, Logged{logged_lines_});
+        if (heartbeat.claim.working) handlers_.on_progress(heartbeat.iteration, heartbeat.saved);
       },
       [&](const Event& event) { pass_on(event); }, [&](Lines& lines) { pass_on(std::move(lines)); },
-      [&](const Agree& question) { post_.send(followed_.coordinator, question); },
+      [&](const ConfirmEpoch& question) { messenger_.send(followed_.coordinator, question); },
       [&](const End& what) {
         if (what.dismissal) return;
-        post_.send(followed_.coordinator, Farewell{});
+        messenger_.send(followed_.coordinator, EndHeard{});
         end(what.outcome);
       },
       [](const auto&) {});
@@ -197,7 +199,7 @@ void Watcher::lose_coordinator() {
 void Watcher::stop() {
   if (stopping_for_ || ended_) return;
   stopping_for_ = 0;
-  if (!followed_.coordinator.empty()) post_.send(followed_.coordinator, Stop{});
+  if (!followed_.coordinator.empty()) messenger_.send(followed_.coordinator, Stop{});
 }
 
 void Watcher::saw_end_mark() {
@@ -214,7 +216,7 @@ void Watcher::tick() {
 void Watcher::tick_alone() {
   hinted_.clear();
   if (alone_for_++ % ticks::call == 0) {
-    for (const Peer& peer : post_.look_up()) post_.send(peer, Seek{});
+    for (const Peer& peer : messenger_.look_up()) messenger_.send(peer, FindCoordinator{});
   }
   if (stopping_for_ && ++*stopping_for_ >= ticks::recent) {
     return end({ExitStatus::try_later, true, "the job was stopped while nobody coordinated it"});

@@ -26,7 +26,7 @@ class Watcher {
   };
 
   /// `memory` is what the job's directory says.
-  Watcher(Post& post, JobTerms job, Attach memory, Handlers handlers);
+  Watcher(Messenger& messenger, JobTerms job, Attach memory, Handlers handlers);
 
   void receive(const Peer& from, Message message);
   void lost(const Peer& peer);
@@ -43,9 +43,9 @@ class Watcher {
   const Witness& witnessed() const { return witnessed_; }
 
  private:
-  void introduce(const Peer& seeker, const Seek& seek);
+  void introduce(const Peer& seeker, const FindCoordinator& seek);
   void appoint(const Peer& seeker);
-  void answer(const Peer& from, const Call& call);
+  void answer(const Peer& from, const Invitation& invitation);
   void attach();
   void hear(Message message);
   void pass_on(Event event);
@@ -55,27 +55,34 @@ class Watcher {
   void tick_alone();
   void end(const Outcome& outcome);
 
-  Post& post_;
+  Messenger& messenger_;
   JobTerms job_;
   Handlers handlers_;
   Witness witnessed_;
   std::int64_t next_line_, logged_lines_;
   Consent consent_;
 
+  // Whom it follows. Times are in ticks.
   Claim followed_;
   std::uint64_t attachments_ = 0;
-  bool attaching_ = false;
+  bool attaching_ = false;  // Until the last `Attach` is answered.
   int silence_ = 0;
   std::int64_t alone_for_ = 0;
-  std::set<Peer> hinted_;
-  std::map<Peer, int> vain_seeks_;  // Of nodes that were sent to a coordinator that is not working.
-  int strays_ = 0;                  // How many of those have kept coming back.
-  Peer deposed_;
+  std::set<Peer> hinted_;  // Who has been asked in this tick.
+  bool has_followed_ = false, has_worked_ = false;
+
+  // A first coordinator may reach the client but not the other nodes. They then keep asking.
+  std::map<Peer, int> vain_seeks_;  // How often each has.
+  int strays_ = 0;                  // How many have done so for seconds.
+  Peer deposed_;                    // Who was replaced for that reason.
+
+  // What the user has been told, since each new coordinator says it again.
   std::set<std::string> notices_;
   std::string pause_reason_, last_failure_;
   std::optional<std::int64_t> at_stake_;
   std::vector<Event> failures_;  // Not yet passed on.
-  bool has_followed_ = false, has_worked_ = false, awaits_start_ = false;
+  bool awaits_start_ = false;
+
   std::optional<int> stopping_for_;
   bool ended_ = false;
 };

@@ -9,9 +9,9 @@
 
 namespace tessel::protocol {
 
-class Post {
+class Messenger {
  public:
-  virtual ~Post() = default;
+  virtual ~Messenger() = default;
   /// `to` may be the sender itself.
   virtual void send(const Peer& to, Message message) = 0;
   /// A few addresses from the job's directory, the client's among them.
@@ -70,7 +70,7 @@ class Crew {
 };
 
 struct World {
-  Post& post;
+  Messenger& messenger;
   Disk& disk;
   Crew& crew;
 };

@@ -47,7 +47,7 @@ Node::Node(Cluster& cluster, int host, Drive& drive, const std::string& domain)
                .domain = domain,
                .kernel = std::to_string(host),
                .slots = clock_.one_in(6) ? cluster.shape.job.processes : 0},
-              drive.platter.read_hard_state(), clock_.draw(), cluster.shape.job.pause_limit_s) {
+              drive.contents.read_hard_state(), clock_.draw(), cluster.shape.job.pause_limit_s) {
   crew.report_to(machine.member());
   after(clock_.up_to(50ms), [this] { start_ticking(); });
 }
@@ -149,7 +149,8 @@ bool Cluster::all_are_listed() const {
   return std::ranges::any_of(hosts, [&](const Host& asked) {
     if (!asked.up() || !asked.node->machine.coordinator()) return false;
     const protocol::Status status = asked.node->machine.coordinator()->status();
-    return status.state == protocol::JobState::running && std::ranges::all_of(hosts, [&](const Host& host) {
+    return status.state == protocol::JobState::running &&
+           std::ranges::all_of(hosts, [&](const Host& host) {
              return host.up() && std::ranges::count(status.machines, host.node->peer(),
                                                     &protocol::Status::Machine::address) > 0;
            });
@@ -175,7 +176,8 @@ void Cluster::note(const std::string& what) const {
 
 void Cluster::observe(const Process& from, const Peer& to, const Message& message) {
   using namespace protocol;
-  bool routine = std::holds_alternative<Beat>(message) || std::holds_alternative<Pulse>(message) ||
+  bool routine = std::holds_alternative<Heartbeat>(message) ||
+                 std::holds_alternative<HeartbeatReply>(message) ||
                  std::holds_alternative<Logged>(message) || std::holds_alternative<Lines>(message);
   if (trace_ && !routine) note(fmt::format("    {} to {}: {}", from.peer(), to, describe(message)));
 

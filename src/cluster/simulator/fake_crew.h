@@ -38,21 +38,22 @@ class FakeCrew final : public protocol::Crew {
   void release(const protocol::Gate& gate) override;
   std::int64_t hold() override;
   void forget_lines(std::int64_t logged) override;
-  void close() override { shift_.reset(); }
-  std::int64_t iteration() override { return shift_ ? shift_->image.checkpoint.iteration : 0; }
+  void close() override { epoch_.reset(); }
+  std::int64_t iteration() override { return epoch_ ? epoch_->image.checkpoint.iteration : 0; }
   bool was_idle() override;
   std::vector<int> awaited_ranks() override;
   std::optional<protocol::Health> health() override;
 
  private:
-  struct Shift {
+  struct EpochState {
     protocol::Roster roster;
     int seat = 0;
     TileRun tiles;
     protocol::Gate gate;
     Image image;
-    std::int64_t at_last_pulse = -1;
-    std::deque<std::pair<bool, bool>> samples;  // At each pulse: the disk was busy, the gate held.
+    std::int64_t at_last_heartbeat = -1;
+    std::deque<std::pair<bool, bool>>
+        samples;              // At each heartbeat: the disk was busy, the gate held.
     std::set<int> strangers;  // Seats that it talks to, and has not been introduced to.
     bool started = false, loaded = false, running = false;
   };
@@ -77,7 +78,7 @@ class FakeCrew final : public protocol::Crew {
   Process& process_;
   FakeDisk& disk_;
   protocol::Member* member_ = nullptr;
-  std::optional<Shift> shift_;
+  std::optional<EpochState> epoch_;
 };
 
 }  // namespace tessel::simulator

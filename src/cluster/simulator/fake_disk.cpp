@@ -4,7 +4,7 @@
 
 namespace tessel::simulator {
 
-checkpoint::HardState Platter::read_hard_state() const {
+checkpoint::HardState DiskContents::read_hard_state() const {
   checkpoint::HardState whole = hard_state;
   if (whole.record) whole.record->advance(committed);
   return whole;
@@ -44,13 +44,13 @@ void FakeDisk::in_order(Action write, OnWritten then) {
   Time heard = lasts + clock_.up_to(drive_.latency);
   free_at_ = clock_.now() + heard;
   // Overwriting needs no room, unless there is nothing to overwrite yet.
-  bool fails = drive_.full && (drive_.platter.hard_state.store == 0 || clock_.one_in(2));
+  bool fails = drive_.full && (drive_.contents.hard_state.store == 0 || clock_.one_in(2));
   if (!fails) process_.after(lasts, std::move(write));
   ++pending_;
   process_.after(heard, [this, fails, then = std::move(then)] {
     --pending_;
     Written written{fails ? "the disk is full" : ""};
-    for (const auto& [name, images] : drive_.platter.copies) {
+    for (const auto& [name, images] : drive_.contents.copies) {
       for (const Image& image : images) {
         if (image.checkpoint.iteration > 0)
           written.holdings.push_back({image.checkpoint, name.tiles});
@@ -69,7 +69,7 @@ void FakeDisk::write_hard_state(const checkpoint::HardState& hard_state, OnWritt
       [this, hard_state, commits] {
         if (hard_state.record && hard_state.record->epoch == hard_state.promised)
           drive_.old = false;
-        drive_.platter.hard_state = hard_state;
+        drive_.contents.hard_state = hard_state;
         if (commits) referee_.record_synced(hard_state.store, hard_state.record->checkpoint);
       },
       std::move(then));
@@ -79,8 +79,8 @@ void FakeDisk::write_commit(const CheckpointId& checkpoint, OnWritten then) {
   referee_.record_begun(checkpoint);
   in_order(
       [this, checkpoint] {
-        drive_.platter.committed = checkpoint;
-        referee_.record_synced(drive_.platter.hard_state.store, checkpoint);
+        drive_.contents.committed = checkpoint;
+        referee_.record_synced(drive_.contents.hard_state.store, checkpoint);
       },
       std::move(then));
 }
@@ -95,7 +95,7 @@ void FakeDisk::archive(const protocol::JobTerms& job, const CheckpointId& checkp
 
 void FakeDisk::prune(Epoch kept, Epoch current) {
   process_.after(clock_.about(drive_.latency), [=, this] {
-    std::erase_if(drive_.platter.copies, [&](const auto& copy) {
+    std::erase_if(drive_.contents.copies, [&](const auto& copy) {
       return copy.first.epoch < current && copy.first.epoch != kept;
     });
   });
@@ -104,7 +104,7 @@ void FakeDisk::prune(Epoch kept, Epoch current) {
 void FakeDisk::write_image(TileRun tiles, Image image, std::function<void(bool)> then) {
   if (drive_.full) return process_.after(drive_.latency, [then] { then(false); });
   checkpoint::CopyName name{image.checkpoint.epoch, tiles};
-  auto& images = drive_.platter.copies[name];
+  auto& images = drive_.contents.copies[name];
   int slot = images[1].checkpoint < images[0].checkpoint;
   // Until the sync, what was there is spoilt, and either root may be found.
   images[slot].intact = false;
@@ -113,15 +113,15 @@ void FakeDisk::write_image(TileRun tiles, Image image, std::function<void(bool)>
   process_.after(clock_.about(10 * drive_.latency) + 10 * (drive_.slowdown - 1) * drive_.latency,
                  [=, this] {
                    --pending_;
-                   drive_.platter.copies[name][slot] = image;
+                   drive_.contents.copies[name][slot] = image;
                    referee_.copy_synced(process_.host(), image.checkpoint, tiles);
                    then(true);
                  });
 }
 
 const Image* FakeDisk::read_image(const CheckpointId& checkpoint, TileRun tiles) const {
-  auto copy = drive_.platter.copies.find({checkpoint.epoch, tiles});
-  if (copy == drive_.platter.copies.end()) return nullptr;
+  auto copy = drive_.contents.copies.find({checkpoint.epoch, tiles});
+  if (copy == drive_.contents.copies.end()) return nullptr;
   auto image = std::ranges::find(copy->second, checkpoint, &Image::checkpoint);
   return image != copy->second.end() && image->intact ? &*image : nullptr;
 }

@@ -18,7 +18,7 @@ struct Image {
 };
 
 /// All that survives a node. It may be copied, to be put back later as an old disk.
-struct Platter {
+struct DiskContents {
   checkpoint::HardState hard_state;
   CheckpointId committed;
   std::map<checkpoint::CopyName, std::array<Image, 2>> copies;
@@ -41,7 +41,7 @@ class Archive {
 };
 
 struct Drive {
-  Platter platter;
+  DiskContents contents;
   bool full = false;
   bool old = false;  // It was rolled back, and has been given no record since.
   Time latency{};

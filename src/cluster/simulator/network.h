@@ -15,7 +15,7 @@ using protocol::Peer;
 class Network;
 
 /// One life of a node or a client, on one host.
-class Process : public protocol::Post {
+class Process : public protocol::Messenger {
  public:
   Process(Clock& clock, Network& network, int host);
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "cluster/simulator/mischief.h"
+#include "cluster/simulator/fault_injector.h"
 
 namespace tessel::simulator {
 namespace {
@@ -61,7 +61,7 @@ class Schedule {
         kind_(kind),
         shape_(draw_shape(clock_, kind_)),
         cluster_(clock_, shape_, trace),
-        mischief_(cluster_) {}
+        faults_(cluster_) {}
 
   std::optional<std::string> run(Totals& totals) {
     try {
@@ -111,7 +111,7 @@ class Schedule {
     if (!finished()) throw Violation("the job did not finish");
     cluster_.referee.finished(cluster_.outcome->summary, cluster_.log);
     // The nodes may not share the job's directory, so nothing sends away those that missed the end.
-    mischief_.relent();
+    faults_.relent();
     for (const Time end = clock_.now() + 8s; clock_.now() < end && !clock_.idle();) clock_.step();
   }
 
@@ -134,7 +134,7 @@ class Schedule {
   void play_straggler() {
     await_a_save();
     cluster_.workshop.iteration_time = 200ms;
-    mischief_.slow_down();
+    faults_.slow_down();
     run_for(150s);
     if (cluster_.events[EventKind::failed] > 0) throw Violation("a slow machine caused a failure");
   }
@@ -142,7 +142,7 @@ class Schedule {
   void play_loss_of_a_domain() {
     await_a_save();
     run_for(clock_.up_to(60 * shape_.iteration_time));
-    if (!finished()) mischief_.destroy_a_domain();
+    if (!finished()) faults_.destroy_a_domain();
     run_for(60s);
     if (cluster_.events[EventKind::paused] > 0) throw Violation("the job paused with spares");
   }
@@ -152,13 +152,13 @@ class Schedule {
     await_a_save();
     for (int round = 0; round < 4 && !finished(); ++round) {
       cluster_.workshop.iteration_time = 1s;
-      mischief_.take_a_domain_away();
+      faults_.take_a_domain_away();
       run_for(7s);
       cluster_.workshop.iteration_time = 100ms;
       const int saves = cluster_.events[EventKind::saved];
       await([&] { return cluster_.events[EventKind::saved] > saves; }, "a save");
       cluster_.workshop.iteration_time = 1s;
-      mischief_.relent();
+      faults_.relent();
       run_the_command();
       run_for(100ms);
       await([&] { return cluster_.all_are_listed(); }, "the machines that came back");
@@ -170,7 +170,7 @@ class Schedule {
   void play_faults_at_the_end() {
     cluster_.on_finished = [this] {
       clock_.after(clock_.up_to(6 * shape_.network_latency), [this] {
-        for (int faults = 1 + clock_.below(2); faults > 0; --faults) mischief_.sudden_fault();
+        for (int faults = 1 + clock_.below(2); faults > 0; --faults) faults_.sudden_fault();
       });
     };
     while (cluster_.on_finished) run_for(100ms);
@@ -202,7 +202,7 @@ class Schedule {
     if (finished()) return;
     // Unless the user was told that the archive may be behind, or heard nothing.
     if (cluster_.outcome->message.ends_with("the same command resumes it")) {
-      for (Cluster::Host& host : cluster_.hosts) host.drive.platter = {};
+      for (Cluster::Host& host : cluster_.hosts) host.drive.contents = {};
     }
     play_calm();
   }
@@ -220,9 +220,9 @@ class Schedule {
     run_for(clock_.up_to(shape_.program.iterations * shape_.iteration_time));
     if (!finished()) {
       if (kind_ == Kind::muted) {
-        mischief_.cut_workers();
+        faults_.cut_workers();
       } else {
-        mischief_.lasting_fault();
+        faults_.lasting_fault();
       }
     }
     run_for(kind_ == Kind::muted ? 150s : 40s);
@@ -235,9 +235,9 @@ class Schedule {
       const Time gaps[] = {20ms, 300ms, 2s, 7s};
       run_slowly_for(clock_.up_to(gaps[clock_.below(std::size(gaps))]));
       if (finished()) return;
-      if (clock_.one_in(2)) mischief_.back_up();
+      if (clock_.one_in(2)) faults_.back_up();
       if (clock_.one_in(4) && !cluster_.client->alive()) run_the_command();
-      mischief_.any_fault(kind_ == Kind::reckless);
+      faults_.any_fault(kind_ == Kind::reckless);
     }
     run_slowly_for(clock_.up_to(14s));
     play_calm();
@@ -247,7 +247,7 @@ class Schedule {
   void play_division() {
     await_a_save();
     if (finished()) return;
-    mischief_.divide();
+    faults_.divide();
     cluster_.workshop.iteration_time = 100ms;
     run_for(8s + clock_.up_to(14s));
     play_calm();
@@ -255,7 +255,7 @@ class Schedule {
 
   void play_calm() {
     cluster_.workshop.iteration_time = 2ms;
-    mischief_.relent();
+    faults_.relent();
     for (int attempt = 0; attempt < 10 && !finished(); ++attempt) {
       run_the_command();
       run_for(8s);
@@ -272,7 +272,7 @@ class Schedule {
   Kind kind_;
   Shape shape_;
   Cluster cluster_;
-  Mischief mischief_;
+  FaultInjector faults_;
 };
 
 }  // namespace

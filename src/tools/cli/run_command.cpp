@@ -9,8 +9,8 @@
 #include "base/hash.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/launchers.h"
+#include "cluster/launch/ledger_writer.h"
 #include "cluster/launch/run.h"
-#include "cluster/launch/scribe.h"
 #include "compiler/compiler.h"
 #include "front/interpret/interpret.h"
 #include "tools/cli/file_checks.h"
@@ -93,9 +93,9 @@ void complete_request(RunOptions& options, const LoadedProgram& program) {
 
 launch::Ending interpret_program(launch::Request request, const tree::Program& program) {
   request.job_directory.clear();
-  launch::Scribe scribe(request);
+  launch::LedgerWriter writer(request);
   launch::Display display(request);
-  scribe.event(launch::to_event(
+  writer.event(launch::to_event(
       {.kind = protocol::Event::Kind::started, .processes = 1, .machines = 1}, /*tiles=*/1));
   const job::Job& job = request.job;
   const interpret::Outcome outcome = interpret::run(
@@ -103,7 +103,7 @@ launch::Ending interpret_program(launch::Request request, const tree::Program& p
       [&](std::string_view line) { display.print(std::string(line) + "\n"); });
   const launch::Ending ending{
       .summary = {.iterations = outcome.iterations, .outputs = outcome.outputs}};
-  scribe.end(ending);
+  writer.end(ending);
   return ending;
 }
 

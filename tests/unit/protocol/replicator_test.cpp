@@ -6,7 +6,7 @@ namespace tessel::protocol {
 namespace {
 
 /// An epoch with the holders "1" and "2". The other stores are spares.
-class Replicating : public testing::Test, Post {
+class Replicating : public testing::Test, Messenger {
  protected:
   Replicator& adopt(const std::vector<Voter>& voters) {
     choice_ = {.roster = {.epoch = kEpoch, .holders = 2, .processes = 2, .tiles = 2},
@@ -17,7 +17,7 @@ class Replicating : public testing::Test, Post {
       stores.push_back(voter.store);
     }
     choice_.record = {.epoch = kEpoch, .configurations = {checkpoint::Configuration(stores)}};
-    return replicator_.emplace(static_cast<Post&>(*this), JobTerms{}, choice_);
+    return replicator_.emplace(static_cast<Messenger&>(*this), JobTerms{}, choice_);
   }
 
  private:

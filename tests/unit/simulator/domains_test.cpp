@@ -60,7 +60,7 @@ TEST(Domains, AnotherThirdMayBeLostAsSoonAsTheFirstIsListedAgain) {
         lose_a_row(job, first, third);
         ASSERT_TRUE(goes_on(job));
         for (int host = first; host < first + third; ++host)
-          job.cluster.hosts[host].drive.platter = {};
+          job.cluster.hosts[host].drive.contents = {};
         bring_all_back(job);
         job.cluster.client->kill(false);  // So that half of the votes are not enough.
         lose_a_row(job, second, third);

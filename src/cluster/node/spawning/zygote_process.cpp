@@ -30,7 +30,7 @@ namespace {
 using Kind = WorkerEnd::Kind;
 
 /// Where a worker leaves its last words, in memory that it shares with the zygote.
-struct Testament {
+struct ExitNote {
   bool written;
   Kind kind;
   char message[16384];
@@ -43,15 +43,15 @@ void mask_child_signals(int how, sigset_t& set) {
   sigprocmask(how, &set, nullptr);
 }
 
-[[noreturn]] void run_worker(const Zygote::Main& main, WorkerStart start, Testament& testament) {
+[[noreturn]] void run_worker(const Zygote::Main& main, WorkerStart start, ExitNote& note) {
   const auto end = [&](Kind kind, const char* message, ExitStatus status) {
-    std::snprintf(testament.message, sizeof testament.message, "%s", message);
-    testament.kind = kind;
-    testament.written = true;
+    std::snprintf(note.message, sizeof note.message, "%s", message);
+    note.kind = kind;
+    note.written = true;
     std::fflush(nullptr);
     ::_exit(static_cast<int>(status));
   };
-  RunningExterns::keep_in(testament.externs);
+  RunningExterns::keep_in(note.externs);
   try {
     main(std::move(start));
     end(Kind::done, "", ExitStatus::done);
@@ -68,11 +68,11 @@ void mask_child_signals(int how, sigset_t& set) {
   std::abort();
 }
 
-WorkerEnd end_of(int index, pid_t pid, ProcessEnd how, const Testament& testament) {
-  if (testament.written) return {index, pid, testament.kind, testament.message};
+WorkerEnd end_of(int index, pid_t pid, ProcessEnd how, const ExitNote& note) {
+  if (note.written) return {index, pid, note.kind, note.message};
   constexpr int kCrashes[] = {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP, SIGSYS};
   const bool killed = how.signal != 0 && std::ranges::count(kCrashes, how.signal) == 0;
-  const std::string culprit = killed ? "" : testament.externs.running_extern();
+  const std::string culprit = killed ? "" : note.externs.running_extern();
   return {index, pid, killed ? Kind::killed : Kind::bug,
           how.describe() + (culprit.empty() ? "" : " in the `extern fn` `" + culprit + "`")};
 }
@@ -120,7 +120,7 @@ class Parent {
     batch_ = request.batch;
     start.order = std::move(*order);
     try {
-      make_testaments(request.count);
+      make_exit_notes(request.count);
       for (; start.index < request.count; ++start.index) fork_worker(start, request);
     } catch (const WorldError& error) {
       net::write_frame(control_.get(), error.what());
@@ -128,14 +128,14 @@ class Parent {
     return true;
   }
 
-  void make_testaments(std::size_t count) {
-    if (!testaments_.empty()) ::munmap(testaments_.data(), testaments_.size_bytes());
-    testaments_ = {};
+  void make_exit_notes(std::size_t count) {
+    if (!notes_.empty()) ::munmap(notes_.data(), notes_.size_bytes());
+    notes_ = {};
     if (count == 0) return;
-    void* memory = ::mmap(nullptr, count * sizeof(Testament), PROT_READ | PROT_WRITE,
+    void* memory = ::mmap(nullptr, count * sizeof(ExitNote), PROT_READ | PROT_WRITE,
                           MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (memory == MAP_FAILED) throw_errno("cannot map memory");
-    testaments_ = {static_cast<Testament*>(memory), count};
+    notes_ = {static_cast<ExitNote*>(memory), count};
   }
 
   void fork_worker(WorkerStart& start, const ZygoteRequest& request) {
@@ -150,8 +150,8 @@ class Parent {
       mask_child_signals(SIG_UNBLOCK, child);
       if (!request.cores.empty()) pin_to(request.cores[start.index]);
       start.channel = std::move(its);
-      Testament& testament = testaments_[start.index];
-      run_worker(main_, std::move(start), testament);
+      ExitNote& note = notes_[start.index];
+      run_worker(main_, std::move(start), note);
     }
     workers_[pid] = start.index;
     net::write_frame(control_.get(), "#" + std::to_string(pid), std::array{ours.get()});
@@ -166,7 +166,7 @@ class Parent {
       if (!worker) continue;
       const int index = worker.mapped();
       reports_.push_back(encoding::encode(ZygoteReport{
-          batch_, end_of(index, pid, ProcessEnd::from_wait_status(status), testaments_[index])}));
+          batch_, end_of(index, pid, ProcessEnd::from_wait_status(status), notes_[index])}));
     }
   }
 
@@ -174,7 +174,7 @@ class Parent {
   const Zygote::Main& main_;
   int batch_ = 0;
   std::map<pid_t, int> workers_;  // The living of this batch, and their indices.
-  std::span<Testament> testaments_;
+  std::span<ExitNote> notes_;
   std::deque<std::string> reports_;
 };
 

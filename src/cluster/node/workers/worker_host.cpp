@@ -68,7 +68,7 @@ void WorkerHost::load_checkpoint() {
   images_ = stager_.images(parcel, tiles);
   board_.post_parcel(index_, {std::move(parcel)});
   if (rank_ != 0) return;
-  for (const says::Line& line : keepsakes_.take_from(images_->front()))
+  for (const says::Line& line : unlogged_lines_.take_from(images_->front()))
     print(line.number, line.text);
 }
 
@@ -141,7 +141,7 @@ void WorkerHost::end_iteration(std::int64_t iteration,
 void WorkerHost::stage(std::int64_t iteration, const std::function<job::Snapshot()>& snapshot) {
   Clock::time_point began = Clock::now();
   job::Snapshot state = snapshot();
-  if (rank_ == 0) keepsakes_.add_to(state.images.front(), board_.logged_lines());
+  if (rank_ == 0) unlogged_lines_.add_to(state.images.front(), board_.logged_lines());
   protocol::Pace pace{Seconds(began - computing_since_).count() / (iteration - staged_)};
   if (const auto before = std::exchange(last_snapshot_, began)) {
     pace.save_s = Seconds(board_.gate_posted() - *before).count();
@@ -180,7 +180,7 @@ void WorkerHost::print(std::int64_t number, const std::string& text) {
   next_line_ = number + 1;
   if (!unreported_.empty()) report_inputs();
   says::Line line{number, text};
-  if (order_.saves) keepsakes_.note_line(line);
+  if (order_.saves) unlogged_lines_.note_line(line);
   tell(std::move(line));
 }
 

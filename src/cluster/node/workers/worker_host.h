@@ -5,7 +5,7 @@
 #include "cluster/node/delivery.h"
 #include "cluster/node/input_list.h"
 #include "cluster/node/workers/board.h"
-#include "cluster/node/workers/keepsakes.h"
+#include "cluster/node/workers/unlogged_lines.h"
 #include "cluster/node/workers/worker_messages.h"
 
 namespace tessel::node {
@@ -57,7 +57,7 @@ class WorkerHost final : public job::Host {
   Board::Vitals& vitals_;
   int channel_;
   checkpoint::Stager stager_;
-  Keepsakes keepsakes_;
+  UnloggedLines unlogged_lines_;
   std::optional<std::vector<job::SavedImage>> images_;
   std::int64_t staged_ = 0, next_line_ = 0;
   WriteNumber next_write_;

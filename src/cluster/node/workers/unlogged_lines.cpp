@@ -1,4 +1,4 @@
-#include "cluster/node/workers/keepsakes.h"
+#include "cluster/node/workers/unlogged_lines.h"
 
 #include "base/encoding.h"
 
@@ -20,7 +20,7 @@ T decode(std::span<const std::byte> bytes) {
 
 }  // namespace
 
-void Keepsakes::note_line(const says::Line& line) {
+void UnloggedLines::note_line(const says::Line& line) {
   if (batches_.empty() || !batches_.back().encoded.empty()) {
     batches_.push_back({kFirstKey + batches_made_++});
   }
@@ -28,7 +28,7 @@ void Keepsakes::note_line(const says::Line& line) {
   batches_.back().end = line.number + 1;
 }
 
-void Keepsakes::add_to(job::Snapshot::Image& image, std::int64_t logged_lines) {
+void UnloggedLines::add_to(job::Snapshot::Image& image, std::int64_t logged_lines) {
   ++version_;
   while (!batches_.empty() && batches_.front().end <= logged_lines) batches_.pop_front();
   for (Batch& batch : batches_) {
@@ -45,7 +45,7 @@ void Keepsakes::add_to(job::Snapshot::Image& image, std::int64_t logged_lines) {
   }
 }
 
-std::vector<says::Line> Keepsakes::take_from(job::SavedImage& image) {
+std::vector<says::Line> UnloggedLines::take_from(job::SavedImage& image) {
   std::vector<says::Line> lines;
   // A loaded image has its pieces in the order of their keys.
   for (const job::SavedImage::Piece& piece : image.pieces) {

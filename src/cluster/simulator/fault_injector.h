@@ -5,9 +5,9 @@
 namespace tessel::simulator {
 
 /// The faults of a schedule.
-class Mischief {
+class FaultInjector {
  public:
-  explicit Mischief(Cluster& cluster) : cluster_(cluster), clock_(cluster.clock) {}
+  explicit FaultInjector(Cluster& cluster) : cluster_(cluster), clock_(cluster.clock) {}
 
   /// Any fault at all. Most are undone after a while. Unless `reckless`, a disk is erased, damaged
   /// or rolled back only if the job has moved on since the last time that one was.
@@ -51,7 +51,7 @@ class Mischief {
 
   Cluster& cluster_;
   Clock& clock_;
-  std::vector<Platter> backups_;
+  std::vector<DiskContents> backups_;
   std::optional<Epoch> last_spoilt_;  // The latest epoch at that time.
 };
 

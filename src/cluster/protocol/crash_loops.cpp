@@ -1,10 +1,10 @@
-#include "cluster/protocol/setbacks.h"
+#include "cluster/protocol/crash_loops.h"
 
 #include <fmt/format.h>
 
 namespace tessel::protocol {
 
-Setbacks::Verdict Setbacks::add(Fault::Kind kind) {
+CrashLoopDetector::Verdict CrashLoopDetector::add(Fault::Kind kind) {
   constexpr int kMostCrashes = 3, kMostKills = 10, kMostTroubles = 5;
   int count = ++counts_[kind];
   if (kind == Fault::Kind::bug && count >= kMostCrashes) return Verdict::give_up;
@@ -13,12 +13,13 @@ Setbacks::Verdict Setbacks::add(Fault::Kind kind) {
   return Verdict::retry;
 }
 
-int Setbacks::count(Fault::Kind kind) const {
+int CrashLoopDetector::count(Fault::Kind kind) const {
   auto found = counts_.find(kind);
   return found == counts_.end() ? 0 : found->second;
 }
 
-Outcome Setbacks::diagnose(Fault::Kind kind, const std::string& what, std::int64_t saved) const {
+Outcome CrashLoopDetector::diagnose(Fault::Kind kind, const std::string& what,
+                                    std::int64_t saved) const {
   bool crashed = kind == Fault::Kind::bug;
   return {.status = crashed ? ExitStatus::bug : ExitStatus::try_later,
           .message = fmt::format(

@@ -1,32 +1,32 @@
-#include "cluster/protocol/conductor.h"
+#include "cluster/protocol/leader.h"
 
 #include "cluster/protocol/orders.h"
 #include "cluster/protocol/timing.h"
 
 namespace tessel::protocol {
 
-Conductor::Conductor(Post& post, Audience& audience, const JobTerms& job, Choice choice)
-    : post_(post),
-      audience_(audience),
+Leader::Leader(Messenger& messenger, Clients& clients, const JobTerms& job, Choice choice)
+    : messenger_(messenger),
+      clients_(clients),
       job_(job),
       choice_(std::move(choice)),
-      replicator_(post, job, choice_),
+      replicator_(messenger, job, choice_),
       proposed_(choice_.record.version()) {
   for (const auto& [number, seat] : roster().seats) seat_of_[seat.peer] = number;
-  tally_ = Tally(roster().children_of(kRootSeat).size());
+  reports_ = ReportMerger(roster().children_of(kRootSeat).size());
 }
 
-void Conductor::order(decltype(Order::what) what) {
-  pass_down(post_, roster(), kRootSeat, {roster().epoch, std::move(what)});
+void Leader::order(decltype(Order::what) what) {
+  pass_down(messenger_, roster(), kRootSeat, {roster().epoch, std::move(what)});
 }
 
-void Conductor::hear(const Peer& child, Report report) {
+void Leader::hear(const Peer& child, Report report) {
   if (report.epoch != roster().epoch || !has_seat(child)) return;
   if (!is_holder(child)) {
     replicator_.hear_spare(child, report.version);
     return go_on_if_chosen();
   }
-  std::optional<Report> all = tally_.add(seat_of_[child], std::move(report));
+  std::optional<Report> all = reports_.add(seat_of_[child], std::move(report));
   if (!all) return;
   switch (all->stage) {
     case Stage::accepted:
@@ -51,20 +51,20 @@ void Conductor::hear(const Peer& child, Report report) {
   }
 }
 
-void Conductor::go_on_if_chosen() {
+void Leader::go_on_if_chosen() {
   if (!acceptance_ || !replicator_.is_chosen(proposed_)) return;
   const Report report = *std::exchange(acceptance_, std::nullopt);
   if (report.stage == Stage::accepted) return begin();
   release(report);
 }
 
-bool Conductor::lose(const Peer& peer) {
+bool Leader::lose(const Peer& peer) {
   if (is_holder(peer)) return false;
   seat_of_.erase(peer);
   return replicator_.lose_spare(peer);
 }
 
-void Conductor::begin() {
+void Leader::begin() {
   replicator_.settle();
   // A resumed epoch first saves what it has loaded, which puts every tile on two machines again.
   std::int64_t from = origin().iteration;
@@ -72,7 +72,7 @@ void Conductor::begin() {
   order(Begin{gate_, std::move(choice_.sources), choice_.accept_older});
 }
 
-void Conductor::introduce(std::vector<WorkerContact> workers) {
+void Leader::introduce(std::vector<WorkerContact> workers) {
   Introduce introduce;
   for (int number = 0; number < roster().holders; ++number) {
     introduce.listings.push_back({number, roster().seats.at(number)});
@@ -88,7 +88,7 @@ void Conductor::introduce(std::vector<WorkerContact> workers) {
   order(std::move(introduce));
 }
 
-void Conductor::commit(std::int64_t iteration) {
+void Leader::commit(std::int64_t iteration) {
   last_commit_ = stopping_for_.has_value();
   bool due = last_commit_ || since_archive_ >= job_.archive_period_s * ticks::second;
   if (due) since_archive_ = 0;
@@ -98,14 +98,14 @@ void Conductor::commit(std::int64_t iteration) {
   proposed_ = replicator_.record().version();
 }
 
-void Conductor::release(const Report& recorded) {
+void Leader::release(const Report& recorded) {
   committing_.reset();
   replicator_.note_saved();
   saved_ = recorded.iteration;
-  audience_.tell_saved({*saved_, roster().epoch.number});
+  clients_.tell_saved({*saved_, roster().epoch.number});
   if (!recorded.archive_error.empty()) {
-    audience_.tell({Event::Kind::notice, *saved_,
-                    "the checkpoint was not copied to the archive: " + recorded.archive_error});
+    clients_.tell({Event::Kind::notice, *saved_,
+                   "the checkpoint was not copied to the archive: " + recorded.archive_error});
   }
   stopped_ = last_commit_;
   archived_ = last_commit_ && recorded.archive_error.empty();
@@ -120,32 +120,32 @@ void Conductor::release(const Report& recorded) {
   if (running_) announce_computing();
 }
 
-void Conductor::hasten() {
+void Leader::hasten() {
   if (!job_.saves || !computing_ || committing_ || std::exchange(hastened_, true)) return;
   order(Hold{gate_.next_save});
 }
 
-void Conductor::retime(const Report& held) {
+void Leader::retime(const Report& held) {
   // The planned save may have overtaken the hold. Then its own release opens the gates.
   if (committing_ || held.iteration != gate_.next_save || !hastened_) return;
   gate_.next_save = std::min(gate_.next_save, held.furthest);
   order(Retime{gate_.next_save});
 }
 
-void Conductor::announce_computing() {
+void Leader::announce_computing() {
   if (std::exchange(computing_, true)) return;
   int machines = std::min(roster().holders, job_.machines);
-  audience_.tell({Event::Kind::started, origin().iteration, {}, job_.processes, machines});
+  clients_.tell({Event::Kind::started, origin().iteration, {}, job_.processes, machines});
   if (!choice_.resumes) return;
-  audience_.tell({Event::Kind::resumed, origin().iteration, {}, job_.processes, machines});
+  clients_.tell({Event::Kind::resumed, origin().iteration, {}, job_.processes, machines});
 }
 
-void Conductor::stop() {
+void Leader::stop() {
   if (!stopping_for_) stopping_for_ = 0;
   if (!job_.saves || (!computing_ && job_.archive.empty())) stopped_ = true;
 }
 
-void Conductor::tick() {
+void Leader::tick() {
   replicator_.tick();
   go_on_if_chosen();  // A smaller configuration may need fewer spares.
   ++since_archive_;
@@ -155,7 +155,7 @@ void Conductor::tick() {
   stopped_ = true;
 }
 
-std::vector<Status::Worker> Conductor::workers_of(const Peer& peer) const {
+std::vector<Status::Worker> Leader::workers_of(const Peer& peer) const {
   std::vector<Status::Worker> workers;
   if (!has_seat(peer) || pids_.empty()) return workers;
   collectives::Run ranks = roster().ranks_of(seat_of_.at(peer));

@@ -12,9 +12,9 @@ namespace tessel::protocol {
 ///
 /// Nothing here needs to outlive the coordinator: lines that are not yet in the job's log are also
 /// in the checkpoint, and rank 0 prints them again in the next epoch.
-class Audience {
+class Clients {
  public:
-  explicit Audience(Post& post) : post_(post) {}
+  explicit Clients(Messenger& messenger) : messenger_(messenger) {}
 
   void attach(const Peer& client, const Attach& attach);
   /// False if it was not attached.
@@ -43,7 +43,7 @@ class Audience {
   void forget_lines(std::int64_t logged);
   void send_lines(const Peer& client, std::size_t from);
 
-  Post& post_;
+  Messenger& messenger_;
   std::map<Peer, int> silences_;
   std::deque<Event> untold_;
   std::deque<std::string> lines_;

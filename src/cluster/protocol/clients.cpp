@@ -1,4 +1,4 @@
-#include "cluster/protocol/audience.h"
+#include "cluster/protocol/clients.h"
 
 #include <algorithm>
 
@@ -6,34 +6,35 @@
 
 namespace tessel::protocol {
 
-void Audience::attach(const Peer& client, const Attach& attach) {
+void Clients::attach(const Peer& client, const Attach& attach) {
   silences_[client] = 0;
   expects_one_ = false;
-  post_.send(client, Attached{attach.serial});
+  messenger_.send(client, Attached{attach.serial});
   for (Event& event : std::exchange(untold_, {})) {
     bool overtaken =
         event.kind == Event::Kind::resumed && event.iteration < attach.witnessed.iteration;
-    if (!overtaken) post_.send(client, std::move(event));
+    if (!overtaken) messenger_.send(client, std::move(event));
   }
-  post_.send(client, Event{.kind = Event::Kind::saved, .iteration = saved(), .saved = saved_});
+  messenger_.send(client, Event{.kind = Event::Kind::saved, .iteration = saved(), .saved = saved_});
   saved_.include(attach.witnessed);
   forget_lines(attach.logged_lines);
-  if (first_line_ > attach.logged_lines) post_.send(client, Lines{first_line_});  // Shows the gap.
+  if (first_line_ > attach.logged_lines)
+    messenger_.send(client, Lines{first_line_});  // Shows the gap.
   send_lines(client, 0);
 }
 
-void Audience::hear(const Peer& client, const Logged& logged) {
+void Clients::hear(const Peer& client, const Logged& logged) {
   silences_[client] = 0;
   forget_lines(logged.lines);
 }
 
-void Audience::tick() {
+void Clients::tick() {
   for (auto& [client, silence] : silences_) ++silence;
   expects_one_ |=
       std::erase_if(silences_, [](auto& one) { return one.second >= ticks::silence; }) > 0;
 }
 
-void Audience::tell(Event event) {
+void Clients::tell(Event event) {
   constexpr std::size_t kMostUntold = 200;
   event.saved = saved_;
   if (!empty()) return broadcast(event);
@@ -43,12 +44,12 @@ void Audience::tell(Event event) {
   if (untold_.size() > kMostUntold) untold_.pop_front();
 }
 
-void Audience::tell_saved(const Witness& saved) {
+void Clients::tell_saved(const Witness& saved) {
   saved_.include(saved);
   tell({Event::Kind::saved, saved.iteration});
 }
 
-void Audience::print(Lines lines) {
+void Clients::print(Lines lines) {
   std::int64_t next = first_line_ + std::ssize(lines_);
   // Rank 0 leaves out only lines that it has heard are in the log.
   if (lines.first > next) forget_lines(next = lines.first);
@@ -59,18 +60,18 @@ void Audience::print(Lines lines) {
   for (const auto& [client, silence] : silences_) send_lines(client, before);
 }
 
-void Audience::broadcast(const Message& message) {
-  for (const auto& [client, silence] : silences_) post_.send(client, message);
+void Clients::broadcast(const Message& message) {
+  for (const auto& [client, silence] : silences_) messenger_.send(client, message);
 }
 
-void Audience::forget_lines(std::int64_t logged) {
+void Clients::forget_lines(std::int64_t logged) {
   logged_ = std::max(logged_, logged);
   lines_.erase(lines_.begin(),
                lines_.begin() + std::min(logged_ - first_line_, std::ssize(lines_)));
   first_line_ = logged_;
 }
 
-void Audience::send_lines(const Peer& client, std::size_t from) {
+void Clients::send_lines(const Peer& client, std::size_t from) {
   constexpr std::size_t kBatchBytes = 1 << 20;
   while (from < lines_.size()) {
     Lines batch{first_line_ + static_cast<std::int64_t>(from)};
@@ -78,7 +79,7 @@ void Audience::send_lines(const Peer& client, std::size_t from) {
       batch.lines.push_back(lines_[from]);
       bytes += sizeof(std::string) + lines_[from].size();
     }
-    post_.send(client, std::move(batch));
+    messenger_.send(client, std::move(batch));
   }
 }
 

@@ -3,10 +3,10 @@
 #include <map>
 #include <optional>
 
-#include "cluster/protocol/audience.h"
 #include "cluster/protocol/choice.h"
+#include "cluster/protocol/clients.h"
 #include "cluster/protocol/replicator.h"
-#include "cluster/protocol/tally.h"
+#include "cluster/protocol/report_merger.h"
 #include "cluster/protocol/world.h"
 
 namespace tessel::protocol {
@@ -19,10 +19,10 @@ namespace tessel::protocol {
 ///   recorded  every holder has synced that record; the `Replicator` sees to a majority
 ///   Release   so it is saved: clients hear of it, and the workers may go on
 ///
-/// Any failure of a holder ends the epoch, and the conductor with it.
-class Conductor {
+/// Any failure of a holder ends the epoch, and the leader with it.
+class Leader {
  public:
-  Conductor(Post& post, Audience& audience, const JobTerms& job, Choice choice);
+  Leader(Messenger& messenger, Clients& clients, const JobTerms& job, Choice choice);
 
   void hear(const Peer& child, Report report);
   /// False if the epoch cannot go on without that machine.
@@ -62,12 +62,12 @@ class Conductor {
   void release(const Report& recorded);
   void retime(const Report& held);
 
-  Post& post_;
-  Audience& audience_;
+  Messenger& messenger_;
+  Clients& clients_;
   const JobTerms& job_;
   Choice choice_;
   std::map<Peer, int> seat_of_;
-  Tally tally_;
+  ReportMerger reports_;
   Replicator replicator_;
   RecordVersion proposed_;            // By the adoption, and then by the last commit.
   std::optional<Report> acceptance_;  // The holders' answer to that, until it is chosen.

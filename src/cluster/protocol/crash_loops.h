@@ -7,7 +7,7 @@
 namespace tessel::protocol {
 
 /// Counts the failures since the job last got further, to tell bad luck from a crash loop.
-class Setbacks {
+class CrashLoopDetector {
  public:
   enum class Verdict {
     retry,

@@ -1,4 +1,4 @@
-#include "cluster/node/workers/keepsakes.h"
+#include "cluster/node/workers/unlogged_lines.h"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@ namespace tessel::node {
 namespace {
 
 /// Saves `from` and restores `into`, and returns the numbers of the lines that come back.
-std::vector<std::int64_t> carry(Keepsakes& from, std::int64_t logged, Keepsakes& into) {
+std::vector<std::int64_t> carry(UnloggedLines& from, std::int64_t logged, UnloggedLines& into) {
   job::Snapshot::Image image;
   from.add_to(image, logged);
   std::deque<std::vector<std::byte>> memory;
@@ -25,8 +25,8 @@ std::vector<std::int64_t> carry(Keepsakes& from, std::int64_t logged, Keepsakes&
   return numbers;
 }
 
-TEST(Keepsakes, EveryLineThatIsNotLoggedComesBackInOrder) {
-  Keepsakes first, second;
+TEST(UnloggedLines, EveryLineThatIsNotLoggedComesBackInOrder) {
+  UnloggedLines first, second;
   for (std::int64_t number = 0; number < 3000; ++number) {
     first.note_line({number, std::string(50, 'x')});
     if (number % 100 != 99) continue;

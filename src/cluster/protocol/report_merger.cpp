@@ -1,4 +1,4 @@
-#include "cluster/protocol/tally.h"
+#include "cluster/protocol/report_merger.h"
 
 #include <algorithm>
 #include <iterator>
@@ -15,7 +15,7 @@ void merge(Report& into, Report from) {
 
 }  // namespace
 
-std::optional<Report> Tally::add(int seat, Report report) {
+std::optional<Report> ReportMerger::add(int seat, Report report) {
   auto [place, first] = partials_.try_emplace({report.stage, report.iteration, report.version});
   Partial& partial = place->second;
   if (!partial.seats.insert(seat).second) return std::nullopt;

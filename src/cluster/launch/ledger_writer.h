@@ -9,9 +9,9 @@ namespace tessel::launch {
 
 /// Writes down what a run does: in the `--events` file, and in the job's directory if it has one.
 /// Whoever makes one holds the keeper's lock.
-class Scribe {
+class LedgerWriter {
  public:
-  explicit Scribe(const Request& request);
+  explicit LedgerWriter(const Request& request);
 
   void event(const Json& event);
   /// Remembers which checkpoint a pause names, for a later `--accept-older`.

@@ -1,4 +1,4 @@
-#include "cluster/simulator/mischief.h"
+#include "cluster/simulator/fault_injector.h"
 
 #include <fmt/format.h>
 
@@ -6,7 +6,7 @@ namespace tessel::simulator {
 
 using namespace std::chrono_literals;
 
-void Mischief::any_fault(bool reckless) {
+void FaultInjector::any_fault(bool reckless) {
   int host = pick_host();
   Node& node = *cluster_.hosts[host].node;
   switch (clock_.below(16)) {
@@ -51,7 +51,7 @@ void Mischief::any_fault(bool reckless) {
   }
 }
 
-void Mischief::lasting_fault() {
+void FaultInjector::lasting_fault() {
   int host = pick_host();
   switch (clock_.below(6)) {
     case 0:
@@ -71,7 +71,7 @@ void Mischief::lasting_fault() {
   }
 }
 
-void Mischief::sudden_fault() {
+void FaultInjector::sudden_fault() {
   const int host = pick_host();
   switch (clock_.below(4)) {
     case 0:
@@ -85,9 +85,9 @@ void Mischief::sudden_fault() {
   }
 }
 
-void Mischief::slow_down() { cluster_.slow_down(pick_host(), any_resource()); }
+void FaultInjector::slow_down() { cluster_.slow_down(pick_host(), any_resource()); }
 
-std::vector<int> Mischief::pick_domain() {
+std::vector<int> FaultInjector::pick_domain() {
   const int count = std::ssize(cluster_.hosts), third = count / 3;
   const int first = clock_.below(count - third + 1);
   const std::string rack = cluster_.hosts[first].domain;
@@ -99,11 +99,11 @@ std::vector<int> Mischief::pick_domain() {
   return hosts;
 }
 
-void Mischief::destroy_a_domain() {
+void FaultInjector::destroy_a_domain() {
   for (int host : pick_domain()) kill_node(host);
 }
 
-void Mischief::take_a_domain_away() {
+void FaultInjector::take_a_domain_away() {
   const std::vector<int> hosts = pick_domain();
   const int how = clock_.below(4);
   if (how == 0) {
@@ -115,13 +115,13 @@ void Mischief::take_a_domain_away() {
   }
   for (int host : hosts) {
     how == 1 ? freeze_node(host) : kill_node(host);
-    if (how == 2) cluster_.hosts[host].drive.platter = {};
+    if (how == 2) cluster_.hosts[host].drive.contents = {};
   }
 }
 
-protocol::Resource Mischief::any_resource() { return protocol::Resource(clock_.below(3)); }
+protocol::Resource FaultInjector::any_resource() { return protocol::Resource(clock_.below(3)); }
 
-int Mischief::pick_host() {
+int FaultInjector::pick_host() {
   int count = static_cast<int>(cluster_.hosts.size()), host = clock_.below(count);
   for (int other = 0, wanted = clock_.one_in(3); wanted && other < count; ++other) {
     if (cluster_.hosts[other].up() && cluster_.hosts[other].node->machine.coordinates())
@@ -130,17 +130,17 @@ int Mischief::pick_host() {
   return host;
 }
 
-void Mischief::later(Action undo) {
+void FaultInjector::later(Action undo) {
   clock_.after(clock_.up_to(clock_.one_in(2) ? 1s : 14s), std::move(undo));
 }
 
-void Mischief::kill_node(int host) {
+void FaultInjector::kill_node(int host) {
   bool power_cut = clock_.one_in(3);
   say(power_cut ? "cuts the power" : "kills the node", host);
   cluster_.hosts[host].node->kill(power_cut);
 }
 
-void Mischief::kill_neighbours(int first) {
+void FaultInjector::kill_neighbours(int first) {
   const int count = std::ssize(cluster_.hosts);
   for (int host = first; host < std::min(count, first + (count + 2) / 3); ++host) {
     kill_node(host);
@@ -148,12 +148,13 @@ void Mischief::kill_neighbours(int first) {
   }
 }
 
-void Mischief::freeze_node(int host) {
+void FaultInjector::freeze_node(int host) {
   say("freezes the node", host);
   cluster_.hosts[host].node->freeze();
 }
 
-void Mischief::cut(const std::vector<int>& side, const std::vector<int>& other_side, bool lasting) {
+void FaultInjector::cut(const std::vector<int>& side, const std::vector<int>& other_side,
+                        bool lasting) {
   cluster_.note(fmt::format("FAULT cuts hosts {} from hosts {}", fmt::join(side, ","),
                             fmt::join(other_side, ",")));
   auto each_pair = [=](auto change) {
@@ -172,7 +173,7 @@ void Mischief::cut(const std::vector<int>& side, const std::vector<int>& other_s
   });
 }
 
-void Mischief::partition() {
+void FaultInjector::partition() {
   std::vector<int> sides[2];
   for (int host = 0; host < std::ssize(cluster_.hosts); ++host)
     sides[clock_.below(2)].push_back(host);
@@ -180,7 +181,7 @@ void Mischief::partition() {
   cut(sides[0], sides[1], false);
 }
 
-void Mischief::divide() {
+void FaultInjector::divide() {
   const std::vector<int>& holders = cluster_.holders();
   std::vector<int> sides[2] = {{holders[0]}, {holders[1]}};
   for (int host = 0; host < std::ssize(cluster_.hosts); ++host) {
@@ -190,7 +191,7 @@ void Mischief::divide() {
   cut(sides[0], sides[1], true);
 }
 
-void Mischief::cut_workers() {
+void FaultInjector::cut_workers() {
   const int host = pick_host();
   const std::vector<int> others = clock_.one_in(2) ? all_but(host) : std::vector{pick_host()};
   cluster_.note(fmt::format("FAULT cuts the workers of host {} from those of hosts {}", host,
@@ -200,7 +201,7 @@ void Mischief::cut_workers() {
   }
 }
 
-std::vector<int> Mischief::all_but(int host) const {
+std::vector<int> FaultInjector::all_but(int host) const {
   std::vector<int> others;
   if (clock_.one_in(2)) others.push_back(Cluster::kClientHost);
   for (int other = 0; other < std::ssize(cluster_.hosts); ++other) {
@@ -209,29 +210,29 @@ std::vector<int> Mischief::all_but(int host) const {
   return others;
 }
 
-void Mischief::fill_disk(int host) {
+void FaultInjector::fill_disk(int host) {
   say("fills the disk", host);
   cluster_.hosts[host].drive.full = true;
   later([=, this] { cluster_.hosts[host].drive.full = false; });
 }
 
-void Mischief::spoil_disk(int host) {
+void FaultInjector::spoil_disk(int host) {
   last_spoilt_ = cluster_.referee.latest_epoch();
-  Platter& platter = cluster_.hosts[host].drive.platter;
+  DiskContents& contents = cluster_.hosts[host].drive.contents;
   if (clock_.one_in(3)) {
     say("flips bits in the copies", host);
-    for (auto& [name, images] : platter.copies) images[0].intact = images[1].intact = false;
+    for (auto& [name, images] : contents.copies) images[0].intact = images[1].intact = false;
     return cluster_.hosts[pick_host()].node->crew.kill_a_worker();
   }
   kill_node(host);
   bool rolls_back = host < std::ssize(backups_) && clock_.one_in(2);
   say(rolls_back ? "restores an old disk" : "erases the disk", host);
-  platter = rolls_back ? backups_[host] : Platter{};
+  contents = rolls_back ? backups_[host] : DiskContents{};
   cluster_.hosts[host].drive.old = rolls_back;
   later([=, this] { cluster_.start_node(host); });
 }
 
-void Mischief::kill_everything() {
+void FaultInjector::kill_everything() {
   cluster_.note("FAULT kills everything");
   bool power_cut = clock_.one_in(2);
   cluster_.kill_nodes(power_cut);
@@ -242,7 +243,7 @@ void Mischief::kill_everything() {
   }
 }
 
-void Mischief::disturb_client() {
+void FaultInjector::disturb_client() {
   if (clock_.one_in(4)) {
     cluster_.note("FAULT stops the job");
     return cluster_.client->run([client = cluster_.client] { client->watcher.stop(); });
@@ -252,12 +253,12 @@ void Mischief::disturb_client() {
   later([this] { cluster_.start_client(); });
 }
 
-void Mischief::back_up() {
+void FaultInjector::back_up() {
   backups_.clear();
-  for (const Cluster::Host& host : cluster_.hosts) backups_.push_back(host.drive.platter);
+  for (const Cluster::Host& host : cluster_.hosts) backups_.push_back(host.drive.contents);
 }
 
-void Mischief::relent() {
+void FaultInjector::relent() {
   cluster_.note("the faults are over");
   cluster_.network.mend_all();
   for (Cluster::Host& host : cluster_.hosts) {
@@ -268,7 +269,7 @@ void Mischief::relent() {
     cluster_.slow_down(host, std::nullopt);
 }
 
-void Mischief::say(const std::string& what, int host) const {
+void FaultInjector::say(const std::string& what, int host) const {
   cluster_.note(fmt::format("FAULT {} on host {}", what, host));
 }
 

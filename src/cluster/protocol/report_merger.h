@@ -9,9 +9,9 @@
 namespace tessel::protocol {
 
 /// Merges the reports that meet at one place in an epoch's tree.
-class Tally {
+class ReportMerger {
  public:
-  explicit Tally(int reporters = 0) : reporters_(reporters) {}
+  explicit ReportMerger(int reporters = 0) : reporters_(reporters) {}
 
   /// The merged report, once every reporter has sent one for its stage and iteration.
   std::optional<Report> add(int seat, Report report);

@@ -9,7 +9,7 @@ namespace tessel::node {
 
 /// What rank 0's host adds to the image of tile 0: the printed lines that are not yet in the job's
 /// log. Their keys are the highest 2^32, which the runtime leaves free.
-class Keepsakes {
+class UnloggedLines {
  public:
   void note_line(const says::Line& line);
 

@@ -1,4 +1,4 @@
-#include "cluster/launch/scribe.h"
+#include "cluster/launch/ledger_writer.h"
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -20,11 +20,12 @@ JobState last_state(const Ending& ending, bool saves) {
 
 }  // namespace
 
-Scribe::Scribe(const Request& request) : request_(request), public_events_(request.events) {
+LedgerWriter::LedgerWriter(const Request& request)
+    : request_(request), public_events_(request.events) {
   if (!request.job_directory.empty()) open_ledger();
 }
 
-void Scribe::open_ledger() {
+void LedgerWriter::open_ledger() {
   ledger_.emplace(request_.job_directory);
   all_events_ = Appender(ledger_->events());
   if (all_events_.file().size() > 0) all_events_.append("\n");  // Ends any line that was torn.
@@ -47,14 +48,14 @@ void Scribe::open_ledger() {
   ledger_->set_state(state_);
 }
 
-void Scribe::event(const Json& event) {
+void LedgerWriter::event(const Json& event) {
   const std::string line = to_line(event);
   if (is_public(event)) public_events_.append(line);
   all_events_.append(line);
   if (event["event"] == "saved") progress(state_.iteration, event["iteration"]);
 }
 
-void Scribe::note_stake(const protocol::Event& event) {
+void LedgerWriter::note_stake(const protocol::Event& event) {
   using enum protocol::Event::Kind;
   if (event.kind == resumed) state_.saved = std::min(state_.saved, event.iteration);
   const bool goes_on = event.kind == started || event.kind == resumed || event.kind == saved;
@@ -62,7 +63,7 @@ void Scribe::note_stake(const protocol::Event& event) {
   if (std::exchange(state_.at_stake, at_stake) != at_stake) write_state();
 }
 
-void Scribe::lines(const std::vector<std::string>& lines) {
+void LedgerWriter::lines(const std::vector<std::string>& lines) {
   std::string text;
   for (const std::string& line : lines) text.append(line).push_back('\n');
   received_.lines += lines.size();
@@ -70,7 +71,7 @@ void Scribe::lines(const std::vector<std::string>& lines) {
   if (log_.append(text)) written_ = received_;
 }
 
-void Scribe::lost_lines(std::int64_t count) {
+void LedgerWriter::lost_lines(std::int64_t count) {
   event(
       notice_event(fmt::format("the printed lines {} to {} are missing here: they were written to "
                                "the log in an earlier copy of the job's directory",
@@ -78,7 +79,7 @@ void Scribe::lost_lines(std::int64_t count) {
   received_.lines += count;  // The job goes by their numbers.
 }
 
-void Scribe::progress(std::int64_t iteration, std::int64_t saved) {
+void LedgerWriter::progress(std::int64_t iteration, std::int64_t saved) {
   const bool was_starting = std::exchange(state_.state, JobState::running) == JobState::starting;
   state_.saved = std::max(state_.saved, saved);
   state_.iteration = std::max(iteration, state_.saved);
@@ -87,13 +88,13 @@ void Scribe::progress(std::int64_t iteration, std::int64_t saved) {
   }
 }
 
-void Scribe::workers(std::vector<int> pids) {
+void LedgerWriter::workers(std::vector<int> pids) {
   state_.workers = std::move(pids);
   state_.state = JobState::running;
   write_state();
 }
 
-std::vector<Json> Scribe::end(const Ending& ending) {
+std::vector<Json> LedgerWriter::end(const Ending& ending) {
   std::vector<Json> events;
   // Nobody will print these lines again, so a power cut must not take them.
   lines({});
@@ -120,7 +121,7 @@ std::vector<Json> Scribe::end(const Ending& ending) {
   return events;
 }
 
-void Scribe::record_summary(const job::Summary& summary) {
+void LedgerWriter::record_summary(const job::Summary& summary) {
   const node::InputList list = ledger_->inputs();
   const job::Inputs listed = list.read();  // All, if the machines share this directory.
   for (const auto& [name, input] : summary.inputs)
@@ -129,7 +130,7 @@ void Scribe::record_summary(const job::Summary& summary) {
   ledger_->set_summary(summary);
 }
 
-bool Scribe::sync_log(Length length) {
+bool LedgerWriter::sync_log(Length length) {
   const std::scoped_lock lock(syncing_);
   if (length.lines <= synced_lines_) return true;
   try {
@@ -144,7 +145,7 @@ bool Scribe::sync_log(Length length) {
   }
 }
 
-bool Scribe::write_state() {
+bool LedgerWriter::write_state() {
   state_written_ = std::chrono::steady_clock::now();
   public_events_.append();
   all_events_.append();
