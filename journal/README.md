@@ -34,6 +34,7 @@ Start with [where the main job stands](the-main-job.md).
 | [Failure domains](failure-domains.md) | The second copy lies far away, and late holders lose no checkpoint |
 | [The end of a job](the-end-of-a-job.md) | The machines agree that it is over before the user is told |
 | [Machines that come back](newcomers.md) | A new epoch begins for them, but only if that makes the job safer |
+| [One supervisor](one-supervisor.md) | Nodes and local runs watch workers with the same code, and Asio does the TLS |
 | [Strangers at the port](strangers-at-the-port.md) | TCP on our own authenticated sockets |
 | [Storage and meaning](storage-and-meaning.md) | Only the word `sparse` changes zero times NaN |
 | [NumPy's rules](numpy-rules.md), [NaN and wide totals](nan-and-wide-totals.md) | `/` gives a float, NaN spreads, and totals are 64 bits wide |

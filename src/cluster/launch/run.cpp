@@ -96,8 +96,8 @@ std::optional<Ending> recall(Request& request, const Ledger& ledger) {
   const std::optional<Json> earlier = ledger.description();
   const auto state = ledger.state();
   const auto summary = ledger.summary();
-  if (!earlier || !earlier->value("checkpoints", false) || !state || state->state != JobState::finished ||
-      !summary)
+  if (!earlier || !earlier->value("checkpoints", false) || !state ||
+      state->state != JobState::finished || !summary)
     return std::nullopt;
   settle(request, earlier);
   const job::Inputs inputs = ledger.inputs().read();
@@ -171,7 +171,8 @@ FileDescriptor lock_unless_running(const Ledger& ledger) {
     if (FileDescriptor lock = ledger.lock_as_keeper()) return lock;
     const auto state = ledger.state();
     if (!state || state->ended || asked_to_leave) continue;
-    if (state->state == JobState::starting || !state->workers.empty() || live_status(ledger)) return {};
+    if (state->state == JobState::starting || !state->workers.empty() || live_status(ledger))
+      return {};
     ledger.give(Order::leave);
     asked_to_leave = true;
   }

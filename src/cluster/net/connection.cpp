@@ -175,9 +175,9 @@ std::unique_ptr<Connection> connect(Loop& loop, const Security& security, const 
     FileDescriptor socket = tcp_socket();
     tune_for_control(socket);
     assign(*link, std::move(socket), AF_INET);
-    link->stream.lowest_layer().async_connect(
-        {&peer, sizeof peer},
-        link->then([&link = *link] { shake_hands(link, SecureSocket::client); }));
+    link->stream.lowest_layer().async_connect({&peer, sizeof peer}, link->then([&link = *link] {
+      shake_hands(link, SecureSocket::client);
+    }));
   } catch (const WorldError& error) {
     link->close_after(loop, {}, error.what());
   }

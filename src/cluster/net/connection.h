@@ -57,7 +57,7 @@ std::unique_ptr<Connection> connect(Loop& loop, const Security& security, const 
 
 /// The other end of that, over a socket that has been accepted. May throw a WorldError.
 std::unique_ptr<Connection> answer(Loop& loop, const Security& security, FileDescriptor socket,
- Clock::duration patience);
+                                   Clock::duration patience);
 
 /// Frames without TLS, over one end of a socket pair that is shared with a child process.
 std::unique_ptr<Connection> adopt(Loop& loop, FileDescriptor socket);

@@ -35,10 +35,11 @@ class Call {
  public:
   Call(const net::Security& security, const std::string& address, const Heading& heading)
       : connection_(net::connect(loop_, security, net::Address::parse(address))) {
-    connection_->handle({.on_frame = [this](auto frame) { answer_ = std::move(frame), loop_.stop(); },
-                         .on_close = [this](auto& why) { trouble_ = why, loop_.stop(); },
-                         .on_open = [this] { reached_ = true; },
-                         .on_drained = [this] { loop_.stop(); }});
+    connection_->handle(
+        {.on_frame = [this](auto frame) { answer_ = std::move(frame), loop_.stop(); },
+         .on_close = [this](auto& why) { trouble_ = why, loop_.stop(); },
+         .on_open = [this] { reached_ = true; },
+         .on_drained = [this] { loop_.stop(); }});
     connection_->send(encoding::encode(heading));
   }
 
@@ -60,7 +61,8 @@ class Call {
 
  private:
   void wait(net::Clock::duration patience, const std::function<bool()>& done) {
-    const net::Wait deadline = loop_.after(patience, [] { throw NoAnswer("it stopped answering"); });
+    const net::Wait deadline =
+        loop_.after(patience, [] { throw NoAnswer("it stopped answering"); });
     for (; !done(); loop_.run()) {
       if (trouble_) throw NoAnswer(*trouble_);
     }
@@ -106,11 +108,12 @@ void Sender::deliver(const std::string& path, WriteNumber number, bool keep_orig
   const FileDescriptor file = FileDescriptor::open(path, O_RDONLY);
   keep_trying(*this, {Heading::Verb::put, path, number, file.size(), keep_original},
               [&](Call& call) {
-    call.send(file);
-    // The submitter's disk may have it all to sync.
-    const std::string trouble = call.receive(kPatience + file.size() / (10 << 20) * 1s);
-    if (!trouble.empty()) throw WorldError("the submitter cannot take an output: " + trouble);
-  });
+                call.send(file);
+                // The submitter's disk may have it all to sync.
+                const std::string trouble = call.receive(kPatience + file.size() / (10 << 20) * 1s);
+                if (!trouble.empty())
+                  throw WorldError("the submitter cannot take an output: " + trouble);
+              });
 }
 
 bool Sender::fetch(const std::string& path) const {

@@ -122,8 +122,8 @@ class Coordinator {
     Profile profile;
     int silence = 0;
     HeartbeatReply reply;
-    bool joining = false;  // It may not be counted on until a new epoch has saved.
-    std::string unfit;  // Why it is left out of epochs, such as a full disk, if it is.
+    bool joining = false;     // It may not be counted on until a new epoch has saved.
+    std::string unfit;        // Why it is left out of epochs, such as a full disk, if it is.
     bool pardonable = false;  // The job has run since it was found unfit, so try it if need be.
     int troubles = 0;         // That it has reported since the job last got further.
     int blame = 0;            // How many broken links it has been an end of.

@@ -80,7 +80,8 @@ void Machine::answer(const Peer& from, const Invitation& invitation) {
   if (coordinator_) followed_ = coordinator_->claim();
   if (from == followed_.coordinator && joining_) return;
   // Otherwise its own coordinator calls only if it has given this node up.
-  if (from == followed_.coordinator || followed_.coordinator.empty() || invitation.claim > followed_) {
+  if (from == followed_.coordinator || followed_.coordinator.empty() ||
+      invitation.claim > followed_) {
     return follow(invitation.claim);
   }
   if (coordinator_) {
@@ -192,7 +193,8 @@ void Machine::tick() {
     bool awaits_invitation = predecessor_ && !profile_.resigned && alone_for_ < ticks::latecomers;
     if (alone_for_++ % ticks::call == 0 && !awaits_invitation) seek();
     // The first in line outranks any others who stand.
-    if (job() && --until_candidacy_ <= 0) coordinate(*job(), member_.roster().epoch.number + (turn_ == 0));
+    if (job() && --until_candidacy_ <= 0)
+      coordinate(*job(), member_.roster().epoch.number + (turn_ == 0));
   }
 }
 

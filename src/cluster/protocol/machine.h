@@ -62,12 +62,13 @@ class Machine {
   bool joining_ = false;  // Until the first heartbeat.
   int silence_ = 0;
   std::int64_t alone_for_ = 0;
-  std::set<Peer> hinted_;  // Who has been asked in this tick.
+  std::set<Peer> hinted_;   // Who has been asked in this tick.
   std::set<Peer> seekers_;  // Who asked lately in vain. One may outrun the client's `SubmitJob`.
   std::optional<JobTerms> handed_job_;  // From a client.
 
   std::optional<Predecessor> predecessor_;
-  int turn_ = 0, until_candidacy_ = 0;  // Its place in the line of succession, and the ticks to wait.
+  int turn_ = 0,
+      until_candidacy_ = 0;  // Its place in the line of succession, and the ticks to wait.
   bool stopping_ = false;
 };
 

@@ -8,8 +8,8 @@
 
 namespace tessel::protocol {
 
-/// A node's part in epochs, as Paxos's acceptor: it keeps its promises, obeys the orders of the one epoch that it has
-/// promised, passes them down the tree and reports back up.
+/// A node's part in epochs, as Paxos's acceptor: it keeps its promises, obeys the orders of the one
+/// epoch that it has promised, passes them down the tree and reports back up.
 class Member {
  public:
   Member(World world, Peer self, checkpoint::HardState hard_state)

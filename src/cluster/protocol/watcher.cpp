@@ -72,7 +72,8 @@ void Watcher::appoint(const Peer& seeker) {
 
 void Watcher::answer(const Peer& from, const Invitation& invitation) {
   if (from == followed_.coordinator && attaching_) return;
-  const bool is_worse = invitation.claim < followed_ || (from == deposed_ && !invitation.claim.working);
+  const bool is_worse =
+      invitation.claim < followed_ || (from == deposed_ && !invitation.claim.working);
   if (from != followed_.coordinator && !followed_.coordinator.empty() && is_worse) {
     return messenger_.send(from, Redirect{followed_.coordinator});
   }

@@ -22,6 +22,7 @@ int main(int count, char** words) {
   std::cout << fmt::format(
       "{} schedules, {:.0f} simulated hours: {} finished, {} failures, {} resumptions, {} pauses, "
       "{} stragglers, {} violations\n",
-      many, totals.simulated_s / 3600, many - violations, totals.failures, totals.resumptions, totals.pauses, totals.stragglers, violations);
+      many, totals.simulated_s / 3600, many - violations, totals.failures, totals.resumptions,
+      totals.pauses, totals.stragglers, violations);
   return violations > 0;
 }

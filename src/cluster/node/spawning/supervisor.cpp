@@ -41,16 +41,15 @@ Supervisor::Supervisor(net::Loop& loop, Zygote& zygote, const Zygote::Batch& bat
       const int index = std::ssize(pids_);
       pids_.push_back(worker.pid);
       channels_.push_back(net::adopt(loop, std::move(worker.channel)));
-      channels_.back()->handle(
-          {.on_frame =
-               [index, hear = handlers_.on_message](const std::string& frame) {
-                 hear(index, encoding::decode<WorkerMessage>(frame).value());
-               },
-           .on_close =
-               [this, index](const std::string&) {
-                 channels_[index].reset();
-                 if (index == 0) tell_if_gone();
-               }});
+      channels_.back()->handle({.on_frame =
+                                    [index, hear = handlers_.on_message](const std::string& frame) {
+                                      hear(index, encoding::decode<WorkerMessage>(frame).value());
+                                    },
+                                .on_close =
+                                    [this, index](const std::string&) {
+                                      channels_[index].reset();
+                                      if (index == 0) tell_if_gone();
+                                    }});
     }
   } catch (const WorldError&) {
     zygote.kill_workers();

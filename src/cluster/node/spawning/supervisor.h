@@ -7,7 +7,8 @@
 namespace tessel::node {
 
 /// Starts one machine's workers and watches them until they end, for a node and for a run on one
-/// machine alike. A worker that crashes, is killed or freezes is reported as if it had said `Failed`.
+/// machine alike. A worker that crashes, is killed or freezes is reported as if it had said
+/// `Failed`.
 class Supervisor {
  public:
   /// Either may destroy the supervisor.

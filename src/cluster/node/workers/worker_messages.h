@@ -66,8 +66,8 @@ struct Failed {
 
 }  // namespace says
 
-using WorkerMessage = std::variant<says::Listening, says::Seeking, says::Running, says::Reached, says::Line,
-                                   says::Finished, says::Failed>;
+using WorkerMessage = std::variant<says::Listening, says::Seeking, says::Running, says::Reached,
+                                   says::Line, says::Finished, says::Failed>;
 
 /// For a worker, to its supervisor.
 void tell(int channel, const WorkerMessage& message);
