@@ -1,9 +1,9 @@
 // The table of a keyed reduction that has far more keys than one tile has elements.
 //
-// It only keeps the elements as they come. At the end a radix sort brings each bin's together, and
-// an index that fits the L1 cache gives each key that occurs a state. A hash table would miss the
-// cache at every element. If the "states" are records of elements (plan::Reduction::at_owners),
-// each element gets one of its own.
+// It only keeps the elements as they come. At the end a counting sort brings each bin's keys
+// together, and an index that fits the L1 cache gives each key that occurs a state. A hash table
+// would miss the cache at every element. If the "states" are records of elements
+// (plan::Reduction::at_owners), each element gets one of its own.
 #include <algorithm>
 #include <cstring>
 #include <numeric>
@@ -13,8 +13,6 @@
 
 namespace tessel::reductions {
 namespace {
-
-using ElementNumber = std::uint32_t;
 
 class SortedTable : public Table {
  public:
@@ -27,6 +25,7 @@ class SortedTable : public Table {
           "a tile has over 2 billion elements in one keyed reduction; use more `--tiles`");
     bins_ = shape.bins;
     count_ = 0;
+    ends_.assign(bins_->count() + 1, 0);
     keys_.reserve(most * sizeof(std::int64_t));
     inputs_.resize(operation.plan->input_bytes.size());
     for (std::size_t i = 0; i < inputs_.size(); ++i)
@@ -42,6 +41,7 @@ class SortedTable : public Table {
     // A record that the mask leaves out has a negative key. It goes in a bin after the last.
     for (std::int64_t i = 0; operation.plan->at_owners && i < elements.count; ++i)
       if (keys[i] < 0) located[i] = bins_->count() * Bins::kKeys;
+    for (const std::uint64_t key : located) ++ends_[key / Bins::kKeys];
     for (std::size_t i = 0; const std::size_t bytes : operation.plan->input_bytes) {
       std::memcpy(inputs_[i].data() + count_ * bytes, elements.inputs[i], elements.count * bytes);
       ++i;
@@ -50,10 +50,10 @@ class SortedTable : public Table {
   }
 
   void cut(const Operation& operation, Arena& arena, std::vector<Piece>& pieces) override {
-    auto* const offsets = arena.make<std::uint16_t>(count_ + 1);
+    auto* const offsets = arena.make<std::uint16_t>(count_);
+    sort_by_bin(offsets);
     const std::size_t earlier = pieces.size();
-    const std::size_t used = number_states(in_order_of_bins(arena),
-                                           operation.plan->at_owners.has_value(), offsets, pieces);
+    const std::size_t used = number_states(operation.plan->at_owners.has_value(), offsets, arena, pieces);
     char* const states = arena.make<char>(used * operation.state_bytes());
     for (Piece& piece : std::span(pieces).subspan(earlier))
       piece.elements = states + (piece.offsets - offsets) * operation.state_bytes();
@@ -67,58 +67,45 @@ class SortedTable : public Table {
  private:
   std::int64_t* keys() const { return reinterpret_cast<std::int64_t*>(keys_.data()); }
 
-  /// A stable radix sort, least digit first. Up to 16 million keys it is one pass.
-  std::span<const ElementNumber> in_order_of_bins(Arena& arena) const {
-    constexpr int kDigitBits = 11;
-    const std::int64_t* const keys = this->keys();
-    const ElementNumber* order = nullptr;
-    for (int shift = 0; shift == 0 || bins_->count() >> shift > 0; shift += kDigitBits) {
-      const auto digit_of = [=](ElementNumber element) {
-        return (std::uint64_t(keys[element]) / Bins::kKeys >> shift) % (1 << kDigitBits);
-      };
-      std::vector<ElementNumber> next(
-          std::min<std::int64_t>(1 << kDigitBits, (bins_->count() >> shift) + 1));
-      for (ElementNumber i = 0; i < count_; ++i) ++next[digit_of(i)];
-      std::exclusive_scan(next.begin(), next.end(), next.begin(), ElementNumber{0});
-      auto* const sorted = arena.make<ElementNumber>(count_);
-      for (ElementNumber i = 0; i < count_; ++i) {
-        const ElementNumber element = order ? order[i] : i;
-        sorted[next[digit_of(element)]++] = element;
-      }
-      order = sorted;
+  /// Lists the keys' offsets in their bins, bin by bin, and replaces each key by its place there.
+  void sort_by_bin(std::uint16_t* offsets) {
+    std::exclusive_scan(ends_.begin(), ends_.end(), ends_.begin(), std::uint32_t{0});
+    std::uint32_t* const ends = ends_.data();
+    for (std::int64_t& key : std::span(keys(), count_)) {
+      const std::uint64_t located = key;
+      key = ends[located / Bins::kKeys]++;
+      offsets[key] = located % Bins::kKeys;
     }
-    return {order, count_};
   }
 
-  /// Replaces each key by the number of its state, lists the states' `offsets` in their bins, and
+  /// Leaves one of the `offsets` for each state, replaces each place by the number of its state, and
   /// appends pieces that lack only their states. Returns how many states there are.
-  std::size_t number_states(std::span<const ElementNumber> order, bool are_records,
-                            std::uint16_t* offsets, std::vector<Piece>& pieces) const {
+  std::size_t number_states(bool are_records, std::uint16_t* offsets, Arena& arena,
+                            std::vector<Piece>& pieces) const {
     // 1 + the state of each offset. Numbers rise from bin to bin, so it need never be cleared.
-    std::vector<std::uint32_t> latest(Bins::kKeys);
-    std::int64_t* const keys = this->keys();
-    std::uint32_t used = 0;
-    for (auto element = order.begin(); element != order.end();) {
-      const std::int64_t bin = keys[*element] / Bins::kKeys;
+    std::uint32_t latest[Bins::kKeys] = {};
+    auto* const states = arena.make<std::uint32_t>(count_);
+    std::uint32_t used = 0, place = 0;
+    for (std::int64_t bin = 0; bin <= bins_->count(); ++bin) {
       const std::uint32_t first = used, stale = are_records ? UINT32_MAX : first;
-      for (; element != order.end(); ++element) {
-        const std::uint64_t offset = keys[*element] - bin * Bins::kKeys;
-        if (offset >= Bins::kKeys) break;
+      for (const std::uint32_t end = ends_[bin]; place < end; ++place) {
+        const std::uint16_t offset = offsets[used] = offsets[place];
         const std::uint32_t known = latest[offset], is_new = known <= stale;
-        offsets[used] = offset;
         used += is_new;
-        keys[*element] = (latest[offset] = std::max(known, used & -is_new)) - 1;
+        states[place] = latest[offset] = std::max(known, used & -is_new);
       }
-      if (bin == bins_->count()) break;
+      if (used == first || bin == bins_->count()) continue;
       pieces.push_back({bins_->label(bin), offsets + first});
       pieces.back().label.count = used - first;
     }
+    for (std::int64_t& key : std::span(keys(), count_)) key = states[key] - 1;
     return used;
   }
 
   const Bins* bins_ = nullptr;
   std::size_t count_ = 0;
   Buffer keys_;                 // As Bins::locate gives them.
+  std::vector<std::uint32_t> ends_;  // How many keys each bin has; once sorted, where they end.
   std::vector<Buffer> inputs_;  // A column for each.
 };
 
