@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 #include <utility>
 
 #include "data/reductions/carries.h"
@@ -67,6 +68,13 @@ class Cutting {
   Box grid_;
 };
 
+/// Of states that lie in the order of these dimensions of the sweep.
+kernel::View view_of(const dense::Patch& states, const std::vector<int>& dimensions) {
+  kernel::View view{reinterpret_cast<char*>(states.origin)};
+  for (std::size_t k = 0; k < dimensions.size(); ++k) view.step[dimensions[k]] = states.step[k];
+  return view;
+}
+
 plan::Sweep anchored_on_target(plan::Sweep sweep, const plan::Lines& lines) {
   sweep.sharing = plan::Sharing::by_layout;
   sweep.anchor = plan::Access{lines.target};
@@ -116,7 +124,11 @@ LineSweeper::LineSweeper(Worker& worker, const plan::Sweep& sweep, const plan::L
       with_results_(worker, at_results_),
       fold_(worker.kernels.block_kernel(lines.fold)) {
   if (lines.scan) scan_ = worker.kernels.block_kernel(*lines.scan);
-  if (lines.check) check_ = worker.kernels.block_kernel(*lines.check);
+  for (const plan::Action& action : std::span(sweep.stages[0].actions).subspan(1)) {
+    const auto& inner = std::get<plan::Lines>(action);
+    inners_.push_back({inner, worker.operation(inner.reduction), worker.kernels.block_kernel(inner.fold)});
+    inner_dimensions_ = inner.reduced;
+  }
 }
 
 void LineSweeper::run() {
@@ -168,6 +180,8 @@ bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
     return total;
   };
   const double with_elements = slowest({all, layout, situation.anchor}, [&](int, const Box& share) {
+    if (projection(share, inner_dimensions_) != projection(all, inner_dimensions_))
+      return std::numeric_limits<double>::infinity();
     const double tiles_per_line =
         double(projection(all, lines_.reduced).size()) / projection(share, lines_.reduced).size();
     const double state_bytes =
@@ -297,12 +311,49 @@ Point LineSweeper::shape_of_call(const Box& lines, const Pass& pass) const {
   Point shape = extents_of(lines);
   for (const int d : lines_.reduced)
     if (has(pass.keys, d)) shape[d] = 1;
+  if (!inners_.empty()) return shape_for_inners(shape);
   if (!has(lines_.kept, lines.rank - 1)) return shape;
   if (!scan_ && projection(lines, lines_.reduced).size() <= kShortLine) return shape;
   fit(shape, lines_.reduced,
       std::max(scan_ && pass.kernel == scan_ ? kRowsOfScan : kRows,
                kLeastElements / lines.extent(lines.rank - 1)));
   return shape;
+}
+
+/// The inner reductions' states fit the L1 cache, and so do the rows that they read again and again.
+Point LineSweeper::shape_for_inners(Point shape) const {
+  constexpr std::int64_t kStateBytes = 16 << 10, kLongestRow = 256;
+  std::int64_t bytes = 1;
+  for (const Inner& inner : inners_) bytes += inner.operation.state_bytes();
+  const int last = sweep_.rank - 1;
+  if (has(lines_.kept, last)) shape[last] = std::min(shape[last], kLongestRow);
+  fit(shape, inners_[0].lines.kept, std::max<std::int64_t>(1, std::bit_floor(std::uint64_t(kStateBytes / bytes))));
+  return shape;
+}
+
+/// Fills a column for each inner reduction, and leaves the block one position deep along them.
+void LineSweeper::run_inners(Workspace& workspace, const Binding& binding, const Box& box,
+                             kernel::Block& block) const {
+  const Box keys = projection(box, inners_[0].lines.kept);
+  thread_local std::vector<Buffer> buffers;
+  buffers.resize(std::max(buffers.size(), inners_.size() + 1));
+  workspace.columns.clear();
+  for (const Inner& inner : inners_) {
+    const reductions::Operation operation{inner.operation.plan, inner.operation.reducer, &workspace.context};
+    Buffer &states = buffers.back(), &column = buffers[workspace.columns.size()];
+    states.reserve(keys.size() * operation.state_bytes());
+    column.reserve(keys.size() * operation.plan->result_bytes);
+    const kernel::View view = view_of(dense::Patch::packed(states.data(), keys, operation.state_bytes()), inner.lines.kept);
+    kernel::Block own = block;
+    own.states = &view;
+    operation.identity(states.data(), keys.size());
+    inner.fold(&workspace.context, &own);
+    operation.finalize(states.data(), column.data(), keys.size());
+    if (workspace.trap.check != 0) catch_trap(workspace, binding, inner.lines, own);
+    workspace.columns.push_back(column.data());
+  }
+  block.columns = workspace.columns.data();
+  for (const int d : inner_dimensions_) block.high[d] = block.low[d] + 1;
 }
 
 void LineSweeper::run_lines(Workspace& workspace, const Binding& binding,
@@ -315,8 +366,7 @@ void LineSweeper::run_lines(Workspace& workspace, const Binding& binding,
   }
   const dense::Patch states = dense::Patch::packed(
       pass.states ? pass.states : workspace.memory.data(), keys, operation.state_bytes());
-  kernel::View view{reinterpret_cast<char*>(states.origin)};
-  for (std::size_t k = 0; k < pass.keys.size(); ++k) view.step[pass.keys[k]] = states.step[k];
+  const kernel::View view = view_of(states, pass.keys);
 
   kernel::Block block{.operands = share.views, .states = &view};
   const Cutting calls(lines, shape_of_call(lines, pass));
@@ -324,25 +374,27 @@ void LineSweeper::run_lines(Workspace& workspace, const Binding& binding,
     const Box box = calls[number];
     std::ranges::copy(box.low, block.low);
     std::ranges::copy(box.high, block.high);
+    if (!inners_.empty()) run_inners(workspace, binding, box, block);
     pass.kernel(&workspace.context, &block);
-    if (workspace.trap.check != 0) catch_trap(workspace, binding, block);
+    if (workspace.trap.check != 0) catch_trap(workspace, binding, lines_, block);
   }
   if (!pass.results) return;
   const dense::Patch& results = pass.results->tile(share.tile).patch;
   dense::for_each_row(keys, [&](const Point& start) {
     operation.finalize(states.at(start), results.at(start), keys.extent(keys.rank - 1));
   });
-  if (workspace.trap.check != 0) catch_trap(workspace, binding, block);
+  if (workspace.trap.check != 0) catch_trap(workspace, binding, lines_, block);
 }
 
-/// An input's failure has an index, and comes before any step's.
+/// An input's failure has an index, and comes before any step's. An inner reduction's come first.
 void LineSweeper::catch_trap(Workspace& workspace, const Binding& binding,
-                             const kernel::Block& block) const {
-  Trap trap{worker_.progress.moment, 1, std::exchange(workspace.trap, {})};
+                             const plan::Lines& lines, const kernel::Block& block) const {
+  const int order = &lines == &lines_ ? 2 : 0;
+  Trap trap{worker_.progress.moment, order + 1, std::exchange(workspace.trap, {})};
   std::ranges::copy(block.low, trap.details.position);
   if (trap.details.check == kernel::kSomeInputFailed) {
-    check_(&workspace.context, &block);
-    trap = {worker_.progress.moment, 0, std::exchange(workspace.trap, {}), binding.region()};
+    worker_.kernels.block_kernel(*lines.check)(&workspace.context, &block);
+    trap = {worker_.progress.moment, order, std::exchange(workspace.trap, {}), binding.region()};
   }
   workspace.first_trap.keep_first(trap);
 }

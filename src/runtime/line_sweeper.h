@@ -15,8 +15,7 @@ namespace tessel::runtime {
 ///   with the elements   Each tile has a state for every line that it meets, and the next Deliver
 ///                       takes those to their owners. For long lines with small states.
 ///   with the results    Each tile fetches the elements of its own results. It needs states for
-///   only
-///                       a few lines at a time, and finalizes them while they are in cache.
+///                       only a few lines at a time, and finalizes them while they are in cache.
 ///
 /// The choice changes the grouping, so it rests on regions, layouts and types alone.
 class LineSweeper {
@@ -37,6 +36,12 @@ class LineSweeper {
   };
   using PassFor = std::function<std::optional<Pass>(const Binding::Share&)>;
 
+  struct Inner {
+    const plan::Lines& lines;
+    reductions::Operation operation;
+    kernel::BlockKernel fold;
+  };
+
   /// What the choice of place rests on.
   struct Situation {
     dense::Region region;
@@ -54,7 +59,9 @@ class LineSweeper {
   void run_pass(const Binding& binding, const PassFor& pass_for);
   void run_lines(Workspace& workspace, const Binding& binding, const Binding::Share& share,
                  const Pass& pass, const dense::Box& lines) const;
-  void catch_trap(Workspace& workspace, const Binding& binding, const kernel::Block& block) const;
+  void catch_trap(Workspace& workspace, const Binding& binding, const plan::Lines& lines, const kernel::Block& block) const;
+  void run_inners(Workspace& workspace, const Binding& binding, const dense::Box& box, kernel::Block& block) const;
+  dense::Point shape_for_inners(dense::Point shape) const;
   dense::Point shape_of_batch(const dense::Box& share, const Pass& pass) const;
   dense::Point shape_of_call(const dense::Box& lines, const Pass& pass) const;
 
@@ -64,7 +71,9 @@ class LineSweeper {
   const reductions::Operation operation_;
   const plan::Sweep at_results_;  // The same sweep, anchored on the target.
   Sweeper with_elements_, with_results_;
-  kernel::BlockKernel fold_, scan_ = nullptr, check_ = nullptr;
+  kernel::BlockKernel fold_, scan_ = nullptr;
+  std::vector<Inner> inners_;
+  std::vector<int> inner_dimensions_;  // No tile or block may cut these.
   std::vector<std::pair<Situation, bool>> choices_;  // The latest few.
 };
 

@@ -83,13 +83,19 @@ struct Interval {
   }
 };
 
+template <int kElements, class T>
+inline void prefetch(const T* first) {
+  constexpr int kLine = 64;
+  if constexpr (sizeof(T) <= kLine)
+    for (int offset = 0; offset < kElements * int(sizeof(T)); offset += kLine)
+      __builtin_prefetch((const char*)first + offset);
+}
+
 /// Asks for what a stream will read a few microseconds from now. The hardware alone falls behind.
 template <int kElements, class T>
 inline void prefetch_ahead(const T* first) {
-  constexpr int kBytesAhead = 2048, kLine = 64;
-  if constexpr (sizeof(T) <= kLine)
-    for (int offset = 0; offset < kElements * int(sizeof(T)); offset += kLine)
-      __builtin_prefetch((const char*)first + kBytesAhead + offset);
+  constexpr int kBytesAhead = 2048;
+  prefetch<kElements>((const T*)((const char*)first + kBytesAhead));
 }
 
 /// From one operand's element to another's, at the block's first position.

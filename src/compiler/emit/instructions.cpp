@@ -126,6 +126,8 @@ NestText spell(Writer& writer, const Operands& operands, const loops::Pipeline& 
   for (const loops::Limit& limit : nest.limits) text.limits += speller.spell(limit);
   text.variables.erase(text.variables.lower_bound(VariableId(pipeline.first_local)),
                        text.variables.end());
+  for (const loops::Instruction& instruction : nest.per_index)
+    if (instruction.result) text.variables.erase(VariableId(instruction.result->id));
   for (VariableId index : writer.program.indices) text.variables.erase(index);
   return text;
 }

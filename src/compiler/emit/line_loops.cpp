@@ -7,12 +7,17 @@
 //       for the reduced dimensions                         for the last dimension
 //         for each lane of the strip                         state += element
 //           state[lane] += element
+//
+// Short lines along rows would not repay starting and combining lanes. They go side by side
+// instead, a line to each lane.
 
 #include "compiler/emit/line_loops.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
+#include <ranges>
 
 #include "compiler/emit/instructions.h"
 #include "compiler/emit/loop_nest.h"
@@ -53,7 +58,7 @@ class LineWriter {
         "if (failures | k.failures) context->trap->check = tk::kSomeInputFailed;\n",
         writer_.type(writer_.type_of(steps_.state)),
         writer_.load(text_.variables) + bounds_and_views(operands_, region_, text_.operands),
-        text_.per_call, loops(lines_.kept, find_states() + (is_across ? across() : along())));
+        text_.per_call, is_across ? loops(lines_.kept, find_states() + across()) : along_rows());
     return writer_.add_kernel(
         "const tk::Context* context, const tk::Block* block", body,
         fmt::format("extern \"C\" const tk::Reducer tessel_reducer_{};\n", lines_.reduction.value));
@@ -68,10 +73,19 @@ class LineWriter {
                            index_at(writer_, region_, *d, fmt::format("p{}", *d)), body);
     return body;
   }
-  std::string each_row(const std::string& body) const {
-    std::string pointers;
+  std::string start_row() const {
+    std::string pointers, row = "0";
     for (std::uint32_t i : text_.operands) pointers += row_of(writer_, operands_, region_, i);
-    return loops(lines_.reduced, "{\n" + pointers + text_.per_row + body + "}\n");
+    for (int d = 0; d < last_; ++d)
+      if (std::ranges::count(lines_.kept, d) + std::ranges::count(lines_.reduced, d) > 0)
+        row = fmt::format("({1}) * (high{0} - low{0}) + p{0} - low{0}", d, row);
+    for (std::uint32_t i : text_.columns)
+      pointers += fmt::format("const auto* const c{0} = ({1}*)block->columns[{0}] + ({2}) * length;\n", i,
+                              writer_.type(writer_.type_of(lines_.inners[i].result)), row);
+    return pointers + text_.per_row;
+  }
+  std::string each_row(const std::string& body) const {
+    return loops(lines_.reduced, "{\n" + start_row() + body + "}\n");
   }
   /// Computes the inputs at `x`, and then does `rest`.
   std::string at(const std::string& x, const std::string& rest) const {
@@ -110,6 +124,14 @@ class LineWriter {
     return lanes.get("lanes") + take("state") + lanes.put("lanes");
   }
 
+  /// Runs `work` with the states of some lines in lanes. `state` is that of lane `l`.
+  std::string with_lanes(const Lanes& lanes, const std::string& each, const std::string& state,
+                         const std::string& work) const {
+    return fmt::format("{{\n{0} lanes;\n{1}{{\nconst State& state = {2};\n{3}}}\n{4}{1}{{\n{5}{6}}}\n}}\n",
+                       writer_.type(lanes.type()), each, state, lanes.put("lanes"), work, lanes.get("lanes"),
+                       writer_.copy(state, "state", writer_.type_of(steps_.state)));
+  }
+
   std::string across() const {
     const bool are_adjacent =
         lines_.kept.back() == last_ && (!use_.is_scan() || lines_.reduced.size() == 1);
@@ -119,22 +141,26 @@ class LineWriter {
                       at("l", take(fmt::format("first[l * {}]", step))));
     const int width = Lanes(writer_, lines_.reduction).type().fields.size() <= 2 ? 32 : 16;
     const Lanes lanes(writer_, lines_.reduction, width);
-    const std::string stored = fmt::format("first[(start + l) * {}]", step);
     const auto strip = [&](const std::string& count) {
-      return fmt::format(
-          "{{\n{type} lanes;\n{each}{{\nconst State& state = {stored};\n{put}}}\n{rows}"
-          "{each}{{\n{get}{store}}}\n}}\n",
-          "type"_a = writer_.type(lanes.type()), "put"_a = lanes.put("lanes"),
-          "get"_a = lanes.get("lanes"), "stored"_a = stored,
-          "store"_a = writer_.copy(stored, "state", writer_.type_of(steps_.state)),
-          "each"_a = each_lane(count, width / 4),
-          "rows"_a = each_row((target_ ? prefetches(std::to_string(width)) : "") +
-                              each_lane(count, width / 4) + at("start + l", take_in_lane(lanes))));
+      const std::string each = each_lane(count, width / 4);
+      return with_lanes(lanes, each, fmt::format("first[(start + l) * {}]", step),
+                        each_row((target_ ? prefetches(std::to_string(width)) : prefetch_next_rows(width)) + each +
+                                 at("start + l", take_in_lane(lanes))));
     };
     return fmt::format(
         "int64_t start = 0;\nfor (; start + {0} <= length; start += {0})\n{1}"
         "if (start < length)\n{2}",
         width, strip(std::to_string(width)), strip(fmt::format("length % {}", width)));
+  }
+
+  /// Asks for the same strip of the rows that the next call will take, in arrays that are read once.
+  std::string prefetch_next_rows(int width) const {
+    std::string code;
+    for (std::uint32_t i : text_.operands)
+      if (operands_.known_step(i) == 1 &&
+          std::ranges::all_of(std::views::iota(0, last_), [&](int d) { return operands_.moves_along(i, d); }))
+        code += fmt::format("tk::prefetch<{0}>(a{1} + start + (high{2} - low{2}) * view{1}.step[{2}]);\n", width, i, lines_.reduced.back());
+    return code;
   }
 
   std::string prefetches(const std::string& count) const {
@@ -153,15 +179,48 @@ class LineWriter {
         most_vectors, count);
   }
 
-  /// Short lines do not repay setting up lanes.
-  std::string along() const {
-    const std::string one_by_one =
-        fmt::format("{{\nState{} total = *first;\n{}{}}}\n", is_flat_ ? "" : "&",
-                    each_row("for (int64_t l = 0; l < length; ++l)\n" + at("l", take("total"))),
-                    is_flat_ ? "*first = total;\n" : "");
-    if (target_) return one_by_one;
-    return fmt::format("if (length < 4 * tk::kLanes)\n{}else {{\n{}}}\n", one_by_one,
-                       is_flat_ && steps_.commutative ? along_in_lanes() : along_in_columns());
+  std::string along_rows() const {
+    const std::string is_short = fmt::format("length < {}", shortest_line_for_lanes(writer_.program.source, steps_));
+    std::string line = find_states() + fmt::format("if ({}) {{\n{}}}\n", target_ ? "true" : is_short, one_by_one());
+    if (!target_)
+      line += fmt::format("else {{\n{}}}\n", is_flat_ && steps_.commutative ? along_in_lanes() : along_in_columns());
+    if (!is_flat_ || lines_.kept.empty()) return loops(lines_.kept, line);
+
+    std::vector<int> others = lines_.kept;
+    const int d = std::ranges::max(others);
+    std::erase(others, d);
+    return loops(others, fmt::format(
+        "int64_t line = low{d};\nfor (; {is_short} && line + tk::kLanes <= high{d}; line += tk::kLanes) {{\n"
+        "const int64_t p{d} = line;\n{several}}}\n"
+        "for (int64_t p{d} = line; p{d} < high{d}; ++p{d}) {{\n{index}{one}}}\n",
+        "d"_a = d, "is_short"_a = is_short, "several"_a = find_states() + side_by_side(d),
+        "index"_a = index_at(writer_, region_, d, fmt::format("p{}", d)), "one"_a = line));
+  }
+
+  std::string one_by_one() const {
+    return fmt::format("State{} total = *first;\n{}{}", is_flat_ ? "" : "&",
+                       each_row("for (int64_t l = 0; l < length; ++l)\n" + at("l", take("total"))),
+                       is_flat_ ? "*first = total;\n" : "");
+  }
+
+  /// Each trip asks for one cache line of a later group. The hardware cannot follow such short rows.
+  std::string prefetch_next_lines(int d) const {
+    std::string code = fmt::format("{{\nconst int64_t p{} = line + 4 * tk::kLanes + trip % tk::kLanes;\n", d);
+    for (std::uint32_t i : text_.operands)
+      if (operands_.known_step(i) == 1 && operands_.moves_along(i, d))
+        code += row_of(writer_, operands_, region_, i) + fmt::format("__builtin_prefetch(a{} + trip);\n", i);
+    return code + "}\n";
+  }
+
+  /// Lanes are neighbours in dimension `d`. Each line gets the same bits as it does `one_by_one`.
+  std::string side_by_side(int d) const {
+    const Lanes lanes(writer_, lines_.reduction);
+    const std::string each = each_lane("tk::kLanes");
+    const std::string trips = fmt::format(
+        "for (int64_t trip = 0; trip < length; ++trip) {{\n{}{}{{\nconst int64_t p{} = line + l;\n"
+        "tk::Hopeful k{{context}};\n{}{}failures |= k.failures;\n{}}}\n}}\n",
+        prefetch_next_lines(d), each, d, index_at(writer_, region_, d, "line + l"), start_row(), at("trip", take_in_lane(lanes)));
+    return with_lanes(lanes, each, fmt::format("first[l * states.step[{}]]", d), loops(lines_.reduced, trips));
   }
 
   std::string along_in_lanes() const {
@@ -216,7 +275,7 @@ class LineWriter {
 
 void write_lines(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
   const Program& program = writer.program;
-  const Lines& lines = std::get<Lines>(sweep.tasks[0].work);
+  Lines lines = std::get<Lines>(sweep.tasks[0].work);
   const Reduction& use = program.reductions[lines.reduction];
   std::vector<Task> tasks = sweep.tasks;
   std::vector<Expr> indices;
@@ -226,21 +285,30 @@ void write_lines(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
   if (use.is_scan()) tasks.push_back({Store{stored, zero(stored.type)}});
   const Operands operands(writer, sweep.region, tasks, out);
 
-  const loops::Pipeline pipeline = loops::pipeline_for(program, sweep);
-  const loops::Nest& nest = pipeline.stages[0].nests[0];
-  const auto kernel = [&](std::optional<std::uint32_t> target) {
-    return LineWriter(writer, sweep.region, operands, lines,
-                      spell(writer, operands, pipeline, nest), target)
-        .write();
+  std::vector<plan::Action>& actions = out.stages.emplace_back().actions;
+  const auto add_action = [&](const Lines& work) {
+    const loops::Pipeline pipeline = loops::pipeline_for(
+        program, {.region = sweep.region, .tasks = {{work}}});
+    const loops::Nest& nest = pipeline.stages[0].nests[0];
+    const auto kernel = [&](std::optional<std::uint32_t> target) {
+      return LineWriter(writer, sweep.region, operands, work, spell(writer, operands, pipeline, nest), target).write();
+    };
+    plan::Lines action{work.reduction, use.target, work.kept, work.reduced, work.element_bytes, kernel(std::nullopt)};
+    if (use.is_scan()) action.scan = kernel(operands.find(stored).operand);
+    if (std::ranges::any_of(work.inputs, [&](const Expr& e) { return writer.effects.of(e).can_fail; }))
+      action.check = write_loop_nest(writer, sweep.region, operands, pipeline, nest);
+    out.can_fail |= action.check || writer.plan.reductions[work.reduction].can_fail;
+    actions.push_back(std::move(action));
   };
-  plan::Lines action{lines.reduction, use.target,          lines.kept,
-                     lines.reduced,   lines.element_bytes, kernel(std::nullopt)};
-  if (use.is_scan()) action.scan = kernel(operands.find(stored).operand);
-  if (std::ranges::any_of(lines.inputs,
-                          [&](const Expr& e) { return writer.effects.of(e).can_fail; }))
-    action.check = write_loop_nest(writer, sweep.region, operands, pipeline, nest);
-  out.can_fail = action.check.has_value();
-  out.stages.push_back({.actions = {std::move(action)}});
+  const std::vector<Lines::Inner> inners = lines.inners;
+  for (Lines::Inner& inner : lines.inners) inner.inputs.clear();
+  add_action(lines);
+
+  std::vector<int> all(sweep.region.rank());
+  std::iota(all.begin(), all.end(), 0);
+  const auto outer = all.end() - lines.kept.size() - lines.reduced.size();
+  for (const Lines::Inner& inner : inners)
+    add_action({inner.reduction, inner.inputs, {outer, all.end()}, {all.begin(), outer}});
 }
 
 }  // namespace tessel::emit

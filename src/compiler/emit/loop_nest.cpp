@@ -292,7 +292,9 @@ std::string row_of(Writer& writer, const Operands& operands, const Region& regio
                    std::uint32_t operand) {
   const int last = region.rank() - 1;
   std::string offset = fmt::format("low{1} * view{0}.step[{1}]", operand, last);
-  for (int d = 0; d < last; ++d) offset += fmt::format(" + p{1} * view{0}.step[{1}]", operand, d);
+  for (int d = 0; d < last; ++d)
+    if (operands.moves_along(operand, d))
+      offset += fmt::format(" + p{1} * view{0}.step[{1}]", operand, d);
   const Type& element = writer.program.arrays[operands.list()[operand].access.array].info.element;
   return fmt::format("auto* const a{0} = ({1}*)view{0}.origin + ({2});\n", operand,
                      writer.type(element), offset);

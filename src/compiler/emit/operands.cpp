@@ -99,6 +99,11 @@ plan::Access access_of(const Writer& writer, const Expr& element, int sweep_rank
   return access;
 }
 
+bool Operands::moves_along(std::uint32_t operand, int d) const {
+  return std::ranges::any_of(operands_[operand].access.subscripts,
+                             [&](const plan::Subscript& s) { return s.factors[d] != plan::Integer{}; });
+}
+
 std::optional<std::int64_t> Operands::known_step(std::uint32_t operand) const {
   const plan::Access& access = operands_[operand].access;
   auto moves = [](const plan::Subscript& s) { return s.factors.back() != plan::Integer{}; };

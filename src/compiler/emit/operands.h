@@ -24,6 +24,8 @@ class Operands {
 
   const std::vector<plan::Operand>& list() const { return operands_; }
 
+  /// If not, its step in that dimension of the sweep is 0.
+  bool moves_along(std::uint32_t operand, int d) const;
   /// The step along the sweep's last dimension, if it is known before the program runs.
   std::optional<std::int64_t> known_step(std::uint32_t operand) const;
 

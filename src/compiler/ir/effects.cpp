@@ -286,6 +286,11 @@ Effects EffectAnalysis::of(const Task& task, const Region& region) {
         effects.arrays.written.insert(program_.reductions[group.reduction].target);
       },
       [&](const Lines& lines) {
+        for (const Lines::Inner& inner : lines.inners) {
+          add_use(effects, inner.reduction);
+          effects.states.written.erase(inner.reduction);  // It also ends here.
+          forget(effects, inner.result);
+        }
         add_use(effects, lines.reduction);
         effects.arrays.written.insert(program_.reductions[lines.reduction].target);
       },

@@ -85,7 +85,10 @@ class Printer {
                  (s.key ? " per " + show(*s.key) : " in parts");
         },
         [&](const Lines& s) {
-          return fmt::format("{} takes {} along ({})", show(s.reduction), show(s.inputs),
+          std::string inners;
+          for (const Lines::Inner& inner : s.inners)
+            inners += fmt::format("{} = {} of {}; ", show(variable(program_, inner.result)), show(inner.reduction), show(inner.inputs));
+          return inners + fmt::format("{} takes {} along ({})", show(s.reduction), show(s.inputs),
                              fmt::join(s.reduced, ", "));
         },
         [&](const Feed& s) {

@@ -109,6 +109,15 @@ struct Lines {
   std::vector<int> kept, reduced;
   std::uint64_t element_bytes = 0;
   bool is_scan = false;
+
+  /// A reduction that is computed at each index where the inputs need it, and is never stored. All
+  /// run along the sweep's first dimensions: those that are neither kept nor reduced.
+  struct Inner {
+    ReductionId reduction;
+    VariableId result;  // A local of the kernel.
+    std::vector<Expr> inputs;
+  };
+  std::vector<Inner> inners;
 };
 struct Feed {
   ProductId product;

@@ -152,6 +152,13 @@ bool updates_densely(const tree::Program& source, const tree::Reduction& reducti
   return !sifting_test(reduction) && has_fixed_subscripts(source, reduction.accumulate);
 }
 
+int shortest_line_for_lanes(const tree::Program& source, const tree::Reduction& reduction) {
+  constexpr int kElementsPerNode = 4, kLeast = 48, kMost = 512;
+  int nodes = 0;
+  walk(reduction.combine, [&](const Expr& part) { nodes += part.op == Op::call ? kMost : 1; });
+  return has_flat_state(source, reduction) ? std::clamp(kElementsPerNode * nodes, kLeast, kMost) : kLeast;
+}
+
 const tree::If* sifting_test(const tree::Block& body) {
   auto declares = [](const tree::Stmt& s) { return std::holds_alternative<tree::Declare>(s.node); };
   if (body.empty() || !std::all_of(body.begin(), body.end() - 1, declares)) return nullptr;

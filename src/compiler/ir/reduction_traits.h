@@ -23,6 +23,9 @@ bool has_flat_state(const tree::Program& source, const tree::Reduction& reductio
 /// Whether `accumulate` goes through the state's arrays, and does not pick elements of them.
 bool updates_densely(const tree::Program& source, const tree::Reduction& reduction);
 
+/// From this many elements, a line repays dealing it out to lanes and combining those.
+int shortest_line_for_lanes(const tree::Program& source, const tree::Reduction& reduction);
+
 /// If the block does nothing unless one test passes, that If. It may follow constants.
 const tree::If* sifting_test(const tree::Block& body);
 inline const tree::If* sifting_test(const tree::Reduction& reduction) {

@@ -61,7 +61,10 @@ std::vector<Expr*> values_of(Task& task) {
         add_all(group.inputs);
         if (group.key) values.push_back(&*group.key);
       },
-      [&](Lines& lines) { add_all(lines.inputs); });
+      [&](Lines& lines) {
+        for (Lines::Inner& inner : lines.inners) add_all(inner.inputs);
+        add_all(lines.inputs);
+      });
   return values;
 }
 

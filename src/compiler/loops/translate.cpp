@@ -120,6 +120,10 @@ class StageTranslator {
   }
 
   void add(const ir::Lines& lines) {
+    for (const ir::Lines::Inner& inner : lines.inners) {
+      const Expr result = ir::variable(program_, inner.result);
+      code_.push_back({ReadColumn{pipeline_.columns.add(result.type)}, result});
+    }
     Accumulate accumulate{lines.reduction};
     for (const Expr& input : lines.inputs) accumulate.inputs.push_back(let(input));
     append(std::move(accumulate));

@@ -7,6 +7,7 @@
 
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/lower/derived_reductions.h"
+#include "compiler/lower/inner_reductions.h"
 #include "compiler/lower/loop_order.h"
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/strands.h"
@@ -16,18 +17,6 @@ namespace tessel::lower {
 namespace {
 
 using Form = tree::Reduce::Form;
-
-Expr as_real(Expr whole) { return apply(Op::convert, Type::real(), {std::move(whole)}); }
-
-/// `each` times the size of the region's dimensions from `first` on, as a float.
-Expr times_size(const Builder& builder, Expr each, const Region& region, int first = 0) {
-  Expr total = as_real(std::move(each));
-  for (int d = first; d < region.rank(); ++d) {
-    const Expr count = builtin("range_count", Type::integer(), {axis(builder.program, region, d)});
-    total = apply(Op::multiply, total.type, {total, as_real(count)});
-  }
-  return total;
-}
 
 std::vector<int> in_loop_order(std::vector<int> dimensions) {
   std::ranges::sort(dimensions);
@@ -40,17 +29,17 @@ class ReduceLowering {
       : builder_(builder), expr_(expr), reduce_(expr.reduce[0]), outer_(outer) {}
 
   Expr run() {
-    begin();
+    choose_space();
+    if (reduce_.form == Form::fold && !kept_.empty()) return along_dimensions();
+    begin(reduce_);
     if (reduce_.form == Form::keyed) return by_key();
-    if (reduce_.form != Form::fold) return scan();
-    return kept_.empty() ? whole() : along_dimensions();
+    return reduce_.form == Form::fold ? whole() : scan();
   }
 
   /// A whole reduction as one line, so that it can run where its one result lies.
   Expr as_one_line() {
     keeps_all_ = true;
-    begin();
-    return along_dimensions();
+    return run();
   }
 
   /// A whole reduction that every worker runs by itself, on a copy of all the elements.
@@ -61,13 +50,13 @@ class ReduceLowering {
 
   /// Takes each part of a whole reduction's result to its owner in a new array.
   ArrayId spread(const Strand& strand) {
-    begin();
+    choose_space();
+    begin(reduce_);
     add(strand);
-    use().form = Reduction::Form::keyed;
     const ArrayId target =
         builder_.temporary(result_name(), builder_.program.source.reductions[strand.part].result,
                            builder_.region(region_from(strand.shape)));
-    use().target = target;
+    set_target(Reduction::Form::keyed, target);
     prepare_inputs();
     emit_sweep({Group{id_, inputs_}}, inputs_);
     builder_.emit(Deliver{{id_}});
@@ -75,17 +64,19 @@ class ReduceLowering {
   }
 
  private:
-  void begin() {
-    choose_space();
-    Reduction use{.declaration = reduce_.reduction, .span = expr_.span};
-    for (const Expr& parameter : reduce_.parameters)
+  ReductionId add_use(const tree::Reduce& written, Span span) {
+    Reduction use{.declaration = written.reduction, .span = span};
+    for (const Expr& parameter : written.parameters)
       use.parameters.push_back(builder_.hold(lower_value(builder_, parameter)));
-    id_ = builder_.program.reductions.add(std::move(use));
+    return builder_.program.reductions.add(std::move(use));
+  }
 
+  void begin(const tree::Reduce& written) {
+    id_ = add_use(written, expr_.span);
     site_.guard =
         reduce_.form == Form::fold && !kept_.empty() ? outer_.guard : uniform_guard(outer_);
-    site_ = masked(builder_, site_, reduce_.domain);
-    for (const Expr& input : reduce_.inputs) inputs_.push_back(lower_value(builder_, input, site_));
+    site_ = masked(builder_, site_, written.domain);
+    for (const Expr& input : written.inputs) inputs_.push_back(lower_value(builder_, input, site_));
   }
 
   /// For all but a whole reduction in lanes, whose loop applies the mask itself.
@@ -199,10 +190,9 @@ class ReduceLowering {
     return builder_.read(result);
   }
 
-  ArrayId declare_target(Reduction::Form form, const Region& region) {
+  void set_target(Reduction::Form form, ArrayId target) {
     use().form = form;
-    prepare_inputs();
-    return use().target = builder_.temporary(result_name(), expr_.type, region);
+    use().target = target;
   }
 
   Expr along_dimensions() {
@@ -213,11 +203,48 @@ class ReduceLowering {
       kept.indices.push_back(site_.space.indices[d]);
     }
     kept.region = builder_.product(dimensions);
-    const Expr result =
-        builder_.at_index(declare_target(Reduction::Form::along, kept.region), kept);
-    emit_sweep({Lines{id_, inputs_, kept_, in_loop_order(reduced_)}}, inputs_);
+    const ArrayId target = builder_.temporary(result_name(), expr_.type, kept.region);
+    if (const auto inners = find_inner_reductions(builder_, expr_, outer_); inners && !keeps_all_)
+      builder_.emit(If{builder_.hold(outgrow_their_data(builder_, *inners, site_.space.region)),
+                       builder_.collect([&] { ReduceLowering(*this).reduce_lines(target, *inners); }),
+                       builder_.collect([&] { reduce_lines(target, {.outer = reduce_}); }),
+                       If::Asks::if_less_moves});
+    else
+      reduce_lines(target, {.outer = reduce_});
+    return builder_.at_index(target, kept);
+  }
+
+  void reduce_lines(ArrayId target, const InnerReductions& inners) {
+    if (!inners.all.empty()) put_first(inners.space);
+    begin(inners.outer);
+    set_target(Reduction::Form::along, target);
+    prepare_inputs();
+    Lines lines{id_, inputs_, kept_, in_loop_order(reduced_)};
+    std::vector<Expr> values = inputs_;
+    for (const InnerReductions::One& inner : inners.all)
+      std::ranges::copy(lines.inners.emplace_back(lower_inner(inner)).inputs, std::back_inserter(values));
+    emit_sweep({std::move(lines)}, std::move(values));
     builder_.emit(Deliver{{id_}});
-    return result;
+  }
+
+  void put_first(const Space& space) {
+    std::vector<std::pair<Region, int>> dimensions;
+    for (const Region& region : {space.region, site_.space.region})
+      for (int d = 0; d < region.rank(); ++d) dimensions.emplace_back(region, d);
+    site_.space.region = builder_.product(dimensions);
+    site_.space.indices.insert(site_.space.indices.begin(), space.indices.begin(), space.indices.end());
+    for (std::vector<int>* list : {&kept_, &reduced_})
+      for (int& d : *list) d += space.region.rank();
+  }
+
+  Lines::Inner lower_inner(const InnerReductions::One& inner) {
+    Lines::Inner lowered{add_use(inner.use, inner.span), inner.result};
+    const Site site = masked(builder_, inner.can_fail ? site_ : Site{site_.space}, inner.use.domain);
+    for (const Expr& input : inner.use.inputs) lowered.inputs.push_back(lower_value(builder_, input, site));
+    Reduction& use = builder_.program.reductions[lowered.reduction];
+    use.form = Reduction::Form::along;
+    make_mask_an_input(builder_, use, lowered.inputs, site.guard);
+    return lowered;
   }
 
   /// Than a state for every key in every tile. Nothing, if states are too small for it to matter.
@@ -238,8 +265,7 @@ class ReduceLowering {
     for (const Expr& key : reduce_.keys) keys.push_back(lower_value(builder_, key, site_));
     const Region region = builder_.region(lower_value(builder_, reduce_.key_region[0]));
     const ArrayId target = builder_.temporary(result_name(), expr_.type, region);
-    use().form = Reduction::Form::keyed;
-    use().target = target;
+    set_target(Reduction::Form::keyed, target);
     const Expr position =
         checked_position(builder_, region, keys, "the region of keys", reduce_.keys[0].span);
     keys.insert(keys.begin(), inputs_.begin(), inputs_.end());
@@ -273,7 +299,9 @@ class ReduceLowering {
   Expr scan() {
     const auto form =
         reduce_.form == Form::scan ? Reduction::Form::scan : Reduction::Form::exclusive_scan;
-    Expr result = builder_.at_index(declare_target(form, site_.space.region), site_.space);
+    set_target(form, builder_.temporary(result_name(), expr_.type, site_.space.region));
+    prepare_inputs();
+    Expr result = builder_.at_index(use().target, site_.space);
     builder_.emit_sweep(site_.space,
                         {Lines{id_, inputs_, in_loop_order(kept_), reduced_, 0, true}});
     for (std::size_t k = 0; k < reduced_.size(); ++k) result.operands[reduced_[k]] = reduce_.at[k];
@@ -406,6 +434,10 @@ Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site) {
     if (auto result = lower_moving_elements(builder, expr, site)) return std::move(*result);
     if (auto result = lower_moving_rows(builder, expr, site)) return std::move(*result);
   }
+  // Only a reduction along dimensions can have others inside its loop.
+  if (expr.reduce[0].domain.indices.size() > 1 && !uses(expr, site.space.indices) &&
+      find_inner_reductions(builder, expr, {}))
+    return lower_reduce(builder, by_rows(builder, expr), site);
   return ReduceLowering(builder, expr, site).run();
 }
 

@@ -106,11 +106,12 @@ ArrayId StatementLowering::array(tree::ArrayId source) {
       (storage_.starts_sparse.contains(source) || facts_.is_read_from_file(source)))
     info.factors = {1, 1};
   // Preparing an operator costs tens of products, which only a sparse one repays if it is made
-  // again. Even then a loop that changes it does not use it so.
+  // again. Even then a loop that changes it does not use it so. A matrix that the program fills
+  // with a formula for every element is read faster where it lies.
   const bool lasts = builder_.loop_depth == 0 && !facts_.changes_in_loop(source);
   const bool suits = storage_.may_be_sparse.contains(source)
                          ? declared.element.is_number() || declared.element == Type::boolean()
-                         : declared.element.is_float() && lasts;
+                         : declared.element.is_float() && lasts && facts_.is_read_from_file(source);
   info.is_operator = info.factors.size() > 1 && suits;
   return current_->arrays[source] = new_array(source, {std::move(info)});
 }

@@ -67,6 +67,17 @@ Expr lower_guard_anywhere(Builder& builder, const Site& site) {
   return builder.read(builder.hold(negation(nowhere)));
 }
 
+Expr as_real(Expr whole) { return apply(Op::convert, Type::real(), {std::move(whole)}); }
+
+Expr times_size(const Builder& builder, Expr each, const Region& region, int first) {
+  Expr total = as_real(std::move(each));
+  for (int d = first; d < region.rank(); ++d) {
+    const Expr count = builtin("range_count", Type::integer(), {axis(builder.program, region, d)});
+    total = apply(Op::multiply, total.type, {total, as_real(count)});
+  }
+  return total;
+}
+
 Space lower_space(Builder& builder, const tree::Domain& domain) {
   return {domain.indices, builder.region(lower_value(builder, domain.region))};
 }

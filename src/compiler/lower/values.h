@@ -28,6 +28,10 @@ Expr uniform_guard(const Site& site);
 /// A bool: whether the guard holds at any index. Unless it is uniform, that costs a round.
 Expr lower_guard_anywhere(Builder& builder, const Site& site);
 
+Expr as_real(Expr whole);
+/// `each` times the size of the region's dimensions from `first` on, as a float.
+Expr times_size(const Builder& builder, Expr each, const Region& region, int first = 0);
+
 // elements.cpp
 
 /// Reads an element whose subscripts are lowered: in place if they are affine, else as a
@@ -110,7 +114,6 @@ std::optional<Expr> lower_spread_element(Builder& builder, const Expr& expr, con
 Expr lower_single_element(Builder& builder, Expr element);
 
 // windows.cpp
-/// If the reduction is a short sum of shifted elements, writes it out term by term.
 /// A short sum over a window, term by term. It is not yet lowered.
 std::optional<Expr> written_out(const Builder& builder, const Expr& expr, const Site& site);
 

@@ -100,8 +100,8 @@ struct Group {
 };
 
 /// Reduces or scans each line: the positions that agree in the `kept` dimensions, taken in
-/// row-major order of the `reduced` ones. It is its sweep's only action, and chooses its own
-/// blocks.
+/// row-major order of the `reduced` ones. It is its sweep's first action, and chooses its own
+/// blocks. Any others are Lines inside it (ir::Lines::Inner), which fill a column for each block.
 ///
 /// A reduction's target is over the kept dimensions, as listed, and is complete after the next
 /// Deliver. A scan's is over the sweep's region, and is an operand.
