@@ -210,7 +210,8 @@ class Explainer {
           std::vector<ReductionId> inners;
           for (const Lines::Inner& inner : s.inners) inners.push_back(inner.reduction);
           if (!inners.empty())
-            return names({s.reduction}) + " along dimensions, of " + names(inners) + " block by block";
+            return names({s.reduction}) + " along dimensions, of " + names(inners) +
+                   " block by block";
           return s.is_scan ? "a scan of " + names({s.reduction}) +
                                  ", with a ROUND and a pass more if tiles cut its lines"
                            : names({s.reduction}) + " along dimensions";

@@ -126,7 +126,8 @@ LineSweeper::LineSweeper(Worker& worker, const plan::Sweep& sweep, const plan::L
   if (lines.scan) scan_ = worker.kernels.block_kernel(*lines.scan);
   for (const plan::Action& action : std::span(sweep.stages[0].actions).subspan(1)) {
     const auto& inner = std::get<plan::Lines>(action);
-    inners_.push_back({inner, worker.operation(inner.reduction), worker.kernels.block_kernel(inner.fold)});
+    inners_.push_back(
+        {inner, worker.operation(inner.reduction), worker.kernels.block_kernel(inner.fold)});
     inner_dimensions_ = inner.reduced;
   }
 }
@@ -320,14 +321,16 @@ Point LineSweeper::shape_of_call(const Box& lines, const Pass& pass) const {
   return shape;
 }
 
-/// The inner reductions' states fit the L1 cache, and so do the rows that they read again and again.
+/// The inner reductions' states fit the L1 cache, and so do the rows that they read again and
+/// again.
 Point LineSweeper::shape_for_inners(Point shape) const {
   constexpr std::int64_t kStateBytes = 16 << 10, kLongestRow = 256;
   std::int64_t bytes = 1;
   for (const Inner& inner : inners_) bytes += inner.operation.state_bytes();
   const int last = sweep_.rank - 1;
   if (has(lines_.kept, last)) shape[last] = std::min(shape[last], kLongestRow);
-  fit(shape, inners_[0].lines.kept, std::max<std::int64_t>(1, std::bit_floor(std::uint64_t(kStateBytes / bytes))));
+  fit(shape, inners_[0].lines.kept,
+      std::max<std::int64_t>(1, std::bit_floor(std::uint64_t(kStateBytes / bytes))));
   return shape;
 }
 
@@ -339,11 +342,13 @@ void LineSweeper::run_inners(Workspace& workspace, const Binding& binding, const
   buffers.resize(std::max(buffers.size(), inners_.size() + 1));
   workspace.columns.clear();
   for (const Inner& inner : inners_) {
-    const reductions::Operation operation{inner.operation.plan, inner.operation.reducer, &workspace.context};
+    const reductions::Operation operation{inner.operation.plan, inner.operation.reducer,
+                                          &workspace.context};
     Buffer &states = buffers.back(), &column = buffers[workspace.columns.size()];
     states.reserve(keys.size() * operation.state_bytes());
     column.reserve(keys.size() * operation.plan->result_bytes);
-    const kernel::View view = view_of(dense::Patch::packed(states.data(), keys, operation.state_bytes()), inner.lines.kept);
+    const kernel::View view = view_of(
+        dense::Patch::packed(states.data(), keys, operation.state_bytes()), inner.lines.kept);
     kernel::Block own = block;
     own.states = &view;
     operation.identity(states.data(), keys.size());
@@ -387,13 +392,13 @@ void LineSweeper::run_lines(Workspace& workspace, const Binding& binding,
 }
 
 /// An input's failure has an index, and comes before any step's. An inner reduction's come first.
-void LineSweeper::catch_trap(Workspace& workspace, const Binding& binding,
-                             const plan::Lines& lines, const kernel::Block& block) const {
+void LineSweeper::catch_trap(Workspace& workspace, const Binding& binding, const plan::Lines& lines,
+                             const kernel::Block& block) const {
   const int order = &lines == &lines_ ? 2 : 0;
   Trap trap{worker_.progress.moment, order + 1, std::exchange(workspace.trap, {})};
   std::ranges::copy(block.low, trap.details.position);
   if (trap.details.check == kernel::kSomeInputFailed) {
-    worker_.kernels.block_kernel(*lines.check)(&workspace.context, &block);
+    worker_.kernels.block_kernel (*lines.check)(&workspace.context, &block);
     trap = {worker_.progress.moment, order, std::exchange(workspace.trap, {}), binding.region()};
   }
   workspace.first_trap.keep_first(trap);

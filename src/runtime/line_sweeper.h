@@ -59,8 +59,10 @@ class LineSweeper {
   void run_pass(const Binding& binding, const PassFor& pass_for);
   void run_lines(Workspace& workspace, const Binding& binding, const Binding::Share& share,
                  const Pass& pass, const dense::Box& lines) const;
-  void catch_trap(Workspace& workspace, const Binding& binding, const plan::Lines& lines, const kernel::Block& block) const;
-  void run_inners(Workspace& workspace, const Binding& binding, const dense::Box& box, kernel::Block& block) const;
+  void catch_trap(Workspace& workspace, const Binding& binding, const plan::Lines& lines,
+                  const kernel::Block& block) const;
+  void run_inners(Workspace& workspace, const Binding& binding, const dense::Box& box,
+                  kernel::Block& block) const;
   dense::Point shape_for_inners(dense::Point shape) const;
   dense::Point shape_of_batch(const dense::Box& share, const Pass& pass) const;
   dense::Point shape_of_call(const dense::Box& lines, const Pass& pass) const;
@@ -73,7 +75,7 @@ class LineSweeper {
   Sweeper with_elements_, with_results_;
   kernel::BlockKernel fold_, scan_ = nullptr;
   std::vector<Inner> inners_;
-  std::vector<int> inner_dimensions_;  // No tile or block may cut these.
+  std::vector<int> inner_dimensions_;                // No tile or block may cut these.
   std::vector<std::pair<Situation, bool>> choices_;  // The latest few.
 };
 

@@ -72,13 +72,13 @@ param n = 6000, divisor = 1
 var x: [0..n, 0..2] int
 var nearest: [0..n] int
 [i in 0..n, f in 0..2] x = i * i + f
-[i in 0..n] nearest = min[j in 0..n where j != i](sum[f in 0..2](abs(x[i, f] - x[j, f]) div (j * divisor + 1)))
+[i in 0..n] nearest = min[j in 0..n where j != i](sum[f in 0..2](2 * abs(x[i, f] - x[j, f]) div (j * divisor + 1)))
 print nearest[0]
 """
 
 
 def test_the_distances_of_all_pairs_are_never_stored(tessel):
-    assert tessel("run", tessel.write(DISTANCES), "-n", 2, "--events", "events").stdout == "1\n"
+    assert tessel("run", tessel.write(DISTANCES), "-n", 2, "--events", "events").stdout == "2\n"
     assert SANITIZED or events_in(tessel.directory / "events", "finished")[0]["peak_memory_bytes"] < 64e6
 
 

@@ -80,8 +80,9 @@ class LineWriter {
       if (std::ranges::count(lines_.kept, d) + std::ranges::count(lines_.reduced, d) > 0)
         row = fmt::format("({1}) * (high{0} - low{0}) + p{0} - low{0}", d, row);
     for (std::uint32_t i : text_.columns)
-      pointers += fmt::format("const auto* const c{0} = ({1}*)block->columns[{0}] + ({2}) * length;\n", i,
-                              writer_.type(writer_.type_of(lines_.inners[i].result)), row);
+      pointers +=
+          fmt::format("const auto* const c{0} = ({1}*)block->columns[{0}] + ({2}) * length;\n", i,
+                      writer_.type(writer_.type_of(lines_.inners[i].result)), row);
     return pointers + text_.per_row;
   }
   std::string each_row(const std::string& body) const {
@@ -127,9 +128,10 @@ class LineWriter {
   /// Runs `work` with the states of some lines in lanes. `state` is that of lane `l`.
   std::string with_lanes(const Lanes& lanes, const std::string& each, const std::string& state,
                          const std::string& work) const {
-    return fmt::format("{{\n{0} lanes;\n{1}{{\nconst State& state = {2};\n{3}}}\n{4}{1}{{\n{5}{6}}}\n}}\n",
-                       writer_.type(lanes.type()), each, state, lanes.put("lanes"), work, lanes.get("lanes"),
-                       writer_.copy(state, "state", writer_.type_of(steps_.state)));
+    return fmt::format(
+        "{{\n{0} lanes;\n{1}{{\nconst State& state = {2};\n{3}}}\n{4}{1}{{\n{5}{6}}}\n}}\n",
+        writer_.type(lanes.type()), each, state, lanes.put("lanes"), work, lanes.get("lanes"),
+        writer_.copy(state, "state", writer_.type_of(steps_.state)));
   }
 
   std::string across() const {
@@ -143,9 +145,10 @@ class LineWriter {
     const Lanes lanes(writer_, lines_.reduction, width);
     const auto strip = [&](const std::string& count) {
       const std::string each = each_lane(count, width / 4);
-      return with_lanes(lanes, each, fmt::format("first[(start + l) * {}]", step),
-                        each_row((target_ ? prefetches(std::to_string(width)) : prefetch_next_rows(width)) + each +
-                                 at("start + l", take_in_lane(lanes))));
+      return with_lanes(
+          lanes, each, fmt::format("first[(start + l) * {}]", step),
+          each_row((target_ ? prefetches(std::to_string(width)) : prefetch_next_rows(width)) +
+                   each + at("start + l", take_in_lane(lanes))));
     };
     return fmt::format(
         "int64_t start = 0;\nfor (; start + {0} <= length; start += {0})\n{1}"
@@ -153,13 +156,17 @@ class LineWriter {
         width, strip(std::to_string(width)), strip(fmt::format("length % {}", width)));
   }
 
-  /// Asks for the same strip of the rows that the next call will take, in arrays that are read once.
+  /// Asks for the same strip of the rows that the next call will take, in arrays that are read
+  /// once.
   std::string prefetch_next_rows(int width) const {
     std::string code;
     for (std::uint32_t i : text_.operands)
       if (operands_.known_step(i) == 1 &&
-          std::ranges::all_of(std::views::iota(0, last_), [&](int d) { return operands_.moves_along(i, d); }))
-        code += fmt::format("tk::prefetch<{0}>(a{1} + start + (high{2} - low{2}) * view{1}.step[{2}]);\n", width, i, lines_.reduced.back());
+          std::ranges::all_of(std::views::iota(0, last_),
+                              [&](int d) { return operands_.moves_along(i, d); }))
+        code += fmt::format(
+            "tk::prefetch<{0}>(a{1} + start + (high{2} - low{2}) * view{1}.step[{2}]);\n", width, i,
+            lines_.reduced.back());
     return code;
   }
 
@@ -180,21 +187,27 @@ class LineWriter {
   }
 
   std::string along_rows() const {
-    const std::string is_short = fmt::format("length < {}", shortest_line_for_lanes(writer_.program.source, steps_));
-    std::string line = find_states() + fmt::format("if ({}) {{\n{}}}\n", target_ ? "true" : is_short, one_by_one());
+    const std::string is_short =
+        fmt::format("length < {}", shortest_line_for_lanes(writer_.program.source, steps_));
+    std::string line = find_states() +
+                       fmt::format("if ({}) {{\n{}}}\n", target_ ? "true" : is_short, one_by_one());
     if (!target_)
-      line += fmt::format("else {{\n{}}}\n", is_flat_ && steps_.commutative ? along_in_lanes() : along_in_columns());
+      line += fmt::format("else {{\n{}}}\n",
+                          is_flat_ && steps_.commutative ? along_in_lanes() : along_in_columns());
     if (!is_flat_ || lines_.kept.empty()) return loops(lines_.kept, line);
 
     std::vector<int> others = lines_.kept;
     const int d = std::ranges::max(others);
     std::erase(others, d);
-    return loops(others, fmt::format(
-        "int64_t line = low{d};\nfor (; {is_short} && line + tk::kLanes <= high{d}; line += tk::kLanes) {{\n"
-        "const int64_t p{d} = line;\n{several}}}\n"
-        "for (int64_t p{d} = line; p{d} < high{d}; ++p{d}) {{\n{index}{one}}}\n",
-        "d"_a = d, "is_short"_a = is_short, "several"_a = find_states() + side_by_side(d),
-        "index"_a = index_at(writer_, region_, d, fmt::format("p{}", d)), "one"_a = line));
+    return loops(
+        others,
+        fmt::format(
+            "int64_t line = low{d};\nfor (; {is_short} && line + tk::kLanes <= high{d}; line += "
+            "tk::kLanes) {{\n"
+            "const int64_t p{d} = line;\n{several}}}\n"
+            "for (int64_t p{d} = line; p{d} < high{d}; ++p{d}) {{\n{index}{one}}}\n",
+            "d"_a = d, "is_short"_a = is_short, "several"_a = find_states() + side_by_side(d),
+            "index"_a = index_at(writer_, region_, d, fmt::format("p{}", d)), "one"_a = line));
   }
 
   std::string one_by_one() const {
@@ -203,12 +216,15 @@ class LineWriter {
                        is_flat_ ? "*first = total;\n" : "");
   }
 
-  /// Each trip asks for one cache line of a later group. The hardware cannot follow such short rows.
+  /// Each trip asks for one cache line of a later group. The hardware cannot follow such short
+  /// rows.
   std::string prefetch_next_lines(int d) const {
-    std::string code = fmt::format("{{\nconst int64_t p{} = line + 4 * tk::kLanes + trip % tk::kLanes;\n", d);
+    std::string code =
+        fmt::format("{{\nconst int64_t p{} = line + 4 * tk::kLanes + trip % tk::kLanes;\n", d);
     for (std::uint32_t i : text_.operands)
       if (operands_.known_step(i) == 1 && operands_.moves_along(i, d))
-        code += row_of(writer_, operands_, region_, i) + fmt::format("__builtin_prefetch(a{} + trip);\n", i);
+        code += row_of(writer_, operands_, region_, i) +
+                fmt::format("__builtin_prefetch(a{} + trip);\n", i);
     return code + "}\n";
   }
 
@@ -219,8 +235,10 @@ class LineWriter {
     const std::string trips = fmt::format(
         "for (int64_t trip = 0; trip < length; ++trip) {{\n{}{}{{\nconst int64_t p{} = line + l;\n"
         "tk::Hopeful k{{context}};\n{}{}failures |= k.failures;\n{}}}\n}}\n",
-        prefetch_next_lines(d), each, d, index_at(writer_, region_, d, "line + l"), start_row(), at("trip", take_in_lane(lanes)));
-    return with_lanes(lanes, each, fmt::format("first[l * states.step[{}]]", d), loops(lines_.reduced, trips));
+        prefetch_next_lines(d), each, d, index_at(writer_, region_, d, "line + l"), start_row(),
+        at("trip", take_in_lane(lanes)));
+    return with_lanes(lanes, each, fmt::format("first[l * states.step[{}]]", d),
+                      loops(lines_.reduced, trips));
   }
 
   std::string along_in_lanes() const {
@@ -287,15 +305,19 @@ void write_lines(Writer& writer, const Sweep& sweep, plan::Sweep& out) {
 
   std::vector<plan::Action>& actions = out.stages.emplace_back().actions;
   const auto add_action = [&](const Lines& work) {
-    const loops::Pipeline pipeline = loops::pipeline_for(
-        program, {.region = sweep.region, .tasks = {{work}}});
+    const loops::Pipeline pipeline =
+        loops::pipeline_for(program, {.region = sweep.region, .tasks = {{work}}});
     const loops::Nest& nest = pipeline.stages[0].nests[0];
     const auto kernel = [&](std::optional<std::uint32_t> target) {
-      return LineWriter(writer, sweep.region, operands, work, spell(writer, operands, pipeline, nest), target).write();
+      return LineWriter(writer, sweep.region, operands, work,
+                        spell(writer, operands, pipeline, nest), target)
+          .write();
     };
-    plan::Lines action{work.reduction, use.target, work.kept, work.reduced, work.element_bytes, kernel(std::nullopt)};
+    plan::Lines action{work.reduction, use.target,         work.kept,
+                       work.reduced,   work.element_bytes, kernel(std::nullopt)};
     if (use.is_scan()) action.scan = kernel(operands.find(stored).operand);
-    if (std::ranges::any_of(work.inputs, [&](const Expr& e) { return writer.effects.of(e).can_fail; }))
+    if (std::ranges::any_of(work.inputs,
+                            [&](const Expr& e) { return writer.effects.of(e).can_fail; }))
       action.check = write_loop_nest(writer, sweep.region, operands, pipeline, nest);
     out.can_fail |= action.check || writer.plan.reductions[work.reduction].can_fail;
     actions.push_back(std::move(action));

@@ -100,8 +100,9 @@ plan::Access access_of(const Writer& writer, const Expr& element, int sweep_rank
 }
 
 bool Operands::moves_along(std::uint32_t operand, int d) const {
-  return std::ranges::any_of(operands_[operand].access.subscripts,
-                             [&](const plan::Subscript& s) { return s.factors[d] != plan::Integer{}; });
+  return std::ranges::any_of(operands_[operand].access.subscripts, [&](const plan::Subscript& s) {
+    return s.factors[d] != plan::Integer{};
+  });
 }
 
 std::optional<std::int64_t> Operands::known_step(std::uint32_t operand) const {

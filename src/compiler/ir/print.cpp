@@ -87,9 +87,10 @@ class Printer {
         [&](const Lines& s) {
           std::string inners;
           for (const Lines::Inner& inner : s.inners)
-            inners += fmt::format("{} = {} of {}; ", show(variable(program_, inner.result)), show(inner.reduction), show(inner.inputs));
+            inners += fmt::format("{} = {} of {}; ", show(variable(program_, inner.result)),
+                                  show(inner.reduction), show(inner.inputs));
           return inners + fmt::format("{} takes {} along ({})", show(s.reduction), show(s.inputs),
-                             fmt::join(s.reduced, ", "));
+                                      fmt::join(s.reduced, ", "));
         },
         [&](const Feed& s) {
           return fmt::format("product {} takes {}", s.product.value, show(s.value));

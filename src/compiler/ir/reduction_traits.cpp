@@ -156,7 +156,8 @@ int shortest_line_for_lanes(const tree::Program& source, const tree::Reduction& 
   constexpr int kElementsPerNode = 4, kLeast = 48, kMost = 512;
   int nodes = 0;
   walk(reduction.combine, [&](const Expr& part) { nodes += part.op == Op::call ? kMost : 1; });
-  return has_flat_state(source, reduction) ? std::clamp(kElementsPerNode * nodes, kLeast, kMost) : kLeast;
+  return has_flat_state(source, reduction) ? std::clamp(kElementsPerNode * nodes, kLeast, kMost)
+                                           : kLeast;
 }
 
 const tree::If* sifting_test(const tree::Block& body) {

@@ -24,7 +24,8 @@ class Finder {
     if (is_reduce(expr)) return take(expr, is_sure);
     // Any other read might become a gather, whose own sweep could not see the variables.
     if (expr.op == Op::element)
-      return !is_table(expr) && has_plain_subscripts(expr) && dimensions_followed(expr, space_.indices);
+      return !is_table(expr) && has_plain_subscripts(expr) &&
+             dimensions_followed(expr, space_.indices);
     for (std::size_t i = 0; i < expr.operands.size(); ++i)
       if (!take_from(expr.operands[i], is_sure && (i == 0 || !is_lazy(expr)))) return false;
     return true;
@@ -46,7 +47,8 @@ class Finder {
     all.indices.insert(all.indices.end(), found.space.indices.begin(), found.space.indices.end());
     all.region.axes.insert(all.region.axes.end(), own.region.axes.begin(), own.region.axes.end());
     // The results are then fewer than that array's elements.
-    if (std::ssize(all.indices) > kernel::kMaxRank || find_anchor({expr}, all.indices, all.indices.size()))
+    if (std::ssize(all.indices) > kernel::kMaxRank ||
+        find_anchor({expr}, all.indices, all.indices.size()))
       return false;
     const bool may_fail = can_fail(expr.reduce[0], all);
     found.all.push_back({expr.reduce[0], expr.span, builder_.new_local("", expr.type), may_fail});
@@ -62,7 +64,9 @@ class Finder {
     return use.form == tree::Reduce::Form::fold && std::ranges::all_of(space_.indices, is_used) &&
            std::ranges::none_of(values_of(use), has_reduce) && !names_array(use.domain.region) &&
            !written_out(builder_, expr, {space_}) &&
-           !EffectAnalysis(builder_.program).of(tree::Stmt{tree::If{boolean(true), finalize}}).can_fail;
+           !EffectAnalysis(builder_.program)
+                .of(tree::Stmt{tree::If{boolean(true), finalize}})
+                .can_fail;
   }
 
   bool can_fail(const tree::Reduce& use, const Space& all) const {
@@ -72,7 +76,8 @@ class Finder {
       return is_table(part);
     };
     EffectAnalysis effects(builder_.program);
-    return effects.of(use.reduction).can_fail || std::ranges::any_of(values_of(use), [&](const Expr& value) {
+    return effects.of(use.reduction).can_fail ||
+           std::ranges::any_of(values_of(use), [&](const Expr& value) {
              return contains(value, may_be_outside) || effects.of(value).can_fail;
            });
   }
@@ -83,7 +88,8 @@ class Finder {
 
 }  // namespace
 
-std::optional<InnerReductions> find_inner_reductions(Builder& builder, const Expr& outer, const Site& site) {
+std::optional<InnerReductions> find_inner_reductions(Builder& builder, const Expr& outer,
+                                                     const Site& site) {
   tree::Reduce use = outer.reduce[0];
   const auto has_reduce = [](const Expr& value) { return contains(value, is_reduce); };
   if (use.form != tree::Reduce::Form::fold || names_array(use.domain.region) ||
@@ -91,7 +97,8 @@ std::optional<InnerReductions> find_inner_reductions(Builder& builder, const Exp
     return std::nullopt;
   Space space = lower_space(builder, use.domain);
   for (std::size_t d = 0; d < site.space.indices.size(); ++d) {
-    if (!uses(outer, {&site.space.indices[d], 1}) && !uses(site.guard, {&site.space.indices[d], 1})) continue;
+    if (!uses(outer, {&site.space.indices[d], 1}) && !uses(site.guard, {&site.space.indices[d], 1}))
+      continue;
     space.indices.push_back(site.space.indices[d]);
     space.region.axes.push_back(site.space.region.axes[d]);
   }
@@ -105,7 +112,8 @@ std::optional<InnerReductions> find_inner_reductions(Builder& builder, const Exp
   return std::move(finder.found);
 }
 
-Expr outgrow_their_data(const Builder& builder, const InnerReductions& inners, const Region& results) {
+Expr outgrow_their_data(const Builder& builder, const InnerReductions& inners,
+                        const Region& results) {
   constexpr int kLongestSparseLine = 256;  // A longer one is better served by its nonzeros.
   const auto at_most = [](Expr left, Expr right) {
     return apply(Op::less_equal, Type::boolean(), {std::move(left), std::move(right)});
@@ -116,7 +124,8 @@ Expr outgrow_their_data(const Builder& builder, const InnerReductions& inners, c
     for (const Expr& value : values_of(inner.use))
       walk(value, [&](const Expr& part) {
         if (part.op != Op::element) return;
-        all = both(all, at_most(times_size(builder, integer(1), builder.program.arrays[array_of(part)].region),
+        all = both(all, at_most(times_size(builder, integer(1),
+                                           builder.program.arrays[array_of(part)].region),
                                 times_size(builder, integer(2), results)));
         if (builder.may_be_sparse.contains(array_of(part)))
           all = both(all, at_most(length, as_real(integer(kLongestSparseLine))));

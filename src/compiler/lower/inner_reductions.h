@@ -20,9 +20,11 @@ struct InnerReductions {
 };
 
 /// Nothing, unless all the reductions inside this one can be computed so, and might repay it.
-std::optional<InnerReductions> find_inner_reductions(Builder& builder, const Expr& outer, const Site& site);
+std::optional<InnerReductions> find_inner_reductions(Builder& builder, const Expr& outer,
+                                                     const Site& site);
 
 /// Whether their results, over `results`, would be about as large as any array that they read.
-Expr outgrow_their_data(const Builder& builder, const InnerReductions& inners, const Region& results);
+Expr outgrow_their_data(const Builder& builder, const InnerReductions& inners,
+                        const Region& results);
 
 }  // namespace tessel::lower

@@ -25,8 +25,9 @@ std::vector<int> in_loop_order(std::vector<int> dimensions) {
 
 class ReduceLowering {
  public:
-  ReduceLowering(Builder& builder, const Expr& expr, const Site& outer)
-      : builder_(builder), expr_(expr), reduce_(expr.reduce[0]), outer_(outer) {}
+  ReduceLowering(Builder& builder, const Expr& expr, const Site& outer,
+                 WholeRuns how = WholeRuns::with_the_elements)
+      : builder_(builder), expr_(expr), reduce_(expr.reduce[0]), outer_(outer), how_(how) {}
 
   Expr run() {
     choose_space();
@@ -34,18 +35,6 @@ class ReduceLowering {
     begin(reduce_);
     if (reduce_.form == Form::keyed) return by_key();
     return reduce_.form == Form::fold ? whole() : scan();
-  }
-
-  /// A whole reduction as one line, so that it can run where its one result lies.
-  Expr as_one_line() {
-    keeps_all_ = true;
-    return run();
-  }
-
-  /// A whole reduction that every worker runs by itself, on a copy of all the elements.
-  Expr on_every_worker() {
-    is_replicated_ = true;
-    return run();
   }
 
   /// Takes each part of a whole reduction's result to its owner in a new array.
@@ -123,7 +112,8 @@ class ReduceLowering {
     };
     const bool guarded = reduce_.form == Form::fold && any_uses(outer_.space.indices);
     for (int d = 0; const VariableId& index : outer_.space.indices) {
-      if (keeps_all_ || any_uses({&index, 1}) || (guarded && uses(outer_.guard, {&index, 1}))) {
+      if (how_ == WholeRuns::as_one_line || any_uses({&index, 1}) ||
+          (guarded && uses(outer_.guard, {&index, 1}))) {
         indices.push_back(index);
         dimensions.emplace_back(outer_.space.region, d);
       }
@@ -137,7 +127,8 @@ class ReduceLowering {
 
     std::vector<int> order(indices.size());
     std::iota(order.begin(), order.end(), 0);
-    if (outer_count > 0 && !keeps_all_ && std::ranges::any_of(all, names_array)) {
+    if (outer_count > 0 && how_ != WholeRuns::as_one_line &&
+        std::ranges::any_of(all, names_array)) {
       std::vector<bool> is_short;
       for (const auto& [region, d] : dimensions)
         is_short.push_back(builder_.known_count(region.axes[d]).value_or(kernel::kLanes) <
@@ -160,9 +151,10 @@ class ReduceLowering {
 
   /// Runs where the data is, unless tiles would then meet the elements out of order.
   void emit_sweep(Task task, std::vector<Expr> values) {
-    if (is_replicated_ || (!declaration().commutative && reduced_.size() > 1))
-      return builder_.emit_sweep(site_.space, std::move(task), std::nullopt,
-                                 is_replicated_ ? Sharing::replicated : Sharing::in_order);
+    if (how_ == WholeRuns::on_every_worker || (!declaration().commutative && reduced_.size() > 1))
+      return builder_.emit_sweep(
+          site_.space, std::move(task), std::nullopt,
+          how_ == WholeRuns::on_every_worker ? Sharing::replicated : Sharing::in_order);
     values.push_back(site_.guard);
     const std::vector<VariableId>& indices = site_.space.indices;
     auto* lines = std::get_if<Lines>(&task.work);
@@ -204,11 +196,13 @@ class ReduceLowering {
     }
     kept.region = builder_.product(dimensions);
     const ArrayId target = builder_.temporary(result_name(), expr_.type, kept.region);
-    if (const auto inners = find_inner_reductions(builder_, expr_, outer_); inners && !keeps_all_)
-      builder_.emit(If{builder_.hold(outgrow_their_data(builder_, *inners, site_.space.region)),
-                       builder_.collect([&] { ReduceLowering(*this).reduce_lines(target, *inners); }),
-                       builder_.collect([&] { reduce_lines(target, {.outer = reduce_}); }),
-                       If::Asks::if_less_moves});
+    if (const auto inners = find_inner_reductions(builder_, expr_, outer_);
+        inners && how_ != WholeRuns::as_one_line)
+      builder_.emit(
+          If{builder_.hold(outgrow_their_data(builder_, *inners, site_.space.region)),
+             builder_.collect([&] { ReduceLowering(*this).reduce_lines(target, *inners); }),
+             builder_.collect([&] { reduce_lines(target, {.outer = reduce_}); }),
+             If::Asks::if_less_moves});
     else
       reduce_lines(target, {.outer = reduce_});
     return builder_.at_index(target, kept);
@@ -222,7 +216,8 @@ class ReduceLowering {
     Lines lines{id_, inputs_, kept_, in_loop_order(reduced_)};
     std::vector<Expr> values = inputs_;
     for (const InnerReductions::One& inner : inners.all)
-      std::ranges::copy(lines.inners.emplace_back(lower_inner(inner)).inputs, std::back_inserter(values));
+      std::ranges::copy(lines.inners.emplace_back(lower_inner(inner)).inputs,
+                        std::back_inserter(values));
     emit_sweep({std::move(lines)}, std::move(values));
     builder_.emit(Deliver{{id_}});
   }
@@ -232,15 +227,18 @@ class ReduceLowering {
     for (const Region& region : {space.region, site_.space.region})
       for (int d = 0; d < region.rank(); ++d) dimensions.emplace_back(region, d);
     site_.space.region = builder_.product(dimensions);
-    site_.space.indices.insert(site_.space.indices.begin(), space.indices.begin(), space.indices.end());
+    site_.space.indices.insert(site_.space.indices.begin(), space.indices.begin(),
+                               space.indices.end());
     for (std::vector<int>* list : {&kept_, &reduced_})
       for (int& d : *list) d += space.region.rank();
   }
 
   Lines::Inner lower_inner(const InnerReductions::One& inner) {
     Lines::Inner lowered{add_use(inner.use, inner.span), inner.result};
-    const Site site = masked(builder_, inner.can_fail ? site_ : Site{site_.space}, inner.use.domain);
-    for (const Expr& input : inner.use.inputs) lowered.inputs.push_back(lower_value(builder_, input, site));
+    const Site site =
+        masked(builder_, inner.can_fail ? site_ : Site{site_.space}, inner.use.domain);
+    for (const Expr& input : inner.use.inputs)
+      lowered.inputs.push_back(lower_value(builder_, input, site));
     Reduction& use = builder_.program.reductions[lowered.reduction];
     use.form = Reduction::Form::along;
     make_mask_an_input(builder_, use, lowered.inputs, site.guard);
@@ -312,112 +310,12 @@ class ReduceLowering {
   const Expr& expr_;
   const tree::Reduce& reduce_;
   const Site& outer_;
+  const WholeRuns how_;
   Site site_;
   std::vector<int> kept_, reduced_;  // Dimensions of the site, each in the order written.
-  bool keeps_all_ = false;           // Of the outer indices, used or not.
-  bool is_replicated_ = false;
   ReductionId id_;
   std::vector<Expr> inputs_;
 };
-
-/// Whether the reduction's inputs, over its dimensions from `first` on, take at least `bytes`.
-Expr has_bytes(Builder& builder, const tree::Reduce& reduce, int first, double bytes) {
-  const Region region = lower_space(builder, reduce.domain).region;
-  const bool sees_index = builder.program.source.reductions[reduce.reduction].sees_index;
-  std::int64_t each = 0;
-  for (const Expr& input : std::span(reduce.inputs).first(reduce.inputs.size() - sees_index))
-    each += std::max<std::int64_t>(8, size_of(input.type));  // It comes from an array, most likely.
-  std::optional<double> known = each;
-  for (const Axis axis : std::span(region.axes).subspan(first)) {
-    const auto count = builder.known_count(axis);
-    known = known && count ? std::optional(*known * *count) : std::nullopt;
-  }
-  if (known) return boolean(bytes <= *known);
-  return apply(Op::less_equal, Type::boolean(),
-               {as_real(integer(bytes)), times_size(builder, integer(each), region, first)});
-}
-
-/// Emits both ways, for the sizes to choose between. If `expr` uses any of the
-/// site's indices, it must use them all.
-Expr lower_either(Builder& builder, const Expr& expr, const Site& site, const Expr& pays,
-                  const std::function<Expr()>& other_way) {
-  const bool is_whole = !uses(expr, site.space.indices);
-  const Expr result =
-      is_whole ? builder.read(builder.new_variable("", expr.type))
-               : builder.at_index(builder.temporary("a result", expr.type, site.space.region),
-                                  site.space);
-  const auto way = [&](const auto& lower) {
-    return builder.collect([&] {
-      if (is_whole) return builder.assign(VariableId(result.id), lower());
-      builder.emit_sweep(site.space, {Store{result, lower()}});
-    });
-  };
-  const Expr is_spread =
-      apply(Op::less, Type::boolean(), {integer(1), builtin("tile_count", Type::integer(), {})});
-  builder.emit(If{builder.hold(both(is_spread, pays)), way(other_way),
-                  way([&] { return ReduceLowering(builder, expr, site).run(); }),
-                  If::Asks::if_less_moves});
-  return result;
-}
-
-std::size_t state_bytes(const Builder& builder, const tree::Reduce& reduce) {
-  const tree::Program& source = builder.program.source;
-  return size_of(source.variables[source.reductions[reduce.reduction].state].type);
-}
-
-/// A whole reduction's round gives every process a state. If the elements are fewer bytes, they
-/// move in its place: to one process if the result is small, and otherwise to all.
-std::optional<Expr> lower_moving_elements(Builder& builder, const Expr& expr, const Site& site) {
-  constexpr std::size_t kLargeState = 8 << 10, kLeastGain = 4;
-  const tree::Reduce& reduce = expr.reduce[0];
-  const std::size_t state = state_bytes(builder, reduce);
-  if (state < kLargeState || reduce.form != Form::fold || uses(expr, site.space.indices))
-    return std::nullopt;
-  const bool go_to_one =
-      kLeastGain * size_of(expr.type) <= state && reduce.domain.indices.size() < kernel::kMaxRank;
-  const Expr pays = negation(has_bytes(builder, reduce, 0, (go_to_one ? kLeastGain : 1) * state));
-  if (constant_of(pays) == 0) return std::nullopt;  // Then it can still share its round.
-  return lower_either(builder, expr, site, pays, [&] {
-    if (!go_to_one) return ReduceLowering(builder, expr, site).on_every_worker();
-    const Site one{builder.space_of_one(), uniform_guard(site)};
-    Expr result = ReduceLowering(builder, expr, one).as_one_line();
-    result.operands = {integer(0)};
-    return lower_single_element(builder, std::move(result));
-  });
-}
-
-/// A reduction that keeps order over several dimensions would first deal its elements out in that
-/// order. If rows are long enough, it reduces them where they lie, and only their states move. A
-/// row includes any short dimensions at the end, such as a vector's components.
-std::optional<Expr> lower_moving_rows(Builder& builder, const Expr& expr, const Site& site) {
-  constexpr std::int64_t kStatesPerRow = 8, kShortDimension = 16;
-  const tree::Reduce& reduce = expr.reduce[0];
-  if (builder.program.source.reductions[reduce.reduction].commutative ||
-      reduce.domain.indices.size() == 1)
-    return std::nullopt;
-  const Region region = lower_space(builder, reduce.domain).region;
-  int leading = region.rank() - 1;
-  while (leading > 0 &&
-         builder.known_count(region.axes[leading]).value_or(kShortDimension) < kShortDimension)
-    --leading;
-  const Expr pays =
-      has_bytes(builder, reduce, leading, kStatesPerRow * state_bytes(builder, reduce));
-  if (leading == 0 || constant_of(pays) == 0) return std::nullopt;
-  if (reduce.form == Form::fold && uses(expr, site.space.indices)) {
-    // The rows' states take memory, which must stay a fraction of some array's.
-    std::vector<VariableId> all = site.space.indices;
-    all.insert(all.end(), reduce.domain.indices.begin(), reduce.domain.indices.end());
-    if (site.is_guarded() || !find_anchor(reduce.inputs, all, all.size())) return std::nullopt;
-  }
-  const std::span first_indices(reduce.domain.indices.data(), leading);
-  if (reduce.form == Form::keyed)
-    return can_key_rows(reduce, first_indices)
-               ? std::optional(lower_reduce(builder, by_rows(builder, expr, first_indices), site))
-               : std::nullopt;
-  return lower_either(builder, expr, site, pays, [&] {
-    return lower_reduce(builder, by_rows(builder, expr, first_indices), site);
-  });
-}
 
 }  // namespace
 
@@ -429,16 +327,8 @@ Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site) {
   return lower_dense_reduce(builder, expr, site);
 }
 
-Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site) {
-  if (expr.reduce[0].form <= Form::keyed) {
-    if (auto result = lower_moving_elements(builder, expr, site)) return std::move(*result);
-    if (auto result = lower_moving_rows(builder, expr, site)) return std::move(*result);
-  }
-  // Only a reduction along dimensions can have others inside its loop.
-  if (expr.reduce[0].domain.indices.size() > 1 && !uses(expr, site.space.indices) &&
-      find_inner_reductions(builder, expr, {}))
-    return lower_reduce(builder, by_rows(builder, expr), site);
-  return ReduceLowering(builder, expr, site).run();
+Expr lower_as_one_sweep(Builder& builder, const Expr& expr, const Site& site, WholeRuns how) {
+  return ReduceLowering(builder, expr, site, how).run();
 }
 
 std::optional<Expr> lower_spread_element(Builder& builder, const Expr& expr, const Site& site) {

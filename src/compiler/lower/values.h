@@ -101,10 +101,18 @@ void lower_parallel(Builder& builder, tree::Domain domain, Expr target, Expr val
 /// If the reduction need only visit the nonzeros of some arrays, emits it so.
 std::optional<Expr> lower_reduce_query(Builder& builder, const Expr& expr, const Site& site);
 
-// reductions.cpp
+// reductions.cpp and reduction_traffic.cpp
 
 Expr lower_reduce(Builder& builder, const Expr& expr, const Site& site);
 Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site);
+
+enum class WholeRuns {
+  with_the_elements,
+  as_one_line,      // Along dimensions, keeping the site's one index, so where its result lies.
+  on_every_worker,  // Each by itself, on a copy of all the elements.
+};
+Expr lower_as_one_sweep(Builder& builder, const Expr& expr, const Site& site,
+                        WholeRuns how = WholeRuns::with_the_elements);
 
 /// If this is an element of a whole reduction's large result, leaves that spread over the tiles.
 std::optional<Expr> lower_spread_element(Builder& builder, const Expr& expr, const Site& site);

@@ -53,7 +53,8 @@ class SortedTable : public Table {
     auto* const offsets = arena.make<std::uint16_t>(count_);
     sort_by_bin(offsets);
     const std::size_t earlier = pieces.size();
-    const std::size_t used = number_states(operation.plan->at_owners.has_value(), offsets, arena, pieces);
+    const std::size_t used =
+        number_states(operation.plan->at_owners.has_value(), offsets, arena, pieces);
     char* const states = arena.make<char>(used * operation.state_bytes());
     for (Piece& piece : std::span(pieces).subspan(earlier))
       piece.elements = states + (piece.offsets - offsets) * operation.state_bytes();
@@ -78,8 +79,8 @@ class SortedTable : public Table {
     }
   }
 
-  /// Leaves one of the `offsets` for each state, replaces each place by the number of its state, and
-  /// appends pieces that lack only their states. Returns how many states there are.
+  /// Leaves one of the `offsets` for each state, replaces each place by the number of its state,
+  /// and appends pieces that lack only their states. Returns how many states there are.
   std::size_t number_states(bool are_records, std::uint16_t* offsets, Arena& arena,
                             std::vector<Piece>& pieces) const {
     // 1 + the state of each offset. Numbers rise from bin to bin, so it need never be cleared.
@@ -104,9 +105,9 @@ class SortedTable : public Table {
 
   const Bins* bins_ = nullptr;
   std::size_t count_ = 0;
-  Buffer keys_;                 // As Bins::locate gives them.
+  Buffer keys_;                      // As Bins::locate gives them.
   std::vector<std::uint32_t> ends_;  // How many keys each bin has; once sorted, where they end.
-  std::vector<Buffer> inputs_;  // A column for each.
+  std::vector<Buffer> inputs_;       // A column for each.
 };
 
 }  // namespace

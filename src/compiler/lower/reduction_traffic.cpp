@@ -1,0 +1,126 @@
+// Chooses what a dense reduction sends between processes: its tiles' states, its rows' states or
+// its elements, whichever are the fewest bytes.
+
+#include "compiler/lower/derived_reductions.h"
+#include "compiler/lower/inner_reductions.h"
+#include "compiler/lower/loop_order.h"
+
+namespace tessel::lower {
+namespace {
+
+using Form = tree::Reduce::Form;
+
+/// Whether the reduction's inputs, over its dimensions from `first` on, take at least `bytes`.
+Expr has_bytes(Builder& builder, const tree::Reduce& reduce, int first, double bytes) {
+  const Region region = lower_space(builder, reduce.domain).region;
+  const bool sees_index = builder.program.source.reductions[reduce.reduction].sees_index;
+  std::int64_t each = 0;
+  for (const Expr& input : std::span(reduce.inputs).first(reduce.inputs.size() - sees_index))
+    each += std::max<std::int64_t>(8, size_of(input.type));  // It comes from an array, most likely.
+  std::optional<double> known = each;
+  for (const Axis axis : std::span(region.axes).subspan(first)) {
+    const auto count = builder.known_count(axis);
+    known = known && count ? std::optional(*known * *count) : std::nullopt;
+  }
+  if (known) return boolean(bytes <= *known);
+  return apply(Op::less_equal, Type::boolean(),
+               {as_real(integer(bytes)), times_size(builder, integer(each), region, first)});
+}
+
+/// Emits both ways, for the sizes to choose between. If `expr` uses any of the
+/// site's indices, it must use them all.
+Expr lower_either(Builder& builder, const Expr& expr, const Site& site, const Expr& pays,
+                  const std::function<Expr()>& other_way) {
+  const bool is_whole = !uses(expr, site.space.indices);
+  const Expr result =
+      is_whole ? builder.read(builder.new_variable("", expr.type))
+               : builder.at_index(builder.temporary("a result", expr.type, site.space.region),
+                                  site.space);
+  const auto way = [&](const auto& lower) {
+    return builder.collect([&] {
+      if (is_whole) return builder.assign(VariableId(result.id), lower());
+      builder.emit_sweep(site.space, {Store{result, lower()}});
+    });
+  };
+  const Expr is_spread =
+      apply(Op::less, Type::boolean(), {integer(1), builtin("tile_count", Type::integer(), {})});
+  builder.emit(If{builder.hold(both(is_spread, pays)), way(other_way),
+                  way([&] { return lower_as_one_sweep(builder, expr, site); }),
+                  If::Asks::if_less_moves});
+  return result;
+}
+
+std::size_t state_bytes(const Builder& builder, const tree::Reduce& reduce) {
+  const tree::Program& source = builder.program.source;
+  return size_of(source.variables[source.reductions[reduce.reduction].state].type);
+}
+
+/// A whole reduction's round gives every process a state. If the elements are fewer bytes, they
+/// move in its place: to one process if the result is small, and otherwise to all.
+std::optional<Expr> lower_moving_elements(Builder& builder, const Expr& expr, const Site& site) {
+  constexpr std::size_t kLargeState = 8 << 10, kLeastGain = 4;
+  const tree::Reduce& reduce = expr.reduce[0];
+  const std::size_t state = state_bytes(builder, reduce);
+  if (state < kLargeState || reduce.form != Form::fold || uses(expr, site.space.indices))
+    return std::nullopt;
+  const bool go_to_one =
+      kLeastGain * size_of(expr.type) <= state && reduce.domain.indices.size() < kernel::kMaxRank;
+  const Expr pays = negation(has_bytes(builder, reduce, 0, (go_to_one ? kLeastGain : 1) * state));
+  if (constant_of(pays) == 0) return std::nullopt;  // Then it can still share its round.
+  return lower_either(builder, expr, site, pays, [&] {
+    if (!go_to_one) return lower_as_one_sweep(builder, expr, site, WholeRuns::on_every_worker);
+    const Site one{builder.space_of_one(), uniform_guard(site)};
+    Expr result = lower_as_one_sweep(builder, expr, one, WholeRuns::as_one_line);
+    result.operands = {integer(0)};
+    return lower_single_element(builder, std::move(result));
+  });
+}
+
+/// A reduction that keeps order over several dimensions would first deal its elements out in that
+/// order. If rows are long enough, it reduces them where they lie, and only their states move. A
+/// row includes any short dimensions at the end, such as a vector's components.
+std::optional<Expr> lower_moving_rows(Builder& builder, const Expr& expr, const Site& site) {
+  constexpr std::int64_t kStatesPerRow = 8, kShortDimension = 16;
+  const tree::Reduce& reduce = expr.reduce[0];
+  if (builder.program.source.reductions[reduce.reduction].commutative ||
+      reduce.domain.indices.size() == 1)
+    return std::nullopt;
+  const Region region = lower_space(builder, reduce.domain).region;
+  int leading = region.rank() - 1;
+  while (leading > 0 &&
+         builder.known_count(region.axes[leading]).value_or(kShortDimension) < kShortDimension)
+    --leading;
+  const Expr pays =
+      has_bytes(builder, reduce, leading, kStatesPerRow * state_bytes(builder, reduce));
+  if (leading == 0 || constant_of(pays) == 0) return std::nullopt;
+  if (reduce.form == Form::fold && uses(expr, site.space.indices)) {
+    // The rows' states take memory, which must stay a fraction of some array's.
+    std::vector<VariableId> all = site.space.indices;
+    all.insert(all.end(), reduce.domain.indices.begin(), reduce.domain.indices.end());
+    if (site.is_guarded() || !find_anchor(reduce.inputs, all, all.size())) return std::nullopt;
+  }
+  const std::span first_indices(reduce.domain.indices.data(), leading);
+  if (reduce.form == Form::keyed)
+    return can_key_rows(reduce, first_indices)
+               ? std::optional(lower_reduce(builder, by_rows(builder, expr, first_indices), site))
+               : std::nullopt;
+  return lower_either(builder, expr, site, pays, [&] {
+    return lower_reduce(builder, by_rows(builder, expr, first_indices), site);
+  });
+}
+
+}  // namespace
+
+Expr lower_dense_reduce(Builder& builder, const Expr& expr, const Site& site) {
+  // Only a reduction along dimensions can have others inside its loop.
+  const std::span<const VariableId> own = expr.reduce[0].domain.indices;
+  if (own.size() > 1 && !uses(expr, site.space.indices) && find_inner_reductions(builder, expr, {}))
+    return lower_reduce(builder, by_rows(builder, expr, own.first(own.size() - 1)), site);
+  if (expr.reduce[0].form <= Form::keyed) {
+    if (auto result = lower_moving_elements(builder, expr, site)) return std::move(*result);
+    if (auto result = lower_moving_rows(builder, expr, site)) return std::move(*result);
+  }
+  return lower_as_one_sweep(builder, expr, site);
+}
+
+}  // namespace tessel::lower
