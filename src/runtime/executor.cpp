@@ -61,8 +61,10 @@ std::string Executor::describe_common_state() const {
                     {instance->serial, instance->dense.has_value(), instance->is_sparse(),
                      instance->version() == 0, instance->is_as_read(),
                      instance->dense && instance->dense->ghosts_are_fresh()});
-  return fmt::format("step {}, scalars {:x}, arrays {:x}", current_.value,
-                     hash_bytes(worker_.frame.bytes()),
+  Bytes scalars(worker_.frame.bytes().begin(), worker_.frame.bytes().end());
+  for (const auto& [slot, type] : worker_.plan.composites)
+    clear_padding(type, &scalars[slot.value]);
+  return fmt::format("step {}, scalars {:x}, arrays {:x}", current_.value, hash_bytes(scalars),
                      hash_bytes(std::as_bytes(std::span(arrays))));
 }
 

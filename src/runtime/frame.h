@@ -11,7 +11,7 @@
 
 namespace tessel::runtime {
 
-/// All of a program's scalars. It holds the same bytes on every worker.
+/// All of a program's scalars. It holds the same values on every worker.
 class Frame {
  public:
   /// Throws a UserError for a parameter that is unknown, missing or malformed.

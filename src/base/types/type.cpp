@@ -62,6 +62,17 @@ std::size_t offset_of(const Type& tuple, std::size_t field) {
   return round_up(end_of_fields(tuple, field), align_of(tuple.fields[field]));
 }
 
+void clear_padding(const Type& type, std::byte* value) {
+  if (type.kind == Kind::small && type.fields[0].is_composite())
+    for (std::int64_t i = 0; i < type.length; ++i)
+      clear_padding(type.fields[0], value + i * size_of(type.fields[0]));
+  for (std::size_t i = 0; type.kind == Kind::tuple && i < type.fields.size(); ++i) {
+    const std::size_t next = i + 1 < type.fields.size() ? offset_of(type, i + 1) : size_of(type);
+    clear_padding(type.fields[i], value + offset_of(type, i));
+    std::fill(value + end_of_fields(type, i + 1), value + next, std::byte{});
+  }
+}
+
 const Type& unfold(const Type& type, std::vector<std::int64_t>& shape) {
   if (type.kind != Kind::small) return type;
   shape.push_back(type.length);

@@ -55,6 +55,9 @@ std::size_t size_of(const Type& type);
 std::size_t align_of(const Type& type);
 std::size_t offset_of(const Type& tuple, std::size_t field);
 
+/// Zeroes the bytes of a value that belong to no field.
+void clear_padding(const Type& type, std::byte* value);
+
 /// Takes small arrays as dimensions: appends their lengths to `shape`, and gives what they hold.
 const Type& unfold(const Type& type, std::vector<std::int64_t>& shape);
 

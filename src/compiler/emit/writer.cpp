@@ -15,6 +15,7 @@ Writer::Writer(const Program& program) : program(program), effects(program) {
     for (VariableId variable : program.procedures[id].variables) {
       end = (end + 7) / 8 * 8;
       slots_.emplace(variable, plan::Slot(end));
+      if (type_of(variable).is_composite()) plan.composites.emplace_back(end, type_of(variable));
       end += size_of(type_of(variable));
       if (end > UINT32_MAX)
         throw UserError(

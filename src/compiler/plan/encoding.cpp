@@ -96,8 +96,8 @@ TESSEL_MEMBERS(Write, array, file)
 TESSEL_MEMBERS(Step, action, spans)
 TESSEL_MEMBERS(Parameter, name, type, required, slot, is_set, span)
 TESSEL_MEMBERS(Extern, library, symbol, span)
-TESSEL_MEMBERS(Plan, sources, frame_bytes, kernel_count, subnormals, parameters, externs, checks,
-               arrays, reductions, products, steps)
+TESSEL_MEMBERS(Plan, sources, frame_bytes, composites, kernel_count, subnormals, parameters,
+               externs, checks, arrays, reductions, products, steps)
 
 std::string encode(const Plan& plan) { return encoding::encode(plan); }
 

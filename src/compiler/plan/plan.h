@@ -305,6 +305,8 @@ struct Extern {
 struct Plan {
   Sources sources;
   std::uint64_t frame_bytes = 0;  // The frame starts as zeros, aligned to 64 bytes.
+  /// Its tuples and small arrays. The padding between their fields may hold anything.
+  std::vector<std::pair<Slot, Type>> composites;
   std::uint32_t kernel_count = 0;
   Subnormals subnormals = Subnormals::kept;
   std::vector<Parameter> parameters;
