@@ -4,7 +4,8 @@
 
 # An RPATH, unlike a RUNPATH, also holds for the libraries' own dependencies. In a bundle the program
 # lies among them.
-set_target_properties(tessel PROPERTIES INSTALL_RPATH "$ORIGIN")
+# Unless the built program has it too, CMake pads it with empty entries, which mean the working directory.
+set_target_properties(tessel PROPERTIES INSTALL_RPATH "$ORIGIN" BUILD_WITH_INSTALL_RPATH ON)
 target_link_options(tessel PRIVATE LINKER:--disable-new-dtags)
 install(TARGETS tessel DESTINATION bin)
 install(DIRECTORY docs editors examples python stdlib DESTINATION share/tessel OPTIONAL

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "comm/collectives/setup.h"
+#include "data/sparse/radix_sort.h"
 #include "data/sparse/ship.h"
 
 namespace tessel::sparse {
@@ -84,21 +85,27 @@ EntryList split_by_key(Team& team, EntryList list, std::int64_t count) {
 
 /// Sorts the runs by row, and then each row by itself. Both keep the order of equal keys.
 EntryList sort_and_merge(const EntryList& list, const Merge& merge) {
-  std::vector<Run> runs(list.runs().begin(), list.runs().end());
-  std::ranges::stable_sort(runs, {}, &Run::row);
+  LargeVector<std::int64_t> rows(list.runs().size()), runs(rows.size()), columns, places;
+  std::ranges::transform(list.runs(), rows.begin(), &Run::row);
+  std::iota(runs.begin(), runs.end(), 0);
+  radix_sort(rows, runs.data(), sizeof runs[0]);
   EntryList sorted(list.element_bytes());
-  sorted.reserve(list.size());
-  std::vector<std::pair<std::int64_t, std::size_t>> in_row;
-  for (auto run = runs.begin(); run != runs.end();) {
-    const std::int64_t row = run->row;
-    for (in_row.clear(); run != runs.end() && run->row == row; ++run)
-      for (std::size_t i = run->begin; i < run->end; ++i) in_row.emplace_back(list.columns()[i], i);
-    if (!std::ranges::is_sorted(in_row)) std::ranges::sort(in_row);
-    for (const auto& [column, i] : in_row) {
-      if (!sorted.empty() && sorted.back() == Key{row, column})
-        merge(sorted.value(sorted.size() - 1), list.value(i));
+  sorted.reserve(list.size(), rows.size());
+  for (std::size_t r = 0; r < rows.size();) {
+    const std::int64_t row = rows[r];
+    columns.clear();
+    places.clear();
+    for (; r < rows.size() && rows[r] == row; ++r)
+      for (std::size_t i = list.runs()[runs[r]].begin; i < list.runs()[runs[r]].end; ++i) {
+        columns.push_back(list.columns()[i]);
+        places.push_back(i);
+      }
+    radix_sort(columns, places.data(), sizeof places[0]);
+    for (std::size_t i = 0; i < columns.size(); ++i) {
+      if (i > 0 && columns[i] == columns[i - 1])
+        merge(sorted.value(sorted.size() - 1), list.value(places[i]));
       else
-        sorted.append({row, column}, list.value(i));
+        sorted.append({row, columns[i]}, list.value(places[i]));
     }
   }
   return sorted;

@@ -1,13 +1,12 @@
 #include "data/sparse/updates.h"
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
-#include <numeric>
 
 #include "base/copying.h"
 #include "comm/transport/message_reader.h"
 #include "data/sparse/queries/look_up.h"
+#include "data/sparse/radix_sort.h"
 
 namespace tessel::sparse {
 namespace {
@@ -85,39 +84,6 @@ UpdateList joined(std::vector<UpdateList> tiles, Collisions collisions, std::siz
   return all;
 }
 
-/// A stable sort by position: one pass deals the stores into ranges, each small enough to sort in
-/// cache.
-void sort_by_position(UpdateList& list, auto bytes) {
-  constexpr std::size_t kMostRanges = 1 << 16, kMeanSize = 16;
-  if (std::ranges::is_sorted(list.positions)) return;
-  const std::size_t count = list.positions.size();
-  const auto [low, high] = std::ranges::minmax(list.positions);
-  const int shift =
-      std::bit_width(std::uint64_t(high - low) / std::min(kMostRanges, count / kMeanSize + 1));
-  std::vector<std::size_t> ends(((high - low) >> shift) + 1);
-  for (const std::int64_t position : list.positions) ++ends[(position - low) >> shift];
-  std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), std::size_t{0});
-  UpdateList dealt{LargeVector<std::int64_t>(count), Values(count * bytes)};
-  for (std::size_t i = 0; i < count; ++i) {
-    const std::size_t place = ends[(list.positions[i] - low) >> shift]++;
-    dealt.positions[place] = list.positions[i];
-    std::memcpy(&dealt.values[place * bytes], &list.values[i * bytes], bytes);
-  }
-  std::vector<std::pair<std::int64_t, std::size_t>> order;
-  for (std::size_t begin = 0; const std::size_t end : ends) {
-    order.resize(end - begin);
-    // Nearly falling is as common as nearly rising: a ray may run either way.
-    const bool falls = end > begin && dealt.positions[end - 1] < dealt.positions[begin];
-    for (std::size_t i = begin; i < end; ++i)
-      order[falls ? end - 1 - i : i - begin] = {dealt.positions[i], i};
-    if (!std::ranges::is_sorted(order)) std::ranges::sort(order);
-    for (const auto& [position, from] : order) {
-      list.positions[begin] = position;
-      std::memcpy(&list.values[begin++ * bytes], &dealt.values[from * bytes], bytes);
-    }
-  }
-}
-
 /// The list becomes the entries, in its own memory. Equal positions are merged if there is a
 /// `merge`.
 EntryList as_entries(UpdateList list, std::int64_t columns, auto bytes, const Merge* merge) {
@@ -171,8 +137,8 @@ Sorted apply_alike(collectives::Team& team, Sorted old, Updates updates, Zeros z
   }
   const Merge merge = adds ? adding(record) : keeping_last(turn_bytes, bytes);
   // A worker's own sums must wait for the others', or their order would depend on the workers.
+  radix_sort(list.positions, list.values.data(), size_of(record));
   EntryList entries = with_size(size_of(record), [&](auto size) {
-    sort_by_position(list, size);
     return as_entries(std::move(list), columns, size, adds && !is_alone ? nullptr : &merge);
   });
   const bool is_plain = record == element;
