@@ -191,10 +191,8 @@ void restore_entries(Worker& worker, Instance& instance, std::span<const job::Sa
   for (TileId tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile) {
     const job::SavedImage& image = *std::ranges::find(images, int(tile), &job::SavedImage::tile);
     const std::span<const std::byte> bytes = find_piece(image, first_key_of(instance));
-    const auto list = sparse::EntryList::from_image(bytes, entries.element_bytes());
-    entries.append(list);
-    if (bytes.size() > list.image_bytes())
-      waiting.add_tile_from(bytes.subspan(list.image_bytes()), entries.element_bytes());
+    const std::span<const std::byte> rest = bytes.subspan(entries.append_image(bytes));
+    if (!rest.empty()) waiting.add_tile_from(rest, entries.element_bytes());
   }
   worker.instances.make_sparse(
       instance,

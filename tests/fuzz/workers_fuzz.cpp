@@ -7,7 +7,7 @@
 #include "base/errors.h"
 #include "comm/collectives/framing.h"
 #include "comm/scatter/piece.h"
-#include "data/sparse/shipment.h"
+#include "data/sparse/entries.h"
 
 namespace {
 
@@ -19,11 +19,10 @@ void touch(const void* part, std::size_t bytes) {
   for (std::size_t i = 0; i < bytes; ++i) static_cast<void>(char(first[i]));
 }
 
-void touch(const sparse::EntryList& list) {
-  list.for_each([&](sparse::Key, const std::byte* value) { touch(value, list.element_bytes()); });
-  list.for_each_run(0, list.size(), [&](const sparse::EntryList::Run& run) {
-    touch(list.columns(run).data(), list.columns(run).size_bytes());
-  });
+void entries(const Bytes& image, std::size_t element_bytes) {
+  sparse::EntryList list(element_bytes);
+  list.append_image(image);
+  list.for_each([&](sparse::Key, const std::byte* value) { touch(value, element_bytes); });
 }
 
 void routed_parcels(const Bytes& message, int ranks) {
@@ -45,36 +44,17 @@ void pieces(const Bytes& message, std::size_t bytes) {
   if (total != message.size()) std::abort();
 }
 
-/// A notice may claim any amount of memory, so those here are small. Parcels are words that are
-/// mostly small too, or few would get past their headers.
-void shipment(FuzzedDataProvider& input, std::size_t element_bytes) {
-  const auto small = [&] { return std::size_t(input.ConsumeIntegral<std::uint8_t>()); };
-  std::vector<collectives::Parcel> notices;
-  for (std::size_t left = small() % 4; left > 0; --left)
-    notices.push_back(collectives::Parcel::of(
-        small() % 2, std::vector<sparse::shipment::Header>{{small(), small(), small()}}));
-  sparse::shipment::Receiver receiver({1, 2}, element_bytes, 2, notices);
-  while (input.remaining_bytes() > 0) {
-    std::vector<std::size_t> words(small() % 32);
-    for (std::size_t& word : words)
-      if ((word = small()) == 255) word = input.ConsumeIntegral<std::size_t>();
-    receiver.store({int(small() % 2), std::as_bytes(std::span(words))});
-  }
-  for (const sparse::EntryList& list : std::move(receiver).lists()) touch(list);
-}
-
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   FuzzedDataProvider input(data, size);
-  const int kind = input.ConsumeIntegralInRange(0, 4), number = input.ConsumeIntegralInRange(0, 24);
+  const int kind = input.ConsumeIntegralInRange(0, 3), number = input.ConsumeIntegralInRange(0, 24);
   const auto message = [&] { return input.ConsumeRemainingBytes<std::byte>(); };
   try {
     if (kind == 0) routed_parcels(message(), number);
     if (kind == 1) collectives::read_gathered(message(), number);
     if (kind == 2) pieces(message(), number);
-    if (kind == 3) touch(sparse::EntryList::from_image(message(), number));
-    if (kind == 4) shipment(input, number);
+    if (kind == 3) entries(message(), number);
   } catch (const WorldError&) {
   }
   return 0;

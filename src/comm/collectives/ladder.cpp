@@ -99,7 +99,7 @@ class Ladder::Scatter {
       if (rank == ladder_.endpoint_.rank()) return;
       Buffer message = ladder_.endpoint_.allocate(rank, trade.bytes);
       for_each_result(trade, [&](std::span<std::byte> result, std::size_t offset) {
-        std::ranges::copy(result, message.data() + offset);
+        std::copy(result.begin(), result.end(), message.data() + offset);
       });
       ladder_.endpoint_.send(rank, ladder_.tag_, std::move(message));
     });

@@ -68,7 +68,7 @@ Bytes broadcast(Team& team, Rank root, std::span<const std::byte> bytes) {
 void broadcast_in_place(Team& team, Rank root, std::span<std::byte> bytes) {
   const Bytes sent = broadcast(team, root, bytes);
   transport::expect_framed(sent.size() == bytes.size(), "a broadcast");
-  std::ranges::copy(sent, bytes.begin());
+  std::copy(sent.begin(), sent.end(), bytes.begin());
 }
 
 std::int64_t sum_of_all(Team& team, std::int64_t value) {

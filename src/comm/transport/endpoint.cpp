@@ -179,7 +179,8 @@ void Endpoint::send(Rank to, Tag tag, Buffer message) {
 
 void Endpoint::send(Rank to, Tag tag, std::span<const std::byte> bytes) {
   Buffer message = allocate(to, bytes.size());
-  std::ranges::copy(bytes, message.data());
+  // GCC 12 would make std::ranges::copy a loop over single bytes.
+  std::copy(bytes.begin(), bytes.end(), message.data());
   send(to, tag, std::move(message));
 }
 

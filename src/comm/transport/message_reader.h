@@ -53,11 +53,12 @@ class MessageReader {
     expect(reinterpret_cast<std::uintptr_t>(rest_.data()) % alignof(Value) == 0);
     return {reinterpret_cast<const Value*>(take_bytes(count, sizeof(Value)).data()), count};
   }
-  /// Replaces a vector's elements by the next bytes, which need not be aligned.
-  void copy_to(auto& vector, std::size_t count, std::size_t bytes_each) {
+  /// Extends a vector by the next bytes, which need not be aligned.
+  void append_to(auto& vector, std::size_t count, std::size_t bytes_each) {
     const std::span<const std::byte> bytes = take_bytes(count, bytes_each);
-    vector.resize(bytes.size() / sizeof vector[0]);
-    if (!bytes.empty()) std::memcpy(vector.data(), bytes.data(), bytes.size());
+    const std::size_t before = vector.size();
+    vector.resize(before + bytes.size() / sizeof vector[0]);
+    if (!bytes.empty()) std::memcpy(&vector[before], bytes.data(), bytes.size());
   }
 
  private:

@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "data/dense/transfer.h"
-#include "data/sparse/ship.h"
+#include "data/sparse/redistribute.h"
 
 namespace tessel::sparse {
 namespace {
@@ -79,7 +79,7 @@ void store_entries(collectives::Team& team, const Sorted& matrix, dense::Array& 
       }
   }
 
-  lists = ship(team, dense.element_bytes(), std::move(lists), std::move(owners));
+  lists = redistribute(team, dense.element_bytes(), std::move(lists), std::move(owners));
   for (std::size_t i = 0; const dense::Tile& tile : dense.tiles())
     lists[i++].for_each([&](Key key, const std::byte* value) {
       std::memcpy(tile.patch.at(within(coordinates.position_of(key))), value,

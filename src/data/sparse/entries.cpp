@@ -57,16 +57,7 @@ EntryList::EntryList(std::size_t element_bytes, LargeVector<Run> runs,
     : element_bytes_(element_bytes),
       runs_(std::move(runs)),
       columns_(std::move(columns)),
-      values_(std::move(values)) {
-  std::size_t kept = 0;
-  for (const Run run : runs_) {
-    if (kept > 0 && runs_[kept - 1].row == run.row)
-      runs_[kept - 1].end = run.end;
-    else
-      runs_[kept++] = run;
-  }
-  runs_.resize(kept);
-}
+      values_(std::move(values)) {}
 
 void EntryList::reserve(std::size_t entries, std::size_t runs) {
   runs_.reserve(runs);
@@ -82,7 +73,7 @@ void EntryList::append(std::int64_t row, std::span<const std::int64_t> columns,
   const std::size_t first = size();
   columns_.resize(first + columns.size());
   values_.resize(size() * element_bytes_);
-  std::ranges::copy(columns, &columns_[first]);
+  std::copy(columns.begin(), columns.end(), &columns_[first]);
   std::copy_n(static_cast<const std::byte*>(values), columns.size() * element_bytes_, value(first));
 }
 
@@ -90,30 +81,11 @@ void EntryList::append(const EntryList& from) {
   for (const Run& run : from.runs()) append(from, run);
 }
 
-void EntryList::surround(std::size_t begin, std::size_t end, const EntryList& others,
-                         std::size_t earlier) {
-  LargeVector<Run> runs;
-  runs.reserve(runs_.size() + others.runs_.size() + 1);
-  const auto add = [&](const Run& run) {
-    const std::size_t at = runs.empty() ? 0 : runs.back().end;
-    runs.push_back({run.row, at, at + run.size()});
-  };
-  others.for_each_run(0, earlier, add);
-  for_each_run(begin, end, add);
-  others.for_each_run(earlier, others.size(), add);
-
-  const auto splice = [&](auto& own, const auto& theirs, std::size_t width) {
-    const std::size_t kept = (end - begin) * width, before = earlier * width;
-    own.resize(std::max(own.size(), kept + theirs.size()));
-    if (begin != earlier && kept > 0)
-      std::memmove(&own[before], &own[begin * width], kept * sizeof own[0]);
-    own.resize(kept + theirs.size());
-    std::copy(theirs.begin(), theirs.begin() + before, own.begin());
-    std::copy(theirs.begin() + before, theirs.end(), own.begin() + before + kept);
-  };
-  splice(columns_, others.columns_, 1);
-  splice(values_, others.values_, element_bytes_);
-  *this = EntryList(element_bytes_, std::move(runs), std::move(columns_), std::move(values_));
+void EntryList::clear(std::size_t element_bytes) {
+  element_bytes_ = element_bytes;
+  runs_.clear();
+  columns_.clear();
+  values_.clear();
 }
 
 void EntryList::drop_zeros(const Type& element, Zeros zeros) {
@@ -158,14 +130,19 @@ bool EntryList::is_sorted() const {
 }
 
 std::size_t EntryList::image_bytes() const {
-  return sizeof(std::size_t) + runs_.size() * sizeof(Run) + size() * sizeof(std::int64_t) +
+  return sizeof(std::size_t) + runs_.size() * sizeof(RunEnd) + size() * sizeof(std::int64_t) +
          values_.size();
 }
 
 void EntryList::write_image(const ByteSink& sink) const {
   const std::size_t run_count = runs_.size();
   sink(std::as_bytes(std::span(&run_count, 1)));
-  sink(std::as_bytes(runs()));
+  RunEnd batch[1024];
+  for (std::size_t done = 0; done < run_count; done += std::size(batch)) {
+    const auto some = runs().subspan(done, std::min(std::size(batch), run_count - done));
+    std::ranges::transform(some, batch, [](const Run& run) { return RunEnd{run.row, run.end}; });
+    sink(std::as_bytes(std::span(batch, some.size())));
+  }
   sink(std::as_bytes(columns()));
   sink(values_);
 }
@@ -177,17 +154,32 @@ Bytes EntryList::image() const {
   return image;
 }
 
-EntryList EntryList::from_image(std::span<const std::byte> image, std::size_t element_bytes) {
+std::size_t EntryList::append_image(std::span<const std::byte> image) {
   transport::MessageReader reader(image, "a list of entries");
-  EntryList list(element_bytes);
-  reader.copy_to(list.runs_, reader.take<std::size_t>(), sizeof(Run));
-  std::size_t entries = 0;
-  for (const Run& run : list.runs_) {
-    reader.expect(run.begin <= run.end && entries <= run.end);
-    entries = run.end;
+  const std::size_t before = size();
+  std::size_t count = 0;
+  for (auto left = reader.take<std::size_t>(); left > 0; --left) {
+    const auto [row, end] = reader.take<RunEnd>();
+    reader.expect(count < end && end <= image.size());
+    if (runs_.empty() || runs_.back().row != row) runs_.push_back({row, before + count});
+    runs_.back().end = before + (count = end);
   }
-  reader.copy_to(list.columns_, entries, sizeof(std::int64_t));
-  reader.copy_to(list.values_, entries, element_bytes);
+  reader.append_to(columns_, count, sizeof(std::int64_t));
+  reader.append_to(values_, count, element_bytes_);
+  return image.size() - reader.bytes_left();
+}
+
+EntryList EntryList::from_images(std::span<const std::span<const std::byte>> images,
+                                 std::size_t element_bytes) {
+  std::size_t runs = 0, bytes = 0;
+  for (const std::span<const std::byte> image : images) {
+    transport::MessageReader reader(image, "a list of entries");
+    runs += reader.take_bytes(reader.take<std::size_t>(), sizeof(RunEnd)).size() / sizeof(RunEnd);
+    bytes += reader.bytes_left();
+  }
+  EntryList list(element_bytes);
+  list.reserve(bytes / (sizeof(std::int64_t) + element_bytes), runs);
+  for (const std::span<const std::byte> image : images) list.append_image(image);
   return list;
 }
 

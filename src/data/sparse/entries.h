@@ -92,7 +92,7 @@ class EntryList {
   };
 
   explicit EntryList(std::size_t element_bytes = 0) : element_bytes_(element_bytes) {}
-  /// `runs` cover the entries in order.
+  /// `runs` cover the entries in order, and no two neighbours have one row.
   EntryList(std::size_t element_bytes, LargeVector<Run> runs, LargeVector<std::int64_t> columns,
             LargeVector<std::byte> values);
 
@@ -124,14 +124,8 @@ class EntryList {
   }
   void append(const EntryList& from);
   void drop_zeros(const Type& element, Zeros zeros);
-  /// Keeps only the entries begin <= i < end, and puts those of `others` around them, the first
-  /// `earlier` in front. It stays in its own memory, if there is room.
-  void surround(std::size_t begin, std::size_t end, const EntryList& others, std::size_t earlier);
-  /// Those begin <= i < end, as pieces of runs.
-  void for_each_run(std::size_t begin, std::size_t end, auto visit) const {
-    for (auto run = std::ranges::upper_bound(runs_, begin, {}, &Run::end); begin < end; ++run)
-      visit(Run{run->row, std::exchange(begin, run->end), std::min(run->end, end)});
-  }
+  /// Keeps its memory, for values of this size.
+  void clear(std::size_t element_bytes);
 
   /// Leaves only the keys.
   LargeVector<std::byte> take_values() { return std::move(values_); }
@@ -166,9 +160,18 @@ class EntryList {
   std::size_t image_bytes() const;
   void write_image(const ByteSink& sink) const;
   Bytes image() const;
-  static EntryList from_image(std::span<const std::byte> image, std::size_t element_bytes);
+  /// Returns how many bytes it took, from the start of `image`.
+  std::size_t append_image(std::span<const std::byte> image);
+  /// All of them in turn, in just the memory that they need.
+  static EntryList from_images(std::span<const std::span<const std::byte>> images, std::size_t element_bytes);
 
  private:
+  /// A run in an image.
+  struct RunEnd {
+    std::int64_t row;
+    std::size_t end;
+  };
+
   std::size_t element_bytes_;
   LargeVector<Run> runs_;
   LargeVector<std::int64_t> columns_;

@@ -6,7 +6,7 @@
 
 #include "comm/collectives/setup.h"
 #include "data/sparse/radix_sort.h"
-#include "data/sparse/ship.h"
+#include "data/sparse/redistribute.h"
 
 namespace tessel::sparse {
 namespace {
@@ -80,7 +80,7 @@ EntryList split_by_key(Team& team, EntryList list, std::int64_t count) {
     bins.push_back(team.ownership().tiles_of(int(rank)).begin);
   });
   const std::size_t element_bytes = list.element_bytes();
-  return std::move(ship(team, element_bytes, only(std::move(list)), std::move(bins)).front());
+  return std::move(redistribute(team, element_bytes, only(std::move(list)), std::move(bins)).front());
 }
 
 /// Sorts the runs by row, and then each row by itself. Both keep the order of equal keys.
@@ -134,7 +134,7 @@ void deal(Team& team, EntryList list, Sorted& sorted) {
   for_each_piece(
       list, earlier, sorted.count, sorted.longest_whole_row(team.tiles()), team.tiles(),
       [&](const Run& piece, TileId tile) { std::fill_n(&bins[piece.begin], piece.size(), tile); });
-  sorted.tiles = ship(team, element_bytes, only(std::move(list)), std::move(bins));
+  sorted.tiles = redistribute(team, element_bytes, only(std::move(list)), std::move(bins));
 
   const std::int64_t held = sorted.held();
   sorted.before = collectives::exclusive_sums(team, {&held, 1}).front();

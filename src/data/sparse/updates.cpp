@@ -265,11 +265,12 @@ void Updates::add_tile_from(std::span<const std::byte> image, std::size_t elemen
   transport::MessageReader reader(image, "a list of stores");
   collisions = reader.take<Collisions>();
   turns = reader.take<Turn>();
-  reader.copy_to(switches, reader.take<std::size_t>(), sizeof(Turn));
+  switches.clear();  // Every tile has the same.
+  reader.append_to(switches, reader.take<std::size_t>(), sizeof(Turn));
   auto& [positions, values, runs] = tiles.emplace_back();
-  reader.copy_to(runs, reader.take<std::size_t>(), sizeof(UpdateList::Run));
-  reader.copy_to(positions, runs.empty() ? 0 : runs.back().end, sizeof(std::int64_t));
-  reader.copy_to(values, positions.size(), element_bytes);
+  reader.append_to(runs, reader.take<std::size_t>(), sizeof(UpdateList::Run));
+  reader.append_to(positions, runs.empty() ? 0 : runs.back().end, sizeof(std::int64_t));
+  reader.append_to(values, positions.size(), element_bytes);
 }
 
 /// An element ends as its last store, plus whatever is added after that.

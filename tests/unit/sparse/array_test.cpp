@@ -55,7 +55,7 @@ TEST(SparseArray, IsTheSameAfterBeingAnOperatorADenseArrayOrAnImage) {
       array.as_operator(team, registry);
       Sorted sorted = array.sorted(team);
       for (EntryList& list : sorted.tiles) {
-        list = EntryList::from_image(list.image(), sizeof(double));
+        list.append_image(std::exchange(list, EntryList(sizeof(double))).image());
       }
       EXPECT_TRUE(all_of(team, sorted) == expected);
 

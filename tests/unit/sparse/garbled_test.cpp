@@ -7,13 +7,12 @@
 #include "comm/collectives/framing.h"
 #include "comm/collectives/setup.h"
 #include "comm/scatter/piece.h"
-#include "data/sparse/shipment.h"
+#include "data/sparse/entries.h"
 #include "support/workers.h"
 
 namespace tessel::sparse {
 namespace {
 
-using collectives::Parcel;
 using Message = std::span<const std::byte>;
 using Words = std::vector<std::uint64_t>;
 
@@ -33,19 +32,7 @@ TEST(Garbled, CutMessagesAreRefused) {
     std::vector<scatter::Piece> pieces;
     scatter::PieceFormat{{1, 1}, {8}}.read(message, pieces);
   });
-  expect_only_whole({1, 5, 0, 1, 7, 42}, [](Message image) { EntryList::from_image(image, 8); });
-}
-
-TEST(Garbled, ShippedEntriesMustBeThoseAnnounced) {
-  const auto receive = [](const Words& notice, Message parcel) {
-    shipment::Receiver receiver({0, 1}, 8, 1, {Parcel::of(1, notice)});
-    receiver.store({1, parcel});
-    std::move(receiver).lists();
-  };
-  const Words parcel{0, 1, 2, /*run*/ 5, 2, /*columns*/ 7, 8, /*values*/ 42, 43};
-  expect_only_whole(parcel, [&](Message message) { receive({0, 1, 2}, message); });
-  for (const Words& notice : {Words{0, 1, 1}, {0, 1, 3}, {0, 0, 2}, {0, 2, 2}, {1, 1, 2}})
-    EXPECT_THROW(receive(notice, std::as_bytes(std::span(parcel))), WorldError);
+  expect_only_whole({1, 5, 1, 7, 42}, [](Message image) { EntryList(8).append_image(image); });
 }
 
 TEST(Garbled, MessagesOfAnotherLengthThanAgreedAreRefused) {

@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "comm/collectives/setup.h"
-#include "data/sparse/ship.h"
+#include "data/sparse/redistribute.h"
 
 namespace tessel::sparse {
 namespace {
@@ -75,7 +75,7 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
   policy_ = placement.policy;
   estimates_ = placement.estimates;
   std::vector<EntryList> bins =
-      ship(team, element_bytes_, std::move(matrix.tiles), std::move(placement.bins), kBinsPerTile);
+      redistribute(team, element_bytes_, std::move(matrix.tiles), std::move(placement.bins), kBinsPerTile);
 
   std::vector<scatter::Leaves> rows, columns;
   for (int i = 0; i < team.own_tiles().size(); ++i) {

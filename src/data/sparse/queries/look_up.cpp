@@ -126,9 +126,8 @@ std::span<const std::int64_t> between(std::span<const std::int64_t> rows, Key fr
   return {std::ranges::lower_bound(rows, front.row), std::ranges::upper_bound(rows, back.row)};
 }
 
-/// This worker's entries in some rows, which rise.
-EntryList entries_in(const Sorted& source, std::span<const std::int64_t> rows) {
-  EntryList found(size_of(source.element));
+/// Appends this worker's entries in some rows, which rise.
+void append_rows(const Sorted& source, std::span<const std::int64_t> rows, EntryList& found) {
   for (const EntryList& list : source.tiles) {
     if (list.empty()) continue;
     auto run = list.runs().begin();
@@ -138,7 +137,6 @@ EntryList entries_in(const Sorted& source, std::span<const std::int64_t> rows) {
       if (run->row == row) found.append(list, *run);
     }
   }
-  return found;
 }
 
 }  // namespace
@@ -189,18 +187,18 @@ EntryList fetch_rows(Team& team, const Sorted& source, std::span<const std::int6
   }
   scatter::fetch_once(team, requests, [&](std::span<Parcel> received) {
     for (Parcel& request : received) {
-      if (request.rank != team.rank())
-        request.bytes = entries_in(source, request.as<std::int64_t>()).image();
+      if (request.rank == team.rank()) continue;
+      EntryList found(size_of(source.element));
+      append_rows(source, request.as<std::int64_t>(), found);
+      request.bytes = found.image();
     }
   });
   EntryList all(size_of(source.element));
   for (const auto& [rank, answer] : requests) {
-    EntryList found = rank == team.rank() ? entries_in(source, rows)
-                                          : EntryList::from_image(answer, all.element_bytes());
-    if (all.empty())
-      all = std::move(found);
+    if (rank == team.rank())
+      append_rows(source, rows, all);
     else
-      all.append(found);
+      all.append_image(answer);
   }
   return all;
 }
