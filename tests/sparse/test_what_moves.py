@@ -108,3 +108,19 @@ def test_a_reduction_sends_its_elements_or_its_states_whichever_are_fewer(tessel
     printed, costs = run(tessel, program, 8)
     assert costs["sent_bytes"] <= SENDS_AT_MOST[statement]
     assert printed == run(tessel, program, 1)[0]
+
+
+def test_a_gather_stops_planning_for_a_source_that_does_not_change(tessel):
+    program = """
+        var next: [0..40000] int
+        var at: [0..2000] int
+        [i in 0..40000] next = (i * i + 1) % 40000
+        [r in 0..2000] at = 17 * r
+        for round in 0..2 {
+          for step in 0..300 { [r in 0..2000] at = if r % 9 == 0 then r else next[(at + r) % 40000] }
+          next = 39999 - next
+        }
+        print sum[r in 0..2000](at * r)"""
+    printed, costs = run(tessel, program, 8)
+    assert printed == run(tessel, program, 1)[0]
+    assert costs["sent_bytes"] < 8e6  # Planning on every trip sends 12 MB.

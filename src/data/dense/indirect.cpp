@@ -195,9 +195,10 @@ void Gather::copy_if_it_pays(Team& team, const Array& source, const Array& posit
   // Making any plan takes about as long as receiving so many elements.
   constexpr double kElementsPerPlan = 4096, kMostCopiedBytes = 8 << 20;
   const Region& region = source.region();
-  const double earlier =
-      std::exchange(planned_, planned_ + kElementsPerPlan + positions.region().size() / team.size());
-  if (earlier < region.size() || region.size() == 0 || double(region.size()) * source.element_bytes() > kMostCopiedBytes)
+  const double earlier = std::exchange(
+      planned_, planned_ + kElementsPerPlan + positions.region().size() / team.size());
+  if (earlier < region.size() || region.size() == 0 ||
+      double(region.size()) * source.element_bytes() > kMostCopiedBytes)
     return;
   copy_.emplace(std::make_shared<Layout>(Layout::replicated(region, team.tiles())),
                 Format{source.element_bytes()}, source.owned());
@@ -214,10 +215,12 @@ void Gather::read_copy(const Array& positions, Array& target) const {
     for_each_row(tile.box, [&](const Point& first) {
       const auto* const wanted = reinterpret_cast<const std::uint64_t*>(places.at(first));
       char* const to = tile.patch.at(first);
-      with_size(target.element_bytes(), [=, count = tile.box.extent(tile.box.rank - 1)](auto bytes) {
-        for (std::int64_t i = 0; i < count; ++i)
-          std::memcpy(to + i * bytes, wanted[i] < size ? elements + wanted[i] * bytes : none, bytes);
-      });
+      with_size(target.element_bytes(),
+                [=, count = tile.box.extent(tile.box.rank - 1)](auto bytes) {
+                  for (std::int64_t i = 0; i < count; ++i)
+                    std::memcpy(to + i * bytes,
+                                wanted[i] < size ? elements + wanted[i] * bytes : none, bytes);
+                });
     });
   }
   target.mark_written();

@@ -65,7 +65,7 @@ void store_entries(collectives::Team& team, const Sorted& matrix, dense::Array& 
   for (int d = 0; d < window.rank; ++d) --last[d];
   const Key from = coordinates.key_of(window.low), to = coordinates.key_of(last);
 
-  std::vector<EntryList> lists(1, EntryList(dense.element_bytes()));
+  EntryList inside(dense.element_bytes());
   Bins owners;
   for (const EntryList& list : matrix.tiles) {
     auto run = std::ranges::lower_bound(list.runs(), from.row, {}, &EntryList::Run::row);
@@ -74,12 +74,12 @@ void store_entries(collectives::Team& team, const Sorted& matrix, dense::Array& 
         const Key key{run->row, list.columns()[i]};
         const Point position = coordinates.position_of(key);
         if (!window.contains(position)) continue;
-        lists[0].append(key, list.value(i));
+        inside.append(key, list.value(i));
         owners.push_back(dense.layout().owner(within(position)));
       }
   }
 
-  lists = redistribute(team, dense.element_bytes(), std::move(lists), std::move(owners));
+  const auto lists = redistribute(team, std::move(inside), std::move(owners));
   for (std::size_t i = 0; const dense::Tile& tile : dense.tiles())
     lists[i++].for_each([&](Key key, const std::byte* value) {
       std::memcpy(tile.patch.at(within(coordinates.position_of(key))), value,

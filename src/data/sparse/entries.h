@@ -163,7 +163,8 @@ class EntryList {
   /// Returns how many bytes it took, from the start of `image`.
   std::size_t append_image(std::span<const std::byte> image);
   /// All of them in turn, in just the memory that they need.
-  static EntryList from_images(std::span<const std::span<const std::byte>> images, std::size_t element_bytes);
+  static EntryList from_images(std::span<const std::span<const std::byte>> images,
+                               std::size_t element_bytes);
 
  private:
   /// A run in an image.

@@ -75,9 +75,10 @@ void radix_sort(std::span<std::int64_t> keys, void* values, std::size_t bytes) {
   if (std::ranges::is_sorted(keys)) return;
   LargeVector<std::int64_t> spare(keys.size() + (keys.size() * bytes + 7) / 8);
   with_size(bytes, [&](auto size) {
-    sort<decltype(size)>({keys.data(), static_cast<std::byte*>(values), size},
-                         {spare.data(), reinterpret_cast<std::byte*>(spare.data() + keys.size()), size},
-                         keys.size());
+    sort<decltype(size)>(
+        {keys.data(), static_cast<std::byte*>(values), size},
+        {spare.data(), reinterpret_cast<std::byte*>(spare.data() + keys.size()), size},
+        keys.size());
   });
 }
 

@@ -28,7 +28,8 @@ void for_each_piece(std::span<const EntryList> lists, const std::uint32_t* bins,
     const std::size_t stop = std::clamp(last, before, before + list.size()) - before;
     for (auto run = std::ranges::upper_bound(list.runs(), begin, {}, &Run::end); begin < stop;) {
       std::size_t end = begin + 1;
-      for (const std::size_t most = std::min(stop, run->end); end < most && bins[end] == bins[begin];)
+      for (const std::size_t most = std::min(stop, run->end);
+           end < most && bins[end] == bins[begin];)
         ++end;
       visit(bins[begin], list, Run{run->row, begin, end});
       run += (begin = end) == run->end;
@@ -89,7 +90,9 @@ void send_in_waves(Team& team, std::span<const EntryList> lists, const Bins& bin
     std::vector<ParcelView> parcels;
     for (const std::size_t& bin : used) {
       auto& [entries, bytes] = by_bin[bin];
-      const auto write = [&bytes = bytes](auto part) { bytes.insert(bytes.end(), part.begin(), part.end()); };
+      const auto write = [&bytes = bytes](auto part) {
+        bytes.insert(bytes.end(), part.begin(), part.end());
+      };
       bytes.clear();
       write(std::as_bytes(std::span(&bin, 1)));
       entries.write_image(write);
@@ -106,8 +109,9 @@ void send_in_waves(Team& team, std::span<const EntryList> lists, const Bins& bin
 
 }  // namespace
 
-std::vector<EntryList> redistribute(Team& team, std::size_t element_bytes,
-                                    std::vector<EntryList> lists, Bins bins, int bins_per_tile) {
+std::vector<EntryList> redistribute(Team& team, std::vector<EntryList> lists, Bins bins,
+                                    int bins_per_tile) {
+  const std::size_t element_bytes = lists.front().element_bytes();
   std::vector own(team.own_tiles().size() * bins_per_tile, EntryList(element_bytes));
   const std::size_t first_bin = std::size_t(team.own_tiles().begin) * bins_per_tile;
   const bool stays =
@@ -120,6 +124,12 @@ std::vector<EntryList> redistribute(Team& team, std::size_t element_bytes,
   send_in_waves(team, std::exchange(lists, {}), std::exchange(bins, {}), bins_per_tile, inbox);
   for (std::size_t bin = 0; bin < own.size(); ++bin) own[bin] = inbox.unpack(bin, element_bytes);
   return own;
+}
+
+std::vector<EntryList> redistribute(Team& team, EntryList list, Bins tiles) {
+  std::vector<EntryList> lists;
+  lists.push_back(std::move(list));
+  return redistribute(team, std::move(lists), std::move(tiles));
 }
 
 }  // namespace tessel::sparse

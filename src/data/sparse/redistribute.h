@@ -13,7 +13,8 @@ namespace tessel::sparse {
 /// Sends each entry of `lists`, taken one list after another, to its bin in `bins`. Every tile has
 /// `bins_per_tile` consecutive bins. Returns this worker's bins. Within a bin, entries keep the
 /// order of their senders' ranks and then of the lists, so the number of workers does not show.
-std::vector<EntryList> redistribute(collectives::Team& team, std::size_t element_bytes,
-                            std::vector<EntryList> lists, Bins bins, int bins_per_tile = 1);
+std::vector<EntryList> redistribute(collectives::Team& team, std::vector<EntryList> lists,
+                                    Bins bins, int bins_per_tile = 1);
+std::vector<EntryList> redistribute(collectives::Team& team, EntryList list, Bins tiles);
 
 }  // namespace tessel::sparse

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "comm/collectives/setup.h"
+#include "data/sparse/key_ranges.h"
 #include "data/sparse/radix_sort.h"
 #include "data/sparse/redistribute.h"
 
@@ -44,43 +45,6 @@ Summary followed_by(const Summary& a, const Summary& b) {
   if (a.count == 0 || b.count == 0) return a.count == 0 ? b : a;
   return {a.count + b.count, b.in_last_row + (a.back.row == b.back.row ? a.in_last_row : 0),
           a.front, b.back, a.sorted && b.sorted && a.back < b.front};
-}
-
-/// The first keys of the second and later workers' shares, estimated from a sample.
-std::vector<Key> choose_splitters(Team& team, const EntryList& list, std::int64_t count) {
-  constexpr std::int64_t kSamplesPerWorker = 64;
-  const std::size_t stride = count / (kSamplesPerWorker * team.size()) + 1;
-  std::vector<Key> sample;
-  std::size_t next = team.rank() * std::size_t{2654435761} % stride;
-  for (const Run& run : list.runs())
-    for (; next < run.end; next += stride) sample.push_back({run.row, list.columns()[next]});
-
-  std::vector<Key> all = collectives::gather(team, sample), splitters(team.size() - 1);
-  std::ranges::sort(all);
-  for (std::size_t i = 0; i < splitters.size() && !all.empty(); ++i)
-    splitters[i] = all[(i + 1) * all.size() / team.size()];
-  collectives::broadcast_in_place(team, 0, std::as_writable_bytes(std::span(splitters)));
-  return splitters;
-}
-
-std::vector<EntryList> only(EntryList list) {
-  std::vector<EntryList> lists;
-  lists.push_back(std::move(list));
-  return lists;
-}
-
-/// Gives each worker a range of keys.
-EntryList split_by_key(Team& team, EntryList list, std::int64_t count) {
-  if (team.size() == 1) return list;
-  const std::vector<Key> splitters = choose_splitters(team, list, count);
-  Bins bins;
-  bins.reserve(list.size());
-  list.for_each([&](Key key, const std::byte*) {
-    const auto rank = std::ranges::upper_bound(splitters, key) - splitters.begin();
-    bins.push_back(team.ownership().tiles_of(int(rank)).begin);
-  });
-  const std::size_t element_bytes = list.element_bytes();
-  return std::move(redistribute(team, element_bytes, only(std::move(list)), std::move(bins)).front());
 }
 
 /// Sorts the runs by row, and then each row by itself. Both keep the order of equal keys.
@@ -129,12 +93,11 @@ void for_each_piece(const EntryList& list, const Summary& earlier, std::int64_t 
 void deal(Team& team, EntryList list, Sorted& sorted) {
   const Summary earlier = collectives::combine_earlier(team, summary_of(list), followed_by);
   sorted.count = collectives::sum_of_all(team, std::ssize(list));
-  const std::size_t element_bytes = list.element_bytes();
   Bins bins(list.size());
   for_each_piece(
       list, earlier, sorted.count, sorted.longest_whole_row(team.tiles()), team.tiles(),
       [&](const Run& piece, TileId tile) { std::fill_n(&bins[piece.begin], piece.size(), tile); });
-  sorted.tiles = redistribute(team, element_bytes, only(std::move(list)), std::move(bins));
+  sorted.tiles = redistribute(team, std::move(list), std::move(bins));
 
   const std::int64_t held = sorted.held();
   sorted.before = collectives::exclusive_sums(team, {&held, 1}).front();

@@ -5,6 +5,8 @@
 #include "comm/collectives/setup.h"
 #include "data/dense/transfer.h"
 #include "data/sparse/convert.h"
+#include "data/sparse/key_ranges.h"
+#include "data/sparse/queries/look_up.h"
 #include "matrices.h"
 #include "support/workers.h"
 
@@ -42,6 +44,36 @@ TEST(Sorted, SumsRepeatsInOrderDropsZerosAndEvensOutTheTiles) {
       for (const EntryList& list : sorted.tiles)
         EXPECT_LE(std::int64_t(list.size()), sorted.count / 7 + sorted.longest_whole_row(7));
     }
+  });
+}
+
+/// So many workers form groups, and none knows the keys of all.
+TEST(Sorted, IsSortedAndSearchedInGroupsOfWorkers) {
+  testing::run_workers({.workers = 300, .machines = 3, .seconds = 600}, [](Team& team) {
+    constexpr std::int64_t kRows = 3001, kEach = 40;
+    const auto row_of = [](std::int64_t store) { return store * 1009 % kRows; };
+    EntryList list(sizeof(double));
+    for (std::int64_t store = team.rank() * kEach; store < (team.rank() + 1) * kEach; ++store) {
+      const double value = store + 1;
+      list.append({row_of(store), 7}, &value);
+    }
+    const auto keep_later = [](std::byte* earlier, const std::byte* later) {
+      std::copy_n(later, sizeof(double), earlier);
+    };
+    const Sorted sorted = sort_entries(team, {dense::Region::of({kRows, 9})}, Type::real(),
+                                       std::move(list), keep_later);
+    EXPECT_EQ(sorted.count, kRows);
+    std::vector<double> last(kRows);
+    for (std::int64_t store = 0; store < team.size() * kEach; ++store)
+      last[row_of(store)] = store + 1;
+
+    const std::int64_t row = row_of(team.rank());
+    const Key keys[] = {{row, 7}, {row, 8}, {(row + 1) % kRows, 7}};
+    double found[3];
+    look_up(team, sorted, [&](const Want& want) { want(keys, reinterpret_cast<char*>(found)); });
+    EXPECT_TRUE(found[0] == last[row] && found[1] == 0 && found[2] == last[keys[2].row]);
+    EXPECT_EQ(fetch_rows(team, sorted, {&row, 1}).size(), 1u);
+    EXPECT_LE(find_holders(team, sorted.tiles, {keys[0], keys[0]}).size(), 150u);
   });
 }
 

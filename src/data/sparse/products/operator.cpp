@@ -75,7 +75,7 @@ Operator::Operator(Team& team, Sorted matrix, dense::Registry& registry,
   policy_ = placement.policy;
   estimates_ = placement.estimates;
   std::vector<EntryList> bins =
-      redistribute(team, element_bytes_, std::move(matrix.tiles), std::move(placement.bins), kBinsPerTile);
+      redistribute(team, std::move(matrix.tiles), std::move(placement.bins), kBinsPerTile);
 
   std::vector<scatter::Leaves> rows, columns;
   for (int i = 0; i < team.own_tiles().size(); ++i) {

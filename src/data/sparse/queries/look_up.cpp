@@ -4,9 +4,9 @@
 #include <cstring>
 #include <map>
 
-#include "comm/collectives/setup.h"
 #include "comm/scatter/one_off.h"
 #include "comm/transport/message_reader.h"
+#include "data/sparse/key_ranges.h"
 
 namespace tessel::sparse {
 namespace {
@@ -106,21 +106,6 @@ class OwnEntries {
   Finder* recent_ = nullptr;
 };
 
-/// The keys of one worker's entries.
-struct Holding {
-  Key front, back;
-  std::int64_t rank;
-};
-
-/// Of each worker that has any.
-std::vector<Holding> holdings_of(Team& team, const Sorted& sorted) {
-  std::vector<Holding> own;
-  for (const EntryList& list : sorted.tiles)
-    if (!list.empty())
-      own = {{own.empty() ? list.front() : own[0].front, list.back(), team.rank()}};
-  return collectives::concatenate(team, own);
-}
-
 /// Those of some rising rows that have a key from `front` to `back`.
 std::span<const std::int64_t> between(std::span<const std::int64_t> rows, Key front, Key back) {
   return {std::ranges::lower_bound(rows, front.row), std::ranges::upper_bound(rows, back.row)};
@@ -143,25 +128,32 @@ void append_rows(const Sorted& source, std::span<const std::int64_t> rows, Entry
 
 void look_up(Team& team, const Sorted& source, const std::function<void(const Want&)>& ask) {
   const std::size_t bytes = size_of(source.element);
-  const std::vector<Holding> holdings = holdings_of(team, source);
   struct Wanted {
     std::vector<Key> keys;
     std::vector<void*> places;
-  };
-  std::map<int, Wanted> by_holder;
+  } elsewhere;
+  KeyRange range;
   OwnEntries own(source);
   ask([&](std::span<const Key> keys, char* places) {
     std::memset(places, 0, keys.size() * bytes);
     for (std::size_t i = 0; i < keys.size(); ++i) {
-      if (own.copy(keys[i], places + i * bytes)) continue;
-      const auto holder = std::ranges::lower_bound(holdings, keys[i], {}, &Holding::back);
-      if (holder == holdings.end() || keys[i] < holder->front) continue;
-      Wanted& wanted = by_holder[holder->rank];
-      wanted.keys.push_back(keys[i]);
-      wanted.places.push_back(places + i * bytes);
+      if (keys[i].row < 0 || own.copy(keys[i], places + i * bytes)) continue;
+      elsewhere.keys.push_back(keys[i]);
+      elsewhere.places.push_back(places + i * bytes);
+      range.include(keys[i]);
     }
   });
 
+  const std::vector<KeyRange> holders = find_holders(team, source.tiles, range);
+  std::map<int, Wanted> by_holder;
+  for (auto place = elsewhere.places.begin(); const Key key : elsewhere.keys) {
+    const auto holder = std::ranges::lower_bound(holders, key, {}, &KeyRange::back);
+    void* const to = *place++;
+    if (holder == holders.end() || key < holder->front) continue;
+    Wanted& wanted = by_holder[holder->rank];
+    wanted.keys.push_back(key);
+    wanted.places.push_back(to);
+  }
   std::vector<Parcel> requests;
   for (const auto& [rank, wanted] : by_holder) requests.push_back(Parcel::of(rank, wanted.keys));
   scatter::fetch_once(team, requests, [&](std::span<Parcel> received) {
@@ -180,8 +172,10 @@ void look_up(Team& team, const Sorted& source, const std::function<void(const Wa
 }
 
 EntryList fetch_rows(Team& team, const Sorted& source, std::span<const std::int64_t> rows) {
+  const KeyRange range =
+      rows.empty() ? KeyRange() : KeyRange{{rows.front(), 0}, {rows.back(), INT64_MAX}};
   std::vector<Parcel> requests;
-  for (const auto& [front, back, rank] : holdings_of(team, source)) {
+  for (const auto& [front, back, rank] : find_holders(team, source.tiles, range)) {
     const auto held = std::as_bytes(between(rows, front, back));
     if (!held.empty()) requests.push_back({int(rank), Bytes(held.begin(), held.end())});
   }

@@ -101,11 +101,8 @@ std::vector<std::pair<Key, Key>> meet(Team& team, Relation relation, Dimensions 
     const Key part = shared_part(coordinates, key, shared);
     bins.push_back((((part.row * kScramble + part.column) * kScramble) >> 32) % team.tiles());
   });
-  const std::size_t element_bytes = relation.entries.element_bytes();
-  std::vector<EntryList> lists;
-  lists.push_back(std::move(relation.entries));
   std::vector<std::pair<Key, Key>> met;
-  for (const EntryList& list : redistribute(team, element_bytes, std::move(lists), std::move(bins)))
+  for (const EntryList& list : redistribute(team, std::move(relation.entries), std::move(bins)))
     list.for_each([&](Key key, const std::byte*) {
       met.emplace_back(shared_part(coordinates, key, shared), key);
     });
@@ -200,7 +197,7 @@ void tabulate(Team& team, const Sorted& entries, std::span<dense::Array* const> 
   for (const EntryList& tile : entries.tiles)
     for (std::size_t i = 0; i < tile.size(); ++i)
       bins.push_back(layout.owner({entries.before + std::int64_t(bins.size())}));
-  const auto lists = redistribute(team, size_of(entries.element), entries.tiles, std::move(bins));
+  const auto lists = redistribute(team, entries.tiles, std::move(bins));
 
   const Coordinates coordinates(entries.shape);
   for (std::size_t t = 0; t < lists.size(); ++t) {
