@@ -13,6 +13,8 @@ The simulator could not see it, because a schedule stopped when the client heard
 | Halt half of the voters first; a halted machine votes only beside a client | 9 of 50,000 schedules still began an epoch. Some halted nodes were restarted and forgot, beside a holder that had missed the end. In others a coordinator counted on a client that had since gone over to another |
 | **Halt all holders and a majority, and ask the client just before an epoch that needs it** | Chosen. It costs one round trip at the end and one at the start, and no sync |
 
+Spin checks the rule, and finds either half of it broken: only half of the voters halted, or not every holder.
+
 The price: if a holder is lost in that last round trip, the end is repeated from the last checkpoint. And if the coordinator is lost after it, with no client attached, the others wait for one.
 
 The question to the client also narrows an older gap, in which both halves of an even split believed that the client was theirs.

@@ -15,6 +15,7 @@
  *   -DCLIENT       a client may be attached to any coordinator
  *   -DCOPIES       the tiles are written and pruned too, not only the record
  *   -DSHRINK=e     epoch e may vote out some of its spares
+ *   -DENDS         the job may end in epoch 1, as in ending.cpp. For two epochs only
  *   -DBUG=...      one rule is broken, and Spin must notice
  */
 #ifndef N
@@ -35,6 +36,8 @@
 #define PRUNES_EARLY 9
 #define IGNORES_THE_WITNESS 10
 #define OLD_DISKS_ACCEPT 11
+#define SPARES_HALT_FOR_HOLDERS 12
+#define HALF_HALT 13
 #ifndef BUG
 #define BUG 0
 #endif
@@ -58,11 +61,11 @@
 typedef Node {
   byte promised, record, copies;  /* On its disk. `copies` is a set of checkpoints. */
   bit listens;                    /* It has not restarted since it promised. */
-  bit current, holder, erased
+  bit current, holder, erased, halted
 }
 
 typedef Epoch {
-  byte promisers, current, informed, latest;  /* What the promises said. */
+  byte promisers, current, informed, halted, latest;  /* What the promises said. */
   byte voters, remaining, holders;
   int earlier;                                /* The configurations that it took over. */
   byte origin, iteration;
@@ -72,7 +75,7 @@ typedef Epoch {
 
 Node node[N];
 Epoch epoch[EPOCHS + 1];
-byte restarts, disks_lost, witnessed;
+byte restarts, disks_lost, witnessed, halt_answers;
 bit excused;  /* A client has broken a tie or vouched for an old disk: see docs/guarantees.md. */
 
 /* Scratch, which is no part of the state. */
@@ -105,6 +108,7 @@ inline is_chosen(e, committed, revision) {
 inline may_lead(e, watched) {
   configurations_of(epoch[e].latest);
   ok = !watched || BUG == IGNORES_THE_WITNESS || ITERATION(CHECKPOINT(epoch[e].latest)) >= witnessed;
+  ok = ok && (watched || epoch[e].halted == 0);
   for (set : 1 .. ONE(N) - 1) {
     present = SIZE(epoch[e].promisers & set);
     counted = (watched || BUG == OLD_DISKS_VOTE -> present : SIZE(epoch[e].current & set));
@@ -122,8 +126,13 @@ inline promise(e, i) {
   /* A node that has restarted may promise again, and only one of its lives is seated. */
   epoch[e].current = (epoch[e].current & ~ONE(i)) | (node[i].current << i);
   epoch[e].informed = (epoch[e].informed & ~ONE(i)) | (node[i].holder << i);
+  epoch[e].halted = (epoch[e].halted & ~ONE(i)) | (node[i].halted << i);
   epoch[e].latest = (node[i].record > epoch[e].latest -> node[i].record : epoch[e].latest)
 }
+
+/* The user is told that the job has ended. */
+#define HAS_ENDED (((halt_answers & epoch[1].holders) == epoch[1].holders || BUG == SPARES_HALT_FOR_HOLDERS) && \
+                   2 * SIZE(halt_answers) + (BUG == HALF_HALT) > SIZE(epoch[1].voters))
 
 inline lead(e, watched) {
   may_lead(e, watched);
@@ -143,7 +152,8 @@ inline lead(e, watched) {
      epoch[e].iteration = ITERATION(epoch[e].origin) + 1;
      epoch[e].issued = VERSION(e, 0, 0);
      assert(!watched || ITERATION(epoch[e].origin) >= witnessed);  /* Whatever else is excused. */
-     epoch[e].promisers = 0; epoch[e].informed = 0; epoch[e].latest = 0
+     assert(watched || !HAS_ENDED);
+     epoch[e].promisers = 0; epoch[e].informed = 0; epoch[e].halted = 0; epoch[e].latest = 0
   :: else
   fi
 }
@@ -252,7 +262,7 @@ end:
 inline restart(i) {
   printf("node %d restarts\n", i);
   restarts++;
-  node[i].listens = 0; node[i].current = 0; node[i].holder = 0
+  node[i].listens = 0; node[i].current = 0; node[i].holder = 0; node[i].halted = 0
 }
 
 /* The disk is as it was at some time in epoch `e`, or just after its next promise. */
@@ -270,6 +280,9 @@ end:
   ACTS(1, i) ACTS(2, i)
 #if EPOCHS == 3
   ACTS(3, i)
+#endif
+#ifdef ENDS
+  :: d_step { OBEYS(1, i) -> node[i].listens = 0; node[i].halted = 1; halt_answers = halt_answers | ONE(i) }
 #endif
 #ifdef OLD
   ROLLS_BACK_TO(i, 1) ROLLS_BACK_TO(i, 2)

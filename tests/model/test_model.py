@@ -21,6 +21,7 @@ WORLDS = {
     "a client, and a restart": "N=3 CLIENT RESTARTS=1",
     "a client, and an old disk": "N=3 CLIENT RESTARTS=1 OLD",
     "a client, and an even split": "N=4 EPOCHS=2 CLIENT SHRINK=1 RESTARTS=1",
+    "the end, and two restarts": "N=4 EPOCHS=2 CLIENT RESTARTS=2 ENDS",
 }
 PLANTED = {
     "NO_MAJORITY": "a newcomer, or four voters",
@@ -34,6 +35,8 @@ PLANTED = {
     "ONE_COPY": "an empty disk",
     "PRUNES_EARLY": "an empty disk",
     "IGNORES_THE_WITNESS": "a client, and an old disk",
+    "SPARES_HALT_FOR_HOLDERS": "the end, and two restarts",
+    "HALF_HALT": "the end, and two restarts",
 }
 LINES = ["N=3 HOLDERS=2", "N=6 HOLDERS=3", "N=6 HOLDERS=4", "N=7 HOLDERS=5", "N=9 HOLDERS=5", "N=9 HOLDERS=6"]
 PLANTED_IN_LINES = {

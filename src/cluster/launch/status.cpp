@@ -40,7 +40,8 @@ protocol::Status recorded_status(const Ledger& ledger) {
 Json health_json(const protocol::Health& health) {
   return {{"starved", health.starved},           {"loop_s", health.loop_s},
           {"disk_busy", health.disk_busy},       {"held", health.held},
-          {"round_trip_s", health.round_trip_s}, {"lost_share", health.lost_share}};
+          {"round_trip_s", health.round_trip_s}, {"wake_s", health.wake_s},
+          {"lost_share", health.lost_share}};
 }
 
 Json machine_json(const protocol::Status::Machine& machine) {

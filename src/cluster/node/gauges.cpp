@@ -1,6 +1,5 @@
 #include "cluster/node/gauges.h"
 
-#include <fmt/format.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -48,6 +47,13 @@ float time_a_loop() {
     asm volatile("" : "+r"(value));
   }
   return seconds_on(CLOCK_MONOTONIC) - began;
+}
+
+/// In seconds, and how many turns on a processor it has had.
+std::pair<double, double> time_in_run_queue(const std::string& process) {
+  double ran_ns = 0, queued_ns = 0, turns = 0;
+  std::ifstream("/proc/" + process + "/schedstat") >> ran_ns >> queued_ns >> turns;
+  return {1e-9 * queued_ns, turns};
 }
 
 cpu_set_t allowed_processors() {
@@ -101,10 +107,9 @@ void Gauges::take_sample() {
 
 void Gauges::sample_processors(Sample& sample) const {
   sample.own_s = seconds_on(CLOCK_PROCESS_CPUTIME_ID);
+  std::tie(sample.node_queued_s, sample.node_turns) = time_in_run_queue("thread-self");
   for (pid_t pid : workers_) {
-    double ran_ns = 0, queued_ns = 0;
-    std::ifstream(fmt::format("/proc/{}/schedstat", pid)) >> ran_ns >> queued_ns;
-    sample.queued_s.push_back(1e-9 * queued_ns);
+    sample.queued_s.push_back(time_in_run_queue(std::to_string(pid)).first);
     if (clockid_t clock; ::clock_getcpuclockid(pid, &clock) == 0) sample.own_s += seconds_on(clock);
   }
   const cpu_set_t allowed = allowed_processors();
@@ -144,13 +149,15 @@ protocol::Health Gauges::health_between(const Sample& first, const Sample& last)
   const auto gain = [&](auto total) { return double(last.*total - first.*total); };
   const double seconds = gain(&Sample::time_s);
   const double lost = std::max(0.0, gain(&Sample::lost));
-  protocol::Health health{.processors = name_processors(),
-                          .starved = float(starvation_between(first, last)),
-                          .disk_busy = float(gain(&Sample::busy_ticks) / gain(&Sample::ticks)),
-                          .held = float(gain(&Sample::held_ticks) / gain(&Sample::ticks)),
-                          .written_bytes = float(disk_.bytes - bytes_before_),
-                          .lost_per_s = float(lost / seconds),
-                          .lost_share = float(lost / std::max(1.0, gain(&Sample::sent)))};
+  protocol::Health health{
+      .processors = name_processors(),
+      .starved = float(starvation_between(first, last)),
+      .disk_busy = float(gain(&Sample::busy_ticks) / gain(&Sample::ticks)),
+      .held = float(gain(&Sample::held_ticks) / gain(&Sample::ticks)),
+      .written_bytes = float(disk_.bytes - bytes_before_),
+      .wake_s = float(gain(&Sample::node_queued_s) / std::max(1.0, gain(&Sample::node_turns))),
+      .lost_per_s = float(lost / seconds),
+      .lost_share = float(lost / std::max(1.0, gain(&Sample::sent)))};
   for (auto sample = samples_.begin() + 1; sample != samples_.end(); ++sample) {
     keep_best(health.loop_s, sample->loop_s);
     keep_best(health.round_trip_s, sample->round_trip_s);

@@ -31,7 +31,8 @@ class Gauges {
     double time_s = 0, sent = 0, lost = 0;  // The latter are of TCP.
     // Of the node's processors: in use, in use by the job, and taken by other virtual machines.
     double used_s = 0, own_s = 0, stolen_s = 0;
-    std::vector<double> queued_s;  // For each worker, while it was ready to run.
+    double node_queued_s = 0, node_turns = 0;  // Of the node's own thread.
+    std::vector<double> queued_s;              // For each worker, while it was ready to run.
     int ticks = 0, busy_ticks = 0, held_ticks = 0;
     float loop_s = 0, round_trip_s = 0;  // 0 for none.
   };

@@ -26,8 +26,10 @@ Coordinator::Coordinator(Messenger& messenger, Takeover takeover)
               : record && record->revision > 0 ? Occasion::restart
                                                : Occasion::first_start;
   clients_.tell_saved({takeover.saved});
-  if (takeover.predecessor && takeover.predecessor->failure)
+  if (takeover.predecessor && takeover.predecessor->failure) {
+    last_loss_ = now_;
     clients_.tell({Event::Kind::failed, iteration_, *takeover.predecessor->failure});
+  }
   prepare();
   invite_contacts();
 }
@@ -147,6 +149,7 @@ void Coordinator::lost(const Peer& peer) {
 void Coordinator::drop(const Peer& peer, const std::string& why) {
   auto gone = followers_.extract(peer);
   if (gone.empty()) return;
+  last_loss_ = now_;
   if (preparing()) {
     preparing()->unanswered.erase(peer);
     preparing()->promises.erase(peer);

@@ -220,6 +220,7 @@ class Coordinator {
   std::int64_t iteration_ = 0, furthest_saved_ = 0;
   CrashLoopDetector crash_loops_;
   Stragglers stragglers_;
+  std::optional<Ticks> last_loss_;  // Of a machine.
   std::optional<Benched> resignation_;
   int reseatings_in_a_row_ = 0;
   Ticks last_reseating_ = 0;

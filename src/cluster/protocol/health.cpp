@@ -31,9 +31,9 @@ const char* name_of(Resource resource) {
 
 Baseline::Baseline(std::span<const Health> machines, double iterations_per_s)
     : iterations_per_s_(iterations_per_s) {
-  for (auto gauge :
-       {&Health::starved, &Health::loop_s, &Health::disk_busy, &Health::held,
-        &Health::written_bytes, &Health::round_trip_s, &Health::lost_per_s, &Health::lost_share})
+  for (auto gauge : {&Health::starved, &Health::loop_s, &Health::disk_busy, &Health::held,
+                     &Health::written_bytes, &Health::round_trip_s, &Health::wake_s,
+                     &Health::lost_per_s, &Health::lost_share})
     median_.*gauge = median_of(machines, gauge);
   for (const Health& machine : machines) processors_.insert(machine.processors);
 }
@@ -76,11 +76,12 @@ std::optional<Slowness> Baseline::judge_disk(const Health& machine) const {
                               100 * machine.disk_busy, 100 * median_.disk_busy)};
 }
 
-/// An iteration waits for at least one message from each machine.
+/// An iteration waits for at least one message from each machine. A round trip includes the waking
+/// of both nodes, which on crowded processors takes longer than any network.
 std::optional<Slowness> Baseline::judge_delay(const Health& machine) const {
   constexpr double kNoise = 0.002;
   const double excess = machine.round_trip_s - median_.round_trip_s;
-  if (median_.round_trip_s <= 0 || excess < kNoise ||
+  if (median_.round_trip_s <= 0 || excess < kNoise + machine.wake_s + median_.wake_s ||
       machine.round_trip_s < kOutlier * median_.round_trip_s)
     return std::nullopt;
   return Slowness{Resource::network, excess * iterations_per_s_,

@@ -23,8 +23,9 @@ struct Health {
   float disk_busy = 0, held = 0;  // The latter is the share in which workers waited for a save.
   float written_bytes = 0;        // In the whole epoch.
   float round_trip_s = 0;         // The best to any of a few other machines, or 0 if none answered.
+  float wake_s = 0;               // How long the node waits for a processor, on average.
   float lost_per_s = 0, lost_share = 0;  // Stalls of TCP; the share is of the segments sent.
-  TESSEL_FIELDS(processors, starved, loop_s, disk_busy, held, written_bytes, round_trip_s,
+  TESSEL_FIELDS(processors, starved, loop_s, disk_busy, held, written_bytes, round_trip_s, wake_s,
                 lost_per_s, lost_share)
 };
 

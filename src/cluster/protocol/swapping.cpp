@@ -39,7 +39,10 @@ std::optional<Slowness> Coordinator::judge(const Baseline& baseline,
   // A machine that is silent is about to be lost, and its last reading is stale.
   if (reply.epoch != epoch_ || !reply.health || follower.silence >= ticks::recent)
     return std::nullopt;
-  std::optional<Slowness> slowness = baseline.judge(*reply.health);
+  Health health = *reply.health;
+  // TCP goes on sending to a machine that has vanished, and the sender counts each try as a loss.
+  if (last_loss_ && now_ - *last_loss_ < ticks::vain_retries) health.lost_share = 0;
+  std::optional<Slowness> slowness = baseline.judge(health);
   if (!slowness || follower.profile.peer != self_ || leader()->is_holder(self_)) return slowness;
   // An idle coordinator is in the way only for a few messages of each save.
   constexpr double kMessagesPerIteration = 4.0 / kShortestInterval;

@@ -144,6 +144,7 @@ std::optional<protocol::Health> FakeCrew::health() {
       .processors = std::uint64_t(host),
       .starved = 0.1f * blur() + (epoch_->started && workshop_.crowded.contains(host) ? 0.5f : 0),
       .round_trip_s = 1e-3f * (1 + blur()) + 1e-6f * workshop_.network.delay_of(host).count()};
+  if (workshop_.lossy.contains(host)) health.lost_per_s = 5, health.lost_share = 0.01f;
   for (auto [busy, held] : samples) {
     health.disk_busy += float(busy) / kSamples;
     health.held += float(held) / kSamples;

@@ -19,6 +19,7 @@ struct Workshop {
   std::map<Peer, FakeCrew*> crews;
   std::map<std::pair<Epoch, int>, FakeCrew*> seats;
   std::set<std::pair<int, int>> data_cuts;  // Hosts whose nodes can talk, but not their workers.
+  std::set<int> lossy;                      // Hosts whose gauges count lost packets.
   std::set<int> crowded;  // Hosts on which other programs take half of the processors.
 };
 

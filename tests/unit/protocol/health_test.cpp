@@ -41,6 +41,7 @@ TEST(Health, ADelayMattersOnlyToShortIterationsAndLossOnlyIfItIsThisMachines) {
   const auto distant = [](Health& one) { one.round_trip_s = 0.02; };
   EXPECT_EQ(verdict(distant), Resource::network);
   EXPECT_FALSE(verdict(distant, {}, /*rate=*/0.5));
+  EXPECT_FALSE(verdict(distant, {.wake_s = 0.01}));
   const auto lossy = [](Health& one) { one = {.lost_per_s = 20, .lost_share = 0.01}; };
   EXPECT_EQ(verdict(lossy), Resource::network);
   EXPECT_FALSE(verdict(lossy, {.lost_per_s = 2, .lost_share = 0.008}));

@@ -101,6 +101,19 @@ TEST(Stragglers, SwapsThatCureNothingBecomeRare) {
   EXPECT_LE(job.cluster.events[Kind::resumed], 7);
 }
 
+TEST(Stragglers, PacketsForADeadMachineAreNotHeldAgainstTheirSender) {
+  for (bool is_coordinator : {false, true}) {
+    Rehearsal job(4, 3);
+    ASSERT_TRUE(job.await(Kind::saved));
+    std::vector<int> others = job.cluster.holders();
+    std::erase(others, job.coordinator());
+    job.cluster.hosts[is_coordinator ? job.coordinator() : others[0]].node->kill(true);
+    job.cluster.workshop.lossy = {others[1]};
+    EXPECT_FALSE(job.await(Kind::straggler, 22s));
+    EXPECT_TRUE(job.await(Kind::straggler, 20s));  // By now they are real losses.
+  }
+}
+
 TEST(Stragglers, AJobThatIsNearlyDoneKeepsItsMachines) {
   Rehearsal job(3, 1, "", 1, 320);
   ASSERT_TRUE(job.await(Kind::started));
