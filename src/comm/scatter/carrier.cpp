@@ -31,29 +31,30 @@ Carrier::Carrier(collectives::Team& team, const Schedule& schedule, Combiner com
       hop_(schedule.hops.size()) {
   constexpr std::size_t kLine = 64;
   const std::size_t bytes = combiner_.element_bytes;
-  window_offsets_.push_back(round_up(schedule.tiles.size() * sizeof(std::size_t), kLine));
-  for (const Schedule::Tile& tile : schedule.tiles)
-    window_offsets_.push_back(window_offsets_.back() + round_up(tile.shown_roots * bytes, kLine));
+  std::size_t window_bytes = round_up(schedule.window.size() * sizeof(Entry), kLine);
+  for (const auto& [tile, shown] : schedule.window) {
+    directory_.push_back({tile, window_bytes});
+    window_bytes += round_up(shown.roots * bytes, kLine);
+  }
   for (const Schedule::Hop& hop : schedule.hops) {
     const bool shows = std::ranges::any_of(hop.sent.peers, &Schedule::Peer::in_place);
     exchanges_.emplace_back(team, in_bytes(hop.sent, bytes), in_bytes(hop.received, bytes),
-                            shows ? window_offsets_.back() : 0);
+                            shows ? window_bytes : 0);
   }
 }
 
 void Carrier::open_window() {
   char* const window = as_row(exchanges_.back().next_window());
-  const auto offsets = std::span(window_offsets_).first(window_offsets_.size() - 1);
   if (windows_begun_ < Exchange::kWindows) {
-    std::memcpy(window, offsets.data(), offsets.size_bytes());
+    std::ranges::copy(directory_, reinterpret_cast<Entry*>(window));
     ++windows_begun_;
   }
-  for (int tile = 0; const std::size_t offset : offsets)
-    rows_[schedule_.shown_row(tile++)] = window + offset;
+  for (auto entry = directory_.begin(); const auto& [tile, shown] : schedule_.window)
+    rows_[shown.row] = window + entry++->offset;
 }
 
 void Carrier::open() {
-  if (schedule_.has_window) open_window();
+  if (!directory_.empty()) open_window();
   for (std::size_t hop = 0; hop < exchanges_.size(); ++hop) {
     exchanges_[hop].start();
     for (const auto& [row, kind, peer, at] : schedule_.hops[hop].sent.ports)
@@ -85,7 +86,9 @@ void Carrier::advance() {
       rows_[row] = as_row(exchange.incoming(peer).data()) + at * bytes;
     } else {
       const std::byte* window = exchange.window_of(peer);
-      rows_[row] = as_row(window + reinterpret_cast<const std::size_t*>(window)[at]);
+      const Entry* entry = reinterpret_cast<const Entry*>(window);
+      while (entry->tile != TileId(at)) ++entry;
+      rows_[row] = as_row(window + entry->offset);
     }
   }
   for (std::size_t group = 0; const auto& [row, first, count] : hop.tasks) {

@@ -36,8 +36,12 @@ class Carrier {
   Combiner combiner_;
   std::vector<collectives::Exchange> exchanges_;  // By hop.
   std::vector<char*> rows_;
-  /// A window starts with these, for its readers: where each tile's elements are, and its size.
-  std::vector<std::size_t> window_offsets_;
+  /// A window starts with these, for its readers: where each tile's elements are.
+  struct Entry {
+    TileId tile;
+    std::size_t offset;
+  };
+  std::vector<Entry> directory_;
   int windows_begun_ = 0;
   std::size_t hop_;  // The one under way, or their number.
 };

@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <cstring>
 
+#ifdef __x86_64__
+#include <emmintrin.h>
+#endif
+
 #include "base/buffer.h"
 #include "base/copying.h"
 #include "base/errors.h"
@@ -45,6 +49,20 @@ void copy(Elements to, Elements from, std::size_t count, std::size_t bytes) {
     for_each_pair(to, from, count, size,
                   [](char* left, const char* right, auto n) { std::memcpy(left, right, n); });
   });
+}
+
+/// An ordinary store would first fetch its line, from memory or from the last reader's cache.
+void stream(Elements to, Elements from, std::size_t count, std::size_t bytes) {
+#ifdef __x86_64__
+  using Word = long long;
+  if (bytes == sizeof(Word) && from.list) {
+    for_each_pair(to, from, count, std::integral_constant<std::size_t, sizeof(Word)>(), [](char* left, const char* right, auto) {
+      _mm_stream_si64(reinterpret_cast<Word*>(left), *reinterpret_cast<const Word*>(right));
+    });
+    return _mm_sfence();
+  }
+#endif
+  copy(to, from, count, bytes);
 }
 
 template <class Real>
@@ -204,6 +222,7 @@ void Mover::add(Moves::Action action, const Selection& from, const Selection& to
   };
   if (count == 0) return;
   if (action == copy) scatter::copy(find(to), find(from), count, bytes);
+  if (action == stream) scatter::stream(find(to), find(from), count, bytes);
   if (action == append) scatter::append(combiner_, find(to), find(from), count, to.row == from.row);
   if (action == zero) std::memset(find(to).start, 0, count * bytes);
 }

@@ -47,7 +47,12 @@ struct Selection {
 /// Moves in numbered groups, each of which runs by itself. Groups may run on different threads.
 class Moves {
  public:
-  enum class Action : std::uint8_t { copy, append, zero };
+  enum class Action : std::uint8_t {
+    copy,
+    stream,  // A copy to consecutive elements that passes the caches by, for another core to read.
+    append,
+    zero,
+  };
 
   /// Later moves belong to this group. Groups must come in rising order, and may be skipped.
   void begin_group(std::size_t group) { starts_.resize(group + 1, moves_.size()); }

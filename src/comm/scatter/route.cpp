@@ -13,7 +13,8 @@ namespace {
 using collectives::Run;
 
 constexpr int kMostBranches = 64, kManyPeers = 100, kManyMachines = 48;
-constexpr std::int64_t kStripeBytes = 32 << 10;
+/// What an aggregator may have to combine. That takes a few times as long as one more message.
+constexpr std::int64_t kStripeBytes = 64 << 10;
 
 /// The sizes of the groups between one thing and `count` things: one at least. They are powers of
 /// 2, so that groups are nodes of the fixed tree where they can be.
@@ -73,7 +74,9 @@ Route::Route(const collectives::Team& team, Traffic traffic)
   const int machines = placement_.machines();
   int seats = 1;
   for (int machine = 0; machine < machines; ++machine) seats = std::max(seats, seats_on(machine));
-  stripes_ = int(std::clamp<std::int64_t>(traffic.bytes_for_a_machine / kStripeBytes, 1, seats));
+  // Unequal stripes would be as slow as the widest, so from half the seats on each has its own.
+  const std::int64_t wanted = seats * traffic.bytes_for_a_machine / kStripeBytes;
+  stripes_ = 2 * wanted > seats ? seats : std::max<int>(1, wanted);
 
   if (seats > kMostBranches && traffic.peers >= kManyPeers)
     hops_.push_back({among_seats, sizes_below(seats).back()});

@@ -24,10 +24,12 @@ struct Request {
   Kind kind;
 };
 
+constexpr std::size_t kMostSpread = 64;  // The span of roots that are read in place, over their number.
+
 /// Whether reading these elements where they lie would bring few others with them. If so, it is
 /// cheaper than having them packed.
 bool fill_their_lines(std::span<const Index> indices) {
-  constexpr std::size_t kPerLine = 8, kFew = 128, kMostWaste = 3, kMostSpread = 64;
+  constexpr std::size_t kPerLine = 8, kFew = 128, kMostWaste = 3;
   if (indices.size() < kFew) return false;
   const auto [low, high] = std::ranges::minmax(indices);
   if (high - low > kMostSpread * indices.size()) return false;
@@ -124,10 +126,7 @@ class Planner {
   /// Sets room aside for a request in the message for a peer, and returns its row.
   RowId add_port(Schedule::Messages& messages, Rank peer, const Request& request) {
     Schedule::Peer& sizes = messages.peers[peer];
-    const std::size_t at =
-        request.kind == Kind::packed
-            ? sizes.packed
-            : request.owner - team_.ownership().tiles_of(team_.owner_of(request.owner)).begin;
+    const std::size_t at = request.kind == Kind::packed ? sizes.packed : std::size_t(request.owner);
     (request.kind == Kind::packed ? sizes.packed : sizes.in_place) += request.count;
     return messages.ports.emplace_back(schedule_.rows++, request.kind, peer, at).row;
   }
@@ -146,13 +145,17 @@ class Planner {
 
   /// Leaves are always packed: reading those in place measured no faster.
   Kind kind_for(TileId owner, std::span<const Index> roots) const {
-    const Rank rank = team_.owner_of(owner);
-    const bool is_next_door = team_.endpoint().is_near(rank) && route_.next(0, rank) == rank;
-    return is_fetch() && is_next_door && fill_their_lines(roots) ? Kind::in_place : Kind::packed;
+    const Rank next = route_.next(0, team_.owner_of(owner));
+    // An aggregator has many tiles to show, and keeps room for each from its first root on.
+    const bool has_room = next == team_.owner_of(owner) || roots.back() <= kMostSpread * roots.size();
+    return is_fetch() && team_.endpoint().is_near(next) && has_room && fill_their_lines(roots)
+               ? Kind::in_place : Kind::packed;
   }
 
   void plan_leaves(int tile, const Leaves& leaves) {
     Schedule::Tile& planned = schedule_.tiles[tile];
+    constexpr Index kMostCached = 32 << 10;
+    const Action packing = leaves.count > kMostCached ? Action::stream : Action::copy;
     planned.of_leaves.begin_group(0);
     for (const auto& [owner, begin, end] : leaves.owners) {
       const Index count = end - begin;
@@ -166,8 +169,10 @@ class Planner {
       const Request request{own_.begin + tile, owner, count, kind_for(owner, roots)};
       const Selection message{ask(0, request, roots), 0,
                               roots.first(request.kind == Kind::packed ? 0 : count)};
-      planned.of_leaves.add(Action::copy, is_fetch() ? message : own_leaves,
-                            is_fetch() ? own_leaves : message, count);
+      if (is_fetch())
+        planned.of_leaves.add(Action::copy, message, own_leaves, count);
+      else
+        planned.of_leaves.add(packing, own_leaves, message, count);
     }
     const RowId row = schedule_.leaves_row(tile);
     Selection from{row, 0, leaves.repeats}, to{row, 0, leaves.originals};
@@ -188,11 +193,24 @@ class Planner {
           request.tile, request.count, {0, 0, reader.take<Index>(request.count)}};
       contribution.elements.row = add_port(messages, int(messages.peers.size()) - 1, request);
       if (request.kind == Kind::in_place)
-        contribution.elements.row = schedule_.shown_row(request.owner - own_.begin);
+        contribution.elements.row = show(request.owner, contribution.roots.list.back());
       (own_.contains(request.owner) ? to_roots_[request.owner - own_.begin]
                                     : to_forward[request.owner])
           .push_back(contribution);
     }
+  }
+
+  /// Makes room in the window for a tile's roots up to `last`, and returns their row.
+  RowId show(TileId owner, Index last) {
+    const auto [shown, is_new] = schedule_.window.try_emplace(owner);
+    if (is_new) shown->second.row = schedule_.rows++;
+    shown->second.roots = std::max(shown->second.roots, last + 1);
+    return shown->second.row;
+  }
+
+  bool is_shown(TileId owner, RowId row) const {
+    const auto shown = schedule_.window.find(owner);
+    return shown != schedule_.window.end() && shown->second.row == row;
   }
 
   /// Copies can be shared by any requests. Elements may be combined only node by node.
@@ -219,36 +237,33 @@ class Planner {
     const auto lists = renumber(contributions, roots);
     for_each_block(contributions, [&](Index block, std::span<const Contribution> pieces) {
       before.forwarding.begin_group(before.tasks.size());
-      before.tasks.push_back({onward, block * kBlock, std::min(kBlock, count - block * kBlock)});
-      plan_block(pieces, before.forwarding);
+      const Index first = block * kBlock;
+      before.tasks.push_back({onward, first, std::min(kBlock, count - first)});
+      plan_block(owner, pieces, before.forwarding);
+      plan_showing(owner, first, pieces, {0, 0, roots}, before.forwarding);
     });
   }
 
   /// Returns how many roots a reduce reaches.
-  Index plan_block(std::span<const Contribution> pieces, Moves& moves) const {
+  Index plan_block(TileId owner, std::span<const Contribution> pieces, Moves& moves) const {
     if (!is_fetch()) return plan_combination(pieces, kBlock, *purpose_.gaps, moves);
     for (const auto& [tile, count, roots, elements] : pieces)
-      if (!is_shown(elements.row))
+      if (!is_shown(owner, elements.row))
         moves.add(Action::copy, {register_row(0), roots.first, roots.list}, elements, count);
     return 0;
   }
 
-  bool is_shown(RowId row) const { return row >= own_.size() && row < 2 * own_.size(); }
-
-  /// Copies into the window the part of a block that anybody reads in place.
-  void plan_showing(int tile, Index block, std::span<const Contribution> pieces) {
+  /// Copies into the window the part of a block that anybody reads in place. The block starts at
+  /// the element `first`, and `roots` says which root each element is.
+  void plan_showing(TileId owner, Index first, std::span<const Contribution> pieces, Selection roots, Moves& moves) const {
     Index low = kBlock, high = 0;
     for (const Contribution& piece : pieces) {
-      if (!is_shown(piece.elements.row)) continue;
+      if (!is_shown(owner, piece.elements.row)) continue;
+      roots.row = piece.elements.row;
       low = std::min(low, piece.roots[0]);
       high = std::max(high, piece.roots[piece.count - 1] + 1);
     }
-    if (low >= high) return;
-    Schedule::Tile& planned = schedule_.tiles[tile];
-    planned.of_roots.add(Action::copy, {register_row(0), low},
-                         {schedule_.shown_row(tile), block * kBlock + low}, high - low);
-    planned.shown_roots = block * kBlock + high;
-    schedule_.has_window = true;
+    if (low < high) moves.add(Action::copy, {register_row(0), low}, roots.after(first + low), high - low);
   }
 
   void plan_roots(int tile) {
@@ -261,8 +276,8 @@ class Planner {
     for_each_block(to_roots_[tile], [&](Index block, std::span<const Contribution> pieces) {
       planned.of_roots.begin_group(block);
       planned.reached_in_block.resize(block + 1);
-      planned.reached_in_block[block] = plan_block(pieces, planned.of_roots);
-      plan_showing(tile, block, pieces);
+      planned.reached_in_block[block] = plan_block(own_.begin + tile, pieces, planned.of_roots);
+      plan_showing(own_.begin + tile, block * kBlock, pieces, {}, planned.of_roots);
     });
   }
 
@@ -285,7 +300,7 @@ class Planner {
 
 Schedule::Schedule(collectives::Team& team, const Route& route, const std::vector<Leaves>& leaves,
                    Purpose purpose)
-    : hops(route.hops()), tiles(leaves.size()), rows(2 * RowId(leaves.size())) {
+    : hops(route.hops()), tiles(leaves.size()), rows(RowId(leaves.size())) {
   Planner(team, route, purpose, *this).plan(leaves);
 }
 

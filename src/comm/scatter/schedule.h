@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -32,7 +33,7 @@ struct Schedule {
   struct Port {
     enum class Kind {
       packed,    // Part of a message, from the element `at` on.
-      in_place,  // The sender's window, where it has its tile number `at`, counted from its first.
+      in_place,  // The roots of the tile `at`, in the sender's window.
     };
     RowId row = 0;
     Kind kind = Kind::packed;
@@ -65,21 +66,25 @@ struct Schedule {
     Moves of_leaves, of_repeats;
     std::vector<Index> reached;           // The roots, if only those have totals.
     std::vector<Index> reached_in_block;  // How many.
-    std::size_t shown_roots = 0;          // How many of the first may be read in place.
+  };
+  /// A tile's roots in this worker's window, where others on its machine read them in place. They
+  /// are its own, or else it is their aggregator.
+  struct Shown {
+    RowId row = 0;
+    Index roots = 0;  // How many of the first there is room for.
   };
 
   /// `leaves` has those of each of this worker's tiles. Collective.
   Schedule(collectives::Team& team, const Route& route, const std::vector<Leaves>& leaves,
            Purpose purpose);
 
-  /// The first rows are the leaves of this worker's tiles, and the next their roots in the window.
+  /// The first rows are the leaves of this worker's tiles.
   RowId leaves_row(int tile) const { return tile; }
-  RowId shown_row(int tile) const { return RowId(tiles.size()) + tile; }
 
   std::vector<Hop> hops;  // In the order in which they happen.
   std::vector<Tile> tiles;
   RowId rows = 0;
-  bool has_window = false;  // Whether others read this worker's roots in place.
+  std::map<TileId, Shown> window;
 };
 
 }  // namespace tessel::scatter

@@ -7,6 +7,7 @@
 #include <bit>
 #include <new>
 
+#include "base/large_memory.h"
 #include "base/rounding.h"
 
 namespace tessel::transport {
@@ -70,11 +71,15 @@ Buffer Heap::allocate_shared(std::size_t bytes, int reader) {
 }
 
 Buffer Heap::allocate_private(std::size_t bytes) {
-  return {*this, stamp(operator new(sizeof(BufferHeader) + bytes, kAlignment), bytes, -1, 0)};
+  const std::size_t room = sizeof(BufferHeader) + bytes;
+  void* const memory = bytes < kLeastLargeBytes ? operator new(room, kAlignment) : allocate_large(room, Contents::anything);
+  return {*this, stamp(memory, bytes, -1, 0)};
 }
 
 void Heap::free(BufferHeader* buffer) {
-  if (buffer->owner < 0) {
+  if (buffer->owner < 0 && buffer->bytes >= kLeastLargeBytes) {
+    free_large(buffer, sizeof(BufferHeader) + buffer->bytes);
+  } else if (buffer->owner < 0) {
     operator delete(buffer, kAlignment);
   } else if (buffer->owner == seat_) {
     classes_[buffer->size_class].free.push_back({buffer, buffer->reader});

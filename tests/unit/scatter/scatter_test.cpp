@@ -151,6 +151,19 @@ TEST(Scatter, FetchesAndCombinesAlongTheFixedTreeHoweverTilesArePlaced) {
       check_both_ways(crew, 6, typical_bytes);
 }
 
+TEST(Scatter, DoesSoWhenEveryTileHasALeafForEveryRoot) {
+  testing::run_workers(Crew{8, 8, 2}, [&](Team& team) {
+    const auto pattern = [&](int) {
+      std::vector<Root> roots;
+      for (Index i = 0; i < 8 * kRoots; ++i) roots.push_back({int(i % 8), i / 8 * 7 % kRoots});
+      return roots;
+    };
+    const SharedPlan plan = plan_of(team, pattern);
+    check_fetch(team, plan, pattern);
+    check_reduce<std::uint64_t>(team, plan, mixing(), pattern, mix);
+  });
+}
+
 TEST(Scatter, DoesSoThroughMoreHopsWhenWorkersOrMachinesAreMany) {
   for (const Crew& crew : {Crew{110}, Crew{53, 53, 53}, Crew{110, 110, 51}, Crew{203, 203, 2}})
     check_both_ways(crew, 30);
