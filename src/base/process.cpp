@@ -203,6 +203,11 @@ void allow_many_descriptors() {
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+  // Once there are threads, each doubling of the table of descriptors waits until every core has
+  // passed through the kernel, which beside busy workers takes some 40 ms. So grow it now.
+  constexpr rlim_t kUsualMost = 1024;
+  const FileDescriptor root(::open("/", O_PATH | O_CLOEXEC));
+  const FileDescriptor last(::fcntl(root.get(), F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kUsualMost) - 1));
 }
 
 }  // namespace tessel

@@ -86,7 +86,7 @@ void exit_when_interrupted();
 /// Whether a signal has stopped the process. One that a debugger holds does not count.
 bool is_stopped(pid_t pid);
 
-/// Raises the limit on open files as far as this user may.
+/// Raises the limit on open files as far as this user may. Best called before any thread starts.
 void allow_many_descriptors();
 
 }  // namespace tessel
