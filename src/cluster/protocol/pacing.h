@@ -71,7 +71,7 @@ class Pacer {
   Way last_way_ = hidden, way_before_ = hidden, best_ = hidden;
   std::int64_t last_interval_ = 0;
   bool last_was_unusual_ = false;
-  std::int64_t until_trial_ = 6, trial_gap_ = 0, trial_left_ = 0;  // In saves.
+  std::int64_t until_trial_ = 20, trial_gap_ = 0, trial_left_ = 0;  // In saves.
 };
 
 }  // namespace tessel::protocol
