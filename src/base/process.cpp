@@ -207,7 +207,8 @@ void allow_many_descriptors() {
   // passed through the kernel, which beside busy workers takes some 40 ms. So grow it now.
   constexpr rlim_t kUsualMost = 1024;
   const FileDescriptor root(::open("/", O_PATH | O_CLOEXEC));
-  const FileDescriptor last(::fcntl(root.get(), F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kUsualMost) - 1));
+  const FileDescriptor last(
+      ::fcntl(root.get(), F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kUsualMost) - 1));
 }
 
 }  // namespace tessel

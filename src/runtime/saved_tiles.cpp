@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/zigzag.h"
 
 namespace tessel::runtime {
 namespace {
@@ -67,10 +68,6 @@ void for_each_row_of_both(const dense::Tile& one, const dense::Tile& other, Visi
           words);
   });
 }
-
-// 0, -1, 1, -2 ... become 0, 1, 2, 3 ..., so that a small distance has few bits whatever its sign.
-Word zigzag(Word word) { return word << 1 ^ -(word >> 63); }
-Word unzigzag(Word word) { return word >> 1 ^ -(word & 1); }
 
 /// What a sample of a tile says of its guess.
 struct Fit {

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <cstring>
 
+#include "base/zigzag.h"
+
 namespace tessel::checkpoint::packing {
 namespace {
 
@@ -13,6 +15,7 @@ static_assert(std::endian::native == std::endian::little);
 
 using Word = std::uint64_t;
 using Exponent = std::uint16_t;  // Or one of these, at the head of a block:
+constexpr Exponent kSmoothWords = 0xfffa, kSmoothHalves = 0xfffb;
 constexpr Exponent kSingles = 0xfffc, kNarrow = 0xfffd, kZeros = 0xfffe, kPlain = 0xffff;
 
 constexpr int kWords = kBlockBytes / sizeof(Word), kMantissaBits = 52, kCodeBytes = 7;
@@ -34,33 +37,79 @@ std::byte* store(std::byte* to, Value value) {
 
 Word exponent_of(Word word) { return word >> kMantissaBits & kExponentMask; }
 
-/// Eight words of so many bits fill as many bytes. Those wider than a code are stored whole.
-constexpr int kGroup = 8, kGroups = kWords / kGroup, kWidestNarrow = 8 * kCodeBytes;
+/// Eight numbers of so many bits fill as many bytes. Those wider than a code are stored whole.
+constexpr int kGroup = 8, kWidestNarrow = 8 * kCodeBytes;
+
+template <class Number>
+using Block = std::array<Number, kBlockBytes / sizeof(Number)>;
+template <class Number>
+using Widths = std::array<std::uint8_t, kBlockBytes / sizeof(Number) / kGroup>;
+
+template <class Number>
+[[gnu::always_inline]] inline void pack_group(const std::byte* group, int width, std::byte* into) {
+  const auto at = [&](int i) { return Word{load<Number>(group, i)}; };
+  if (width <= 16) {  // The same bits, without a chain of steps that wait for each other.
+    const auto four = [&](int i) {
+      return at(i) | at(i + 1) << width | at(i + 2) << 2 * width | at(i + 3) << 3 * width;
+    };
+    store(into, four(0) | __uint128_t{four(4)} << 4 * width);
+    return;
+  }
+  Word pending = 0;  // The bits of the byte that is not yet full.
+  for (int i = 0, bits = 0; i < kGroup; ++i) {
+    pending |= at(i) << bits;
+    store(into, pending);
+    const int full = (bits + width) / 8;
+    into += full;
+    pending = full < 8 ? pending >> 8 * full : 0;
+    bits = (bits + width) % 8;
+  }
+}
 
 /// Null if the block would be no smaller this way than as doubles.
+template <class Number>
 [[gnu::always_inline]] inline std::byte* pack_narrow(const std::byte* block, std::byte* into) {
-  std::array<std::uint8_t, kGroups> widths;
-  std::size_t bytes = sizeof widths;
-  for (int group = 0; group < kGroups; ++group) {
+  Widths<Number> widths;
+  std::size_t bytes = sizeof widths + sizeof(Number);
+  for (int group = 0; group < std::ssize(widths); ++group) {
     Word any = 0;
-    for (int i = 0; i < kGroup; ++i) any |= load<Word>(block, group * kGroup + i);
+    for (int i = 0; i < kGroup; ++i) any |= load<Number>(block, group * kGroup + i);
     bytes += widths[group] = any >> kWidestNarrow ? 64 : std::bit_width(any);
   }
   if (bytes >= kDoublesBytes) return nullptr;
 
-  into = store(store(into, kNarrow), widths);
+  into = store(into, widths);
   for (const int width : widths) {
-    Word pending = 0;  // The bits of the byte that is not yet full.
-    for (int i = 0, bits = 0; i < kGroup; ++i, block += sizeof(Word)) {
-      pending |= load<Word>(block) << bits;
-      store(into, pending);
-      const int full = (bits + width) / 8;
-      into += full;
-      pending = full < 8 ? pending >> 8 * full : 0;
-      bits = (bits + width) % 8;
-    }
+    pack_group<Number>(block, width, into);
+    block += kGroup * sizeof(Number);
+    into += width;
   }
   return into;
+}
+
+/// How far the number `i` is from the parabola through the three before it.
+template <class Number>
+[[gnu::always_inline]] inline Number third_difference(const std::byte* numbers, int i) {
+  const auto back = [&](int steps) { return load<Number>(numbers, i - steps); };
+  return zigzag<Number>(back(0) - 3 * (back(1) - back(2)) - back(3));
+}
+
+/// Null unless it pays. Two samples spare most blocks the attempt, and one may be at a row's end.
+template <class Number>
+[[gnu::always_inline]] inline std::byte* pack_smooth(const std::byte* block, std::byte* into) {
+  constexpr Number kPromising = ~Number{0} >> (sizeof(Number) == sizeof(Word) ? 16 : 10);
+  if (std::min(third_difference<Number>(block, 8), third_difference<Number>(block, 40)) >
+      kPromising)
+    return nullptr;
+  const auto first = load<Number>(block);
+  std::array<Number, 3 + Block<Number>().size()> padded;
+  std::fill_n(padded.begin(), 3, first);
+  std::memcpy(&padded[3], block, kBlockBytes);
+  Block<Number> differences;
+  for (int i = 0; i < std::ssize(differences); ++i)
+    differences[i] = third_difference<Number>(std::as_bytes(std::span(padded)).data(), 3 + i);
+  into = store(store(into, sizeof(Number) == sizeof(Word) ? kSmoothWords : kSmoothHalves), first);
+  return pack_narrow<Number>(std::as_bytes(std::span(differences)).data(), into);
 }
 
 /// A float's code is its sign, how far its exponent is below the block's highest, and its mantissa.
@@ -113,7 +162,9 @@ pack_block(const std::byte* __restrict block, std::byte* __restrict into) {
   }
   if (any == 0) return store(into, kZeros);
   if (std::min(load<Word>(block), load<Word>(block, kWords - 1)) <= kMantissaMask)
-    if (std::byte* const end = pack_narrow(block, into)) return end;
+    if (std::byte* const end = pack_narrow<Word>(block, store(into, kNarrow))) return end;
+  if (std::byte* const end = pack_smooth<Single>(block, into)) return end;
+  if (std::byte* const end = pack_smooth<Word>(block, into)) return end;
 
   Word codes[kWords], far = 0;
   for (Word i = 0; i < kWords; ++i) {
@@ -147,7 +198,9 @@ const std::byte* take(std::span<const std::byte>& packed, std::size_t bytes) {
   return front;
 }
 
+template <class Number>
 bool unpack_narrow(std::span<const std::byte>& packed, std::byte* into) {
+  constexpr int kGroups = sizeof(Widths<Number>);
   const std::byte* widths = take(packed, kGroups);
   for (int group = 0; widths && group < kGroups; ++group) {
     const int width = load<std::uint8_t>(widths, group);
@@ -157,9 +210,22 @@ bool unpack_narrow(std::span<const std::byte>& packed, std::byte* into) {
     std::copy_n(body, width, padded);
     const Word mask = width < 64 ? (Word{1} << width) - 1 : ~Word{0};
     for (int bit = 0, i = 0; i < kGroup; ++i, bit += width)
-      into = store(into, load<Word>(padded + bit / 8) >> bit % 8 & mask);
+      into = store(into, Number(load<Word>(padded + bit / 8) >> bit % 8 & mask));
   }
   return widths;
+}
+
+template <class Number>
+bool unpack_smooth(std::span<const std::byte>& packed, std::byte* into) {
+  const std::byte* first = take(packed, sizeof(Number));
+  if (!first || !unpack_narrow<Number>(packed, into)) return false;
+  Number value = load<Number>(first), slope = 0, curvature = 0;
+  for (const std::byte* const end = into + kBlockBytes; into < end;) {
+    curvature += unzigzag(load<Number>(into));
+    slope += curvature;
+    into = store(into, value += slope);
+  }
+  return true;
 }
 
 bool unpack_singles(std::span<const std::byte>& packed, std::byte* into) {
@@ -185,7 +251,9 @@ bool unpack_block(std::span<const std::byte>& packed, std::byte* into) {
   const Exponent highest = load<Exponent>(head);
   if (highest == kZeros) return std::fill_n(into, kBlockBytes, std::byte{});
   if (highest == kSingles) return unpack_singles(packed, into);
-  if (highest == kNarrow) return unpack_narrow(packed, into);
+  if (highest == kNarrow) return unpack_narrow<Word>(packed, into);
+  if (highest == kSmoothWords) return unpack_smooth<Word>(packed, into);
+  if (highest == kSmoothHalves) return unpack_smooth<Single>(packed, into);
   const std::byte* body = take(packed, highest == kPlain ? kBlockBytes : kDoublesBytes);
   if (!body) return false;
   if (highest == kPlain) return std::copy_n(body, kBlockBytes, into);

@@ -1,7 +1,7 @@
 // Makes arrays smaller without loss, at the speed of a copy, because the disk sets a save's pace.
 //
 // The mantissas of computed numbers are noise, but neighbours have nearly the same exponent. So
-// each block of 64 words is stored in one of five ways, after two bytes that say which:
+// each block of 64 words is stored in one of these ways, after two bytes that say which:
 //
 //   zeros     nothing more
 //   doubles   the signs; seven bytes a word, with its mantissa and how far its exponent is below
@@ -9,9 +9,11 @@
 //   singles   the same for 128 floats, in 28 bits each with their signs
 //   narrow    for each eight words a width, and then that many bits of each: small integers, such
 //             as counts, or an array's distances from a guess
+//   smooth    the first word, and then the third differences of the words, or of their halves, as
+//             narrow numbers: a field that varies slowly, or rising indices
 //   plain     as it is
 //
-// Doubles and floats come to 89%. No type need be known. Bytes after the last
+// Doubles and floats that are not smooth come to 89%. No type need be known. Bytes after the last
 // whole block are stored as they are.
 #pragma once
 

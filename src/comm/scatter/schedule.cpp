@@ -24,7 +24,8 @@ struct Request {
   Kind kind;
 };
 
-constexpr std::size_t kMostSpread = 64;  // The span of roots that are read in place, over their number.
+constexpr std::size_t kMostSpread =
+    64;  // The span of roots that are read in place, over their number.
 
 /// Whether reading these elements where they lie would bring few others with them. If so, it is
 /// cheaper than having them packed.
@@ -147,9 +148,11 @@ class Planner {
   Kind kind_for(TileId owner, std::span<const Index> roots) const {
     const Rank next = route_.next(0, team_.owner_of(owner));
     // An aggregator has many tiles to show, and keeps room for each from its first root on.
-    const bool has_room = next == team_.owner_of(owner) || roots.back() <= kMostSpread * roots.size();
+    const bool has_room =
+        next == team_.owner_of(owner) || roots.back() <= kMostSpread * roots.size();
     return is_fetch() && team_.endpoint().is_near(next) && has_room && fill_their_lines(roots)
-               ? Kind::in_place : Kind::packed;
+               ? Kind::in_place
+               : Kind::packed;
   }
 
   void plan_leaves(int tile, const Leaves& leaves) {
@@ -255,7 +258,8 @@ class Planner {
 
   /// Copies into the window the part of a block that anybody reads in place. The block starts at
   /// the element `first`, and `roots` says which root each element is.
-  void plan_showing(TileId owner, Index first, std::span<const Contribution> pieces, Selection roots, Moves& moves) const {
+  void plan_showing(TileId owner, Index first, std::span<const Contribution> pieces,
+                    Selection roots, Moves& moves) const {
     Index low = kBlock, high = 0;
     for (const Contribution& piece : pieces) {
       if (!is_shown(owner, piece.elements.row)) continue;
@@ -263,7 +267,8 @@ class Planner {
       low = std::min(low, piece.roots[0]);
       high = std::max(high, piece.roots[piece.count - 1] + 1);
     }
-    if (low < high) moves.add(Action::copy, {register_row(0), low}, roots.after(first + low), high - low);
+    if (low < high)
+      moves.add(Action::copy, {register_row(0), low}, roots.after(first + low), high - low);
   }
 
   void plan_roots(int tile) {

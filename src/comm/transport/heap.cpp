@@ -72,7 +72,8 @@ Buffer Heap::allocate_shared(std::size_t bytes, int reader) {
 
 Buffer Heap::allocate_private(std::size_t bytes) {
   const std::size_t room = sizeof(BufferHeader) + bytes;
-  void* const memory = bytes < kLeastLargeBytes ? operator new(room, kAlignment) : allocate_large(room, Contents::anything);
+  void* const memory = bytes < kLeastLargeBytes ? operator new(room, kAlignment)
+                                                : allocate_large(room, Contents::anything);
   return {*this, stamp(memory, bytes, -1, 0)};
 }
 

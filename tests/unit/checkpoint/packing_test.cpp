@@ -53,6 +53,24 @@ TEST(Packing, EveryBitSurvives) {
   }
 }
 
+TEST(Packing, SmoothFieldsShrinkWhateverBreaksThem) {
+  std::mt19937_64 random(1);
+  std::vector<double> doubles(100'000);
+  std::vector<float> floats(doubles.size());
+  for (std::size_t i = 0; i < doubles.size(); ++i)
+    floats[i] = doubles[i] = 3 + std::sin(i % 500 * 0.01);
+  EXPECT_LT(round_trip(std::as_bytes(std::span(floats)), 2048), 0.25);
+  EXPECT_LT(round_trip(std::as_bytes(std::span(doubles)), 2048), 0.6);
+  for (int trial = 0; trial < 50; ++trial) {
+    for (int i = 0; i < 500; ++i) {
+      floats[random() % floats.size()] = std::bit_cast<float>(std::uint32_t(random()));
+      doubles[random() % doubles.size()] = std::bit_cast<double>(random());
+    }
+    round_trip(std::as_bytes(std::span(floats)), 1 + random() % 5000);
+    round_trip(std::as_bytes(std::span(doubles)), 1 + random() % 5000);
+  }
+}
+
 TEST(Packing, DoublesAndZerosShrinkAndNoiseHardlyGrows) {
   std::mt19937_64 random(1);
   std::vector<double> values(300'000);
