@@ -74,9 +74,11 @@ Route::Route(const collectives::Team& team, Traffic traffic)
   const int machines = placement_.machines();
   int seats = 1;
   for (int machine = 0; machine < machines; ++machine) seats = std::max(seats, seats_on(machine));
-  // Unequal stripes would be as slow as the widest, so from half the seats on each has its own.
+  // Stripes help only while some seats would have no machine to speak to. Unequal ones would be as
+  // slow as the widest, so from half of the most on, all are used.
+  const int most = seats / std::max(1, std::min(traffic.peer_machines, machines - 1));
   const std::int64_t wanted = seats * traffic.bytes_for_a_machine / kStripeBytes;
-  stripes_ = 2 * wanted > seats ? seats : std::max<int>(1, wanted);
+  stripes_ = std::max<int>(1, 2 * wanted > most ? most : wanted);
 
   if (seats > kMostBranches && traffic.peers >= kManyPeers)
     hops_.push_back({among_seats, sizes_below(seats).back()});
