@@ -6,7 +6,8 @@ goes through the same list of runs. Machine 0 submits the jobs, and prints a JSO
 and then one for each answer that it has checked. The others ask it only for the address that a run
 meets at, which is also the signal to start, and send it their pieces of the rival's outputs.
 
-A run is SIDE:SHAPE:OUTER:INNER, where SIDE is `tessel` or `mpi`; or SIDE:reductions:VALUES:REPEATS.
+A run is SIDE:SHAPE:OUTER:INNER, where SIDE is `tessel` or `mpi`; or SIDE:reductions:VALUES:REPEATS;
+or tessel:planning:N:1, for the bytes and memory of planning.tsl.
 Reductions are timed by printed lines, which arrive up to 0.1 s late, so repeat them for seconds.
 Add :off for no checkpoints. Tessel is timed to its exit, and the rival only to its last line,
 because MPICH may hang after that. The rivals must be built for MPICH; see yardstick/README.md.
@@ -100,6 +101,8 @@ class Run:
             settings = [f"n={int(self.first) * self.processes}", f"repeats={self.second}", "batches=4"]
             settings.append(f"histogram_repeats={self.second}")
             return [HERE / "reductions.tsl", *(f"--set={setting}" for setting in settings)]
+        if self.shape == "planning":
+            return [HERE / "planning.tsl", f"--set=n={self.first}"]
         files = ["--input", self.inputs, "--params", self.inputs / "params.json"]
         counts = ["--set", f"outer={self.first}", "--set", f"inner={self.second}"]
         return [HERE.parent / "examples" / "tomography.tsl", *files, *counts]
@@ -132,6 +135,7 @@ class Run:
         lines = [(time.monotonic(), line) for line in client.stdout]
         figures = {"status": client.wait(), "wall_s": time.monotonic() - began}
         own.wait()
+        self.printed = "".join(line for _, line in lines)
         if self.shape == "reductions":
             self.time_reductions(lines)
         return figures | json.loads(events.read_text().splitlines()[-1])
@@ -198,6 +202,9 @@ class Run:
         if self.shape == "reductions":
             same = other and all(agree(self.reductions[name][1], theirs[1]) for name, theirs in other.reductions.items() if name != "triad")
             return "PASS" if same else "FAIL" if other else "nothing to compare with"
+        if self.shape == "planning":
+            expected = subprocess.check_output([self.args.tessel, "run", *self.tessel_program(), "--interpret"], text=True)
+            return "PASS" if self.printed == expected else "FAIL"
         words = [HERE / "yardstick" / "check.py", self.inputs, self.outputs, "--outer", self.first, "--inner", self.second]
         words += ["--reference", other.outputs] if other else []
         lines = start(*words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).communicate()[0].splitlines()
