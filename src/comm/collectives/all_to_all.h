@@ -5,7 +5,6 @@
 #include <cstddef>
 #include <cstring>
 #include <functional>
-#include <map>
 #include <span>
 #include <vector>
 
@@ -38,19 +37,6 @@ struct Parcel {
 /// Short parcels travel together through a few intermediate workers, so a worker sends O(log P)
 /// messages, and one more for each long parcel.
 std::vector<Parcel> all_to_all(Team& team, std::vector<Parcel> parcels);
-
-/// The same for records of one size, each to the rank that `rank_of` gives.
-template <class Record>
-std::vector<Record> deliver_each(Team& team, const std::vector<Record>& records, auto rank_of) {
-  std::map<int, std::vector<Record>> by_rank;
-  for (const Record& record : records) by_rank[rank_of(record)].push_back(record);
-  std::vector<Parcel> parcels;
-  for (const auto& [rank, theirs] : by_rank) parcels.push_back(Parcel::of(rank, theirs));
-  std::vector<Record> received;
-  for (const Parcel& parcel : all_to_all(team, std::move(parcels)))
-    std::ranges::copy(parcel.as<Record>(), std::back_inserter(received));
-  return received;
-}
 
 struct ParcelView {
   Rank rank = 0;

@@ -5,6 +5,7 @@
 
 #include "comm/collectives/routes.h"
 #include "comm/collectives/team.h"
+#include "comm/transport/message_reader.h"
 
 namespace tessel::collectives {
 
@@ -45,6 +46,29 @@ std::vector<transport::Buffer> forward(Team& team, const Stage& stage, transport
   }
   for (const transport::Buffer& message : messages) format.read(message.bytes(), items);
   return messages;
+}
+
+/// Delivers each record to the rank that `rank_of` gives, on any worker. Returns those sent here,
+/// in the order of their senders' ranks. They travel bare, where a parcel would need a label.
+template <class Record, class RankOf>
+std::vector<Record> deliver_each(Team& team, std::vector<Record> records, RankOf rank_of) {
+  static_assert(std::is_trivially_copyable_v<Record>);
+  struct Format {
+    RankOf rank_of;
+    std::size_t bytes_of(const Record&) const { return sizeof(Record); }
+    void write(const Record& record, std::byte* to) const {
+      std::memcpy(to, &record, sizeof record);
+    }
+    void read(std::span<const std::byte> message, std::vector<Record>& into) const {
+      for (transport::MessageReader reader(message, "some records"); !reader.is_done();)
+        into.push_back(reader.take<Record>());
+    }
+  };
+  const transport::Tag tag = team.endpoint().new_tag();
+  for (const Stage& stage : team.routes().stages())
+    forward(team, stage, tag, Format{rank_of}, records);
+  team.endpoint().flush();
+  return records;
 }
 
 }  // namespace tessel::collectives

@@ -3,6 +3,7 @@
 #include <array>
 #include <cmath>
 
+#include "comm/collectives/forwarding.h"
 #include "data/sparse/placing/bisection.h"
 #include "data/sparse/placing/sample.h"
 

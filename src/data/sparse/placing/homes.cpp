@@ -1,6 +1,7 @@
 // Each tile's owner decides for that tile, from a few sums over all of them. No worker holds or
 // hears a number for a tile that it has nothing for.
 #include "data/sparse/placing/homes.h"
+#include "comm/collectives/forwarding.h"
 
 #include <algorithm>
 #include <cmath>

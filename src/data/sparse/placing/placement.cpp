@@ -21,6 +21,9 @@ using dense::SharedLayout;
 
 // Costs, in readings of one nonzero. journal/sparse-placement.md has their measurements.
 constexpr double kSlotCost = 2, kRemoteSlotCost = 3;
+/// A job with more tiles than a machine is likely to have cores must send some slots over a
+/// network.
+constexpr double kNetworkSlotCost = 6, kTilesOfAMachine = 32;
 /// Far more than in shared memory, and far less than on a slow network: placement fixes the order
 /// of sums, so it may not know which there is. Aggregators keep a tile's messages to about so many.
 constexpr double kMessageCost = 8000;
@@ -73,8 +76,10 @@ Estimate estimate(Team& team, const Sorted& matrix, const std::array<SlotSample,
   for (const SlotSample& sample : samples)
     if (sample.side() != home)
       add_slots(team, sample, *layouts[index(sample.side())], tile_of, estimate);
+  const double remote_slot_cost =
+      kRemoteSlotCost + kNetworkSlotCost * std::max(0.0, 1 - kTilesOfAMachine / team.tiles());
   estimate.cost = double(matrix.count) * (home ? 1 : kRoundTripShare) + kSlotCost * estimate.slots +
-                  kRemoteSlotCost * estimate.remote_slots + kMessageCost * estimate.messages;
+                  remote_slot_cost * estimate.remote_slots + kMessageCost * estimate.messages;
   return estimate;
 }
 

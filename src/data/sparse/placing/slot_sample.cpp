@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/radix_sort.h"
+#include "comm/collectives/forwarding.h"
 #include "data/sparse/placing/sample.h"
 
 namespace tessel::sparse {

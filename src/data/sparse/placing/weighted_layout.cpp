@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "comm/collectives/forwarding.h"
 #include "data/sparse/locator.h"
 #include "data/sparse/placing/bisection.h"
 #include "data/sparse/placing/sample.h"
