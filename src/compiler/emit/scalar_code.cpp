@@ -64,17 +64,16 @@ std::string unrolling_of(const tree::Loop& loop) {
   const std::int64_t trips = high ? kernel::range_make(*low, *high).count : 0;
   std::int64_t nodes = 0;
   bool reads_table = false, is_straight = true;
-  for (const tree::Stmt& stmt : loop.body) {
+  for_each_statement(loop.body, [&](const tree::Stmt& stmt) {
     is_straight &= std::holds_alternative<tree::Assign>(stmt.node) ||
-                   std::holds_alternative<tree::Declare>(stmt.node);
-    for_each_expression(stmt, [&](const Expr& expr) {
-      walk(expr, [&](const Expr& part) {
-        ++nodes;
-        reads_table |= part.type.kind == Type::Kind::table;
-        is_straight &= part.op != Op::call && part.op != Op::extern_call;
-      });
-    });
-  }
+                   std::holds_alternative<tree::Declare>(stmt.node) ||
+                   (std::holds_alternative<tree::If>(stmt.node) && trips < kernel::kLanes);
+  });
+  walk(loop.body, [&](const Expr& part) {
+    ++nodes;
+    reads_table |= part.type.kind == Type::Kind::table;
+    is_straight &= part.op != Op::call && part.op != Op::extern_call;
+  });
   const bool is_short =
       is_straight && trips > 1 && trips <= kMostTrips && trips * nodes <= kMostNodes;
   if (is_short && (reads_table || !fills_vectors(loop)))
