@@ -34,7 +34,7 @@ const Words kFlags = {"-std=c++2a",         "-O3",     "-ffp-contract=off", "-fn
                       "-fno-rtti",          "-fPIC",   "-fno-plt",          "-w"};
 
 /// Flags that not every compiler has, and that those without them do not need.
-const Words kOptionalFlags = {"-fno-loop-unroll-and-jam", "-fno-tree-pre", "-fstack-reuse=none", "-mmove-max=512",
+const Words kOptionalFlags = {"-fno-loop-unroll-and-jam", "-fno-tree-pre", "-fstack-reuse=none", "-fno-tree-loop-distribution", "-mmove-max=512",
                               "-mstore-max=512", "-fdump-tree-vect"};
 
 Words levels_for([[maybe_unused]] Processors processors) {
@@ -60,6 +60,8 @@ Words flags_for(const emit::Source& source, const std::string& level) {
   flags.push_back("-fno-tree-pre");
   // The mark that ends the life of a local tuple or small array keeps a branch around it a branch.
   flags.push_back("-fstack-reuse=none");
+  // This gives each reduction of a loop a loop of its own, and computes what they share in each.
+  flags.push_back("-fno-tree-loop-distribution");
   // A vector that is loaded just after it was copied in halves waits for them to reach the cache.
   if (level == "x86-64-v4")
     flags.insert(flags.end(), {"-mprefer-vector-width=512", "-mmove-max=512", "-mstore-max=512"});

@@ -172,8 +172,8 @@ class Pricer {
   /// A mask that reads no array could have been the region's bounds. Half is taken to be false.
   void price_mask(const Sweep& sweep, const Task& task, double each) {
     const auto* lines = std::get_if<Lines>(&task.work);
-    const Expr* mask = task.mask ? &*task.mask : lines ? &lines->inputs.back() : nullptr;
-    if (!mask || mask->type != Type::boolean() || names_array(*mask) ||
+    const Expr* mask = task.mask ? &*task.mask : lines && lines->mask ? &lines->inputs[*lines->mask] : nullptr;
+    if (!mask || names_array(*mask) ||
         !uses(*mask, program_.indices))
       return;
     const double half = each * sizes_.size(sweep.region) / 2;
@@ -243,13 +243,7 @@ class Pricer {
     const tree::Reduction& steps = program_.source.reductions[use.declaration];
     const Array& results = program_.arrays[use.target];
     const double count = sizes_.size(sweep.region), lines_count = sizes_.size(results.region);
-    const double work = operations(steps.accumulate) * count;
-    const bool is_along = !std::ranges::count(lines.kept, sweep.region.rank() - 1);
-    if (is_along && !lines.is_scan && sizes_.extent(sweep.region, sweep.region.rank() - 1) < 32)
-      waste(kScalarOperation * work, span, "its lines are too short to be taken in vectors",
-            "declare the array with the reduced dimension first");
-    else
-      pay(kVectorOperation * work);
+    pay(kVectorOperation * operations(steps.accumulate) * count);
     if (!lines.is_scan)
       waste(lines_count * (size_of(program_.source.variables[steps.state].type) * kCachedByte +
                            operations(steps.finalize) * kVectorOperation),

@@ -136,3 +136,40 @@ def test_large_states_by_key_keep_order_and_send_the_fewer_bytes(tessel, keys):
         tessel("run", program, "--set", f"keys={keys}", *how)
         np.testing.assert_array_equal(np.load(tessel.directory / "hashed.npy"), expected)
     assert events_in(tessel.directory / "events", "finished")[-1]["sent_bytes"] < (50e3 if keys == 3 else 500e3)
+
+
+BANDS = """
+param n, width: int
+region R = [0..n]
+var a: [R, R] f64
+var x, rows, columns, ratio, spread: [R] f64
+var counts: [R] int[20]
+[i in R, j in R] a = (7 * i + j * j) % 11
+[i in R] x = i % 5 + 1
+[i in R] rows = sum[j in R where abs(i - j) <= width](a[i, j])
+[j in R] columns = sum[i in R where i < j and j <= i + width](a[i, j])
+[j in R] counts = histogram(20, 0, 20)[i in R where 2 * i > j + width](a[i, j])
+[i in R] ratio = sum[j in R where j <= i](x[j] * a[i, j]) / sum[k in R where k <= i](x[k])
+[i in R] {
+  let total = sum[j in R](a[i, j])
+  spread = total + max[j in R](a[i, j] - total) - count[j in R where j < width](a[i, j] > 3)
+}
+output rows, columns, counts, ratio, spread
+"""
+
+
+@pytest.mark.parametrize("n, width", [(301, 0), (301, 45), (301, 400), (21, 3)])
+def test_masks_that_bound_the_lines_and_reductions_that_share_a_loop(tessel, n, width):
+    i, j = np.ogrid[:n, :n]
+    a, x = (7 * i + j * j) % 11, j % 5 + 1
+    expected = dict(
+        rows=(a * (abs(i - j) <= width)).sum(1),
+        columns=(a * ((i < j) & (j <= i + width))).sum(0),
+        counts=((a[..., None] == np.arange(20)) & (2 * i > j + width)[..., None]).sum(0),
+        ratio=(x * a * (j <= i)).sum(1) / (x * (j <= i)).sum(1),
+        spread=a.max(1) - ((a > 3) & (j < width)).sum(1),
+    )
+    for how in [["-n", 1], ["-n", 3, "--tiles", 7]]:
+        tessel("run", tessel.write(BANDS), "--set", f"n={n}", "--set", f"width={width}", *how)
+        for name, values in expected.items():
+            np.testing.assert_array_equal(np.load(tessel.directory / f"{name}.npy"), values, f"{name} {how}")

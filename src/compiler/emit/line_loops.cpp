@@ -76,17 +76,28 @@ class LineWriter {
   std::string start_row() const {
     std::string pointers, row = "0";
     for (std::uint32_t i : text_.operands) pointers += row_of(writer_, operands_, region_, i);
-    for (int d = 0; d < last_; ++d)
+    for (int d = 0; d <= last_; ++d)
       if (std::ranges::count(lines_.kept, d) + std::ranges::count(lines_.reduced, d) > 0)
-        row = fmt::format("({1}) * (high{0} - low{0}) + p{0} - low{0}", d, row);
+        row = fmt::format("({1}) * (high{0} - low{0})", d, row) + (d < last_ ? fmt::format(" + p{0} - low{0}", d) : "");
     for (std::uint32_t i : text_.columns)
       pointers +=
-          fmt::format("const auto* const c{0} = ({1}*)block->columns[{0}] + ({2}) * length;\n", i,
+          fmt::format("const auto* const c{0} = ({1}*)block->columns[{0}] + {2};\n", i,
                       writer_.type(writer_.type_of(lines_.inners[i].result)), row);
     return pointers + text_.per_row;
   }
   std::string each_row(const std::string& body) const {
     return loops(lines_.reduced, "{\n" + start_row() + body + "}\n");
+  }
+  /// The part of the row where the mask may be true.
+  std::string wanted() const {
+    return fmt::format("tk::Interval{{tk::axis({0}, {1}).first + low{1}, 0, length}}{2}",
+                       Writer::name(region_.variable), last_, text_.limits);
+  }
+  /// Declares `start`, and a `length` that leaves out lines that none of the block's rows adds to.
+  std::string skip_idle_lines(int width) const {
+    if (text_.limits.empty()) return "int64_t start = 0;\n{\n";
+    return fmt::format("int64_t start = length, end = 0;\n{}start &= -{};\n{{\nconst int64_t length = end;\n",
+        each_row("if (const auto row = " + wanted() + "; row.end > 0)\nstart = tk::min(start, row.begin), end = tk::max(end, row.end);\n"), width);
   }
   /// Computes the inputs at `x`, and then does `rest`.
   std::string at(const std::string& x, const std::string& rest) const {
@@ -139,8 +150,8 @@ class LineWriter {
         lines_.kept.back() == last_ && (!use_.is_scan() || lines_.reduced.size() == 1);
     const std::string step = are_adjacent ? "1" : fmt::format("states.step[{}]", last_);
     if (!is_flat_)
-      return each_row("#pragma GCC ivdep\nfor (int64_t l = 0; l < length; ++l)\n" +
-                      at("l", take(fmt::format("first[l * {}]", step))));
+      return skip_idle_lines(1) + each_row("#pragma GCC ivdep\nfor (int64_t l = start; l < length; ++l)\n" +
+                      at("l", take(fmt::format("first[l * {}]", step)))) + "}\n";
     const int width = Lanes(writer_, lines_.reduction).type().fields.size() <= 2 ? 32 : 16;
     const Lanes lanes(writer_, lines_.reduction, width);
     const auto strip = [&](const std::string& count) {
@@ -150,9 +161,8 @@ class LineWriter {
           each_row((target_ ? prefetches(std::to_string(width)) : prefetch_next_rows(width)) +
                    each + at("start + l", take_in_lane(lanes))));
     };
-    return fmt::format(
-        "int64_t start = 0;\nfor (; start + {0} <= length; start += {0})\n{1}"
-        "if (start < length)\n{2}",
+    return skip_idle_lines(width) + fmt::format(
+        "for (; start + {0} <= length; start += {0})\n{1}if (start < length)\n{2}}}\n",
         width, strip(std::to_string(width)), strip(fmt::format("length % {}", width)));
   }
 
@@ -244,10 +254,10 @@ class LineWriter {
   std::string along_in_lanes() const {
     const Lanes lanes(writer_, lines_.reduction);
     const std::string row = fmt::format(
-        "int64_t start = 0;\nfor (; start + tk::kLanes <= length; start += tk::kLanes) "
-        "{{\n{}{}{}}}\n"
-        "for (; start < length; ++start)\n{}",
-        prefetches("tk::kLanes"), each_lane("tk::kLanes"), at("start + l", take_in_lane(lanes)),
+        "const auto wanted = {};\nconst int64_t whole = length & -tk::kLanes, end = tk::min(whole, wanted.end);\n"
+        "for (int64_t start = wanted.begin & -tk::kLanes; start < end; start += tk::kLanes) {{\n{}{}{}}}\n"
+        "for (int64_t start = whole; start < length; ++start)\n{}",
+        wanted(), prefetches("tk::kLanes"), each_lane("tk::kLanes"), at("start + l", take_in_lane(lanes)),
         at("start", take("total")));
     return fmt::format(
         "State total = *first;\n{} lanes;\n{{\ntk::Careful k{{context}};\n{}}}\n{}"

@@ -109,6 +109,8 @@ struct Lines {
   std::vector<int> kept, reduced;
   std::uint64_t element_bytes = 0;
   bool is_scan = false;
+  /// One of the inputs, which cannot fail. Where it is false, an element need not be visited.
+  std::optional<std::size_t> mask;
 
   /// A reduction that is computed at each index where the inputs need it, and is never stored. All
   /// run along the sweep's first dimensions: those that are neither kept nor reduced.

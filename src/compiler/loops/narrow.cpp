@@ -70,6 +70,8 @@ class Narrower {
 
 /// The mask of everything in the nest that stores, accumulates or could fail, if they have one.
 std::optional<Expr> common_mask(const ir::Program& program, const Nest& nest) {
+  const auto* last = nest.per_index.empty() ? nullptr : nest.per_index.back().as<Accumulate>();
+  if (last && last->mask) return last->mask;
   std::optional<Expr> mask;
   for (const Instruction& instruction : nest.per_index) {
     const bool matters = std::ranges::any_of(values_of(instruction), [&](const Expr* value) {

@@ -126,6 +126,7 @@ class StageTranslator {
     }
     Accumulate accumulate{lines.reduction};
     for (const Expr& input : lines.inputs) accumulate.inputs.push_back(let(input));
+    if (lines.mask) accumulate.mask = accumulate.inputs[*lines.mask];
     append(std::move(accumulate));
   }
 

@@ -202,6 +202,18 @@ std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr) {
   return {without_finalize(builder, std::move(expr)), std::move(call)};
 }
 
+Expr with_indices(Expr expr, const std::vector<VariableId>& indices) {
+  const std::vector<VariableId> own = std::exchange(expr.reduce[0].domain.indices, indices);
+  rewrite(expr, [&](Expr& part) {
+    for (std::size_t d = 0; d < std::min(own.size(), indices.size()); ++d)
+      if (is_variable(part, own[d])) {
+        part.id = indices[d].value;
+        return;
+      }
+  });
+  return expr;
+}
+
 void reduce_at_owners(Builder& builder, ReductionId id) {
   Reduction at_owners = builder.program.reductions[id];
   tree::Reduction steps = builder.program.source.reductions[at_owners.declaration];

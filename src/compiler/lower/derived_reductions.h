@@ -30,6 +30,9 @@ void make_mask_an_input(Builder& builder, Reduction& use, std::vector<Expr>& inp
 /// first operand, that state.
 std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr);
 
+/// The same use of a reduction, with other names for its own indices.
+Expr with_indices(Expr expr, const std::vector<VariableId>& indices);
+
 /// Makes a keyed use only record each element's inputs, for the keys' owners to reduce.
 void reduce_at_owners(Builder& builder, ReductionId id);
 

@@ -1,6 +1,7 @@
 #include "compiler/lower/inner_reductions.h"
 
 #include "compiler/ir/effects.h"
+#include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/loop_order.h"
 
 namespace tessel::lower {
@@ -39,10 +40,7 @@ class Finder {
     const Space own = lower_space(builder_, expr.reduce[0].domain);
     if (found.all.empty()) found.space = own;
     if (own.region.axes != found.space.region.axes) return false;
-    rewrite(expr, [&](Expr& part) {
-      for (std::size_t d = 0; d < own.indices.size(); ++d)
-        if (is_variable(part, own.indices[d])) part.id = found.space.indices[d].value;
-    });
+    expr = with_indices(expr, found.space.indices);
     Space all = space_;
     all.indices.insert(all.indices.end(), found.space.indices.begin(), found.space.indices.end());
     all.region.axes.insert(all.region.axes.end(), own.region.axes.begin(), own.region.axes.end());
