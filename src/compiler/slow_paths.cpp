@@ -172,10 +172,10 @@ class Pricer {
   /// A mask that reads no array could have been the region's bounds. Half is taken to be false.
   void price_mask(const Sweep& sweep, const Task& task, double each) {
     const auto* lines = std::get_if<Lines>(&task.work);
-    const Expr* mask = task.mask ? &*task.mask : lines && lines->mask ? &lines->inputs[*lines->mask] : nullptr;
-    if (!mask || names_array(*mask) ||
-        !uses(*mask, program_.indices))
-      return;
+    const Expr* mask = task.mask              ? &*task.mask
+                       : lines && lines->mask ? &lines->inputs[*lines->mask]
+                                              : nullptr;
+    if (!mask || names_array(*mask) || !uses(*mask, program_.indices)) return;
     const double half = each * sizes_.size(sweep.region) / 2;
     pay(-half);
     for (const loops::Stage& stage : loops::pipeline_for(program_, sweep).stages)

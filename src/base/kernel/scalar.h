@@ -203,8 +203,9 @@ inline To convert(From x) {
   } else if constexpr (Integer<To> && Float<From>) {
     constexpr To largest = detail::kLargest<To>, smallest = -largest - 1;
     constexpr From limit = -From(smallest);
-    const To inside = To(((x > -limit) & (x < limit)) ? x : From(0));
-    return x >= limit ? largest : x <= -limit ? smallest : inside;
+    const bool fits = (sizeof x == 4 ? __builtin_fabsf(x) : __builtin_fabs(x)) < limit;
+    const To inside = To(fits ? x : From(0));
+    return fits ? inside : x > 0 ? largest : x < 0 ? smallest : 0;
   } else if constexpr (Float<To> && __is_same(From, int64_t) && !detail::kVectorsConvertInt64) {
     return detail::from_halves<To>(x);
   } else {

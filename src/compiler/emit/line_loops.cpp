@@ -78,11 +78,11 @@ class LineWriter {
     for (std::uint32_t i : text_.operands) pointers += row_of(writer_, operands_, region_, i);
     for (int d = 0; d <= last_; ++d)
       if (std::ranges::count(lines_.kept, d) + std::ranges::count(lines_.reduced, d) > 0)
-        row = fmt::format("({1}) * (high{0} - low{0})", d, row) + (d < last_ ? fmt::format(" + p{0} - low{0}", d) : "");
+        row = fmt::format("({1}) * (high{0} - low{0})", d, row) +
+              (d < last_ ? fmt::format(" + p{0} - low{0}", d) : "");
     for (std::uint32_t i : text_.columns)
-      pointers +=
-          fmt::format("const auto* const c{0} = ({1}*)block->columns[{0}] + {2};\n", i,
-                      writer_.type(writer_.type_of(lines_.inners[i].result)), row);
+      pointers += fmt::format("const auto* const c{0} = ({1}*)block->columns[{0}] + {2};\n", i,
+                              writer_.type(writer_.type_of(lines_.inners[i].result)), row);
     return pointers + text_.per_row;
   }
   std::string each_row(const std::string& body) const {
@@ -96,8 +96,12 @@ class LineWriter {
   /// Declares `start`, and a `length` that leaves out lines that none of the block's rows adds to.
   std::string skip_idle_lines(int width) const {
     if (text_.limits.empty()) return "int64_t start = 0;\n{\n";
-    return fmt::format("int64_t start = length, end = 0;\n{}start &= -{};\n{{\nconst int64_t length = end;\n",
-        each_row("if (const auto row = " + wanted() + "; row.end > 0)\nstart = tk::min(start, row.begin), end = tk::max(end, row.end);\n"), width);
+    return fmt::format(
+        "int64_t start = length, end = 0;\n{}start &= -{};\n{{\nconst int64_t length = end;\n",
+        each_row(
+            "if (const auto row = " + wanted() +
+            "; row.end > 0)\nstart = tk::min(start, row.begin), end = tk::max(end, row.end);\n"),
+        width);
   }
   /// Computes the inputs at `x`, and then does `rest`.
   std::string at(const std::string& x, const std::string& rest) const {
@@ -150,8 +154,10 @@ class LineWriter {
         lines_.kept.back() == last_ && (!use_.is_scan() || lines_.reduced.size() == 1);
     const std::string step = are_adjacent ? "1" : fmt::format("states.step[{}]", last_);
     if (!is_flat_)
-      return skip_idle_lines(1) + each_row("#pragma GCC ivdep\nfor (int64_t l = start; l < length; ++l)\n" +
-                      at("l", take(fmt::format("first[l * {}]", step)))) + "}\n";
+      return skip_idle_lines(1) +
+             each_row("#pragma GCC ivdep\nfor (int64_t l = start; l < length; ++l)\n" +
+                      at("l", take(fmt::format("first[l * {}]", step)))) +
+             "}\n";
     const int width = Lanes(writer_, lines_.reduction).type().fields.size() <= 2 ? 32 : 16;
     const Lanes lanes(writer_, lines_.reduction, width);
     const auto strip = [&](const std::string& count) {
@@ -161,9 +167,10 @@ class LineWriter {
           each_row((target_ ? prefetches(std::to_string(width)) : prefetch_next_rows(width)) +
                    each + at("start + l", take_in_lane(lanes))));
     };
-    return skip_idle_lines(width) + fmt::format(
-        "for (; start + {0} <= length; start += {0})\n{1}if (start < length)\n{2}}}\n",
-        width, strip(std::to_string(width)), strip(fmt::format("length % {}", width)));
+    return skip_idle_lines(width) +
+           fmt::format(
+               "for (; start + {0} <= length; start += {0})\n{1}if (start < length)\n{2}}}\n",
+               width, strip(std::to_string(width)), strip(fmt::format("length % {}", width)));
   }
 
   /// Asks for the same strip of the rows that the next call will take, in arrays that are read
@@ -254,11 +261,13 @@ class LineWriter {
   std::string along_in_lanes() const {
     const Lanes lanes(writer_, lines_.reduction);
     const std::string row = fmt::format(
-        "const auto wanted = {};\nconst int64_t whole = length & -tk::kLanes, end = tk::min(whole, wanted.end);\n"
-        "for (int64_t start = wanted.begin & -tk::kLanes; start < end; start += tk::kLanes) {{\n{}{}{}}}\n"
+        "const auto wanted = {};\nconst int64_t whole = length & -tk::kLanes, end = tk::min(whole, "
+        "wanted.end);\n"
+        "for (int64_t start = wanted.begin & -tk::kLanes; start < end; start += tk::kLanes) "
+        "{{\n{}{}{}}}\n"
         "for (int64_t start = whole; start < length; ++start)\n{}",
-        wanted(), prefetches("tk::kLanes"), each_lane("tk::kLanes"), at("start + l", take_in_lane(lanes)),
-        at("start", take("total")));
+        wanted(), prefetches("tk::kLanes"), each_lane("tk::kLanes"),
+        at("start + l", take_in_lane(lanes)), at("start", take("total")));
     return fmt::format(
         "State total = *first;\n{} lanes;\n{{\ntk::Careful k{{context}};\n{}}}\n{}"
         "{{\ntk::Careful k{{context}};\n{}}}\n*first = total;\n",

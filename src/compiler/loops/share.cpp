@@ -61,7 +61,8 @@ class Sharer {
           value.sure.insert(inner);
     }
     // `int(x)` has a branch inside, which hides its repeats from the C++ compiler. So may a call.
-    if ((value.nodes >= kLeastNodes || ir::is_truncation(expr) || expr.op == ir::Op::call) && ir::is_small(expr.type))
+    if ((value.nodes >= kLeastNodes || ir::is_truncation(expr) || expr.op == ir::Op::call) &&
+        ir::is_small(expr.type))
       value.sure.insert(known->second);
     values_.push_back(std::move(value));
     return known->second;

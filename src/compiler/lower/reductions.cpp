@@ -216,7 +216,9 @@ class ReduceLowering {
     prepare_inputs();
     Lines lines{id_, inputs_, kept_, in_loop_order(reduced_)};
     if (site_.is_guarded() && !EffectAnalysis(builder_.program).of(site_.guard).can_fail)
-      lines.mask = std::ranges::find_if(inputs_, [&](const Expr& input) { return same(input, site_.guard); }) - inputs_.begin();
+      lines.mask = std::ranges::find_if(
+                       inputs_, [&](const Expr& input) { return same(input, site_.guard); }) -
+                   inputs_.begin();
     std::vector<Expr> values = inputs_;
     for (const InnerReductions::One& inner : inners.all)
       std::ranges::copy(lines.inners.emplace_back(lower_inner(inner)).inputs,

@@ -13,17 +13,21 @@ namespace {
 bool can_share_a_loop(const tree::Program& source, const tree::Reduction& steps) {
   bool returns = false;
   for (const tree::Block* step : {&steps.identity, &steps.accumulate, &steps.combine})
-    for_each_statement(*step, [&](const tree::Stmt& stmt) { returns |= std::holds_alternative<tree::Return>(stmt.node); });
+    for_each_statement(*step, [&](const tree::Stmt& stmt) {
+      returns |= std::holds_alternative<tree::Return>(stmt.node);
+    });
   return steps.commutative && steps.parameters.empty() && !returns && has_flat_state(source, steps);
 }
 
 /// Those that are sure to be evaluated.
-void find_candidates(const Builder& builder, Expr& expr, const Site& site, std::vector<Expr*>& found) {
+void find_candidates(const Builder& builder, Expr& expr, const Site& site,
+                     std::vector<Expr*>& found) {
   for (Expr& operand : sure_operands(expr)) find_candidates(builder, operand, site, found);
   const tree::Program& source = builder.program.source;
-  if (expr.op == Op::reduce && expr.reduce[0].form == tree::Reduce::Form::fold && uses(expr, site.space.indices) &&
-      can_share_a_loop(source, source.reductions[expr.reduce[0].reduction]) && !reads_sparse(builder, expr) &&
-      !written_out(builder, expr, site))
+  if (expr.op == Op::reduce && expr.reduce[0].form == tree::Reduce::Form::fold &&
+      uses(expr, site.space.indices) &&
+      can_share_a_loop(source, source.reductions[expr.reduce[0].reduction]) &&
+      !reads_sparse(builder, expr) && !written_out(builder, expr, site))
     found.push_back(&expr);
 }
 
@@ -45,18 +49,23 @@ Expr together(Builder& builder, const std::vector<Expr*>& siblings, const Type& 
   Expr all = with_indices(*siblings[0], indices);
   tree::Reduce& use = all.reduce[0];
   use.inputs.clear();
-  tree::Reduction joined{.span = all.span, .commutative = true, .state = builder.new_local("state", states),
-                         .right = builder.new_local("right", states), .result = states};
+  tree::Reduction joined{.span = all.span,
+                         .commutative = true,
+                         .state = builder.new_local("state", states),
+                         .right = builder.new_local("right", states),
+                         .result = states};
   for (std::uint32_t k = 0; k < siblings.size(); ++k) {
     const tree::Reduce own = with_indices(*siblings[k], use.domain.indices).reduce[0];
     const tree::Reduction steps = source.reductions[own.reduction];
     std::map<VariableId, Expr> names{{steps.state, field(builder.read(joined.state), k)},
                                      {steps.right, field(builder.read(joined.right), k)}};
     for (const VariableId input : steps.inputs)
-      names[input] = builder.read(joined.inputs.emplace_back(builder.new_local("", builder.read(input).type)));
+      names[input] =
+          builder.read(joined.inputs.emplace_back(builder.new_local("", builder.read(input).type)));
     const auto append = [&](tree::Block& to, tree::Block step) {
       rewrite(step, [&](Expr& part) {
-        if (part.op == Op::variable && names.contains(VariableId(part.id))) part = names[VariableId(part.id)];
+        if (part.op == Op::variable && names.contains(VariableId(part.id)))
+          part = names[VariableId(part.id)];
       });
       to.push_back({tree::If{boolean(true), std::move(step)}});  // A scope for its locals.
     };
@@ -81,8 +90,10 @@ void lower_sibling_reductions(Builder& builder, Expr& expr, const Site& site) {
   const tree::Program& source = builder.program.source;
   Type states = Type::tuple({});
   for (Expr* candidate : candidates) {
-    const Type& state = source.variables[source.reductions[candidate->reduce[0].reduction].state].type;
-    if (!have_the_same_lines(*candidates[0], *candidate, site) || size_of(states) + size_of(state) > kMostStateBytes)
+    const Type& state =
+        source.variables[source.reductions[candidate->reduce[0].reduction].state].type;
+    if (!have_the_same_lines(*candidates[0], *candidate, site) ||
+        size_of(states) + size_of(state) > kMostStateBytes)
       continue;
     states.fields.push_back(state);
     siblings.push_back(candidate);
