@@ -65,7 +65,9 @@ class Pricer {
 
   void price(const Repeat& loop, Span span) {
     const std::optional<Span> outer = std::exchange(loop_, span);
+    Effects changing = std::exchange(changing_, EffectAnalysis(program_).of(Statement{loop}));
     price(loop.body, sizes_.trips(loop.range));
+    changing_ = std::move(changing);
     loop_ = outer;
   }
 
@@ -131,8 +133,14 @@ class Pricer {
 
   void price(const Traversal&, Span) { pay(kFarElement * kNonzeros); }
 
-  void price(const ListPattern&, Span span) {
-    if (!loop_) return;
+  void price(const ListPattern& list, Span span) {
+    const Effects needs = EffectAnalysis(program_).of(Statement{list});
+    const auto changes = [](const auto& read, const auto& written) {
+      return std::ranges::any_of(read, [&](auto id) { return written.contains(id); });
+    };
+    if (!changes(needs.arrays.read, changing_.arrays.written) &&
+        !changes(needs.variables.read, changing_.variables.written))
+      return;  // The list is kept.
     waste(kSortedElement * kNonzeros, span,
           "the nonzeros are listed afresh on each trip, for ten to a hundred products' time",
           "keep computed subscripts, borders and checks out of this statement, or move it out of "
@@ -305,6 +313,7 @@ class Pricer {
   std::map<tree::FunctionId, double> functions_;  // Their counts of operations.
   std::optional<Span> loop_;                      // The innermost around what is being priced,
   double times_ = 1;                              // and how often that runs.
+  Effects changing_;                              // What that loop does.
   double total_ = 0;
   std::vector<std::pair<Warning, double>> wastes_;
 };

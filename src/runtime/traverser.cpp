@@ -16,9 +16,11 @@ namespace {
 using dense::Point;
 using Lookup = plan::Traversal::Lookup;
 
-sparse::Sorted keys_of(const sparse::Sorted& entries) {
-  sparse::Sorted keys{entries.shape, entries.element, entries.count, {}, entries.before};
-  for (const sparse::EntryList& list : entries.tiles) keys.tiles.push_back(list.keys());
+/// Its values are not yet set.
+sparse::Sorted with_keys_of(const sparse::Sorted& entries, const Type& element) {
+  sparse::Sorted keys{entries.shape, element, entries.count, {}, entries.before};
+  for (const sparse::EntryList& list : entries.tiles)
+    keys.tiles.push_back(list.keys(size_of(element)));
   return keys;
 }
 
@@ -261,7 +263,7 @@ void Traverser::run_pieces(const PieceRunner& run_piece) {
 }
 
 std::int64_t Traverser::run_kernel(
-    const std::function<char*(const kernel::Context&, int)>& result) {
+    const std::function<const char*(const kernel::Context&, int)>& result) {
   struct View {
     Lookup lookup;
     std::size_t slot_bytes;
@@ -351,19 +353,15 @@ void Traverser::reduce_along(plan::ReductionId id) {
 void Traverser::store() {
   Instance& target = worker_.instances[step_.result.access->array];
   const Type& element = worker_.plan.arrays[step_.result.access->array].element;
-  values_.resize(tiles());
-  const std::int64_t zeros = run_kernel([&](const kernel::Context&, int tile) {
-    values_[tile].resize(entries_->tiles[tile].size() * size_of(element));
-    return reinterpret_cast<char*>(values_[tile].data());
-  });
-
-  // The old and the new values take turns in two buffers, if the keys can stay.
+  // An entry's new value needs no other entry's old one, except through a copy. So if the keys can
+  // stay, the values are overwritten where they lie.
   const bool keys_stay = target.is_sparse() && target.sparse->skeleton() == array_->skeleton();
-  sparse::Sorted stored =
-      keys_stay ? std::move(*target.sparse).take_sorted(worker_.team) : keys_of(*entries_);
-  stored.element = element;
-  for (int tile = 0; tile < tiles(); ++tile)
-    stored.tiles[tile].swap_values(values_[tile], size_of(element));
+  sparse::Sorted stored = keys_stay ? sparse::Sorted() : with_keys_of(*entries_, element);
+  const sparse::Sorted& written = keys_stay ? target.sparse->sorted(worker_.team) : stored;
+  const std::int64_t zeros = run_kernel([&](const kernel::Context&, int tile) {
+    return reinterpret_cast<const char*>(written.tiles[tile].value(0));
+  });
+  if (keys_stay) stored = std::move(*target.sparse).take_sorted(worker_.team);
   if (collectives::max_of_all(worker_.team, zeros) > 0)
     return worker_.instances.make_sparse(
         target, without_zeros(worker_.team, std::move(stored),

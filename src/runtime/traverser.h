@@ -57,7 +57,8 @@ class Traverser {
   std::vector<std::vector<std::size_t>> pieces_at_hand() const;
   void run_pieces(const PieceRunner& run_piece);
   /// Returns how many of the values that it stored are zeros.
-  std::int64_t run_kernel(const std::function<char*(const kernel::Context&, int tile)>& result);
+  std::int64_t run_kernel(
+      const std::function<const char*(const kernel::Context&, int tile)>& result);
 
   void reduce_whole(plan::ReductionId id);
   void reduce_along(plan::ReductionId id);
@@ -78,7 +79,6 @@ class Traverser {
   std::vector<std::vector<Piece>> pieces_;  // By tile.
   std::vector<KeptTable> tables_;
   Kept<scatter::Reduce> result_;
-  std::vector<sparse::LargeVector<std::byte>> values_;  // To be stored, by tile.
 };
 
 }  // namespace tessel::runtime

@@ -100,9 +100,9 @@ class TraversalWriter {
       for (int d = out_.bound; d < out_.rank; ++d)
         if (has(table(t).dimensions, d)) width += fmt::format(" * n{}", d);
       code += fmt::format(
-          "{1}* const __restrict t{0} = ({1}*)block->tables[{0}];\nconst int64_t w{0} = {2};\n"
+          "{1}* const {3} t{0} = ({1}*)block->tables[{0}];\nconst int64_t w{0} = {2};\n"
           "const uint32_t* const slots{0} = block->slots[{0}];\n",
-          t, type, width);
+          t, type, width, source_.reduction ? "__restrict" : "");  // A store may be in place.
     }
     return code;
   }

@@ -84,10 +84,19 @@ class InputFinder {
   }
 
   void move(Expr& expr) {
-    const VariableId input = steps.inputs.emplace_back(builder_.new_local("", expr.type));
-    rewrite(values.emplace_back(std::exchange(expr, builder_.read(input))), [&](Expr& part) {
+    Expr value = expr;
+    rewrite(value, [&](Expr& part) {
       if (part.op == Op::variable) part = known_.at(VariableId(part.id));
     });
+    // `counts[bin] += 1` names its bin twice.
+    const std::size_t place =
+        std::ranges::find_if(values, [&](const Expr& known) { return same(known, value); }) -
+        values.begin();
+    if (place == values.size()) {
+      steps.inputs.push_back(builder_.new_local("", expr.type));
+      values.push_back(std::move(value));
+    }
+    expr = builder_.read(steps.inputs[place]);
   }
 
   Builder& builder_;

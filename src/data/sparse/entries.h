@@ -137,12 +137,9 @@ class EntryList {
       for (std::size_t i = run.begin; i < run.end; ++i) visit(Key{run.row, columns_[i]}, value(i));
   }
 
-  /// A copy whose values have no bytes.
-  EntryList keys() const {
-    EntryList keys;
-    keys.runs_ = runs_;
-    keys.columns_ = columns_;
-    return keys;
+  /// A copy with room for other values, which are not yet set.
+  EntryList keys(std::size_t element_bytes) const {
+    return {element_bytes, runs_, columns_, LargeVector<std::byte>(size() * element_bytes)};
   }
   /// Trades its values for others, one for each entry.
   void swap_values(LargeVector<std::byte>& values, std::size_t element_bytes) {

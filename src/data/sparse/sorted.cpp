@@ -4,9 +4,9 @@
 #include <cstring>
 #include <numeric>
 
+#include "base/radix_sort.h"
 #include "comm/collectives/setup.h"
 #include "data/sparse/key_ranges.h"
-#include "data/sparse/radix_sort.h"
 #include "data/sparse/redistribute.h"
 
 namespace tessel::sparse {

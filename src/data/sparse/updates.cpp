@@ -4,9 +4,9 @@
 #include <cstring>
 
 #include "base/copying.h"
+#include "base/radix_sort.h"
 #include "comm/transport/message_reader.h"
 #include "data/sparse/queries/look_up.h"
-#include "data/sparse/radix_sort.h"
 
 namespace tessel::sparse {
 namespace {

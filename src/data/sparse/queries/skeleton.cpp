@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <atomic>
 #include <limits>
+#include <numeric>
 #include <utility>
 
 #include "base/errors.h"
-#include "data/sparse/assembly/numbering.h"
+#include "base/radix_sort.h"
 
 namespace tessel::sparse {
 namespace {
@@ -47,17 +48,16 @@ Slots number_by_table(std::span<const std::int64_t> positions, std::int64_t low,
   return slots;
 }
 
-Slots number_by_sorting(std::span<const std::int64_t> positions, std::int64_t low,
-                        std::int64_t high) {
+Slots number_by_sorting(std::span<const std::int64_t> positions) {
   Slots slots{{}, LargeVector<std::uint32_t>(positions.size())};
-  Numbering as_seen(low, high, positions.size());
-  as_seen.number(positions, slots.numbers.data());
-  slots.positions.assign(as_seen.positions().begin(), as_seen.positions().end());
-  std::ranges::sort(slots.positions);
-  std::vector<std::uint32_t> in_order(slots.positions.size());
-  for (std::uint32_t slot = 0; slot < in_order.size(); ++slot)
-    in_order[as_seen(slots.positions[slot])] = slot;
-  for (std::uint32_t& number : slots.numbers) number = in_order[number];
+  LargeVector<std::int64_t> sorted(positions.begin(), positions.end());
+  LargeVector<std::uint32_t> entries(positions.size());
+  std::iota(entries.begin(), entries.end(), 0);
+  radix_sort(sorted, entries.data(), sizeof entries[0]);
+  for (std::size_t i = 0; i < sorted.size(); ++i) {
+    if (i == 0 || sorted[i] != sorted[i - 1]) slots.positions.push_back(sorted[i]);
+    slots.numbers[entries[i]] = slots.positions.size() - 1;
+  }
   return slots;
 }
 
@@ -118,7 +118,7 @@ Slots number_in_order(std::span<const std::int64_t> positions) {
   const auto [low, high] = std::ranges::minmax(positions);
   return high - low < kTablePerPosition * std::ssize(positions)
              ? number_by_table(positions, low, high)
-             : number_by_sorting(positions, low, high);
+             : number_by_sorting(positions);
 }
 
 Dimensions column_dimensions(const Shape& shape) {
