@@ -42,6 +42,9 @@ CASES = {
     "complex": ("[i in Rows] y = imag(sum[j in Columns](Complex[i, j] * complex(x[j], 1)))", "y", "A @ (2 * x + 1)"),
     "conjugate": ("[j in Columns] z = imag(sum[i in Rows](conj(Complex[i, j]) * w[i]))", "z", "-2 * w @ A"),
     "three vectors": ("[i in Rows, s in Three] Y3 = sum[j in Columns](A[i, j] * X3[j, s])", "Y3", "A @ (x[:, None] + np.arange(3))"),
+    "small vectors": (
+        "[i in Rows] y = sum[j in Columns](A[i, j] * [x[j], 2, -x[j]])[2]", "y", "-A @ x"),
+    "booleans": ("[i in Rows] y = f64(any[j in Columns](A[i, j] > 8 and x[j] > 3))", "y", "((A > 8) & (x > 3)).any(1) * 1.0"),
     "members": ("[s in Members, i in Rows] YM = sum[j in Columns](A[i, j] * XM[s, j])", "YM", "np.outer(np.arange(11), A @ x)"),
     "members, transposed and scaled": (
         "[s in Members, j in Columns] ZM = sum[i in Rows](XM[s, j] * abs(A[i, j]) * (w[i] + s))",

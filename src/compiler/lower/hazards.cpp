@@ -238,6 +238,13 @@ std::vector<Expr> of_regrouping(const std::vector<Expr>& factors) {
 }
 
 Expr is_not_zero(const Expr& value, Signs signs) {
+  if (const Type& type = value.type; type.kind == Type::Kind::small) {
+    Expr any = boolean(false);
+    for (std::int64_t k = 0; k < type.length; ++k)
+      any = either(
+          any, is_not_zero(apply(Op::small_element, type.fields[0], {value, integer(k)}), signs));
+    return any;
+  }
   const Expr differs = compare(Op::not_equal, value, zero(value.type));
   if (signs == Signs::kept && value.type.is_float()) return either(differs, has_minus_sign(value));
   if (signs == Signs::ignored || !value.type.is_complex()) return differs;

@@ -140,6 +140,11 @@ bool can_try(const Builder& builder, const Expr& expr) {
   return !EffectAnalysis(builder.program).of(expr).can_fail && !may_not_return(builder, expr);
 }
 
+bool is_short_vector(const Type& type) {
+  constexpr std::int64_t kLongest = 64;  // Each element is tested by itself.
+  return type.kind == Type::Kind::small && type.length <= kLongest && type.fields[0].is_number();
+}
+
 void collect_joined(const Pattern& pattern, std::vector<Pattern>& parts) {
   if (pattern.kind != Kind::both) return parts.push_back(pattern);
   for (const Pattern& part : pattern.parts) collect_joined(part, parts);
@@ -265,7 +270,7 @@ std::optional<Pattern> pattern_by_trial(const Builder& builder, const Expr& expr
   Expr at_zeros = expr;
   put_zeros(at_zeros);
   if (is_empty(pattern) || !follows_fewer(at_zeros, indices) || !can_try(builder, at_zeros) ||
-      !(expr.type.is_number() || expr.type == Type::boolean()))
+      !(expr.type.is_scalar() || is_short_vector(expr.type)))
     return std::nullopt;
   pattern.hazards = {is_not_zero(at_zeros, signs)};
   return pattern;

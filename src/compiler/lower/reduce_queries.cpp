@@ -247,7 +247,16 @@ class ReduceQuery {
       if (background) key_of_gaps_.push_back(background->value);
     }
     if (!has_pattern()) background_.clear();
-    if (!pattern_ && is_sum_) pattern_ = pattern_by_trial(builder_, reduce_.inputs[0], indices_);
+    if (!pattern_ && (is_sum_ || is_library_sum()))
+      pattern_ = pattern_by_trial(builder_, reduce_.inputs[0], indices_);
+  }
+
+  /// Also of small arrays, which `is_sum` does not see through.
+  bool is_library_sum() const {
+    const tree::Program& source = builder_.program.source;
+    const tree::Reduction& steps = source.reductions[reduce_.reduction];
+    return steps.name == "sum" && source.sources[steps.span.file].library &&
+           steps.inputs.size() == 1;
   }
 
   bool ignores_order() const {
