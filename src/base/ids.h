@@ -50,6 +50,17 @@ using Rank = Ordinal<struct RankTag>;
 /// A tile's number in its job. A plain `int tile` counts from the worker's own first tile.
 using TileId = Ordinal<struct TileTag>;
 
+/// The numbers begin <= i < end.
+template <class Number>
+struct RunOf {
+  Number begin = 0, end = 0;
+
+  int size() const { return end - begin; }
+  bool contains(Number number) const { return begin <= number && number < end; }
+  bool operator==(const RunOf&) const = default;
+};
+using TileRun = RunOf<TileId>;
+
 /// A table with an entry for each id.
 template <class Key, class Value>
 struct IdVector {

@@ -161,13 +161,13 @@ void Binding::refuse_strays(std::span<Instance* const> arrays) const {
 }
 
 void Binding::share_out() {
-  const dense::TileRun owned = dense::own_tiles(worker_.team);
+  const TileRun owned = worker_.team.own_tiles();
   const bool in_order = sweep_.sharing != plan::Sharing::by_layout && region_.rank > 1;
   boxes_.clear();
   shares_.clear();
   slabs_ = elements_ = largest_block_ = 0;
-  for (int i = 0; i < owned.count; ++i) {
-    const TileId tile = owned.first + i;
+  for (int i = 0; i < owned.size(); ++i) {
+    const TileId tile = owned.begin + i;
     const dense::Box& box = boxes_.emplace_back(
         partition_.share(layout_->is_replicated() && i == 0 ? TileId(0) : tile));
     if (box.empty()) continue;
@@ -250,7 +250,7 @@ void Binding::close(std::uint32_t stage, std::span<Instance* const> arrays) {
     if (operands_[i].fetches()) operands_[i].put_back(array);
     array.mark_partly_written();
     for (const Share& share : shares_)
-      array.mark_box_written(share.tile, operands_[i].written(share.tile - array.owned().first));
+      array.mark_box_written(share.tile, operands_[i].written(share.tile - array.owned().begin));
     if (skew_of(i).on_ghosts) array.mark_ghosts_fresh();
   }
   for (std::uint32_t i : awaited_)

@@ -118,7 +118,7 @@ dense::Array& Instances::allocate(Instance& instance) {
   if (!instance.layout) instance.layout = registry_.layout_of(instance.region);
   using Start = Buffer::Start;
   dense::Array& dense = instance.dense.emplace(
-      instance.layout, instance.format, dense::own_tiles(team_),
+      instance.layout, instance.format, team_.own_tiles(),
       instance.needs_zeros || instance.sparse ? Start::zeros : Start::anything);
   if (instance.sparse) {
     sparse::store_entries(team_, instance.sparse->sorted(team_), dense);

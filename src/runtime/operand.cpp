@@ -203,7 +203,7 @@ void BoundOperand::bind(const Setting& setting, const Array& array) {
     if (setting.shares[i].empty()) continue;
     if (writes_)
       shares_[i].written = intersection(needed_for(setting.shares[i]), array.tiles()[i].box);
-    if (!lender_) find_storage(shares_[i], setting.shares[i], array.owned().first + int(i), array);
+    if (!lender_) find_storage(shares_[i], setting.shares[i], array.owned().begin + int(i), array);
     find_view(shares_[i], (lender_ ? lender_ : this)->shares_[i].storage);
   }
   if (reach_ == Reach::anywhere && !lender_) plan_fetch(setting, array);
@@ -273,7 +273,7 @@ BoundOperand::Reach BoundOperand::reach_by_tiles(const Setting& setting, const A
     setting.partition.search([&](const Box&) { return reach != Reach::anywhere; }, look);
     return reach;
   }
-  const collectives::TileRun own = setting.team.own_tiles();
+  const TileRun own = setting.team.own_tiles();
   for (TileId tile = own.begin; tile < own.end; ++tile) look(tile, setting.partition.share(tile));
   return collectives::combine_all(setting.team, reach, std::ranges::max);
 }
@@ -284,7 +284,7 @@ bool BoundOperand::must_copy(TileId tile, const Box& needed, const Array& array)
 
 void BoundOperand::find_storage(Share& share, const Box& box, TileId tile,
                                 const Array& array) const {
-  share.home = array.layout().is_replicated() ? 0 : tile - array.owned().first;
+  share.home = array.layout().is_replicated() ? 0 : tile - array.owned().begin;
   share.storage = array.tiles()[share.home].patch;
   share.storage.origin = 0;
   if (reach_ != Reach::anywhere) return;
@@ -313,10 +313,10 @@ void BoundOperand::find_view(Share& share, const dense::Patch& storage) const {
 }
 
 void BoundOperand::plan_fetch(const Setting& setting, const Array& array) {
-  const dense::TileRun owned = array.owned();
+  const TileRun owned = array.owned();
   std::vector<dense::Transfer::Request> requests;
-  for (int i = 0; i < owned.count; ++i)
-    if (shares_[i].copied) requests.push_back({owned.first + i, shares_[i].needed, i});
+  for (int i = 0; i < owned.size(); ++i)
+    if (shares_[i].copied) requests.push_back({owned.begin + i, shares_[i].needed, i});
 
   Box held{region_.rank};
   if (!array.layout().is_replicated())

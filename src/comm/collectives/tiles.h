@@ -6,16 +6,6 @@
 
 namespace tessel::collectives {
 
-/// The numbers begin <= i < end.
-template <class Number>
-struct RunOf {
-  Number begin = 0, end = 0;
-
-  int size() const { return end - begin; }
-  bool contains(Number number) const { return begin <= number && number < end; }
-  bool operator==(const RunOf&) const = default;
-};
-using TileRun = RunOf<TileId>;
 /// Of the members of a group, which are ranks, seats or machines.
 using Run = RunOf<int>;
 

@@ -66,13 +66,12 @@ Fold Fold::of_tiles(TileRun run, int tiles) {
 }
 
 Merge::Merge(const std::vector<Forest>& forests, int tiles) {
-  for (int forest = 0; forest < std::ssize(forests); ++forest)
-    for (int node = 0; node < std::ssize(forests[forest]); ++node)
-      origins.push_back({forest, node});
-  const auto node_at = [&](Origin origin) { return forests[origin.forest][origin.node]; };
-  std::ranges::sort(origins, {}, [&](Origin origin) { return node_at(origin).begin; });
   Forest inputs;
-  for (const Origin origin : origins) inputs.push_back(node_at(origin));
+  for (int forest = 0; forest < std::ssize(forests); ++forest)
+    for (int node = 0; node < std::ssize(forests[forest]); ++node) {
+      origins.push_back({forest, node});
+      inputs.push_back(forests[forest][node]);
+    }
   fold = Fold(inputs, tiles);
 }
 

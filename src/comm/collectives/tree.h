@@ -67,7 +67,7 @@ class Fold {
   int registers_ = 0;
 };
 
-/// A fold of several forests, whose nodes may interleave.
+/// A fold of several forests, in ascending order.
 struct Merge {
   Merge() = default;
   Merge(const std::vector<Forest>& forests, int tiles);

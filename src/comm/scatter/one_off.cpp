@@ -120,14 +120,13 @@ void ReduceOnce::run_nearly_local(std::vector<Piece>& pieces) {
 }
 
 void ReduceOnce::combine_nodes(collectives::Run ranks, std::vector<Piece>& pieces) {
-  const collectives::TileRun tiles = team_.ownership().tiles_of(ranks);
+  const TileRun tiles = team_.ownership().tiles_of(ranks);
   if (tiles.size() == 1) return;
   const collectives::Forest nodes = collectives::cover(tiles, team_.tiles());
   sort_pieces(pieces);
   auto kept = pieces.begin();
   for (auto begin = pieces.begin(), end = begin; begin != pieces.end(); begin = end) {
-    const auto node =
-        std::ranges::upper_bound(nodes, begin->label.source, {}, &collectives::TileRun::end);
+    const auto node = std::ranges::upper_bound(nodes, begin->label.source, {}, &TileRun::end);
     end = std::find_if(begin + 1, pieces.end(), [&](const Piece& piece) {
       return !combiners_[piece.label.reduction].append || block_of(piece) != block_of(*begin) ||
              piece.label.source >= node->end;

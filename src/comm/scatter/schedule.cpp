@@ -223,8 +223,7 @@ class Planner {
     for (auto& [owner, all] : by_owner) {
       std::ranges::sort(all, {}, &Contribution::tile);
       for (auto begin = all.begin(), end = begin; begin != all.end(); begin = end) {
-        const auto node =
-            std::ranges::upper_bound(nodes, begin->tile, {}, &collectives::TileRun::end);
+        const auto node = std::ranges::upper_bound(nodes, begin->tile, {}, &TileRun::end);
         end = nodes.empty() ? begin + 1
                             : std::ranges::lower_bound(all, node->end, {}, &Contribution::tile);
         forward_as_one(hop, owner, {begin, end});
@@ -296,7 +295,7 @@ class Planner {
   const Route& route_;
   Schedule::Purpose purpose_;
   Schedule& schedule_;
-  collectives::TileRun own_;
+  TileRun own_;
   std::map<int, Asked> asked_;                       // By rank, for the next hop.
   std::vector<std::vector<Contribution>> to_roots_;  // By this worker's tiles.
 };

@@ -49,10 +49,10 @@ void for_each_outside(Box box, const Box& inner, const std::function<void(const 
 }
 
 Array::Array(SharedLayout layout, Format format, TileRun owned, Buffer::Start start)
-    : layout_(std::move(layout)), format_(std::move(format)), owned_(owned), tiles_(owned.count) {
-  for (int i = 0; i < owned.count; ++i) {
+    : layout_(std::move(layout)), format_(std::move(format)), owned_(owned), tiles_(owned.size()) {
+  for (int i = 0; i < owned.size(); ++i) {
     Tile& tile = tiles_[i];
-    tile.number = owned.first + i;
+    tile.number = owned.begin + i;
     tile.box = layout_->box(layout_->is_replicated() && i == 0 ? 0 : tile.number);
     allocate(tile, start);
   }

@@ -14,12 +14,6 @@
 
 namespace tessel::dense {
 
-/// The tiles first <= t < first + count, which one worker owns.
-struct TileRun {
-  int first = 0, count = 1;
-  bool contains(TileId tile) const { return tile >= first && tile < first + count; }
-};
-
 /// What an array is, apart from its region and values.
 struct Format {
   std::size_t element_bytes = 0;
@@ -59,17 +53,17 @@ class Array {
   TileRun owned() const { return owned_; }
   /// One for each tile that this worker owns, empty ones too.
   std::span<const Tile> tiles() const { return tiles_; }
-  const Tile& tile(int number) const { return tiles_[number - owned_.first]; }
+  const Tile& tile(int number) const { return tiles_[number - owned_.begin]; }
 
   /// Whatever writes elements says so, on every worker, whether or not that worker stored any.
   void mark_written();
   /// The same, but a checkpoint will store only what is then named to `mark_box_written`.
   void mark_partly_written();
   void mark_box_written(int number, const Box& box) {
-    tiles_[number - owned_.first].changes.add(box, version_);
+    tiles_[number - owned_.begin].changes.add(box, version_);
   }
   std::span<const Changes::Extent> seal_changes(int number) {
-    return tiles_[number - owned_.first].changes.seal(element_bytes());
+    return tiles_[number - owned_.begin].changes.seal(element_bytes());
   }
   /// Changes with each write, on all workers at once. No two arrays with different values share
   /// one. It is 0 until the first write.

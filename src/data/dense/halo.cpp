@@ -33,7 +33,7 @@ std::vector<Transfer::Request> ghost_requests(const Array& array) {
       // A constant border is filled in once, by the array itself.
       if (!echoes(format.border)) outer = intersection(outer, array.region().box());
       for_each_outside(outer, box, [&](const Box& side) {
-        requests.push_back({tile, side, tile - array.owned().first});
+        requests.push_back({tile, side, tile - array.owned().begin});
       });
     };
     if (format.corners) {

@@ -136,17 +136,17 @@ bool KnownPositions::update(Team& team, const Array& positions, const Array& fro
 ElementList::ElementList(Team& team, const Array& source, std::span<const std::int64_t> positions)
     : elements_(positions.size()), none_(source.element_bytes()) {
   const TileRun own = source.owned();
-  RootFinder finder(source.layout(), source.format(), own.first);
+  RootFinder finder(source.layout(), source.format(), own.begin);
   std::vector<scatter::Root> remote;
   std::ranges::transform(positions, elements_.begin(), [&](std::int64_t position) -> Element {
     const scatter::Root root = finder(position);
     if (root.tile == scatter::Root::kNone) return {kNone, 0};
-    if (own.contains(root.tile)) return {kFirstTile + (root.tile - own.first), root.index};
+    if (own.contains(root.tile)) return {kFirstTile + (root.tile - own.begin), root.index};
     remote.push_back(root);
     return {kFetched, Index(remote.size() - 1)};
   });
   if (team.size() == 1 || source.layout().is_replicated()) return;
-  std::vector<scatter::Leaves> leaves(own.count);
+  std::vector<scatter::Leaves> leaves(own.size());
   leaves[0] = scatter::Leaves(remote);  // So that the worker fetches each element once.
   const std::size_t bytes = source.element_bytes();
   fetch_.emplace(std::make_shared<scatter::Plan>(team, std::move(leaves), bytes), bytes);
@@ -236,7 +236,7 @@ void Scatter::plan(Team& team, const Array& values, const Array& target) {
                             });
   std::vector<std::int64_t> winners;
   stored_.clear();
-  for (int i = 0; i < target.owned().count; ++i) {
+  for (int i = 0; i < target.owned().size(); ++i) {
     const std::span<const Index> roots = latest.reached(i);
     stored_.emplace_back(roots.begin(), roots.end());
     winners.resize(winners.size() + roots.size());

@@ -99,7 +99,8 @@ std::vector<fs::path> write_in_pieces(collectives::Team& team, const files::Loca
     sync_directory(folder.parent_path());
     sync_directory(directory_of(location.path));
   });
-  const std::vector<WrittenTile> all = collectives::concatenate(team, own);
+  const std::vector<WrittenTile> all = collectives::values_in<WrittenTile>(
+      broadcast_to_machines(team, gather_joined(team, std::as_bytes(std::span(own)))));
   // Listed now, so that a worker which freezes and wakes much later removes nothing newer.
   const std::vector<fs::path> stale =
       is_first_here ? others_in(folder, all) : std::vector<fs::path>();

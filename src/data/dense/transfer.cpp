@@ -10,7 +10,7 @@ namespace tessel::dense {
 
 Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& format,
                    std::span<const Request> requests) {
-  const TileRun owned = own_tiles(team);
+  const TileRun owned = team.own_tiles();
   const Box whole = layout.region().box();
   std::map<int, Message> to_rank, from_rank;
   for (const Request& request : requests) {
@@ -21,7 +21,7 @@ Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& 
       });
     for_each_echo(request.box, whole, format.border, [&](const Echo& echo) {
       if (layout.is_replicated()) {
-        if (mine) local_.push_back({echo, owned.first, request.target});
+        if (mine) local_.push_back({echo, owned.begin, request.target});
         return;
       }
       layout.for_each_overlap(echo.source, [&](TileId tile, const Box& shared) {
@@ -83,7 +83,7 @@ void redistribute(collectives::Team& team, const Array& from, Array& to) {
 
   std::vector<Transfer::Request> requests;
   for (TileId tile : concerned)
-    requests.push_back({tile, to.layout().box(tile), tile - to.owned().first});
+    requests.push_back({tile, to.layout().box(tile), tile - to.owned().begin});
   std::vector<Patch> targets;
   for (const Tile& tile : to.tiles()) targets.push_back(tile.patch);
 

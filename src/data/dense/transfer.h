@@ -12,10 +12,6 @@
 
 namespace tessel::dense {
 
-inline TileRun own_tiles(const collectives::Team& team) {
-  return {team.own_tiles().begin, team.own_tiles().size()};
-}
-
 /// Copies boxes of a distributed array to the workers that want them, with the array's border
 /// applied. Halos, fetches and changes of layout are all transfers.
 ///

@@ -76,8 +76,7 @@ TEST(Tree, FoldingAnyRunLeavesItsCover) {
   for (int tiles = 1; tiles <= 35; ++tiles)
     for (int begin = 0; begin < tiles; ++begin)
       for (int end = begin + 1; end <= tiles; ++end)
-        ASSERT_EQ(Fold::of_tiles({begin, end}, tiles).outputs(),
-                  cover(collectives::TileRun{begin, end}, tiles));
+        ASSERT_EQ(Fold::of_tiles({begin, end}, tiles).outputs(), cover(TileRun{begin, end}, tiles));
 }
 
 TEST(Round, FollowsTheFixedTreeWhateverThePlacementAndSize) {
@@ -134,7 +133,7 @@ TEST(Scan, GroupsEarlierTilesByTheTreeAlone) {
   for (const Crew& crew : assorted_crews()) {
     run_workers(crew, [](Team& team) {
       Words words(team, 1, true, 0);
-      const collectives::TileRun own = team.own_tiles();
+      const TileRun own = team.own_tiles();
       std::vector<std::uint64_t> before(own.size(), 7);
       Field field = words.field();
       field.result = reinterpret_cast<std::byte*>(before.data());

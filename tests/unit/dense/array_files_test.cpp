@@ -26,7 +26,7 @@ using ::testing::ThrowsMessage;
 files::Declared declared(const Region& region) { return {"x", Type::integer(), shape_of(region)}; }
 
 Array random_array(Team& team, Dice& dice, const Region& region) {
-  return Array(dice.layout(region, team.tiles()), dice.format(region.rank, 2), own_tiles(team));
+  return Array(dice.layout(region, team.tiles()), dice.format(region.rank, 2), team.own_tiles());
 }
 
 void expect_numbered(const files::Location& location, const Region& region, std::int64_t start) {
@@ -97,7 +97,7 @@ TEST_P(ArrayFilesTest, DamageInOnePartIsEveryWorkersError) {
     QuietHost host(false);
     const Region region = Region::of({100});
     Array array(std::make_shared<Layout>(Layout::balanced(region, team.tiles())), {8},
-                own_tiles(team));
+                team.own_tiles());
     EXPECT_THAT([&] { ArrayFiles(team, host).read(file("x.npy"), declared(region), array); },
                 ThrowsMessage<UserError>(HasSubstr("value 0.5")));
   });
@@ -107,7 +107,7 @@ TEST_P(ArrayFilesTest, IfOneWorkerCannotWriteThereIsNoFile) {
   testing::run_workers(GetParam(), [&](Team& team) {
     const Region region = Region::of({200, 200, 50});
     Array array(std::make_shared<Layout>(Layout::balanced(region, team.tiles())), {8},
-                own_tiles(team));
+                team.own_tiles());
     std::signal(SIGXFSZ, SIG_IGN);
     const rlimit small{1 << 20, 1 << 20};
     if (team.rank() == team.size() - 1) setrlimit(RLIMIT_FSIZE, &small);

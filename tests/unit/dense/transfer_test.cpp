@@ -29,7 +29,7 @@ INSTANTIATE_TEST_SUITE_P(Crews, Transfers,
                                            testing::Crew{3, 3}, testing::Crew{4, 30, 2}));
 
 Array random_array(Team& team, Dice& dice, const SharedLayout& layout, int widest = 1) {
-  return Array(layout, dice.format(layout->region().rank, widest), own_tiles(team));
+  return Array(layout, dice.format(layout->region().rank, widest), team.own_tiles());
 }
 
 void expect_fresh_ghosts(const Array& array, std::int64_t start) {
@@ -62,7 +62,7 @@ TEST_P(Transfers, RedistributingKeepsEveryValue) {
   for_many_seeds([](Team& team, Dice& dice) {
     const Region region = dice.region(dice(1, 3), 9);
     Array from = random_array(team, dice, dice.layout(region, team.tiles()));
-    Array to(dice.layout(region, team.tiles()), {8}, own_tiles(team));
+    Array to(dice.layout(region, team.tiles()), {8}, team.own_tiles());
     number(from, 5);
     redistribute(team, from, to);
     expect_fresh_ghosts(to, 5);

@@ -163,7 +163,7 @@ std::uint64_t group(Team& team, const std::vector<Grouping>& groupings) {
   for (const Grouping& grouping : groupings) {
     reductions.emplace_back(team, operation);
     targets.emplace_back(lay_out(team, grouping.target_layout, grouping.target),
-                         dense::Format{sizeof(Digest), {grouping.ghosts}}, dense::own_tiles(team));
+                         dense::Format{sizeof(Digest), {grouping.ghosts}}, team.own_tiles());
   }
   for (int use = 0; use < 2; ++use) {
     std::vector<Keyed::Delivery> deliveries;

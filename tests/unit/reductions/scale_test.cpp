@@ -66,7 +66,7 @@ int64_t count_keys(Team& team, int64_t touched) {
   const Context context{};
   const auto layout = std::make_shared<dense::Layout>(
       dense::Layout::balanced(dense::Region::of({kBuckets}), team.tiles()));
-  dense::Array target(layout, {8}, dense::own_tiles(team));
+  dense::Array target(layout, {8}, team.own_tiles());
   Keyed keyed(team, {&plan, &kCount, &context});
   keyed.begin(layout, {{dense::Region::of({touched}).box()}});
   std::vector<int64_t> keys(std::min<int64_t>(touched, 2048));

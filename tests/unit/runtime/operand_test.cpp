@@ -66,7 +66,7 @@ void expect_view(const Case& drawn, const Array& array, std::int64_t start, cons
 
 void check_case(collectives::Team& team, Dice& dice) {
   const Case drawn = draw_case(dice, team.tiles());
-  Array array(drawn.layout, dice.format(drawn.layout->region().rank, dice(0, 4)), own_tiles(team));
+  Array array(drawn.layout, dice.format(drawn.layout->region().rank, dice(0, 4)), team.own_tiles());
   Halo halo(team, array);
   const Partition partition(drawn.sweep.box(), *drawn.anchor_layout, drawn.anchor);
   std::vector<Box> shares;

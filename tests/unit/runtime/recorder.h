@@ -20,7 +20,7 @@ class Recorder : public job::Host {
  public:
   /// Snapshots go to `to`/ITERATION/TILE/KEY, and lines to `to`/log. `from` is one iteration's
   /// directory, or empty.
-  Recorder(collectives::TileRun tiles, std::filesystem::path from, std::filesystem::path to)
+  Recorder(TileRun tiles, std::filesystem::path from, std::filesystem::path to)
       : tiles_(tiles), from_(std::move(from)), to_(std::move(to)) {}
 
   std::optional<std::vector<job::SavedImage>> restore() override {
@@ -73,7 +73,7 @@ class Recorder : public job::Host {
   void running(std::int64_t) override { restored_.clear(); }
 
  private:
-  collectives::TileRun tiles_;
+  TileRun tiles_;
   std::filesystem::path from_, to_;
   std::list<std::string> restored_;
   std::map<std::tuple<int, std::uint64_t, std::uint64_t>, std::filesystem::path> stored_;

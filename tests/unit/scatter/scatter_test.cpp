@@ -89,7 +89,7 @@ std::map<Index, Value> expected_totals(int owner, int first, int size, int tiles
 template <class Value>
 void check_reduce(Team& team, const SharedPlan& plan, const Combiner& combiner, auto pattern,
                   auto combine) {
-  const collectives::TileRun own = team.own_tiles();
+  const TileRun own = team.own_tiles();
   Reduce reduce(plan, combiner);
   for (int use = 0; use < 5; ++use) {
     reduce.begin(Last::still_wanted);
@@ -113,7 +113,7 @@ void check_reduce(Team& team, const SharedPlan& plan, const Combiner& combiner, 
 
 void check_fetch(Team& team, const SharedPlan& plan, auto pattern) {
   using Element = std::array<int, 3>;
-  const collectives::TileRun own = team.own_tiles();
+  const TileRun own = team.own_tiles();
   Fetch fetch(plan, sizeof(Element));
   for (int use = 0; use < 4; ++use) {
     fetch.begin();

@@ -93,7 +93,7 @@ TEST(SparseArray, IsTheSameAfterBeingAnOperatorADenseArrayOrAnImage) {
 
       if (matrix.shape.size() > 2e7) continue;
       dense::Array dense(registry.layout_of(matrix.shape.region), {sizeof(double)},
-                         dense::own_tiles(team));
+                         team.own_tiles());
       store_entries(team, sorted, dense);
       EXPECT_TRUE(all_of(team, entries_of(team, dense, matrix.shape.row_rank, Type::real(),
                                           Zeros::drop)) == expected);
@@ -109,7 +109,7 @@ TEST(SparseArray, GivesADenseWindowOnAVastRegion) {
                         {{{kFar - 2, kFar - 1}, 7}, {{kFar - 2, 0}, 1}, {{4, kFar - 1}, 2}}};
     const dense::Region corner{2, {{{kFar - 3, 3, 1}, {kFar - 2, 2, 1}}}};
     dense::Registry registry(team.tiles());
-    dense::Array window(registry.layout_of(corner), {sizeof(double)}, dense::own_tiles(team));
+    dense::Array window(registry.layout_of(corner), {sizeof(double)}, team.own_tiles());
     store_entries(team, matrix.distribute(team), window);
     const std::vector<Held> found =
         all_of(team, entries_of(team, window, 1, Type::real(), Zeros::drop));

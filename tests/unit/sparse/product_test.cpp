@@ -121,7 +121,7 @@ std::uint64_t check_products(Team& team, const Matrix& matrix, std::optional<Pol
   expect_product(matrix, false, x, u);
   expect_product(matrix, true, weighted, q);
 
-  dense::Array weights(prepared->link(Side::rows).layout, {sizeof(Real)}, dense::own_tiles(team));
+  dense::Array weights(prepared->link(Side::rows).layout, {sizeof(Real)}, team.own_tiles());
   const dense::Box rows = weights.region().box();
   for (const dense::Tile& tile : weights.tiles())
     dense::copy(dense::Patch::packed(w.data(), rows, sizeof(Real)), tile.patch, tile.box);

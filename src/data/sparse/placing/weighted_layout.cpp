@@ -47,7 +47,7 @@ double most_work(collectives::Team& team, const Layout& layout,
   std::vector<int> owners;
   for (Locator locator(layout); std::int64_t position : positions)
     owners.push_back(locator.owner(position));
-  const collectives::TileRun own = team.own_tiles();
+  const TileRun own = team.own_tiles();
   std::vector<std::int64_t> points(own.size());
   for (const TileId tile :
        deliver_each(team, owners, [&](TileId tile) { return team.owner_of(tile); }))

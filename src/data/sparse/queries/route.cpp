@@ -20,7 +20,7 @@ bool is_a_run_of_one_tile(std::span<const Root> roots) {
                            }) == roots.end();
 }
 
-std::vector<bool> owned_by_others(std::span<const Root> roots, collectives::TileRun own) {
+std::vector<bool> owned_by_others(std::span<const Root> roots, TileRun own) {
   std::vector<bool> remote;
   for (std::size_t i = 0; i < roots.size(); ++i) {
     if (own.contains(roots[i].tile)) continue;
@@ -34,7 +34,7 @@ std::vector<bool> owned_by_others(std::span<const Root> roots, collectives::Tile
 
 RouteToTables::RouteToTables(Team& team, const dense::Array& source, const TableContents& contents)
     : layout_(source.shared_layout()), format_(source.format()), tables_(source.tiles().size()) {
-  dense::RootFinder finder(*layout_, format_, source.owned().first);
+  dense::RootFinder finder(*layout_, format_, source.owned().begin);
   std::vector<scatter::Leaves> leaves;
   for (int tile = 0; Table & table : tables_) {
     std::vector<Root> roots = roots_of(contents, tile++, finder);
