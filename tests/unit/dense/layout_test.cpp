@@ -202,7 +202,7 @@ TEST(Partition, GivesEachPositionToTheOwnerOfItsAnchor) {
 
 TEST(Array, AlignsRowsThatHaveGhostsAndPacksThoseThatHaveNone) {
   const auto layout = std::make_shared<Layout>(Layout::balanced(Region::of({5, 100}), 1));
-  const Array ghosted(layout, {8, {1, 1}, {1, 1}}, {}), plain(layout, {8}, {});
+  const Array ghosted(layout, {8, {1, 1}, {1, 1}}, {0, 1}), plain(layout, {8}, {0, 1});
   for (int row = 0; row < 5; ++row)
     EXPECT_EQ(std::uintptr_t(ghosted.tile(0).patch.at({row, 0})) % 64, 0u);
   EXPECT_EQ(ghosted.tile(0).patch.step[0], 104);

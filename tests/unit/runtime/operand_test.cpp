@@ -116,7 +116,7 @@ TEST(BoundOperand, TheFirstStrayIndexIsFound) {
   for (int trial = 0; trial < 3000; ++trial) {
     Case drawn = draw_case(dice, 1);
     drawn.operand.before = drawn.operand.after = 0;
-    const Array array(drawn.layout, {8}, {});
+    const Array array(drawn.layout, {8}, {0, 1});
     std::optional<Point> expected;
     for_each_position(drawn.sweep.box(), [&](const Point& position) {
       if (!expected && !value_at(array, 0, drawn.indices(position))) expected = position;
