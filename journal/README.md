@@ -65,5 +65,5 @@ Start with [where the main job stands](the-main-job.md).
 | [Calling out](calling-out.md), [the resident job](resident-job.md) | A Fortran tracer inside a job; a job inside Python, C or Fortran |
 | [Solvers](solvers.md) | LSMR, GMRES, L-BFGS and preconditioners, all in Tessel |
 | [Old systems](old-systems.md) | A wheel and a tarball that start on an older glibc |
-| [Libraries](libraries.md) | `asio::ssl`, Highway, FFTW and pocketfft were built with, and each lost something that we need |
+| [Libraries](libraries.md) | `asio::ssl`, Highway, FFTW and pocketfft were built with; only the first is used |
 | [The size of the source](the-size-of-the-source.md) | It was not to grow, and grew by a quarter |

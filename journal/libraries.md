@@ -1,7 +1,7 @@
 # Libraries that were weighed by building with them
 
 **The question.** The design named libraries that might replace code of our own. The rule: adopt one if it makes Tessel smaller at no loss. Each was built
-into a trial and run in turn with our code, on one core of a busy AMD EPYC. **None of these three was adopted.** The trials were built beside the tree,
+into a trial and run in turn with our code, on one core of a busy AMD EPYC. **None of these trials was adopted**, but `asio::ssl` [was after all](one-supervisor.md#tls). The trials were built beside the tree,
 against its headers and tests, so no commit holds them.
 
 ## `asio::ssl`, for the control connections

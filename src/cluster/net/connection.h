@@ -47,6 +47,7 @@ class Connection {
   virtual void handle(Handlers handlers) = 0;
 
   /// Queues a frame. It never blocks or throws, and does nothing once the connection has closed.
+  /// If an earlier frame is still being written, this one leaves only while the loop runs.
   virtual void send(const std::string& frame) = 0;
   virtual std::size_t queued_bytes() const = 0;
 };

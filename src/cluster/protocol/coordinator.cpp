@@ -41,8 +41,9 @@ const Leader* Coordinator::leader() const {
 
 Claim Coordinator::claim() const {
   const bool working = leader() || (is_over() && occasion_ == Occasion::recovery);
-  return working ? Claim{true, furthest_saved_, epoch_.number, self_}
-                 : Claim{false, 0, term_, self_};
+  if (working) return {.working = true, .saved = furthest_saved_, .term = epoch_.number, .coordinator = self_};
+  const auto* phase = std::get_if<Preparing>(&phase_);
+  return {.ready = phase && phase->ready, .term = term_, .coordinator = self_};
 }
 
 std::optional<Outcome> Coordinator::ended() const {

@@ -71,6 +71,7 @@ class Coordinator {
     std::set<Peer> unanswered;
     std::map<Peer, Promise> promises;
     Shortage shortage;
+    bool ready = false;  // As in `Claim`.
     bool resting = false;  // After trouble that keeps recurring, no epoch begins for a while.
   };
   /// A new epoch that is planned for the sake of newcomers.

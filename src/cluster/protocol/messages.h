@@ -18,11 +18,12 @@ namespace tessel::protocol {
 /// Of two coordinators that meet, the one with the lesser claim gives way.
 struct Claim {
   bool working = false;    // It has begun an epoch, so it had a majority.
+  bool ready = false;  // It could begin one beside a client, so clients should go to it.
   std::int64_t saved = 0;  // If it works: after an even split, the side that got further wins.
   std::uint32_t term = 0;  // Grows with the epochs, so a successor outranks those of the past.
   Peer coordinator;
   auto operator<=>(const Claim&) const = default;
-  TESSEL_FIELDS(working, saved, term, coordinator)
+  TESSEL_FIELDS(working, ready, saved, term, coordinator)
 };
 
 /// Asks who coordinates. A coordinator answers with `Invitation`, and anyone else with `Redirect`.

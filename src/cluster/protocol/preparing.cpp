@@ -77,7 +77,11 @@ void Coordinator::try_to_lead(Preparing& phase, bool client_agrees) {
     const Follower& follower = followers_.at(peer);
     candidates.push_back({&follower.profile, &promise, follower.unfit, suspicion_of(follower)});
   }
-  auto result = choose(job_, candidates, circumstances());
+  Circumstances now = circumstances();
+  auto result = choose(job_, candidates, now);
+  phase.ready = std::holds_alternative<Choice>(result) ||
+                (!std::exchange(now.watched, true) &&
+                 std::holds_alternative<Choice>(choose(job_, candidates, now)));
   if (auto* choice = std::get_if<Choice>(&result)) {
     if (!choice->needs_client || client_agrees) return lead(std::move(*choice));
     // The client may have gone over to another coordinator since it was last heard.

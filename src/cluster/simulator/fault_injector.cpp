@@ -217,8 +217,9 @@ void FaultInjector::fill_disk(int host) {
 }
 
 void FaultInjector::spoil_disk(int host) {
-  last_spoilt_ = cluster_.referee.latest_epoch();
   DiskContents& contents = cluster_.hosts[host].drive.contents;
+  // It votes in an epoch that it has promised, even if that has not begun yet.
+  last_spoilt_ = std::max(cluster_.referee.latest_epoch(), contents.hard_state.promised);
   if (clock_.one_in(3)) {
     say("flips bits in the copies", host);
     for (auto& [name, images] : contents.copies) images[0].intact = images[1].intact = false;
