@@ -17,6 +17,7 @@ We also thought of running a local job as a node with no network. It would have 
 Both were built; the commit before "Let Asio do TLS and buffering for control connections" has the old one. `asio::ssl` removed 190 lines and a layer.
 It writes one TLS record at a time, where the old code gathered 256 KB. The unit test that echoes 30 MB and 3,000 small frames took 427, 394 and 365 ms, in turn with 318, 339 and 387 ms, on a busy host.
 Only outputs that are streamed to the submitter are that large, and those wait for its disk.
+A job also had a certificate authority, from the days of etcd, which signed one certificate that all members shared. That one now signs itself.
 
 [A separate trial](libraries.md) rejected it, because a second frame leaves only when the loop runs again. So we read each place that sends and then ends. A node already waits until its
 frames are out. A keeper's last answer and the submitter's report of a full disk are each the only frame under way. And the protocol must bear the loss of any frame, since its sender may be killed.

@@ -47,3 +47,16 @@ The job came back to 87-94% of its own speed before, each time on a different sp
 cores of their own. Nothing was named. The worst readings above the median were 0.13 for the disk (the limit is 0.5), 0.7 ms for a round trip (2 ms), and 0.009 for starvation on cores of their own (0.25).
 
 The rate that is shown is now measured from one save to another, so the waits count in full. It was within a tenth of the true rate wherever that had been steady for ten seconds, and lags by about as long.
+
+## False alarms
+One run of 1,000 processes on a loaded host named a machine that nobody had slowed. Its record was not kept, and three more such runs named nobody, so **we do not know which gauge it was**.
+But their readings, and a referee that now objects to any false name, showed a weakness in three.
+
+| Gauge | What a healthy machine showed | Now |
+|---|---|---|
+| Loss | For 15 s after another machine lost power, TCP's retries to it: up to 12% of segments, and five times the median well into the next epoch | Losses do not count for 20 s after a machine is lost |
+| Round trip | 3 to 7 ms against a median of 0.5, all of it spent waiting for a processor. Only the job's low rate kept that from counting | The excess must also pass what both nodes wait for a processor |
+| Disk | Two stalls of up to 3 s in a row, in 3 of 40,000 simulated schedules | A disk must be slow for 15 s, not 8. A sick one is therefore replaced 7 s later |
+
+Then `bench/healthy.py` ran on five cores of a host with a load of 60 or more, partly beside the model checker: the main job on 1,000 processes and the uneven job, on 15 machines and on 4 (only those had
+cores of their own), for 40 s each. Nothing was named in the eight runs.

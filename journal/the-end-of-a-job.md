@@ -13,6 +13,9 @@ The simulator could not see it, because a schedule stopped when the client heard
 | Halt half of the voters first; a halted machine votes only beside a client | 9 of 50,000 schedules still began an epoch. Some halted nodes were restarted and forgot, beside a holder that had missed the end. In others a coordinator counted on a client that had since gone over to another |
 | **Halt all holders and a majority, and ask the client just before an epoch that needs it** | Chosen. It costs one round trip at the end and one at the start, and no sync |
 
+Later schedules showed two more gaps. A client stayed with a coordinator that had been cut off, while the halted majority waited for it (seed 412112), so a coordinator that lacks only a client now outranks others.
+And a client let others go on, and then heard the old coordinator's end after all (seed 20619), so it now tells that one which epoch it has confirmed.
+
 Spin checks the rule, and finds either half of it broken: only half of the voters halted, or not every holder.
 
 The price: if a holder is lost in that last round trip, the end is repeated from the last checkpoint. And if the coordinator is lost after it, with no client attached, the others wait for one.
@@ -23,4 +26,5 @@ What no protocol can rule out is a node that freezes with an order in hand, and 
 ## The referee's excuses
 [A second reading](checking-the-promises.md) found that one excuse, such as a start from the archive, let the rest of a schedule forget any save that no client had heard of. Now an excuse belongs to one epoch,
 and covers only the saves before it. After a start from the archive or beside an old disk it covers only what no seated machine's record names, where it used to ask only who had recorded a save in time.
-The stricter referee found nothing in the protocol.
+In a million schedules the stricter referee found nothing in the protocol. It was wrong once itself: the epoch that a client chooses in an even split may have a lower number than those that it leaves behind (seed 200099).
+And the faults were once more than is promised: a disk was erased after its promise but before its epoch, and a second one in that same epoch (seed 401354).

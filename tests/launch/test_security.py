@@ -67,7 +67,7 @@ def test_simulated_machines_listen_only_on_loopback_and_in_the_port_range(tessel
 def test_only_the_user_can_read_the_keys(tessel, persistent, tmp_path):
     tessel(*persistent.command(*THREE, pause=0))
     keys = [tmp_path / "job" / "keys", *tmp_path.rglob("*.key")]
-    assert [path.name for path in keys] == ["keys", "job.key"]  # Nobody keeps the authority's.
+    assert [path.name for path in keys] == ["keys", "job.key"]
     assert all(stat.S_IMODE(path.stat().st_mode) & 0o077 == 0 for path in keys)
 
 

@@ -51,13 +51,13 @@ Json finished_event(const job::Summary& summary, std::chrono::duration<double> t
                                  {"nonzero_imbalance", summary.nonzero_imbalance}});
 }
 
-Json ended_event(const Ending& ending) {
-  return make_event("ended", {{"status", static_cast<int>(ending.status)},
-                              {"stopped", ending.stopped},
-                              {"message", ending.message}});
+Json ended_event(const Outcome& outcome) {
+  return make_event("ended", {{"status", static_cast<int>(outcome.status)},
+                              {"stopped", outcome.stopped},
+                              {"message", outcome.message}});
 }
 
-Ending ending_of(const Json& ended) {
+Outcome outcome_of(const Json& ended) {
   return {static_cast<ExitStatus>(ended.at("status").get<int>()), ended.at("message"),
           ended.at("stopped")};
 }

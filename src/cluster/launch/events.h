@@ -28,10 +28,10 @@ using protocol::JobState;
 Json to_event(const protocol::Event& event, int tiles);
 Json notice_event(const std::string& text);
 Json finished_event(const job::Summary& summary, std::chrono::duration<double> total);
-Json ended_event(const Ending& ending);
+Json ended_event(const Outcome& outcome);
 
 /// Without its summary.
-Ending ending_of(const Json& ended);
+Outcome outcome_of(const Json& ended);
 
 /// Notices and endings are for Tessel's own clients, and stay in the job's directory.
 bool is_public(const Json& event);

@@ -7,7 +7,6 @@
 
 #include <csignal>
 
-#include "base/encoding.h"
 #include "cluster/launch/client.h"
 #include "cluster/launch/fleet.h"
 #include "cluster/launch/inquiry.h"
@@ -98,11 +97,7 @@ class Keeper {
                 },
             .on_lines = [this](const std::vector<std::string>& lines) { writer_.lines(lines); },
             .on_progress = std::bind_front(&Keeper::progress, this),
-            .on_end =
-                [this](const protocol::Outcome& outcome) {
-                  end({outcome.status, outcome.message, outcome.stopped,
-                       encoding::decode<job::Summary>(outcome.summary).value_or(job::Summary{})});
-                },
+            .on_end = std::bind_front(&Keeper::end, this),
             .on_lost_lines = [this](std::int64_t count) { writer_.lost_lines(count); }};
   }
 
@@ -170,16 +165,16 @@ class Keeper {
     }
   }
 
-  void abandon(const Ending& ending) {
+  void abandon(const Outcome& outcome) {
     fleet_.signal(SIGTERM);
-    end(ending);
+    end(outcome);
   }
 
   /// The nodes leave by themselves, unless they are frozen or cut off.
-  void end(const Ending& ending) {
+  void end(const Outcome& outcome) {
     if (std::exchange(ended_, true)) return;
     reception_.reset();
-    writer_.end(ending);
+    writer_.end(outcome);
     const auto give_up = [this] {
       fleet_.signal(request_.machines.launcher == Launcher::simulated ? SIGKILL : SIGTERM);
       timers_ = {loop_.after(1s, [this] { loop_.stop(); })};

@@ -12,10 +12,10 @@ namespace {
 
 constexpr std::chrono::milliseconds kStatePeriod{200};
 
-JobState last_state(const Ending& ending, bool saves) {
-  if (ending.status == ExitStatus::done) return JobState::finished;
-  if (ending.stopped) return JobState::stopped;
-  return ending.status == ExitStatus::try_later && saves ? JobState::paused : JobState::failed;
+JobState last_state(const Outcome& outcome, bool saves) {
+  if (outcome.status == ExitStatus::done) return JobState::finished;
+  if (outcome.stopped) return JobState::stopped;
+  return outcome.status == ExitStatus::try_later && saves ? JobState::paused : JobState::failed;
 }
 
 }  // namespace
@@ -94,29 +94,29 @@ void LedgerWriter::workers(std::vector<int> pids) {
   write_state();
 }
 
-std::vector<Json> LedgerWriter::end(const Ending& ending) {
+std::vector<Json> LedgerWriter::end(const Outcome& outcome) {
   std::vector<Json> events;
   // Nobody will print these lines again, so a power cut must not take them.
   lines({});
   if (request_.saves() && received_.lines > 0 &&
       !(sync_log(written_) && written_.lines == received_.lines) &&
-      ending.status == ExitStatus::done) {
+      outcome.status == ExitStatus::done) {
     return end({ExitStatus::try_later,
                 "the job has finished, but its log cannot be written; free some space in its "
                 "directory and run the same command again"});
   }
-  if (ending.status == ExitStatus::done) {
-    if (ledger_) record_summary(ending.summary);
-    state_.iteration = ending.summary.iterations;
+  if (outcome.status == ExitStatus::done) {
+    if (ledger_) record_summary(outcome.summary);
+    state_.iteration = outcome.summary.iterations;
     events.push_back(
-        finished_event(ending.summary, std::chrono::steady_clock::now() - request_.start));
+        finished_event(outcome.summary, std::chrono::steady_clock::now() - request_.start));
   }
-  events.push_back(ended_event(ending));
-  state_.state = last_state(ending, request_.saves());
+  events.push_back(ended_event(outcome));
+  state_.state = last_state(outcome, request_.saves());
   state_.ended = true;
-  state_.reason = ending.message;
+  state_.reason = outcome.message;
   state_.workers.clear();
-  if (write_state() && ledger_) ledger_->remove_leftovers(ending.summary);
+  if (write_state() && ledger_) ledger_->remove_leftovers(outcome.summary);
   for (const Json& last : events) event(last);
   return events;
 }

@@ -21,7 +21,7 @@ class LedgerWriter {
   void progress(std::int64_t iteration, std::int64_t saved);
   void workers(std::vector<int> pids);
   /// Returns the last events, which it has written.
-  std::vector<Json> end(const Ending& ending);
+  std::vector<Json> end(const Outcome& outcome);
 
   /// How much of the log has been written.
   struct Length {

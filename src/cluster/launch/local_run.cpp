@@ -5,7 +5,6 @@
 #include <csignal>
 #include <thread>
 
-#include "base/encoding.h"
 #include "base/overloaded.h"
 #include "cluster/launch/display.h"
 #include "cluster/launch/ledger_writer.h"
@@ -45,7 +44,7 @@ class LocalHost final : public job::Host {
   }
 
   void finished(const job::Summary& summary) override {
-    node::tell(channel_, says::Finished{encoding::encode(summary)});
+    node::tell(channel_, says::Finished{summary});
   }
 
  private:
@@ -83,7 +82,7 @@ class LocalRun {
     }));
   }
 
-  Ending run() {
+  Outcome run() {
     cores_ = node::claim_cores({.workers = job_.processes, .threads = job_.threads});
     workers_.emplace(
         loop_, zygote_,
@@ -95,10 +94,10 @@ class LocalRun {
     writer_.workers(workers_->pids());
     tell({.kind = protocol::Event::Kind::started, .processes = job_.processes, .machines = 1});
     loop_.run();
-    TESSEL_CHECK(ending_, "the workers ended without finishing the job");
-    if (ending_->status != ExitStatus::done && !failure_.empty())
+    TESSEL_CHECK(outcome_, "the workers ended without finishing the job");
+    if (outcome_->status != ExitStatus::done && !failure_.empty())
       tell({protocol::Event::Kind::failed, writer_.state().iteration, failure_});
-    return *ending_;
+    return *outcome_;
   }
 
  private:
@@ -133,7 +132,7 @@ class LocalRun {
           display_.progress(reached.iteration, 0);
         },
         [&](const says::Finished& finished) {
-          ending_ = {.summary = encoding::decode<job::Summary>(finished.summary).value()};
+          outcome_ = {.summary = finished.summary};
           waits_.push_back(loop_.after(2s, [this] { workers_->kill(); }));
         },
         [&](const says::Failed& failed) { fail(failed); }, [](const auto&) {});
@@ -158,8 +157,8 @@ class LocalRun {
          "stopped; nothing was saved, so the same command starts from the beginning", true});
   }
 
-  void end(Ending ending) {
-    if (!ending_) ending_ = std::move(ending);
+  void end(Outcome outcome) {
+    if (!outcome_) outcome_ = std::move(outcome);
     workers_->kill();
   }
 
@@ -173,18 +172,18 @@ class LocalRun {
   node::Zygote zygote_;
   std::optional<node::Supervisor> workers_;
   std::vector<net::Wait> waits_;
-  std::optional<Ending> ending_;
+  std::optional<Outcome> outcome_;
   std::string failure_;
 };
 
 }  // namespace
 
-Ending run_locally(const Request& request) {
+Outcome run_locally(const Request& request) {
   LedgerWriter writer(request);
   Display display(request);
-  const Ending ending = LocalRun(request, writer, display).run();
-  for (const Json& event : writer.end(ending)) display.event(event);
-  return ending;
+  const Outcome outcome = LocalRun(request, writer, display).run();
+  for (const Json& event : writer.end(outcome)) display.event(event);
+  return outcome;
 }
 
 }  // namespace tessel::launch

@@ -68,12 +68,7 @@ struct Request {
   bool saves() const { return machines.count + machines.spares > 1 && checkpoints != false; }
 };
 
-struct Ending {
-  ExitStatus status = ExitStatus::done;
-  std::string message;   // A whole explanation, unless it is done.
-  bool stopped = false;  // On request.
-  job::Summary summary;  // If it is done.
-};
+using protocol::Outcome;
 
 /// The job cannot be run as asked, though nothing is wrong with it. The exit status is `try_later`.
 struct Refusal : WorldError {

@@ -92,7 +92,7 @@ void require_unchanged(const job::Input& input, bool is_replaced, const Ledger& 
 
 /// Shows a spent job's log if its results stand, for a user who was detached when it finished.
 /// Otherwise the job runs again, and finds that it must do so from the start.
-std::optional<Ending> recall(Request& request, const Ledger& ledger) {
+std::optional<Outcome> recall(Request& request, const Ledger& ledger) {
   const std::optional<Json> earlier = ledger.description();
   const auto state = ledger.state();
   const auto summary = ledger.summary();
@@ -119,7 +119,7 @@ std::optional<Ending> recall(Request& request, const Ledger& ledger) {
   display.print(read_file(ledger.log()));
   display.say(fmt::format("the job finished earlier; remove {} to run it afresh",
                           ledger.directory().string()));
-  return Ending{.summary = *summary};
+  return Outcome{.summary = *summary};
 }
 
 /// `--accept-older` answers the pause that the user has seen, if there is one.
@@ -178,7 +178,7 @@ FileDescriptor lock_unless_running(const Ledger& ledger) {
   }
 }
 
-Ending run_in_directory(Request& request) {
+Outcome run_in_directory(Request& request) {
   constexpr int kMostKeepers = 10;
   make_directory(request.job_directory);
   const Ledger ledger(request.job_directory);
@@ -189,8 +189,8 @@ Ending run_in_directory(Request& request) {
       return {ExitStatus::try_later,
               "the command that ran the job was killed, and the job with it"};
     }
-    if (const auto ending = lock && !viewer ? recall(request, ledger) : std::nullopt)
-      return *ending;
+    if (const auto outcome = lock && !viewer ? recall(request, ledger) : std::nullopt)
+      return *outcome;
     if (lock) {
       prepare(request, ledger);
     } else {
@@ -200,7 +200,7 @@ Ending run_in_directory(Request& request) {
     if (!lock) ledger.give(request.consent.given ? Order::accept_older : Order::revive);
     if (!viewer) viewer.emplace(request);
     if (lock) keeper = start_keeper(request, std::move(lock));
-    if (const auto ending = viewer->follow(keeper.get())) return *ending;
+    if (const auto outcome = viewer->follow(keeper.get())) return *outcome;
     request.consent = {};  // It was for the job as the user found it, not for a later pause.
   }
   throw WorldError(fmt::format("the process that keeps the job's records keeps dying; see {}",
@@ -215,20 +215,20 @@ void remove_hidden_files(const Request& request) {
 }
 
 /// The directory is where other machines are likely to see it, and is kept only if it is of use.
-Ending run_in_new_directory(Request& request) {
+Outcome run_in_new_directory(Request& request) {
   const fs::path place = request.machines.launcher == Launcher::simulated
                              ? fs::path(request.job.output_directory)
                              : fs::current_path();
   request.job_directory = place / ("tessel-job-" + unique_suffix().substr(0, 8));
-  Ending ending = run_in_directory(request);
-  if (ending.status == ExitStatus::try_later || ending.status == ExitStatus::bug) {
-    ending.message += fmt::format("\nTo resume, add: --job {}", request.job_directory.string());
+  Outcome outcome = run_in_directory(request);
+  if (outcome.status == ExitStatus::try_later || outcome.status == ExitStatus::bug) {
+    outcome.message += fmt::format("\nTo resume, add: --job {}", request.job_directory.string());
   } else {
     std::error_code ignored;
-    if (ending.status == ExitStatus::mistake) remove_hidden_files(request);
+    if (outcome.status == ExitStatus::mistake) remove_hidden_files(request);
     fs::remove_all(request.job_directory, ignored);
   }
-  return ending;
+  return outcome;
 }
 
 /// Whoever starts afresh after such a job may not know that the inputs are no longer what they
@@ -244,7 +244,7 @@ void warn_of_replaced_inputs(const Request& request) {
 
 }  // namespace
 
-Ending run(Request request) {
+Outcome run(Request request) {
   if (request.job_directory.empty() || !Ledger(request.job_directory).description())
     warn_of_replaced_inputs(request);
   if (!request.job_directory.empty()) return run_in_directory(request);

@@ -8,6 +8,6 @@ namespace tessel::launch {
 /// and progress until it ends. Call it before any thread has started, because it forks.
 ///
 /// Throws a UserError or a Refusal if the job does not get as far as starting.
-Ending run(Request request);
+Outcome run(Request request);
 
 }  // namespace tessel::launch

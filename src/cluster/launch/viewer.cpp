@@ -44,7 +44,7 @@ Viewer::~Viewer() {
   for (const int number : {SIGINT, SIGUSR1}) std::signal(number, SIG_IGN);
 }
 
-std::optional<Ending> Viewer::follow(int keeper) {
+std::optional<Outcome> Viewer::follow(int keeper) {
   const RunState first = ledger_.state().value_or(RunState{});
   events_ = Appender(first.events == request_.events ? "" : request_.events);
   events_read_ = first.first_event;
@@ -55,17 +55,17 @@ std::optional<Ending> Viewer::follow(int keeper) {
   for (bool kept = true; kept;) {
     pass_on_signals();
     const bool gone = net::readable(keeper, kPollMs);
-    kept = keeper < 0 ? ledger_.has_keeper() && !ending_ : !gone;
+    kept = keeper < 0 ? ledger_.has_keeper() && !outcome_ : !gone;
     read_events(/*catching_up=*/false);
     const auto state = ledger_.state();
     if (state && !state->ended) display_.progress(state->iteration, state->saved);
     if (kept) look_for_full_disk();
   }
   if (keeper >= 0) ::wait(nullptr);
-  if (ending_ && ending_->status == ExitStatus::done) {
-    ending_->summary = ledger_.summary().value_or(job::Summary{});
+  if (outcome_ && outcome_->status == ExitStatus::done) {
+    outcome_->summary = ledger_.summary().value_or(job::Summary{});
   }
-  return ending_;
+  return outcome_;
 }
 
 /// The keeper tells all through files, so it cannot tell that it cannot write them.
@@ -91,13 +91,13 @@ void Viewer::look_for_full_disk() {
 void Viewer::read_log() { display_.print(new_lines(ledger_.log(), log_read_)); }
 
 void Viewer::read_events(bool catching_up) {
-  std::istringstream lines(ending_ ? "" : new_lines(ledger_.events(), events_read_));
+  std::istringstream lines(outcome_ ? "" : new_lines(ledger_.events(), events_read_));
   read_log();  // Afterwards, so that it has every line that came before the end.
-  for (std::string line; !ending_ && std::getline(lines, line);) {
+  for (std::string line; !outcome_ && std::getline(lines, line);) {
     const Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
     if (!event.contains("event")) continue;  // Torn by a power cut.
     const std::string name = event["event"];
-    if (name == "ended") ending_ = ending_of(event);
+    if (name == "ended") outcome_ = outcome_of(event);
     if (catching_up && name != "started" && name != "finished") continue;
     if (is_public(event)) events_.append(line + "\n");
     display_.event(event);

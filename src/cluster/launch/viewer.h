@@ -15,7 +15,7 @@ class Viewer {
 
   /// Until the keeper has gone. Returns nothing if it went without ending the run; this may then be
   /// called again for the next. `keeper` is the socket of `start_keeper`, or -1.
-  std::optional<Ending> follow(int keeper);
+  std::optional<Outcome> follow(int keeper);
 
  private:
   void look_for_full_disk();
@@ -30,7 +30,7 @@ class Viewer {
   Appender events_{""};  // Unless the keeper writes to the same file.
   std::int64_t log_read_ = 0, events_read_ = 0;
   int signals_seen_ = 0;
-  std::optional<Ending> ending_;
+  std::optional<Outcome> outcome_;
   static constexpr std::chrono::seconds kProbePeriod{2};
   std::chrono::steady_clock::time_point next_probe_ =
       std::chrono::steady_clock::now() + kProbePeriod;

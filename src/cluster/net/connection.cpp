@@ -5,9 +5,9 @@
 #include <asio/ssl.hpp>
 #include <asio/write.hpp>
 
+#include "base/errors.h"
 #include "base/sockets.h"
 #include "cluster/net/frames.h"
-#include "cluster/net/openssl.h"
 
 namespace tessel::net {
 namespace {
@@ -155,12 +155,15 @@ void shake_hands(Link<SecureSocket>& link, SecureSocket::handshake_type role) {
 
 Security::Security(const Credentials& credentials)
     : context_(std::make_shared<asio::ssl::context>(asio::ssl::context::tlsv13)) {
+  try {
+    context_->load_verify_file(credentials.authority);
+    context_->use_certificate_file(credentials.certificate, asio::ssl::context::pem);
+    context_->use_private_key_file(credentials.key, asio::ssl::context::pem);
+  } catch (const std::system_error& error) {
+    throw WorldError("cannot load the keys in " + credentials.key.parent_path().string() + ": " +
+                     error.code().message());
+  }
   SSL_CTX* context = context_->native_handle();
-  require(SSL_CTX_load_verify_file(context, credentials.authority.c_str()) == 1 &&
-              SSL_CTX_use_certificate_file(context, credentials.certificate.c_str(),
-                                           SSL_FILETYPE_PEM) == 1 &&
-              SSL_CTX_use_PrivateKey_file(context, credentials.key.c_str(), SSL_FILETYPE_PEM) == 1,
-          "load the keys in " + credentials.key.parent_path().string());
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_num_tickets(context, 0);

@@ -16,7 +16,7 @@ class context;
 
 namespace tessel::net {
 
-/// TLS 1.3 in which each end must show a certificate from the job's authority. Copies are cheap,
+/// TLS 1.3 in which each end must show the job's certificate. Copies are cheap,
 /// and loops on different threads may share one.
 class Security {
  public:

@@ -1,89 +1,51 @@
 #include "cluster/net/keys.h"
 
 #include <fmt/format.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
-#include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <memory>
 #include <string>
-#include <vector>
 
+#include "base/errors.h"
 #include "base/file.h"
-#include "cluster/net/openssl.h"
 
 namespace tessel::net {
 namespace {
 
 namespace fs = std::filesystem;
-using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
-using Certificate = Owned<X509, X509_free>;
-using Bio = Owned<BIO, BIO_free>;
-using Extensions = std::vector<std::pair<int, std::string>>;
+template <class Object, auto release>
+using Owned = std::unique_ptr<Object, decltype([](Object* object) { release(object); })>;
 
-constexpr const char* kKeyFiles[] = {"authority.pem", "job.pem", "job.key"};
+constexpr const char* kKeyFiles[] = {"job.pem", "job.key"};
 
-struct Identity {
-  Key key;
-  Certificate certificate;
-};
-
-void add_extensions(X509* certificate, X509* issuer, const Extensions& extensions) {
-  X509V3_CTX context{};
-  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
-  for (const auto& [name, value] : extensions) {
-    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
-        X509V3_EXT_conf_nid(nullptr, &context, name, value.c_str()));
-    require(extension && X509_add_ext(certificate, extension.get(), -1), "certify " + value);
-  }
+void require(bool succeeded, const std::string& what) {
+  if (succeeded) return;
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  throw WorldError("cannot " + what + ": " + (reason ? reason : "OpenSSL failed"));
 }
 
-/// Signed by `issuer`, or by itself if there is none.
-Identity make_identity(const std::string& name, const Extensions& extensions,
-                       const Identity* issuer) {
-  Identity made{Key(EVP_EC_gen("P-256")), Certificate(X509_new())};
-  require(made.key && made.certificate, "make a key");
-  if (!issuer) issuer = &made;
-  X509* certificate = made.certificate.get();
+void sign_itself(X509* certificate, EVP_PKEY* key) {
+  const std::string name = "Tessel job " + unique_suffix();
   X509_set_version(certificate, X509_VERSION_3);
-  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate),
-                          std::stoull(unique_suffix(), nullptr, 16) | 1);
+  ASN1_INTEGER_set(X509_get_serialNumber(certificate), 1);
   // The keys live as long as the job's directory, and a wrong clock must not stop a job.
   ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19700101000000Z");
   ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z");
   X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
                              reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0);
-  X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get()));
-  X509_set_pubkey(certificate, made.key.get());
-  add_extensions(certificate, issuer->certificate.get(), extensions);
-  require(X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0, "sign a certificate");
-  return made;
-}
-
-/// Every node both calls and answers, so the certificate serves both ends.
-Identity make_member(const Identity& authority) {
-  return make_identity("Tessel member",
-                       {{NID_basic_constraints, "critical,CA:FALSE"},
-                        {NID_key_usage, "critical,digitalSignature"},
-                        {NID_ext_key_usage, "serverAuth,clientAuth"}},
-                       &authority);
+  X509_set_issuer_name(certificate, X509_get_subject_name(certificate));
+  X509_set_pubkey(certificate, key);
+  require(X509_sign(certificate, key, EVP_sha256()) > 0, "sign a certificate");
 }
 
 void write_pem(const fs::path& path, auto write) {
-  const Bio memory(BIO_new(BIO_s_mem()));
+  const Owned<BIO, BIO_free> memory(BIO_new(BIO_s_mem()));
   require(memory && write(memory.get()), "encode " + path.string());
   char* text = nullptr;
   const long size = BIO_get_mem_data(memory.get(), &text);
   write_file_atomically(path, std::string_view(text, size), Durability::cached, 0600);
-}
-
-void save_key(const Identity& identity, const fs::path& path) {
-  write_pem(path, [&](BIO* out) {
-    return PEM_write_bio_PrivateKey(out, identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  });
-}
-
-void save_certificate(const Identity& identity, const fs::path& path) {
-  write_pem(path, [&](BIO* out) { return PEM_write_bio_X509(out, identity.certificate.get()); });
 }
 
 void make_private_directory(const fs::path& directory) {
@@ -101,14 +63,15 @@ void make_keys(const fs::path& directory) {
   };
   if (std::ranges::all_of(kKeyFiles, is_there)) return;
   make_private_directory(directory);
-  const Identity authority = make_identity(
-      "Tessel job " + unique_suffix(),
-      {{NID_basic_constraints, "critical,CA:TRUE"}, {NID_key_usage, "critical,keyCertSign"}},
-      nullptr);
-  const Identity member = make_member(authority);
-  save_certificate(authority, directory / "authority.pem");
-  save_key(member, directory / "job.key");
-  save_certificate(member, directory / "job.pem");
+  const Owned<EVP_PKEY, EVP_PKEY_free> key(EVP_EC_gen("P-256"));
+  const Owned<X509, X509_free> certificate(X509_new());
+  require(key && certificate, "make a key");
+  sign_itself(certificate.get(), key.get());
+  write_pem(directory / "job.pem",
+            [&](BIO* out) { return PEM_write_bio_X509(out, certificate.get()); });
+  write_pem(directory / "job.key", [&](BIO* out) {
+    return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
 }
 
 Credentials credentials_in(const fs::path& directory) {
@@ -128,7 +91,7 @@ Credentials credentials_in(const fs::path& directory) {
                                   directory.string()));
     }
   }
-  return {directory / "authority.pem", directory / "job.pem", directory / "job.key"};
+  return {directory / "job.pem", directory / "job.pem", directory / "job.key"};
 }
 
 }  // namespace tessel::net

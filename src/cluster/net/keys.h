@@ -10,9 +10,9 @@ struct Credentials {
   std::filesystem::path authority, certificate, key;
 };
 
-/// Makes a new certificate authority and a certificate signed by it, in a directory that only this
-/// user can read. The authority's own key is thrown away, so nothing else can ever be signed.
-/// Keys that are already there are kept. They are not yet synced.
+/// Makes a key and a self-signed certificate, in a directory that only this user can read. Every
+/// member of the job shows that certificate, and trusts no other. Keys that are already there are
+/// kept. They are not yet synced.
 void make_keys(const std::filesystem::path& directory);
 
 /// The credentials that `make_keys` left. Throws a UserError if they are missing or others can

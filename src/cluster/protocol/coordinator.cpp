@@ -41,7 +41,8 @@ const Leader* Coordinator::leader() const {
 
 Claim Coordinator::claim() const {
   const bool working = leader() || (is_over() && occasion_ == Occasion::recovery);
-  if (working) return {.working = true, .saved = furthest_saved_, .term = epoch_.number, .coordinator = self_};
+  if (working)
+    return {.working = true, .saved = furthest_saved_, .term = epoch_.number, .coordinator = self_};
   const auto* phase = std::get_if<Preparing>(&phase_);
   return {.ready = phase && phase->ready, .term = term_, .coordinator = self_};
 }
@@ -111,6 +112,11 @@ void Coordinator::enrol(const Peer& peer, Join join) {
 
 void Coordinator::attach(const Peer& client, const Attach& attach) {
   contacts_.insert(client);
+  // A client that missed the end may have let others go on, so the job has not finished after all.
+  const Outcome* outcome = ending()    ? &ending()->outcome
+                           : halting() ? &halting()->outcome
+                                       : nullptr;
+  if (outcome && outcome->status == ExitStatus::done && attach.confirmed > epoch_) prepare_anew();
   clients_.attach(client, attach);
   messenger_.send(client, make_heartbeat());
   if (ending()) return messenger_.send(client, End{ending()->outcome});

@@ -71,7 +71,7 @@ class Coordinator {
     std::set<Peer> unanswered;
     std::map<Peer, Promise> promises;
     Shortage shortage;
-    bool ready = false;  // As in `Claim`.
+    bool ready = false;    // As in `Claim`.
     bool resting = false;  // After trouble that keeps recurring, no epoch begins for a while.
   };
   /// A new epoch that is planned for the sake of newcomers.
@@ -151,6 +151,7 @@ class Coordinator {
   void invite_contacts();
 
   // preparing.cpp
+  void prepare_anew();  // From another phase.
   void prepare();
   void ask_for_promise(Preparing& phase, const Peer& peer);
   void hear(Preparing& phase, const Peer& peer, Message message);

@@ -31,7 +31,7 @@ void Coordinator::stop() {
         "the job was stopped with iteration {} saved; the same command resumes it{}", saved,
         needs_these_disks ? ", but the archive may lack it, so keep these machines" : "");
   }
-  finish({.status = ExitStatus::try_later, .stopped = true, .message = std::move(message)});
+  finish({.status = ExitStatus::try_later, .message = std::move(message), .stopped = true});
 }
 
 void Coordinator::finish(Outcome outcome) {
@@ -65,8 +65,7 @@ void Coordinator::tick(Halting& phase) {
   if (!phase.unanswered.empty() && ++phase.waited < ticks::silence) return;
   if (phase.outcome.status != ExitStatus::done) return announce(std::move(phase.outcome));
   clients_.tell({Event::Kind::failed, iteration_, "a machine was lost as the job finished"});
-  phase_ = Preparing{};
-  prepare();
+  prepare_anew();
 }
 
 void Coordinator::announce(Outcome outcome) {
@@ -83,7 +82,7 @@ void Coordinator::tick(Ending& phase) {
 void Coordinator::dismiss() {
   ending()->dismissed = true;
   End end{ending()->outcome, true};
-  end.outcome.summary.clear();
+  end.outcome.summary = {};
   for (const auto& [peer, follower] : followers_) stoppers_.insert(peer);
   for (const Peer& peer : stoppers_) messenger_.send(peer, end);
 }

@@ -131,7 +131,7 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
 
   if (fault.kind == Fault::Kind::mistake || fault.kind == Fault::Kind::refusal) {
     bool mistake = fault.kind == Fault::Kind::mistake;
-    return finish({mistake ? ExitStatus::mistake : ExitStatus::try_later, false, fault.text});
+    return finish({mistake ? ExitStatus::mistake : ExitStatus::try_later, fault.text});
   }
   if (fault.kind == Fault::Kind::trouble) {
     // Perhaps it is the machine that is broken, or one that it needed, and a spare would do better.
@@ -173,7 +173,7 @@ void Coordinator::fail(Fault::Kind kind, const std::string& what) {
   if (verdict == CrashLoopDetector::Verdict::give_up || (!job_.saves && kind == Fault::Kind::bug)) {
     clients_.tell({Event::Kind::failed, iteration_, what});
     return finish(job_.saves ? crash_loops_.diagnose(kind, what, clients_.saved())
-                             : Outcome{ExitStatus::bug, false, what});
+                             : Outcome{ExitStatus::bug, what});
   }
   end_epoch(what);
   if (verdict != CrashLoopDetector::Verdict::pause || !preparing()) return;

@@ -154,7 +154,7 @@ void Machine::lose_coordinator(const std::string& why) {
   std::string name = old ? ", machine " + member_.roster().seats.at(*old).name + "," : "";
   await_successor({fmt::format("the coordinator{} {}", name, why)});
   if (job() && !job()->saves && member_.has_begun()) {
-    ended_ = Outcome{ExitStatus::try_later, false, *predecessor_->failure};
+    ended_ = Outcome{ExitStatus::try_later, *predecessor_->failure};
   }
 }
 
@@ -185,7 +185,7 @@ void Machine::tick() {
   } else if (!followed_.coordinator.empty()) {
     if (++silence_ >= ticks::silence) lose_coordinator("stopped answering");
   } else if (alone_for_ > patience_s_ * ticks::second) {
-    ended_ = Outcome{ExitStatus::try_later, false,
+    ended_ = Outcome{ExitStatus::try_later,
                      fmt::format("nothing was heard of the job for {} s", patience_s_)};
   } else {
     hinted_.clear();

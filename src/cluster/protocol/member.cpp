@@ -215,7 +215,7 @@ void Member::workers_running() { report(Stage::running); }
 
 void Member::printed(Lines lines) { world_.messenger.send(coordinator_, std::move(lines)); }
 
-void Member::finished(std::string summary) {
+void Member::finished(job::Summary summary) {
   world_.messenger.send(coordinator_, Finished{roster_.epoch, std::move(summary)});
 }
 

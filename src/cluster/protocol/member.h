@@ -50,7 +50,7 @@ class Member {
   /// One of its two copies is synced. Only its own workers' copy comes with a pace.
   void copy_synced(TileRun tiles, std::int64_t iteration, const Pace& pace);
   void printed(Lines lines);
-  void finished(std::string summary);
+  void finished(job::Summary summary);
   void failed(Fault::Kind kind, std::string text);
 
  private:

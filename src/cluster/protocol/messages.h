@@ -18,7 +18,7 @@ namespace tessel::protocol {
 /// Of two coordinators that meet, the one with the lesser claim gives way.
 struct Claim {
   bool working = false;    // It has begun an epoch, so it had a majority.
-  bool ready = false;  // It could begin one beside a client, so clients should go to it.
+  bool ready = false;      // It could begin one beside a client, so clients should go to it.
   std::int64_t saved = 0;  // If it works: after an even split, the side that got further wins.
   std::uint32_t term = 0;  // Grows with the epochs, so a successor outranks those of the past.
   Peer coordinator;
@@ -232,7 +232,7 @@ struct Lines {
 };
 struct Finished {
   Epoch epoch;
-  std::string summary;
+  job::Summary summary;
   TESSEL_FIELDS(epoch, summary)
 };
 /// End your workers. If you are in `epoch`, the job ends with it: answer with `Halted`.
@@ -257,7 +257,8 @@ struct Attach {
   std::int64_t logged_lines = 0;
   Consent consent;
   std::uint64_t serial = 0;
-  TESSEL_FIELDS(witnessed, logged_lines, consent, serial)
+  Epoch confirmed;  // The latest for which it has answered `ConfirmEpoch`.
+  TESSEL_FIELDS(witnessed, logged_lines, consent, serial, confirmed)
 };
 /// From here on the client misses no line. It may have missed some while it followed another.
 struct Attached {

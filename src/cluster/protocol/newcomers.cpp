@@ -60,8 +60,7 @@ void Coordinator::admit_newcomers(Leading& phase) {
                              saved)});
   ++reseatings_in_a_row_;
   last_reseating_ = now_;
-  phase_ = Preparing{};
-  prepare();
+  prepare_anew();
 }
 
 }  // namespace tessel::protocol

@@ -8,6 +8,11 @@
 
 namespace tessel::protocol {
 
+void Coordinator::prepare_anew() {
+  phase_ = Preparing{};
+  prepare();
+}
+
 void Coordinator::prepare() {
   Preparing& phase = *preparing();
   epoch_.number = ++highest_promised_;

@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "base/fields.h"
+#include "base/job/job.h"
 #include "cluster/protocol/health.h"
 
 namespace tessel::protocol {
@@ -58,11 +59,11 @@ struct Event {
 
 struct Outcome {
   ExitStatus status = ExitStatus::done;
+  std::string message;   // A whole explanation, unless it is done.
   bool stopped = false;  // On request. The status is then `try_later`.
-  std::string message;   // Unless it is done: a whole explanation.
-  std::string summary;   // If it is done: an encoded job::Summary.
+  job::Summary summary;  // If it is done.
   bool heard = false;    // For nodes: a client knows of it.
-  TESSEL_FIELDS(status, stopped, message, summary, heard)
+  TESSEL_FIELDS(status, message, stopped, summary, heard)
 };
 
 enum class JobState : std::uint8_t {

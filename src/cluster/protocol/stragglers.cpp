@@ -8,15 +8,16 @@ namespace tessel::protocol {
 
 Stragglers::Case* Stragglers::observe(const Peer& peer, std::optional<Slowness> slowness,
                                       std::int64_t now) {
-  constexpr int kEnough = ticks::sustained / ticks::second;
   if (!slowness && !cases_.contains(peer)) return nullptr;
   Case& slow = cases_[peer];
   if (slow.evidence == 0) {
     slow.since = now;
     slow.lost_s = 0;
   }
-  slow.evidence = std::clamp(slow.evidence + (slowness ? 1 : -1), 0, kEnough);
-  slow.confirmed = slow.evidence == kEnough || (slow.confirmed && slow.evidence > 0);
+  const bool is_disk = (slowness ? *slowness : slow.slowness).resource == Resource::disk;
+  const int enough = (is_disk ? ticks::sustained_on_disk : ticks::sustained) / ticks::second;
+  slow.evidence = std::clamp(slow.evidence + (slowness ? 1 : -1), 0, enough);
+  slow.confirmed = slow.evidence == enough || (slow.confirmed && slow.evidence > 0);
   if (!slowness) return nullptr;
   slow.slowness = std::move(*slowness);
   slow.lost_s += slow.slowness.cost;

@@ -101,8 +101,7 @@ bool Coordinator::swap_if_it_pays(Leading& phase, const Follower& follower, Stra
   if (peer == self_ && slowness.resource != Resource::disk) {
     resignation_ = benched;
   } else {
-    phase_ = Preparing{};
-    prepare();
+    prepare_anew();
   }
   return true;
 }

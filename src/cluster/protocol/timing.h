@@ -30,6 +30,8 @@ inline constexpr int before_probes = 10;   // All workers have waited so long: t
 inline constexpr int probe = 40;           // For the answer to such a test.
 inline constexpr int stall = 150;          // They have waited so long although the links work.
 inline constexpr int sustained = 80;       // A machine that is slow for so long is a straggler.
+inline constexpr int sustained_on_disk =
+    150;                                  // Healthy disks stall for seconds, even twice running.
 inline constexpr int vain_retries = 200;  // Until TCP's retries to a dead machine have become rare.
 inline constexpr int relapse = 80;  // If one shows so soon after a swap, the swap did not help.
 inline constexpr int bench = 600;   // Before one that was swapped out may replace another.

@@ -87,7 +87,7 @@ void Watcher::answer(const Peer& from, const Invitation& invitation) {
 void Watcher::attach() {
   attaching_ = true;
   messenger_.send(followed_.coordinator,
-                  Attach{witnessed_, logged_lines_, consent_, ++attachments_});
+                  Attach{witnessed_, logged_lines_, consent_, ++attachments_, confirmed_});
   if (stopping_for_) messenger_.send(followed_.coordinator, Stop{});
 }
 
@@ -119,7 +119,10 @@ void Watcher::hear(Message message) {
         if (heartbeat.claim.working) handlers_.on_progress(heartbeat.iteration, heartbeat.saved);
       },
       [&](const Event& event) { pass_on(event); }, [&](Lines& lines) { pass_on(std::move(lines)); },
-      [&](const ConfirmEpoch& question) { messenger_.send(followed_.coordinator, question); },
+      [&](const ConfirmEpoch& question) {
+        confirmed_ = std::max(confirmed_, question.epoch);
+        messenger_.send(followed_.coordinator, question);
+      },
       [&](const End& what) {
         if (what.dismissal) return;
         messenger_.send(followed_.coordinator, EndHeard{});
@@ -205,7 +208,7 @@ void Watcher::stop() {
 
 void Watcher::saw_end_mark() {
   if (ended_ || !followed_.coordinator.empty() || alone_for_ < ticks::recent) return;
-  end({ExitStatus::try_later, false, "the job ended while this command was out of touch with it"});
+  end({ExitStatus::try_later, "the job ended while this command was out of touch with it"});
 }
 
 void Watcher::tick() {
@@ -220,11 +223,11 @@ void Watcher::tick_alone() {
     for (const Peer& peer : messenger_.look_up()) messenger_.send(peer, FindCoordinator{});
   }
   if (stopping_for_ && ++*stopping_for_ >= ticks::recent) {
-    return end({ExitStatus::try_later, true, "the job was stopped while nobody coordinated it"});
+    return end({ExitStatus::try_later, "the job was stopped while nobody coordinated it", true});
   }
   if (!job_.saves && has_worked_ && alone_for_ >= ticks::recent) {
     handlers_.on_event({Event::Kind::failed, 0, "the coordinator was lost"});
-    return end({ExitStatus::try_later, false,
+    return end({ExitStatus::try_later,
                 "the coordinator was lost. Checkpoints are off, so the job must be run again from "
                 "the start"});
   }
@@ -233,9 +236,8 @@ void Watcher::tick_alone() {
       (has_followed_ ? ticks::before_unsure_pause : ticks::before_first_pause(job_.pause_limit_s));
   if (paused_for == 0) pass_on(Event{Event::Kind::paused, 0, kNobodyAnswers});
   if (paused_for > job_.pause_limit_s * ticks::second) {
-    end({ExitStatus::try_later, false,
-         fmt::format("the job was paused for more than {} s: {}", job_.pause_limit_s,
-                     kNobodyAnswers)});
+    end({ExitStatus::try_later, fmt::format("the job was paused for more than {} s: {}",
+                                            job_.pause_limit_s, kNobodyAnswers)});
   }
 }
 

@@ -61,6 +61,7 @@ class Watcher {
   Witness witnessed_;
   std::int64_t next_line_, logged_lines_;
   Consent consent_;
+  Epoch confirmed_;
 
   // Whom it follows. Times are in ticks.
   Claim followed_;

@@ -160,6 +160,7 @@ bool Cluster::all_are_listed() const {
 void Cluster::slow_down(int host, std::optional<protocol::Resource> resource) {
   using protocol::Resource;
   note(fmt::format("host {} is slow in {}", host, resource ? name_of(*resource) : "nothing"));
+  if (resource) referee.slowed(host);
   workshop.crowded.erase(host);
   if (resource == Resource::processor) workshop.crowded.insert(host);
   hosts[host].drive.slowdown = resource == Resource::disk ? 400ms / shape.disk_latency : 1;

@@ -139,6 +139,8 @@ std::optional<protocol::Health> FakeCrew::health() {
   if (samples.size() <= kSamples) return std::nullopt;
   samples.pop_front();
   const int host = process_.host();
+  if (workshop_.crowded.contains(host) || workshop_.lossy.contains(host))
+    workshop_.referee.slowed(host);
   const auto blur = [&] { return workshop_.clock.below(1000) / 1000.0f; };
   protocol::Health health{
       .processors = std::uint64_t(host),
@@ -207,7 +209,8 @@ void FakeCrew::drive() {
   }
   std::string total = std::to_string(Program::step(values));
   if (iteration() == workshop_.program.iterations) {
-    return soon(workshop_.clock.about(100ms), [this, total] { member_->finished(total); });
+    return soon(workshop_.clock.about(100ms),
+                [this, total] { member_->finished({.outputs = {total}}); });
   }
   std::int64_t done = iteration() + 1;
   workshop_.referee.computed(epoch_->roster.epoch, done);

@@ -71,20 +71,6 @@ void FaultInjector::lasting_fault() {
   }
 }
 
-void FaultInjector::sudden_fault() {
-  const int host = pick_host();
-  switch (clock_.below(4)) {
-    case 0:
-      return kill_node(host);
-    case 1:
-      return freeze_node(host);
-    case 2:
-      return cut({host}, all_but(host), true);
-    default:
-      return divide();
-  }
-}
-
 void FaultInjector::slow_down() { cluster_.slow_down(pick_host(), any_resource()); }
 
 std::vector<int> FaultInjector::pick_domain() {

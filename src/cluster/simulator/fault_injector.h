@@ -14,8 +14,6 @@ class FaultInjector {
   void any_fault(bool reckless);
   /// One that a job with a spare must survive unaided, and that is never undone.
   void lasting_fault();
-  /// Kills, freezes or cuts off a machine, or divides them all, until `relent`.
-  void sudden_fault();
   /// Puts the two holders on different sides of a lasting cut, and the rest on either.
   void divide();
   /// Cuts one host's workers off from another's, or from all, for good. The nodes can still talk.

@@ -179,6 +179,8 @@ void Referee::told(const protocol::Event& event) {
     require(event.iteration >= told_saved_, "a client saw {} saved and then {} resumed",
             told_saved_, event.iteration);
     require(event.processes == processes_, "the job resumed with {} processes", event.processes);
+  } else if (event.kind == Kind::straggler) {
+    require(slowed_.contains(event.machine), "{} was named, and it was never slow", event.machine);
   } else if (event.kind == Kind::failed) {
     require(event.iteration <= told_saved_ + kMostLost,
             "a client saw a failure at iteration {} with only {} saved", event.iteration,

@@ -56,6 +56,8 @@ class Referee {
   void workers_started(Epoch epoch, const CheckpointId& from);
   void computed(Epoch epoch, std::int64_t iteration) const;
 
+  void slowed(int host) { slowed_.insert("node" + std::to_string(host)); }
+
   // What the user sees.
   void told(const protocol::Event& event);
   void finished(const std::string& answer, const std::vector<std::string>& log) const;
@@ -98,6 +100,7 @@ class Referee {
   std::map<Epoch, EpochFacts> epochs_;
   std::map<CheckpointId, std::vector<std::set<int>>> holders_;  // By tile.
   std::map<CheckpointId, std::set<checkpoint::StoreId>> recorders_;
+  std::set<std::string> slowed_;
   Epoch saving_epoch_, begun_epoch_;
   std::int64_t latest_saved_ = 0, told_saved_ = 0;
   bool may_go_back_ = false, told_finished_ = false;

@@ -109,7 +109,7 @@ class Schedule {
     if (kind_ == Kind::moved) play_move();
     if (kind_ == Kind::reckless && !finished()) play_giving_up();
     if (!finished()) throw Violation("the job did not finish");
-    cluster_.referee.finished(cluster_.outcome->summary, cluster_.log);
+    cluster_.referee.finished(cluster_.outcome->summary.outputs.at(0), cluster_.log);
     // The nodes may not share the job's directory, so nothing sends away those that missed the end.
     faults_.relent();
     for (const Time end = clock_.now() + 8s; clock_.now() < end && !clock_.idle();) clock_.step();
@@ -170,7 +170,8 @@ class Schedule {
   void play_faults_at_the_end() {
     cluster_.on_finished = [this] {
       clock_.after(clock_.up_to(6 * shape_.network_latency), [this] {
-        for (int faults = 1 + clock_.below(2); faults > 0; --faults) faults_.sudden_fault();
+        for (int faults = 1 + clock_.below(2); faults > 0; --faults)
+          clock_.one_in(4) ? faults_.divide() : faults_.lasting_fault();
       });
     };
     while (cluster_.on_finished) run_for(100ms);

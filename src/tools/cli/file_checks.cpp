@@ -35,7 +35,7 @@ void require_writable(const std::filesystem::path& file) {
 }
 
 /// The end of the path, which tells the format unless a value is part of it.
-files::Location ending_of(const tree::File& file) {
+files::Location outcome_of(const tree::File& file) {
   return files::locate(file.path.back().literal);
 }
 
@@ -45,7 +45,7 @@ bool may_list_entries(const tree::File& file, const std::string& directory,
   const files::Location location = !file.name.empty()
                                        ? files::find_input(file.name, directory, bindings)
                                    : is_known ? files::locate(file.path[0].literal, directory)
-                                              : ending_of(file);
+                                              : outcome_of(file);
   const files::Format format = files::format_of(location);
   // NumPy and SciPy both write .npz files.
   return format == files::Format::npz && is_known ? files::describe(location).lists_entries
@@ -56,7 +56,7 @@ bool may_list_entries(const tree::File& file, const std::string& directory,
 
 bool will_list_entries(const tree::File& file, const files::Bindings& bindings) {
   const files::Location location =
-      file.name.empty() ? ending_of(file) : files::place_output(file.name, "", bindings);
+      file.name.empty() ? outcome_of(file) : files::place_output(file.name, "", bindings);
   return files::has_known_ending(location.path) && files::lists_entries(files::format_of(location));
 }
 

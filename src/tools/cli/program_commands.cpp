@@ -16,7 +16,7 @@ void show(const std::string& text) {
 /// Storage is chosen from the inputs, so this runs the program's beginning.
 ExitStatus survey(const ExplainOptions& options, const compiler::Compiled& compiled) {
   const LoadedProgram program = load(options.program, Purpose::run);
-  const launch::Ending ending = launch::run(
+  const launch::Outcome ending = launch::run(
       {.job = {.executable = compiler::build(compiled, compiler::Processors::this_machine),
                .parameters = program.parameters,
                .input_directory = program.input_directory,

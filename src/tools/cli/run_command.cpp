@@ -91,7 +91,7 @@ void complete_request(RunOptions& options, const LoadedProgram& program) {
   request.archive_period = std::chrono::seconds(options.archive_period_s);
 }
 
-launch::Ending interpret_program(launch::Request request, const tree::Program& program) {
+launch::Outcome interpret_program(launch::Request request, const tree::Program& program) {
   request.job_directory.clear();
   launch::LedgerWriter writer(request);
   launch::Display display(request);
@@ -101,13 +101,13 @@ launch::Ending interpret_program(launch::Request request, const tree::Program& p
   const interpret::Outcome outcome = interpret::run(
       program, {job.parameters, job.input_directory, job.output_directory, job.bindings},
       [&](std::string_view line) { display.print(std::string(line) + "\n"); });
-  const launch::Ending ending{
+  const launch::Outcome ending{
       .summary = {.iterations = outcome.iterations, .outputs = outcome.outputs}};
   writer.end(ending);
   return ending;
 }
 
-launch::Ending compile_and_run(RunOptions& options, const LoadedProgram& program) {
+launch::Outcome compile_and_run(RunOptions& options, const LoadedProgram& program) {
   choose_machines(options);
   launch::Request& request = options.request;
   const Launcher launcher = request.machines.launcher;
@@ -125,8 +125,9 @@ ExitStatus run_program(RunOptions options) {
   require_directory("--output", options.request.job.output_directory);
   complete_request(options, program);
   require_writable_outputs(program.tree, options.request.job.output_directory, program.bindings);
-  const launch::Ending ending = options.interpret ? interpret_program(options.request, program.tree)
-                                                  : compile_and_run(options, program);
+  const launch::Outcome ending = options.interpret
+                                     ? interpret_program(options.request, program.tree)
+                                     : compile_and_run(options, program);
   if (ending.status != ExitStatus::done) complain(ending.status, ending.message);
   if (options.request.job.profile && !ending.summary.steps.empty())
     fmt::print(stderr, "{}", report::profile_table(ending.summary, launch::terminal_width()));

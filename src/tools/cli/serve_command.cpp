@@ -99,7 +99,7 @@ ExitStatus serve_program(ServeOptions options) {
                                                                     std::move(descriptors));
                     }};
   watch = {};  // Workers are forks, so there must be no other thread.
-  const launch::Ending ending = launch::run(request);
+  const launch::Outcome ending = launch::run(request);
   if (ending.status != ExitStatus::done) complain(ending.status, ending.message);
   if (job.profile && !ending.summary.steps.empty())
     fmt::print(stderr, "{}", report::profile_table(ending.summary, launch::terminal_width()));

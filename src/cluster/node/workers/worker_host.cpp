@@ -4,7 +4,6 @@
 
 #include <thread>
 
-#include "base/encoding.h"
 #include "cluster/checkpoint/archive.h"
 #include "cluster/checkpoint/bulk.h"
 #include "cluster/node/job_directory.h"
@@ -195,8 +194,6 @@ void WorkerHost::wrote(const std::string& path, bool keep_original) {
 
 bool WorkerHost::fetch_output(const std::string& path) { return sender().fetch(path); }
 
-void WorkerHost::finished(const job::Summary& summary) {
-  tell(says::Finished{encoding::encode(summary)});
-}
+void WorkerHost::finished(const job::Summary& summary) { tell(says::Finished{summary}); }
 
 }  // namespace tessel::node

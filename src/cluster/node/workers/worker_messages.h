@@ -55,7 +55,7 @@ struct Line {
   TESSEL_FIELDS(number, text)
 };
 struct Finished {
-  std::string summary;
+  job::Summary summary;
   TESSEL_FIELDS(summary)
 };
 struct Failed {
