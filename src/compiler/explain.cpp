@@ -224,7 +224,7 @@ class Explainer {
         },
         [&](const Feed& s) {
           return "feed the product with " + name(s.product) +
-                 (program_.products[s.product].info.round_trip
+                 (program_.products[s.product].info.fusion
                       ? " (and its transpose, in one reading)"
                       : "");
         });

@@ -44,7 +44,7 @@ BoundProduct::BoundProduct(Worker& worker, const plan::Product& planned,
     : product(std::move(matrix), planned.transposed, arithmetic_of(worker, planned)) {
   if (planned.inspected)
     non_finite.emplace(product, planned.transposed, *planned.inspected, planned.lanes);
-  if (planned.round_trip) between = worker.kernels.product_kernel(planned.round_trip->between);
+  if (planned.fusion) fused = worker.kernels.product_kernel(planned.fusion->kernel);
 }
 
 Products::Products(Worker& worker) : worker_(worker) {
@@ -141,14 +141,14 @@ void Products::multiply(plan::ProductId id) {
   if (current.multiplied && current.multiplied != current.fed) current.multiplied->product.settle();
   BoundProduct& bound = *(current.multiplied = std::move(current.fed));
   const bool gets_nans = bound.non_finite && check_vector(planned, *bound.non_finite);
-  sparse::Product::RoundTrip round_trip;
-  if (planned.round_trip && !gets_nans && bound.product.can_round_trip()) {
-    sparse::Product& back = product_for(planned.round_trip->back)->product;
-    if (back.matrix() == bound.product.matrix()) round_trip = {&back, bound.between};
-    for (plan::ArrayId operand : planned.round_trip->operands)
-      round_trip.operands.push_back(&worker_.instances.for_reading(operand));
+  sparse::Product::Fusion fusion;
+  if (planned.fusion && !gets_nans && bound.product.can_fuse()) {
+    sparse::Product& back = product_for(planned.fusion->back)->product;
+    if (back.matrix() == bound.product.matrix()) fusion = {&back, bound.fused};
+    for (plan::ArrayId operand : planned.fusion->operands)
+      fusion.operands.push_back(&worker_.instances.for_reading(operand));
   }
-  bound.product.multiply(for_each_tile_, round_trip);
+  bound.product.multiply(for_each_tile_, fusion);
 }
 
 BoundProduct& Products::begin_emit(plan::ProductId id, const dense::Layout& layout) {

@@ -28,7 +28,7 @@ struct BoundProduct {
 
   sparse::Product product;
   std::optional<sparse::NonFinite> non_finite;
-  kernel::ProductKernel between = nullptr;  // Of its round trip.
+  kernel::ProductKernel fused = nullptr;  // With its transpose.
 };
 
 /// The plan's products, and the operators that they multiply by. All calls are collective.

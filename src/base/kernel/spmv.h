@@ -4,13 +4,14 @@
 // A line is the part of one row, or of one column, that a tile holds. Its `major` index says which
 // row or column that is, and each of its nonzeros has a `minor` index along it. Both are local:
 // they count elements of the short vectors that the loops are given. A panel is some lines with
-// majors near one another, in four formats, in this order:
+// majors near one another, in five formats, in this order:
 //
-//   DIA   8 lines with consecutive majors, each the last one shifted by one, as in a stencil. They
-//         are stored a step (one nonzero of each line) at a time, with one index a step.
-//   SELL  8 short lines of one length, a step at a time.
-//   CSR   a long line, or a run of one. If its minors are consecutive only the first is stored.
-//   COO   all other nonzeros, each with both of its indices.
+//   CSR    a long line.
+//   DIA    8 lines with consecutive majors, each the last one shifted by one, as in a stencil. They
+//          are stored a step (one nonzero of each line) at a time, with one index a step.
+//   SELL   8 short lines of one length, a step at a time.
+//   dense  a run of a long line whose minors are consecutive. Only the first is stored.
+//   COO    all other nonzeros, or points, each with both of its indices.
 //
 // The loops are plain C++, and fix the order in which each state takes its terms. So the bits are
 // the same on every processor.
@@ -32,36 +33,28 @@ struct SellSlice {
 };
 
 struct CsrLine {
-  uint32_t length;
-  uint16_t major, is_dense;
+  uint32_t length, major;
 };
 
 struct Panel {
-  /// The bands, slices and lines, COO's majors (16 bits, an even number), and all the minors.
+  /// The lines, bands, slices and runs, COO's majors (16 bits, an even number), and all the minors.
   const char* structure = nullptr;
   const char* values = nullptr;
-  uint32_t bands = 0, slices = 0, lines = 0, points = 0;
+  uint32_t lines = 0, bands = 0, slices = 0, runs = 0, points = 0;
   uint32_t first_major = 0, first_minor = 0;  // Added to every index.
   uint32_t majors = 0;                        // From the first to the last.
   bool wide = false;                          // Minors have 32 bits rather than 16.
-};
-
-/// What the loops prefetch, since the hardware's own prefetching falls behind among so many
-/// gathers. As they go through a panel they move on from so many bytes past its start, at full
-/// speed or half.
-struct Lookahead {
-  size_t values = 2048, minors = 1024;
-  bool at_half_speed = false;
 };
 
 /// One call's share of a product (plan::Product).
 struct ProductCall {
   const Panel* panels;
   size_t count;
-  char* vector;
+  const char* vector;
   char* states;
   const char* const* operands;  // Indexed as the states are.
-  Lookahead lookahead{};
+  /// In a fused normal product, room for the transposed product's vector, and its states.
+  char *back_vector = nullptr, *back_states = nullptr;
 };
 using ProductKernel = void (*)(const Context*, const ProductCall*);
 
@@ -69,16 +62,18 @@ using ProductKernel = void (*)(const Context*, const ProductCall*);
 template <class Index, class Value>
 struct PanelReader {
   explicit PanelReader(const Panel& panel)
-      : bands(reinterpret_cast<const DiaBand*>(panel.structure)),
+      : lines(reinterpret_cast<const CsrLine*>(panel.structure)),
+        bands(reinterpret_cast<const DiaBand*>(lines + panel.lines)),
         slices(reinterpret_cast<const SellSlice*>(bands + panel.bands)),
-        lines(reinterpret_cast<const CsrLine*>(slices + panel.slices)),
-        points(reinterpret_cast<const uint16_t*>(lines + panel.lines)),
+        runs(reinterpret_cast<const CsrLine*>(slices + panel.slices)),
+        points(reinterpret_cast<const uint16_t*>(runs + panel.runs)),
         minors(reinterpret_cast<const Index*>(points + panel.points + panel.points % 2)),
         values(reinterpret_cast<const Value*>(panel.values)) {}
 
+  const CsrLine* const lines;
   const DiaBand* const bands;
   const SellSlice* const slices;
-  const CsrLine* const lines;
+  const CsrLine* const runs;
   const uint16_t* const points;
   const Index* minors;
   const Value* values;
@@ -103,17 +98,49 @@ class PanelLoops {
   using State = typename Steps::State;
 
  public:
-  PanelLoops(const Steps& steps, const Panel& panel, Lookahead ahead)
-      : steps_(steps),
-        panel_(panel),
-        at_(panel),
-        halving_(ahead.at_half_speed),
-        values_ahead_(uintptr_t(at_.values) + ahead.values - (uintptr_t(at_.values) >> halving_)),
-        minors_ahead_(uintptr_t(at_.minors) + ahead.minors - (uintptr_t(at_.minors) >> halving_)) {}
+  PanelLoops(const Steps& steps, const Panel& panel) : steps_(steps), panel_(panel), at_(panel) {}
 
   /// Each line's state takes its nonzeros, with the vector's elements at their minors.
   void along(const Vector* __restrict vector, State* __restrict states) {
     vector = offset(vector, panel_.first_minor);
+    for (uint32_t l = 0; l < panel_.lines; ++l) along_line(at_.lines[l], vector, states);
+    along_rest(vector, states);
+  }
+
+  /// The state at each nonzero's minor takes it, with its line's element of the vector.
+  void across(const Vector* __restrict vector, State* __restrict states) {
+    for (uint32_t l = 0; l < panel_.lines; ++l)
+      across_line(at_.lines[l], vector[panel_.first_major + at_.lines[l].major], states);
+    across_rest(vector, states);
+  }
+
+  /// `along`, and then the loops of `back` across, fed with `between(major)`. It takes the terms in
+  /// the same order as they do, but a long line is read again while it is still in the L1 cache.
+  template <class Back>
+  void there_and_back(const Back& back_steps, auto between, const ProductCall& call) {
+    const Vector* const vector =
+        offset(reinterpret_cast<const Vector*>(call.vector), panel_.first_minor);
+    auto* const states = reinterpret_cast<State*>(call.states);
+    auto* const back_states = reinterpret_cast<typename Back::State*>(call.back_states);
+    PanelLoops<Back, Index> back(back_steps, panel_);
+    for (uint32_t l = 0; l < panel_.lines; ++l) {
+      along_line(at_.lines[l], vector, states);
+      back.template across_line<false>(
+          at_.lines[l], between(size_t(panel_.first_major) + at_.lines[l].major), back_states);
+    }
+    if (panel_.bands + panel_.slices + panel_.runs + panel_.points == 0) return;
+    along_rest(vector, states);
+    auto* const fed = reinterpret_cast<typename Back::Vector*>(call.back_vector);
+    for (size_t i = 0, major = panel_.first_major; i < panel_.majors; ++i, ++major)
+      fed[major] = between(major);
+    back.across_rest(fed, back_states);
+  }
+
+ private:
+  template <class, class>
+  friend class PanelLoops;
+
+  void along_rest(const Vector* __restrict vector, State* __restrict states) {
     const size_t first = panel_.first_major;
     for (uint32_t b = 0; b < panel_.bands; ++b) {
       const size_t major = first + at_.bands[b].major;
@@ -126,19 +153,19 @@ class PanelLoops {
       __builtin_memcpy(states + major, lanes, sizeof lanes);
     }
     for (uint32_t s = 0; s < panel_.slices; ++s) along_slice(at_.slices[s], vector, states);
-    for (uint32_t l = 0; l < panel_.lines; ++l) {
-      const size_t major = first + at_.lines[l].major;
-      if (at_.lines[l].is_dense)
-        along_dense(at_.lines[l].length, vector + *at_.minors++, states[major], major);
-      else
-        along_listed(at_.lines[l].length, vector, states[major], major);
+    for (uint32_t r = 0; r < panel_.runs; ++r) {
+      const size_t major = first + at_.runs[r].major;
+      along_dense(at_.runs[r].length, vector + *at_.minors++, states[major], major);
     }
-    scatter(panel_.points, at_.points, first, states,
-            [&, minors = at_.minors](size_t e) -> const Vector& { return vector[minors[e]]; });
+    const uint16_t* majors = at_.points;
+    in_steps(panel_.points, [&]<int kCount>() {
+      scatter<kCount>(majors, first, states,
+                      [&](int k) -> const Vector& { return vector[at_.minors[k]]; });
+      majors += kCount;
+    });
   }
 
-  /// The state at each nonzero's minor takes it, with its line's element of the vector.
-  void across(const Vector* __restrict vector, State* __restrict states) {
+ void across_rest(const Vector* __restrict vector, State* __restrict states) {
     vector += panel_.first_major;
     const size_t first = panel_.first_minor;
     across_bands(vector, states);
@@ -146,32 +173,29 @@ class PanelLoops {
       Vector elements[kLanes];
       TESSEL_EACH_LANE(k, kLanes) elements[k] = vector[at_.slices[s].majors[k]];
       for (uint32_t left = at_.slices[s].length; left > 0; --left, advance(kLanes, kLanes))
-        scatter_eight(at_.minors, first, states,
+        scatter<kLanes>(at_.minors, first, states,
                       [&](int k) -> const Vector& { return elements[k]; });
     }
-    for (uint32_t l = 0; l < panel_.lines; ++l) {
-      const uint32_t length = at_.lines[l].length;
-      const Vector element = vector[at_.lines[l].major];
-      if (at_.lines[l].is_dense)
-        across_dense(length, element, states, first + *at_.minors++);
-      else
-        scatter(length, at_.minors, first, states,
-                [&](size_t) -> const Vector& { return element; });
-    }
-    scatter(panel_.points, at_.minors, first, states,
-            [&](size_t e) -> const Vector& { return vector[at_.points[e]]; });
+    for (uint32_t r = 0; r < panel_.runs; ++r)
+      across_dense(at_.runs[r].length, vector[at_.runs[r].major], states, first + *at_.minors++);
+    const uint16_t* majors = at_.points;
+    in_steps(panel_.points, [&]<int kCount>() {
+      scatter<kCount>(at_.minors, first, states,
+                      [&](int k) -> const Vector& { return vector[majors[k]]; });
+      majors += kCount;
+    });
   }
 
- private:
+  /// The hardware's own prefetching falls behind among so many gathers.
+  template <bool kPrefetches = true>
   void advance(size_t indices, size_t nonzeros) {
+    constexpr size_t kBytesAhead = 2048;
     at_.minors += indices;
     at_.values += nonzeros;
-    if (indices > 1)
-      __builtin_prefetch(
-          reinterpret_cast<const char*>(minors_ahead_ + (uintptr_t(at_.minors) >> halving_)));
+    if (!kPrefetches) return;
+    if (indices > 1) __builtin_prefetch(reinterpret_cast<const char*>(at_.minors) + kBytesAhead / 2);
     for (size_t at = 0; at < nonzeros * sizeof(Value); at += 64)
-      __builtin_prefetch(
-          reinterpret_cast<const char*>(values_ahead_ + (uintptr_t(at_.values) >> halving_) + at));
+      __builtin_prefetch(reinterpret_cast<const char*>(at_.values) + kBytesAhead + at);
   }
 
   /// Otherwise GCC adds the offset to every index, which is a third more instructions.
@@ -204,16 +228,41 @@ class PanelLoops {
     }
   }
 
-  void along_listed(uint32_t left, const Vector* vector, State& state, size_t major) {
+  void along_line(const CsrLine& line, const Vector* vector, State* states) {
+    const size_t major = size_t(panel_.first_major) + line.major;
     State ways[kWays];
-    ways[0] = state;
+    ways[0] = states[major];
     TESSEL_EACH_LANE(k, kWays - 1) steps_.identity(ways[k + 1]);
-    for (; left >= kLanes; left -= kLanes, advance(kLanes, kLanes)) TESSEL_EACH_LANE(k, kLanes)
-    steps_.add(ways[k % kWays], at_.values[k], vector[at_.minors[k]], major);
-#pragma GCC unroll 1
-    for (; left > 0; --left) steps_.add(ways[0], *at_.values++, vector[*at_.minors++], major);
+    in_steps(line.length, [&]<int kCount>() {
+      TESSEL_EACH_LANE(k, kCount)
+      steps_.add(ways[k % kWays], at_.values[k], vector[at_.minors[k]], major);
+    });
     TESSEL_EACH_LANE(k, kWays - 1) steps_.combine(ways[0], ways[k + 1]);
-    state = ways[0];
+    states[major] = ways[0];
+  }
+
+  template <bool kPrefetches = true>
+  void across_line(const CsrLine& line, const Vector element, State* states) {
+    in_steps<kPrefetches>(line.length, [&]<int kCount>() {
+      scatter<kCount>(at_.minors, panel_.first_minor, states,
+                      [&](int) -> const Vector& { return element; });
+    });
+  }
+
+  /// Takes the next `count` nonzeros 8 at a time, and the last few by the bits of their number.
+  template <bool kPrefetches = true>
+  void in_steps(uint32_t count, auto step) {
+    for (; count >= kLanes; count -= kLanes, advance<kPrefetches>(kLanes, kLanes))
+      step.template operator()<kLanes>();
+    if (count & 4) {
+      step.template operator()<4>();
+      advance<kPrefetches>(4, 4);
+    }
+#pragma GCC unroll 1
+    for (count &= 3; count > 0; --count, advance<false>(1, 1)) {
+      stay_scalar();
+      step.template operator()<1>();
+    }
   }
 
   void along_dense(uint32_t left, const Vector* vector, State& state, size_t major) {
@@ -266,52 +315,49 @@ class PanelLoops {
 
   /// Loads all the places before it stores, because on some processors a load waits for the address
   /// of every earlier store.
-  template <class Place>
-  void scatter_eight(const Place* places, size_t first, State* states, auto element) {
-    size_t at[kLanes];
-    TESSEL_EACH_LANE(k, kLanes) at[k] = places[k];
+  template <int kCount, class Place>
+  void scatter(const Place* places, size_t first, State* states, auto element) {
+    size_t at[kCount];
+    TESSEL_EACH_LANE(k, kCount) at[k] = places[k];
     State* const from_first = offset(states, first);
-    TESSEL_EACH_LANE(k, kLanes)
+    TESSEL_EACH_LANE(k, kCount)
     steps_.add(from_first[at[k]], at_.values[k], element(k), first + at[k]);
-  }
-
-  /// Takes the next `count` nonzeros into the states at `places`.
-  template <class Place>
-  void scatter(size_t count, const Place* places, size_t first, State* states, auto element) {
-    size_t e = 0;
-    for (; e + kLanes <= count; e += kLanes, advance(kLanes, kLanes))
-      scatter_eight(places + e, first, states,
-                    [&](int k) -> const Vector& { return element(e + k); });
-#pragma GCC unroll 1
-    for (; e < count; ++e, ++at_.minors)
-      steps_.add(states[first + places[e]], *at_.values++, element(e), first + places[e]);
   }
 
   const Steps steps_;
   const Panel panel_;
   PanelReader<Index, Value> at_;
-  const int halving_;
-  const uintptr_t values_ahead_, minors_ahead_;
 };
+
+/// Calls `run` with the loops over each of the call's panels.
+template <class Steps>
+inline void for_each_panel(const Steps& steps, const ProductCall& call, auto run) {
+  for (const Panel *panel = call.panels, *end = panel + call.count; panel != end; ++panel) {
+    if (panel->wide)
+      run(PanelLoops<Steps, uint32_t>(steps, *panel));
+    else
+      run(PanelLoops<Steps, uint16_t>(steps, *panel));
+  }
+}
 
 enum class Direction { along, across };
 
 template <Direction kDirection, class Steps>
 inline void multiply_panels(const Steps& steps, const ProductCall& call) {
-  const auto run = [&](auto loops) {
-    const auto* vector = reinterpret_cast<const typename Steps::Vector*>(call.vector);
-    auto* states = reinterpret_cast<typename Steps::State*>(call.states);
+  const auto* vector = reinterpret_cast<const typename Steps::Vector*>(call.vector);
+  auto* states = reinterpret_cast<typename Steps::State*>(call.states);
+  for_each_panel(steps, call, [&](auto loops) {
     if constexpr (kDirection == Direction::along)
       loops.along(vector, states);
     else
       loops.across(vector, states);
-  };
-  for (const Panel *panel = call.panels, *end = panel + call.count; panel != end; ++panel) {
-    if (panel->wide)
-      run(PanelLoops<Steps, uint32_t>(steps, *panel, call.lookahead));
-    else
-      run(PanelLoops<Steps, uint16_t>(steps, *panel, call.lookahead));
-  }
+  });
+}
+
+/// A fused normal product, such as A'(b - A x), in one reading of panels whose lines are whole rows.
+inline void multiply_there_and_back(const auto& steps, auto between, const auto& back_steps,
+                                    const ProductCall& call) {
+  for_each_panel(steps, call, [&](auto loops) { loops.there_and_back(back_steps, between, call); });
 }
 
 /// Steps made of three functions.

@@ -26,10 +26,10 @@ class ProductWriter {
     out.sums_doubles =
         is_sum(reduction) && state.fields.size() == 1 &&
         (state.fields[0].kind == Type::Kind::f64 || state.fields[0].kind == Type::Kind::c128);
-    const std::string steps = set_up(product) + steps_of(product);
+    const std::string steps = set_up(product) + steps_of(product, "steps");
     out.along = kernel(steps + "tk::multiply_panels<tk::Direction::along>(steps, *block);\n");
     out.across = kernel(steps + "tk::multiply_panels<tk::Direction::across>(steps, *block);\n");
-    if (out.round_trip) out.round_trip->between = kernel(set_up(product, true) + between(product));
+    if (out.fusion) out.fusion->kernel = kernel(fused(product));
     if (out.inspected) add_checks(out);
     return out;
   }
@@ -48,16 +48,17 @@ class ProductWriter {
     return program_.source.reductions[program_.reductions[product.info.reduction].declaration];
   }
 
-  std::string set_up(const Product& product, bool with_round_trip = false) {
-    return "tk::Careful k{context};\n" +
-           writer_.load(writer_.effects.of(product, with_round_trip).variables.read);
+  std::string set_up(const Product& product, const Product* back = nullptr) {
+    Effects effects = writer_.effects.of(product, back != nullptr);
+    if (back) effects.merge(writer_.effects.of(*back, false));
+    return "tk::Careful k{context};\n" + writer_.load(effects.variables.read);
   }
 
   std::string in_lanes(const Product& product, const Type& type) {
     return fmt::format("tk::Small<{}, {}>", writer_.type(type), product.info.lanes);
   }
 
-  std::string steps_of(const Product& product) {
+  std::string steps_of(const Product& product, const char* name) {
     const auto value = [&](Expr expr) {
       const std::map<VariableId, std::string> locals{
           {product.entry, "a"}, {product.element, "x.at[l]"}, {product.scale, "scales[at].at[l]"}};
@@ -67,42 +68,50 @@ class ProductWriter {
       return writer_.expression(expr,
                                 [&](const Expr& local) { return locals.at(VariableId(local.id)); });
     };
-    const auto step = [&](const char* name, const std::string& more = "") {
-      return call_step(writer_, product.info.reduction, name, "s.at[l]" + more);
+    const auto step = [&](const char* which, const std::string& more = "") {
+      return call_step(writer_, product.info.reduction, which, "s.at[l]" + more);
     };
     std::string inputs;
     for (const Expr& input : product.inputs) inputs += ", " + value(input);
     return fmt::format(
-        "using Value = {0};\nusing Vector = {1};\nusing State = {2};\n"
+        "const auto {9} = [&] {{\nusing Value = {0};\nusing Vector = {1};\nusing State = {2};\n"
         "const auto* const scales = (const {3}*)block->operands[0];\n"
-        "const auto steps = tk::product_steps<Value, Vector, State>(\n"
+        "return tk::product_steps<Value, Vector, State>(\n"
         "[&](State& s) {{ {4} {5}; }},\n"
         "[&](State& s, const State& right) {{ {4} {6}; }},\n"
-        "[&](State& s, Value a, const Vector& x, size_t at) {{ {4} if ({7}) {8}; }});\n",
+        "[&, scales](State& s, Value a, const Vector& x, size_t at) {{ {4} if ({7}) {8}; }});\n"
+        "}}();\n",
         writer_.type(writer_.type_of(product.entry)),
         in_lanes(product, writer_.type_of(product.element)),
         in_lanes(product, writer_.type_of(declaration(product).state)),
         in_lanes(product, writer_.type_of(product.scale)),
         fmt::format("TESSEL_IN_VECTOR(l, {})", product.info.lanes), step("identity"),
         step("combine", ", right.at[l]"), product.mask ? value(*product.mask) : "true",
-        step("accumulate", inputs));
+        step("accumulate", inputs), name);
   }
 
-  /// For each of a panel's rows, from its state to the element that the transpose is fed.
-  std::string between(const Product& product) {
-    const std::vector<ArrayId>& operands = product.info.round_trip->operands;
+  /// `between` goes from a row's state to the element that the transpose is fed.
+  std::string fused(const Product& product) {
+    const Product& back = program_.products[product.info.fusion->back];
+    const std::vector<ArrayId>& operands = product.info.fusion->operands;
+    // An operand is read too seldom for the hardware to see its stream.
+    std::string prefetches;
     const std::string fed = writer_.expression(*product.fed_back, [&](const Expr& element) {
       if (array_of(element) == product.result) return std::string("y");
-      return fmt::format("((const {}*)block->operands[{}])[at]", writer_.type(element.type),
-                         std::ranges::find(operands, array_of(element)) - operands.begin());
+      const std::string operand =
+          fmt::format("((const {}*)block->operands[{}])", writer_.type(element.type),
+                      1 + (std::ranges::find(operands, array_of(element)) - operands.begin()));
+      prefetches += fmt::format("__builtin_prefetch({} + at + 64);\n", operand);
+      return operand + "[at]";
     });
-    return fmt::format(
-        "const size_t first = block->panels->first_major, end = first + block->panels->majors;\n"
-        "for (size_t at = first; at < end; ++at) {{\nauto s = (({}*)block->states)[at];\n"
-        "const auto y = {};\n(({}*)block->vector)[at] = {};\n}}\n",
-        writer_.type(writer_.type_of(declaration(product).state)),
-        call_step(writer_, product.info.reduction, "finalize", "s"),
-        writer_.type(product.fed_back->type), fed);
+    return set_up(product, &back) + steps_of(product, "steps") + steps_of(back, "back") +
+           fmt::format(
+               "const auto between = [&](size_t at) {{\n{}auto s = (({}*)block->states)[at];\n"
+               "const auto y = {};\nreturn {}{{{{{}}}}};\n}};\n"
+               "tk::multiply_there_and_back(steps, between, back, *block);\n",
+               prefetches, writer_.type(writer_.type_of(declaration(product).state)),
+               call_step(writer_, product.info.reduction, "finalize", "s"),
+               in_lanes(back, product.fed_back->type), fed);
   }
 
   void add_checks(plan::Product& product) {

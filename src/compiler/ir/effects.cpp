@@ -139,14 +139,14 @@ void EffectAnalysis::add_product(Effects& effects, ProductId product) {
   effects.merge(of(program_.products[product], true));
 }
 
-Effects EffectAnalysis::of(const Product& described, bool with_round_trip) {
+Effects EffectAnalysis::of(const Product& described, bool with_fusion) {
   const plan::Product& info = described.info;
   const Reduction& use = program_.reductions[info.reduction];
   Effects own = of(use.declaration);
   own.variables.read.insert(use.parameters.begin(), use.parameters.end());
   for (const Expr& input : described.inputs) add(own, input);
   if (described.mask) add(own, *described.mask);
-  if (described.fed_back && with_round_trip) {
+  if (described.fed_back && with_fusion) {
     Expr without_result = *described.fed_back;
     rewrite(without_result, [&](Expr& part) {
       if (part.op == Op::element && array_of(part) == described.result) part = zero(part.type);

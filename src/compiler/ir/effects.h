@@ -45,7 +45,7 @@ class EffectAnalysis {
   Effects of(const Task& task, const Region& region);
 
   /// Of its kernels.
-  Effects of(const Product& product, bool with_round_trip);
+  Effects of(const Product& product, bool with_fusion);
   /// Of scalar code. Variables declared inside its branches and loops are left out.
   Effects of(const Expr& expr);
   Effects of(const tree::Stmt& stmt);

@@ -86,7 +86,7 @@ struct Product {
   std::optional<Expr> mask;
   VariableId entry, element, scale;
   std::optional<Expr>
-      fed_back;  // In a round trip. Its elements are the result's and the operands'.
+      fed_back;  // In a fused normal product. Its elements are the result's and the operands'.
 };
 
 struct Store {

@@ -17,7 +17,7 @@ Feed* feed_of(Statement& statement) {
   return sweep ? std::get_if<Feed>(&sweep->tasks[0].work) : nullptr;
 }
 
-/// The plain products of f64s that are fed in one place, and are no part of a round trip. A pair of
+/// The plain products of f64s that are fed in one place, and are no part of a fused normal product. A pair of
 /// those takes its terms in the same order as each would alone.
 std::set<ProductId> candidates(const Program& program) {
   std::map<ProductId, int> feeds;
@@ -28,11 +28,11 @@ std::set<ProductId> candidates(const Program& program) {
   for (const auto& [id, count] : feeds) {
     const plan::Product& info = program.products[id].info;
     if (count == 1 && info.inspected == Type::real() && info.lanes == 1 && !info.is_regrouped &&
-        !info.round_trip)
+        !info.fusion)
       found.insert(id);
   }
   for (const Product& product : program.products)
-    if (product.info.round_trip) found.erase(product.info.round_trip->back);
+    if (product.info.fusion) found.erase(product.info.fusion->back);
   return found;
 }
 

@@ -26,7 +26,7 @@ void optimise(ir::Program& program, bool fuse, const Observer& observer) {
     run(swap_instead_of_copying, "swap_instead_of_copying");
     run(delay_swaps, "delay_swaps");
     run(rotate_loops, "rotate_loops");
-    run(find_round_trips, "find_round_trips");
+    run(fuse_normal_products, "fuse_normal_products");
     run(pair_products, "pair_products");
     run(schedule, "schedule");
     run(drop_dead_stores, "drop_dead_stores");

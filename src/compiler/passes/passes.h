@@ -45,7 +45,7 @@ void delay_swaps(ir::Program& program);
 void rotate_loops(ir::Program& program);
 
 /// Finds A^T (w (A x)), so that the operator can be read once for both products.
-void find_round_trips(ir::Program& program);
+void fuse_normal_products(ir::Program& program);
 
 /// Lets two neighbouring products with one matrix, such as A r and A p, share a reading of it and
 /// an exchange.

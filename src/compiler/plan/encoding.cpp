@@ -53,9 +53,9 @@ TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below,
 TESSEL_MEMBERS(Strand, offset, parts, part)
 TESSEL_MEMBERS(Reduction, name, commutative, state_bytes, result_bytes, input_bytes, lanes_bytes,
                strands, at_owners, exact, result_is_state, can_fail, result, span)
-TESSEL_MEMBERS(Product::RoundTrip, back, operands, between)
+TESSEL_MEMBERS(Product::Fusion, back, operands, kernel)
 TESSEL_MEMBERS(Product, matrix, transposed, reduction, lanes, vector_bytes, along, across, scales,
-               sums_doubles, round_trip, inspected, repeats, is_regrouped, meets_zeros,
+               sums_doubles, fusion, inspected, repeats, is_regrouped, meets_zeros,
                leaves_range, span)
 TESSEL_MEMBERS(Check::Value, at, type, format)
 TESSEL_MEMBERS(Check, message, has_bounds, span, values)

@@ -81,14 +81,14 @@ struct Product {
   std::optional<ArrayId> scales;  // The kernels' operand, over the result's region.
   bool sums_doubles = false;      // States are f64s, or pairs of them, that just add up.
 
-  /// Says that the transposed product `back` will be fed what the kernel `between` computes from y
-  /// and the operands, which are over A's rows. The operator may do both in one reading of A.
-  struct RoundTrip {
+  /// A fused normal product: the transposed product `back` will be fed a function of y and of the
+  /// operands, which are over A's rows. The operator may do both in one reading of A, by `kernel`.
+  struct Fusion {
     ProductId back;
     std::vector<ArrayId> operands;
-    KernelId between;
+    KernelId kernel;
   };
-  std::optional<RoundTrip> round_trip;
+  std::optional<Fusion> fusion;
 
   /// If nothing has tested its hazards, the type of the numbers in x, which it inspects itself.
   std::optional<Type> inspected;

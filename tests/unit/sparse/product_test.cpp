@@ -22,12 +22,14 @@ void in_turn(int count, const std::function<void(int)>& work) {
   for (int i = 0; i < count; ++i) work(i);
 }
 
+template <class Real>
+const auto kSteps = kernel::product_steps<Real, Real, Real>(
+    [](Real& total) { total = 0; }, [](Real& total, Real right) { total += right; },
+    [](Real& total, Real value, Real element, std::size_t) { total += value * element; });
+
 template <class Real, kernel::Direction kDirection>
 void sum_of_products(const kernel::Context*, const kernel::ProductCall* call) {
-  const auto steps = kernel::product_steps<Real, Real, Real>(
-      [](Real& total) { total = 0; }, [](Real& total, Real right) { total += right; },
-      [](Real& total, Real value, Real element, std::size_t) { total += value * element; });
-  kernel::multiply_panels<kDirection>(steps, *call);
+  kernel::multiply_panels<kDirection>(kSteps<Real>, *call);
 }
 
 template <class Real = double>
@@ -39,13 +41,14 @@ Arithmetic plus_times() {
           .states = scatter::Combiner::sum(sizeof(Real), sizeof(Real))};
 }
 
-/// What comes between the products of A^T W A x.
+/// A^T W A x.
 template <class Real>
 void weigh(const kernel::Context*, const kernel::ProductCall* call) {
-  for (std::size_t i = 0, row = call->panels->first_major; i < call->panels->majors; ++i, ++row)
-    reinterpret_cast<Real*>(call->vector)[row] =
-        reinterpret_cast<const Real*>(call->operands[0])[row] *
-        reinterpret_cast<Real*>(call->states)[row];
+  const auto between = [&](std::size_t row) {
+    return reinterpret_cast<const Real*>(call->operands[1])[row] *
+           reinterpret_cast<Real*>(call->states)[row];
+  };
+  kernel::multiply_there_and_back(kSteps<Real>, between, kSteps<Real>, *call);
 }
 
 /// Calls `visit(tile, block, positions)` for this worker's blocks of one side.
@@ -67,7 +70,7 @@ void for_each_block(const Link& link, bool backwards, auto visit) {
 template <class Real>
 std::vector<Real> multiply(Team& team, Product& product, bool transposed,
                            const std::vector<Real>& x, bool backwards = false,
-                           Product::RoundTrip round_trip = {}) {
+                           Product::Fusion fusion = {}) {
   const Link& from = product.matrix()->link(transposed ? Side::rows : Side::columns);
   const Link& to = product.matrix()->link(transposed ? Side::columns : Side::rows);
   std::vector<Real> column(dense::Blocks::kMostElements), y(to.layout->region().size());
@@ -76,7 +79,7 @@ std::vector<Real> multiply(Team& team, Product& product, bool transposed,
     std::ranges::transform(positions, column.begin(), [&](std::int64_t at) { return x[at]; });
     product.feed(tile, block, reinterpret_cast<char*>(column.data()));
   });
-  product.multiply(in_turn, product.can_round_trip() ? round_trip : Product::RoundTrip{});
+  product.multiply(in_turn, product.can_fuse() ? fusion : Product::Fusion{});
   product.begin_emit(in_turn);
   for_each_block(to, backwards, [&](int tile, std::int64_t block, const auto& positions) {
     product.emit(tile, block, reinterpret_cast<char*>(column.data()));
@@ -106,7 +109,7 @@ void expect_product(const Matrix& matrix, bool transposed, const std::vector<Rea
     ASSERT_NEAR(y[i], expected[i], scale[i] * 100 * std::numeric_limits<Real>::epsilon()) << i;
 }
 
-/// Checks A x and A^T W A x, with and without a round trip. Returns a hash of both.
+/// Checks A x and A^T W A x, with and without a fused normal product. Returns a hash of both.
 template <class Real>
 std::uint64_t check_products(Team& team, const Matrix& matrix, std::optional<Policy> policy,
                              dense::Registry& registry) {

@@ -110,9 +110,10 @@ class Formats {
     for (const Line& run : dense) note(minors_[run.begin]);  // No other is stored.
     const auto [first, last] = std::ranges::minmax(lines, {}, &Line::major);
     TESSEL_CHECK(last.major - first.major <= UINT16_MAX, "a panel's majors are far apart");
-    panel = {.bands = std::uint32_t(dia.size() / kLanes),
+    panel = {.lines = std::uint32_t(csr.size()),
+             .bands = std::uint32_t(dia.size() / kLanes),
              .slices = std::uint32_t(sell.size() / kLanes),
-             .lines = std::uint32_t(csr.size() + dense.size()),
+             .runs = std::uint32_t(dense.size()),
              .points = std::uint32_t(coo.size()),
              .first_major = first.major,
              .first_minor = low,
@@ -133,6 +134,7 @@ void write_heads(const Formats& formats, char*& structure) {
   const auto major_of = [&](const Line& line) {
     return std::uint16_t(line.major - formats.panel.first_major);
   };
+  for (const Line& line : formats.csr) put(structure, CsrLine{line.size, major_of(line)});
   for (std::size_t i = 0; i < formats.dia.size(); i += kLanes)
     put(structure, DiaBand{formats.dia[i].size, major_of(formats.dia[i])});
   for (std::size_t i = 0; i < formats.sell.size(); i += kLanes) {
@@ -140,8 +142,7 @@ void write_heads(const Formats& formats, char*& structure) {
     for (int k = 0; k < kLanes; ++k) slice.majors[k] = major_of(formats.sell[i + k]);
     put(structure, slice);
   }
-  for (const Line& line : formats.csr) put(structure, CsrLine{line.size, major_of(line), false});
-  for (const Line& line : formats.dense) put(structure, CsrLine{line.size, major_of(line), true});
+  for (const Line& line : formats.dense) put(structure, CsrLine{line.size, major_of(line)});
   for (const Line& point : formats.coo) put(structure, major_of(point));
   if (formats.coo.size() % 2 != 0) put(structure, std::uint16_t{0});
 }
@@ -149,12 +150,12 @@ void write_heads(const Formats& formats, char*& structure) {
 /// Calls `visit(first, count, indexed)` for the nonzeros in the order of storage. Only the first
 /// `indexed` of each call have their minors stored.
 void in_storage_order(const Formats& formats, auto visit) {
+  for (const Line& line : formats.csr) visit(line.begin, line.size, line.size);
   for (const std::vector<Line>* abreast : {&formats.dia, &formats.sell})
     for (auto lines = abreast->begin(); lines != abreast->end(); lines += kLanes)
       for (std::size_t step = 0; step < lines->size; ++step)
         for (int k = 0; k < kLanes; ++k)
           visit(lines[k].begin + step, 1, k == 0 || abreast == &formats.sell);
-  for (const Line& line : formats.csr) visit(line.begin, line.size, line.size);
   for (const Line& line : formats.dense) visit(line.begin, line.size, 1);
   for (const Line& point : formats.coo) visit(point.begin, 1, 1);
 }
@@ -191,17 +192,16 @@ void visit_panel(const Panel& panel, std::size_t bytes, const Panels::Visitor& v
     visit(panel.first_major + major, panel.first_minor + minor,
           std::exchange(at.values, at.values + bytes));
   };
+  for (const CsrLine& line : std::span(at.lines, panel.lines))
+    for (std::uint32_t i = 0; i < line.length; ++i) take(line.major, *at.minors++);
   for (const DiaBand& band : std::span(at.bands, panel.bands))
     for (std::uint32_t step = 0; step < band.length; ++step, ++at.minors)
       for (int k = 0; k < kLanes; ++k) take(band.major + k, *at.minors + k);
   for (const SellSlice& slice : std::span(at.slices, panel.slices))
     for (std::uint32_t i = 0; i < slice.length * kLanes; ++i)
       take(slice.majors[i % kLanes], *at.minors++);
-  for (const CsrLine& line : std::span(at.lines, panel.lines)) {
-    for (std::uint32_t i = 0; i < line.length; ++i)
-      take(line.major, line.is_dense ? *at.minors + i : at.minors[i]);
-    at.minors += line.is_dense ? 1 : line.length;
-  }
+  for (const CsrLine& run : std::span(at.runs, panel.runs))
+    for (std::uint32_t i = 0, first = *at.minors++; i < run.length; ++i) take(run.major, first + i);
   for (const std::uint16_t major : std::span(at.points, panel.points)) take(major, *at.minors++);
 }
 

@@ -28,8 +28,8 @@ constexpr double kNetworkSlotCost = 6, kTilesOfAMachine = 32;
 /// of sums, so it may not know which there is. Aggregators keep a tile's messages to about so many.
 constexpr double kMessageCost = 8000;
 constexpr std::int64_t kMostMessages = 64;
-/// The second product of a least-squares solver is this much cheaper in a round trip.
-constexpr double kRoundTripShare = 0.5;
+/// The second product of a least-squares solver is this much cheaper in a fused normal product.
+constexpr double kFusedShare = 0.5;
 
 /// A side this short rides in a round for less than its own messages would cost.
 constexpr std::int64_t kMostReplicated = 2048;
@@ -78,7 +78,7 @@ Estimate estimate(Team& team, const Sorted& matrix, const std::array<SlotSample,
       add_slots(team, sample, *layouts[index(sample.side())], tile_of, estimate);
   const double remote_slot_cost =
       kRemoteSlotCost + kNetworkSlotCost * std::max(0.0, 1 - kTilesOfAMachine / team.tiles());
-  estimate.cost = double(matrix.count) * (home ? 1 : kRoundTripShare) + kSlotCost * estimate.slots +
+  estimate.cost = double(matrix.count) * (home ? 1 : kFusedShare) + kSlotCost * estimate.slots +
                   remote_slot_cost * estimate.remote_slots + kMessageCost * estimate.messages;
   return estimate;
 }

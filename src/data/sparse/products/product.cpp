@@ -49,7 +49,7 @@ Product::Product(std::shared_ptr<const Operator> matrix, bool transposed, Arithm
 
 void Product::run(kernel::ProductKernel kernel, std::span<const Panel> panels, const char* vector,
                   char* states, const char* scales) const {
-  const kernel::ProductCall call{panels.data(), panels.size(), const_cast<char*>(vector), states,
+  const kernel::ProductCall call{panels.data(), panels.size(), vector, states,
                                  &scales};
   kernel(arithmetic_.context, &call);
 }
@@ -94,7 +94,7 @@ void Product::feed(int tile, std::int64_t block, const char* column) {
   }
 }
 
-void Product::multiply(const ForEachTile& for_each_tile, const RoundTrip& round_trip) {
+void Product::multiply(const ForEachTile& for_each_tile, const Fusion& fusion) {
   emitted_again_ |= std::exchange(emissions_, 0) > 1;
   for (Tile& own : tiles_) {
     TESSEL_CHECK(!feeds_home_ || own.next_block == own.shard.home.blocks(),
@@ -104,20 +104,20 @@ void Product::multiply(const ForEachTile& for_each_tile, const RoundTrip& round_
   is_fetching_ = fetches();
   if (is_fetching_) fetch_->start();
   if (matrix_->counts().guests > 0 || (reduce_ && !feeds_home_)) {
-    if (round_trip.back) {
-      round_trip.back->reduce_->begin(Last::still_wanted);
-      round_trip.back->whole_rows_done_ = true;
-      round_trip_operands_.resize(round_trip.operands.size());
-      for (std::size_t i = 0; i < round_trip.operands.size(); ++i)
-        round_trip_operands_[i].update(result_side(), *round_trip.operands[i], true, false);
+    if (fusion.back) {
+      fusion.back->reduce_->begin(Last::still_wanted);
+      fusion.back->whole_rows_done_ = true;
+      fused_operands_.resize(fusion.operands.size());
+      for (std::size_t i = 0; i < fusion.operands.size(); ++i)
+        fused_operands_[i].update(result_side(), *fusion.operands[i], true, false);
     }
     reduce_->begin();
     if (is_fetching_) fetch_->finish();
     for_each_tile(int(tiles_.size()), [&](int tile) {
       if (is_fetching_) tiles_[tile].slots = fetch_->take(tile);
       if (!feeds_home_ && !whole_rows_done_) clear_slots(tile);
-      if (round_trip.back) go_round_trip(tile, round_trip);
-      multiply_guests(tile, !round_trip.back && !whole_rows_done_);
+      if (fusion.back) multiply_fused(tile, fusion);
+      multiply_guests(tile, !fusion.back && !whole_rows_done_);
     });
     is_fetching_ = false;
   }
@@ -139,39 +139,22 @@ void Product::multiply_guests(int tile, bool with_whole_rows) {
       run(kernel, guests->all(), tiles_[tile].slots, reduce_->leaves(tile), scales_in_slots(tile));
 }
 
-/// Reads each panel for both products from cache. Each prefetches half of the next panel, since a
-/// core gets its share of the memory's speed only if it asks all the time.
-void Product::go_round_trip(int tile, const RoundTrip& round_trip) {
+void Product::multiply_fused(int tile, const Fusion& fusion) {
   Tile& own = tiles_[tile];
-  Product& back = *round_trip.back;
+  Product& back = *fusion.back;
   back.clear_slots(tile);
   own.scratch.reserve(result_side().slots(tile) * back.arithmetic_.vector_bytes);
-  std::vector<const char*> operands;
-  for (const SideOperand& operand : round_trip_operands_) operands.push_back(operand.slots(tile));
+  std::vector<const char*> operands{scales_in_slots(tile)};
+  for (const SideOperand& operand : fused_operands_) operands.push_back(operand.slots(tile));
   const std::span<const Panel> panels = own.shard.whole_rows.all();
-  const char* const scales = scales_in_slots(tile);
-  for (const Panel& panel : panels) {
-    const Panel& next = &panel == &panels.back() ? panel : (&panel)[1];
-    const std::size_t values = next.values - panel.values,
-                      minors = next.structure - panel.structure;
-    const kernel::ProductCall forward{&panel,
-                                      1,
-                                      const_cast<char*>(own.slots),
-                                      reduce_->leaves(tile),
-                                      &scales,
-                                      {values, minors, true}};
-    const kernel::ProductCall between{&panel, 1, own.scratch.data(), reduce_->leaves(tile),
-                                      operands.data()};
-    const kernel::ProductCall backward{&panel,
-                                       1,
-                                       own.scratch.data(),
-                                       back.reduce_->leaves(tile),
-                                       &scales,
-                                       {values * 3 / 2, minors * 3 / 2, true}};
-    arithmetic_.along(arithmetic_.context, &forward);
-    round_trip.between(arithmetic_.context, &between);
-    back.arithmetic_.across(arithmetic_.context, &backward);
-  }
+  const kernel::ProductCall call{.panels = panels.data(),
+                                 .count = panels.size(),
+                                 .vector = own.slots,
+                                 .states = reduce_->leaves(tile),
+                                 .operands = operands.data(),
+                                 .back_vector = own.scratch.data(),
+                                 .back_states = back.reduce_->leaves(tile)};
+  fusion.kernel(arithmetic_.context, &call);
 }
 
 void Product::begin_emit(const ForEachTile& for_each_tile) {

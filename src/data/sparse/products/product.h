@@ -73,18 +73,18 @@ class Product {
   /// Fastest in rising order of blocks. Any that comes early is copied, and waits its turn.
   void feed(int tile, std::int64_t block, const char* column);
 
-  /// A promise that `back`, the transposed product, will next be fed what `between` makes of each
-  /// row's state and the operands. That spares a reading of the matrix, and changes no bit.
-  struct RoundTrip {
+  /// A promise that `back`, the transposed product, will next be fed a function of each row's result
+  /// and the operands. `kernel` then does both in one reading of the matrix, which changes no bit.
+  struct Fusion {
     Product* back = nullptr;
-    kernel::ProductKernel between = nullptr;
+    kernel::ProductKernel kernel = nullptr;
     std::vector<const dense::Array*> operands;
   };
-  bool can_round_trip() const {
+  bool can_fuse() const {
     return !matrix_->home() && from_ == Side::columns && !result_side().plan->is_replicated();
   }
   /// Starts the messages that make up the result.
-  void multiply(const ForEachTile& for_each_tile, const RoundTrip& round_trip);
+  void multiply(const ForEachTile& for_each_tile, const Fusion& fusion);
 
   void begin_emit(const ForEachTile& for_each_tile);
   void emit(int tile, std::int64_t block, char* column);
@@ -96,7 +96,7 @@ class Product {
   struct Tile {
     const Shard& shard;
     const char* slots = nullptr;  // Of the vector.
-    Buffer scratch;               // For a block's states, or a round trip's vector.
+    Buffer scratch;               // For a block's states, or a fused normal product's vector.
     // If the vector is at home.
     std::int64_t next_block = 0;
     std::map<std::int64_t, std::vector<char>> waiting;  // Blocks that came early, or are interior.
@@ -113,7 +113,7 @@ class Product {
   void clear_slots(int tile);
   void feed_home(int tile, std::int64_t block, const char* column);
   void multiply_guests(int tile, bool with_whole_rows);
-  void go_round_trip(int tile, const RoundTrip& round_trip);
+  void multiply_fused(int tile, const Fusion& fusion);
   void work_ahead();
   void compute(int tile, std::int64_t block, char* column);
   char* kept(int tile, std::int64_t block);
@@ -130,12 +130,12 @@ class Product {
   std::optional<scatter::Fetch> fetch_;    // Unless all nonzeros are at home with the vector.
   std::optional<scatter::Reduce> reduce_;  // Unless all are at home with the result.
   SideOperand scales_;
-  std::vector<SideOperand> round_trip_operands_;
+  std::vector<SideOperand> fused_operands_;
   bool has_scales_ = false;
   bool is_fetching_ = false;
   int emissions_ = 0;             // Of this result.
   bool emitted_again_ = false;    // Once some result has been, costly ones are kept.
-  bool whole_rows_done_ = false;  // By a round trip.
+  bool whole_rows_done_ = false;  // By a fused normal product.
 };
 
 }  // namespace tessel::sparse

@@ -83,7 +83,7 @@ class Follower {
       if (part.op == Op::element) operands.insert(array_of(part));
     });
     if (operands.erase(forward_.result) == 0) return false;
-    forward_.info.round_trip = {back.product, {operands.begin(), operands.end()}};
+    forward_.info.fusion = {back.product, {operands.begin(), operands.end()}};
     forward_.fed_back = fed;
     return true;
   }
@@ -97,7 +97,7 @@ class Follower {
 
 }  // namespace
 
-void find_round_trips(Program& program) {
+void fuse_normal_products(Program& program) {
   for_each_block(program, [&](Block& block) {
     for (auto first = block.begin(); first != block.end(); ++first) {
       const Feed* feed = feed_of(*first);
