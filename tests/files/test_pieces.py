@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from test_changed_files import Apart, job, kill_first_machine  # noqa: F401
 
-from support import wait_until
+from support import SANITIZED, wait_until
 
 SHAPES = """
 param shift = 0
@@ -90,6 +90,7 @@ def test_in_a_shared_directory_a_recovery_leaves_the_same_pieces(job):  # noqa: 
     assert (job.data / "early.h5.pieces").exists() and tree(job.data) == tree(job.directory / "undisturbed")
 
 
+@pytest.mark.skipif(SANITIZED, reason="UBSan needs spare descriptors to check a thrown object")
 def test_too_few_descriptors_for_the_pieces_is_an_error(tessel):
     tessel("run", tessel.write("var m: [0..400, 0..400] f64 = 1\noutput m"), "-n", 2, "--tiles", 60, "--pieces")
     reader = tessel.write("input m: [0..?, 0..?] f64\nprint sum(m)", "reader.tsl")
