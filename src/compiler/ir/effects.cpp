@@ -429,6 +429,8 @@ Effects EffectAnalysis::of(const Statement& statement) {
         add_product(effects, s.product);
         effects.vectors.read.insert(s.product);
         writes(program_.products[s.product].result);
+        if (const auto& fusion = program_.products[s.product].info.fusion)
+          writes(program_.products[fusion->back].result);
       },
       [&](const Print& s) {
         text(s.text);

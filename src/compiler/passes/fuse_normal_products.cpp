@@ -76,7 +76,11 @@ class Follower {
 
   bool mark(const Feed& back, const Region& rows) {
     const auto fed = as_known(back.value, rows);
-    if (!fed || !has_not_changed(analysis_.of(program_.products[back.product], false)))
+    const Product& transposed = program_.products[back.product];
+    Effects until_fed = since_;
+    until_fed.merge(analysis_.of(back.value));
+    if (!fed || !has_not_changed(analysis_.of(transposed, false)) ||
+        until_fed.arrays.read.contains(transposed.result))
       return false;
     std::set<ArrayId> operands;
     walk(*fed, [&](const Expr& part) {

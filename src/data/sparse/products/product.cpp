@@ -101,11 +101,12 @@ void Product::multiply(const ForEachTile& for_each_tile, const Fusion& fusion) {
                  "a product was not fed every block of its vector");
     own.is_kept.assign(emits_home_ ? own.shard.home.blocks() : 0, false);
   }
+  if (whole_rows_done_ && !has_cut_rows()) return void(whole_rows_done_ = false);
   is_fetching_ = fetches();
   if (is_fetching_) fetch_->start();
   if (matrix_->counts().guests > 0 || (reduce_ && !feeds_home_)) {
     if (fusion.back) {
-      fusion.back->reduce_->begin(Last::still_wanted);
+      fusion.back->reduce_->begin();
       fusion.back->whole_rows_done_ = true;
       fused_operands_.resize(fusion.operands.size());
       for (std::size_t i = 0; i < fusion.operands.size(); ++i)
@@ -124,6 +125,8 @@ void Product::multiply(const ForEachTile& for_each_tile, const Fusion& fusion) {
   whole_rows_done_ = false;
   if (!reduce_) return;
   reduce_->start();
+  // Its sums are complete and still in cache, and can travel while the workers meet in between.
+  if (fusion.back && !has_cut_rows()) fusion.back->reduce_->start();
   if (std::ranges::all_of(tiles_, [](const Tile& own) { return own.waiting.empty(); })) return;
   for_each_tile(int(tiles_.size()), [&](int tile) {
     for (const auto& [block, column] : std::exchange(tiles_[tile].waiting, {}))

@@ -75,6 +75,7 @@ class Product {
 
   /// A promise that `back`, the transposed product, will next be fed a function of each row's result
   /// and the operands. `kernel` then does both in one reading of the matrix, which changes no bit.
+  /// The last result of `back` is then lost.
   struct Fusion {
     Product* back = nullptr;
     kernel::ProductKernel kernel = nullptr;
@@ -118,9 +119,8 @@ class Product {
   void compute(int tile, std::int64_t block, char* column);
   char* kept(int tile, std::int64_t block);
   /// Whether the slots of the vector are needed this time.
-  bool fetches() const {
-    return fetch_ && !(whole_rows_done_ && matrix_->counts().in_cut_rows == 0);
-  }
+  bool fetches() const { return fetch_ && (!whole_rows_done_ || has_cut_rows()); }
+  bool has_cut_rows() const { return matrix_->counts().in_cut_rows > 0; }
 
   std::shared_ptr<const Operator> matrix_;
   Arithmetic arithmetic_;
