@@ -53,6 +53,7 @@ Start with [where the main job stands](the-main-job.md).
 | [No table of tiles](no-table-of-tiles.md) | A layout is a rule with a cached top, and all workers fit it together |
 | [Graph partitioners](graph-partitioners.md) | Neither METIS nor Scotch: the gain needs renumbered vectors, which layouts cannot express |
 | [Generated sparse kernels](generated-sparse-kernels.md) | One loop nest for any types, reduction or mask |
+| [The fused normal product](fused-normal-product.md) | A row there and back in one kernel, and its sums sent at once |
 | [Fewer bytes a save](fewer-bytes-a-save.md) | Only what changed, where least is live, as a distance from a guess |
 | [Without etcd](without-etcd.md), [spares and saves](spares-and-saves.md) | A fixed order of succession; no save waits for a spare |
 | [Stragglers](stragglers.md) | Gauges against the median machine, and a swap when it has paid |

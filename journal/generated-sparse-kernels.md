@@ -1,6 +1,7 @@
 # Generated product kernels, and matrices built in loops
 
 This overturns the hand-written kernels and the codings of repeated values in [sparse-formats.md](sparse-formats.md).
+Its round trip, and the loss on `rays`, are overturned by [fused-normal-product.md](fused-normal-product.md).
 
 ## The problem
 Products were compiled into the runtime, for sums of `f32` or `f64`, one vector at a time. Any other type, reduction or mask took a slower path.

@@ -224,9 +224,8 @@ class Explainer {
         },
         [&](const Feed& s) {
           return "feed the product with " + name(s.product) +
-                 (program_.products[s.product].info.fusion
-                      ? " (and its transpose, in one reading)"
-                      : "");
+                 (program_.products[s.product].info.fusion ? " (and its transpose, in one reading)"
+                                                           : "");
         });
   }
 

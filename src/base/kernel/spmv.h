@@ -165,7 +165,7 @@ class PanelLoops {
     });
   }
 
- void across_rest(const Vector* __restrict vector, State* __restrict states) {
+  void across_rest(const Vector* __restrict vector, State* __restrict states) {
     vector += panel_.first_major;
     const size_t first = panel_.first_minor;
     across_bands(vector, states);
@@ -174,7 +174,7 @@ class PanelLoops {
       TESSEL_EACH_LANE(k, kLanes) elements[k] = vector[at_.slices[s].majors[k]];
       for (uint32_t left = at_.slices[s].length; left > 0; --left, advance(kLanes, kLanes))
         scatter<kLanes>(at_.minors, first, states,
-                      [&](int k) -> const Vector& { return elements[k]; });
+                        [&](int k) -> const Vector& { return elements[k]; });
     }
     for (uint32_t r = 0; r < panel_.runs; ++r)
       across_dense(at_.runs[r].length, vector[at_.runs[r].major], states, first + *at_.minors++);
@@ -193,7 +193,8 @@ class PanelLoops {
     at_.minors += indices;
     at_.values += nonzeros;
     if (!kPrefetches) return;
-    if (indices > 1) __builtin_prefetch(reinterpret_cast<const char*>(at_.minors) + kBytesAhead / 2);
+    if (indices > 1)
+      __builtin_prefetch(reinterpret_cast<const char*>(at_.minors) + kBytesAhead / 2);
     for (size_t at = 0; at < nonzeros * sizeof(Value); at += 64)
       __builtin_prefetch(reinterpret_cast<const char*>(at_.values) + kBytesAhead + at);
   }
@@ -354,7 +355,8 @@ inline void multiply_panels(const Steps& steps, const ProductCall& call) {
   });
 }
 
-/// A fused normal product, such as A'(b - A x), in one reading of panels whose lines are whole rows.
+/// A fused normal product, such as A'(b - A x), in one reading of panels whose lines are whole
+/// rows.
 inline void multiply_there_and_back(const auto& steps, auto between, const auto& back_steps,
                                     const ProductCall& call) {
   for_each_panel(steps, call, [&](auto loops) { loops.there_and_back(back_steps, between, call); });

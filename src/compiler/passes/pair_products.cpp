@@ -17,8 +17,8 @@ Feed* feed_of(Statement& statement) {
   return sweep ? std::get_if<Feed>(&sweep->tasks[0].work) : nullptr;
 }
 
-/// The plain products of f64s that are fed in one place, and are no part of a fused normal product. A pair of
-/// those takes its terms in the same order as each would alone.
+/// The plain products of f64s that are fed in one place, and are no part of a fused normal product.
+/// A pair of those takes its terms in the same order as each would alone.
 std::set<ProductId> candidates(const Program& program) {
   std::map<ProductId, int> feeds;
   for_each_statement(program, [&](const Statement& statement) {

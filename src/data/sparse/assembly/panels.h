@@ -16,7 +16,8 @@ using kernel::Panel;
 
 /// The formats of kernel/spmv.h, in the order in which a panel stores them.
 enum Format { kCsr, kDia, kSell, kDense, kCoo, kFormats };
-inline constexpr const char* kFormatNames[] = {"long lines (CSR)", "bands (DIA)", "slices of 8 short lines (SELL)", "dense lines",
+inline constexpr const char* kFormatNames[] = {"long lines (CSR)", "bands (DIA)",
+                                               "slices of 8 short lines (SELL)", "dense lines",
                                                "single entries (COO)"};
 static_assert(std::size(kFormatNames) == kFormats);
 

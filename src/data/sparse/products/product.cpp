@@ -49,8 +49,7 @@ Product::Product(std::shared_ptr<const Operator> matrix, bool transposed, Arithm
 
 void Product::run(kernel::ProductKernel kernel, std::span<const Panel> panels, const char* vector,
                   char* states, const char* scales) const {
-  const kernel::ProductCall call{panels.data(), panels.size(), vector, states,
-                                 &scales};
+  const kernel::ProductCall call{panels.data(), panels.size(), vector, states, &scales};
   kernel(arithmetic_.context, &call);
 }
 

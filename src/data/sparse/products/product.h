@@ -73,9 +73,9 @@ class Product {
   /// Fastest in rising order of blocks. Any that comes early is copied, and waits its turn.
   void feed(int tile, std::int64_t block, const char* column);
 
-  /// A promise that `back`, the transposed product, will next be fed a function of each row's result
-  /// and the operands. `kernel` then does both in one reading of the matrix, which changes no bit.
-  /// The last result of `back` is then lost.
+  /// A promise that `back`, the transposed product, will next be fed a function of each row's
+  /// result and the operands. `kernel` then does both in one reading of the matrix, which changes
+  /// no bit. The last result of `back` is then lost.
   struct Fusion {
     Product* back = nullptr;
     kernel::ProductKernel kernel = nullptr;
