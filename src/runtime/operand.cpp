@@ -218,6 +218,7 @@ void BoundOperand::bind_scattered(const Setting& setting, const Array& array) {
     share.in_copy = dense::Patch::packed(nullptr, share.cells, array.element_bytes());
     share.offset = share.in_copy.origin;
     share.step = share.in_copy.step;
+    for (int d = 0; d < share.cells.rank; ++d) share.step[d] *= picked_.moves_along(d);
     share.step[share.cells.rank - 1] = picked_.step();
   }
   targets_.resize(shares_.size());

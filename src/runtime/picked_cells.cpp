@@ -14,9 +14,19 @@ PickedCells::PickedCells(const plan::Operand& operand, const dense::Affine& indi
   step_ = follows_row_ ? slope : before_ + 1 + after_;
 }
 
+bool PickedCells::moves_along(int d) const {
+  return std::ranges::any_of(indices_.slope,
+                             [d](const dense::Point& slope) { return slope[d] != 0; });
+}
+
 dense::Box PickedCells::cells_for(dense::Box share) const {
   if (share.empty()) return share;
   const int along = share.rank - 1;
+  for (int d = 0; d < along; ++d) {
+    if (moves_along(d)) continue;
+    share.low[d] = 0;
+    share.high[d] = 1;
+  }
   const std::int64_t first = step_ * share.low[along], last = step_ * (share.high[along] - 1);
   share.low[along] = std::min(first, last) - before_;
   share.high[along] = std::max(first, last) + after_ + 1;

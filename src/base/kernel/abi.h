@@ -45,6 +45,7 @@ struct Context {
 
 /// Where an operand's elements lie. The element for position p of the sweep's region is at
 /// (Element*)origin + the sum of p[d] * step[d]. `origin` itself need not be a valid address.
+/// `step[d]` is 0 if no subscript uses the index of dimension d.
 struct View {
   char* origin;
   int64_t step[kMaxRank];
