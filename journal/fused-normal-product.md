@@ -32,6 +32,9 @@ Nothing beat the plainest loop by more than the noise, since that is already nea
 Tessel then took 5.3, 4.8 and 5.1 ms, against MPI's 8.2, 6.8 and 6.8 (200 iterations, run in turn, answers not checked; the README has checked figures).
 The kernel alone, on a busier host, had given 8.1, 7.0 and 8.0 against 9.3, 7.7 and 8.3.
 
+**Only matrices with long rows are clustered.** With 2 million rows of 10 nonzeros the cost model had chosen clusters, and four processes were busy for 2.1, 2.0 and 1.8 s,
+against 1.2, 1.1 and 0.9 with the nonzeros at their rows (a loaded host).
+
 ## What did not pay
 - In Tessel, each within 4% of the plain kernel in its own step: prefetching 4 KB ahead, past the caches, across the gaps between panels, or the vector's elements; panels of 512 or 16,384
   nonzeros; not sorting lines by length; no SLP vectoriser; reading eight indices of an exchange before storing; COO in fours (on `grid`).

@@ -108,7 +108,9 @@ std::vector<Policy> candidates(Team& team, const Sorted& matrix, const Layouts& 
     return policies;
   if (can_be_home(Side::columns)) policies.push_back(Policy::with_columns);
   const bool shares_columns = matrix.count / 8 >= matrix.shape.column_region().size();
-  if (policies.empty() || (shares_columns && !is_square(matrix.shape)))
+  // Sending a short row's result to its owner costs more than reading the row a second time.
+  const bool has_long_rows = matrix.count / 16 >= matrix.shape.row_region().size();
+  if (policies.empty() || (shares_columns && has_long_rows && !is_square(matrix.shape)))
     policies.push_back(Policy::clustered);
   return policies;
 }
