@@ -22,7 +22,6 @@ struct Channel {
   alignas(64) std::atomic<std::uint64_t> started;  // The receiver's latest use.
   alignas(64) char apart[64];
   alignas(64) std::atomic<std::uint64_t> sent;  // The sender's.
-  std::uint64_t windows[Exchange::kWindows];
 
   static std::size_t slot_bytes(std::size_t bytes) { return (bytes + 127) / 128 * 128; }
   static Channel& in(const Buffer& memory) { return *reinterpret_cast<Channel*>(memory.data()); }
@@ -53,27 +52,21 @@ struct Exchange::Inlet {
   std::uint64_t arrived = 0;
 };
 
-Exchange::Exchange(Team& team, std::vector<Peer> sends, std::vector<Peer> receives,
-                   std::size_t window_bytes)
+Exchange::Exchange(Team& team, std::vector<Peer> sends, std::vector<Peer> receives)
     : endpoint_(&team.endpoint()),
       data_tag_(endpoint_->new_tag()),
       credit_tag_(endpoint_->new_tag()),
       sends_(std::move(sends)),
       receives_(std::move(receives)) {
   const std::vector<Rank> targets = sorted_ranks(sends_), sources = sorted_ranks(receives_);
-  const std::size_t stride = Channel::slot_bytes(window_bytes);
-  if (stride > 0) windows_ = endpoint_->allocate(endpoint_->rank(), kWindows * stride);
-  for (const auto [rank, bytes, in_place] : receives_)
+  for (const auto [rank, bytes] : receives_)
     inlets_.push_back({endpoint_->is_near(rank), !std::ranges::binary_search(targets, rank)});
-  for (const auto [rank, bytes, in_place] : sends_) {
+  for (const auto [rank, bytes] : sends_) {
     outlets_.push_back({endpoint_->is_near(rank), !std::ranges::binary_search(sources, rank)});
     if (!outlets_.back().near) continue;
     Buffer& memory = outlets_.back().memory;
     memory = endpoint_->allocate(rank, sizeof(Channel) + 2 * Channel::slot_bytes(bytes));
-    Channel& channel = *new (memory.data()) Channel{};
-    for (int i = 0; i < kWindows && in_place > 0; ++i)
-      channel.windows[i] = endpoint_->offset_of(windows_.data() + i * stride);
-    if (in_place > 0) memory.keep_alive(windows_);
+    new (memory.data()) Channel{};
     endpoint_->lend(rank, data_tag_, memory);
   }
 }
@@ -99,20 +92,9 @@ Exchange::~Exchange() {
   }
 }
 
-void Exchange::wait_for_last_use() {
+void Exchange::start() {
   for (std::size_t j = 0; j < inlets_.size(); ++j)
     endpoint_->wait_until([&] { return poll(j); }, receives_[j].rank);
-}
-
-std::byte* Exchange::next_window() {
-  wait_for_last_use();
-  for (std::size_t i = 0; i < outlets_.size(); ++i)
-    if (outlets_[i].one_way && sends_[i].in_place > 0) wait_for_room(i, use_ + 1);
-  return windows_.data() + (use_ + 1) % kWindows * (windows_.size() / kWindows);
-}
-
-void Exchange::start() {
-  wait_for_last_use();
   ++use_;
   for (std::size_t j = 0; j < inlets_.size(); ++j) {
     const Inlet& inlet = inlets_[j];
@@ -129,7 +111,7 @@ void Exchange::start() {
 
 std::span<std::byte> Exchange::outgoing(std::size_t i) {
   Outlet& outlet = outlets_[i];
-  if (outlet.one_way) wait_for_room(i, use_);
+  if (outlet.one_way) wait_for_room(i);
   if (outlet.near) return Channel::in(outlet.memory).slot(use_, sends_[i].bytes);
   if (!outlet.memory) outlet.memory = endpoint_->allocate(sends_[i].rank, sends_[i].bytes);
   return outlet.memory.bytes();
@@ -137,14 +119,14 @@ std::span<std::byte> Exchange::outgoing(std::size_t i) {
 
 void Exchange::send(std::size_t i) {
   Outlet& outlet = outlets_[i];
-  const auto [rank, bytes, in_place] = sends_[i];
+  const auto [rank, bytes] = sends_[i];
   if (!outlet.near) {
     outgoing(i);
     return endpoint_->send(rank, data_tag_, std::move(outlet.memory));
   }
   Channel::in(outlet.memory).sent.store(use_, std::memory_order_release);
   endpoint_->wake(rank);
-  if (rank != endpoint_->rank()) endpoint_->counters().count_sent(bytes + in_place);
+  if (rank != endpoint_->rank()) endpoint_->counters().count_sent(bytes);
 }
 
 std::span<const std::byte> Exchange::incoming(std::size_t j) {
@@ -152,11 +134,6 @@ std::span<const std::byte> Exchange::incoming(std::size_t j) {
   const Inlet& inlet = inlets_[j];
   return inlet.near ? Channel::in(inlet.memory).slot(use_, receives_[j].bytes)
                     : inlet.memory.bytes();
-}
-
-const std::byte* Exchange::window_of(std::size_t j) {
-  incoming(j);
-  return endpoint_->at(Channel::in(inlets_[j].memory).windows[use_ % kWindows]);
 }
 
 bool Exchange::has_arrived(std::size_t j) {
@@ -168,29 +145,29 @@ bool Exchange::has_arrived(std::size_t j) {
 bool Exchange::poll(std::size_t j) {
   Inlet& inlet = inlets_[j];
   if (inlet.arrived == use_) return true;
-  const auto [rank, bytes, in_place] = receives_[j];
+  const auto [rank, bytes] = receives_[j];
   if (!inlet.near) {
     if (!(inlet.memory = endpoint_->try_receive(rank, data_tag_))) return false;
     transport::expect_framed(inlet.memory.size() == bytes, "a message of an exchange");
   } else {
     if (!inlet.memory && !(inlet.memory = endpoint_->try_borrow(rank, data_tag_))) return false;
     if (Channel::in(inlet.memory).sent.load(std::memory_order_acquire) < use_) return false;
-    if (rank != endpoint_->rank()) endpoint_->counters().count_received(bytes + in_place);
+    if (rank != endpoint_->rank()) endpoint_->counters().count_received(bytes);
   }
   inlet.arrived = use_;
   return true;
 }
 
-void Exchange::wait_for_room(std::size_t i, std::uint64_t use) {
+void Exchange::wait_for_room(std::size_t i) {
   Outlet& outlet = outlets_[i];
   const Rank rank = sends_[i].rank;
   if (!outlet.near) {
-    for (; outlet.credits + 1 < use / kUsesPerCredit; ++outlet.credits)
+    for (; outlet.credits + 1 < use_ / kUsesPerCredit; ++outlet.credits)
       endpoint_->receive(rank, credit_tag_);
-  } else if (use > 2) {
+  } else if (use_ > 2) {
     const Channel& channel = Channel::in(outlet.memory);
     endpoint_->wait_until(
-        [&] { return channel.started.load(std::memory_order_acquire) + 1 >= use; }, rank);
+        [&] { return channel.started.load(std::memory_order_acquire) + 1 >= use_; }, rank);
   }
 }
 

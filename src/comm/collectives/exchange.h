@@ -26,15 +26,10 @@ class Exchange {
   struct Peer {
     Rank rank = 0;
     std::size_t bytes = 0;
-    std::size_t in_place = 0;  // How many more bytes are read from the sender's window.
   };
-  /// So many windows take turns.
-  static constexpr int kWindows = 2;
 
-  /// Each send must be among its peer's `receives`, with the same sizes. A window is memory that
-  /// the receivers on this machine can all read, once a message has told them that it is ready.
-  Exchange(Team& team, std::vector<Peer> sends, std::vector<Peer> receives,
-           std::size_t window_bytes = 0);
+  /// Each send must be among its peer's `receives`, with the same size.
+  Exchange(Team& team, std::vector<Peer> sends, std::vector<Peer> receives);
   Exchange(Exchange&&) noexcept;
   Exchange& operator=(Exchange&&) noexcept;
   ~Exchange();
@@ -42,8 +37,6 @@ class Exchange {
   const std::vector<Peer>& sends() const { return sends_; }
   const std::vector<Peer>& receives() const { return receives_; }
 
-  /// The window for the use that the next `start` begins. Waits until nobody is reading it.
-  std::byte* next_window();
   /// Begins a use, and gives up the bytes that came in the last one.
   void start();
   /// Where to put the bytes for `sends()[i]`, aligned to 64. Waits if that peer is far behind.
@@ -51,8 +44,6 @@ class Exchange {
   void send(std::size_t i);
   /// Waits for the bytes from `receives()[j]`, aligned to 64. They stay until the next `start`.
   std::span<const std::byte> incoming(std::size_t j);
-  /// The same for that peer's window.
-  const std::byte* window_of(std::size_t j);
   /// Whether `incoming(j)` would return at once.
   bool has_arrived(std::size_t j);
 
@@ -61,15 +52,13 @@ class Exchange {
   struct Inlet;
 
   bool poll(std::size_t j);
-  void wait_for_last_use();
-  void wait_for_room(std::size_t i, std::uint64_t use);
+  void wait_for_room(std::size_t i);
 
   transport::Endpoint* endpoint_;
   transport::Tag data_tag_, credit_tag_;
   std::vector<Peer> sends_, receives_;
   std::vector<Outlet> outlets_;
   std::vector<Inlet> inlets_;
-  transport::Buffer windows_;
   std::uint64_t use_ = 0;  // Counts from 1.
 };
 

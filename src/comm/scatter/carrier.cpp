@@ -1,20 +1,15 @@
 #include "comm/scatter/carrier.h"
 
 #include <algorithm>
-#include <cstring>
-
-#include "base/rounding.h"
 
 namespace tessel::scatter {
 namespace {
 
 using collectives::Exchange;
-using Kind = Schedule::Port::Kind;
 
 std::vector<Exchange::Peer> in_bytes(const Schedule::Messages& messages, std::size_t bytes) {
   std::vector<Exchange::Peer> peers;
-  for (const auto& [rank, packed, in_place] : messages.peers)
-    peers.push_back({rank, packed * bytes, in_place * bytes});
+  for (const auto& [rank, elements] : messages.peers) peers.push_back({rank, elements * bytes});
   return peers;
 }
 
@@ -29,37 +24,16 @@ Carrier::Carrier(collectives::Team& team, const Schedule& schedule, Combiner com
       combiner_(std::move(combiner)),
       rows_(schedule.rows),
       hop_(schedule.hops.size()) {
-  constexpr std::size_t kLine = 64;
   const std::size_t bytes = combiner_.element_bytes;
-  std::size_t window_bytes = round_up(schedule.window.size() * sizeof(Entry), kLine);
-  for (const auto& [tile, shown] : schedule.window) {
-    directory_.push_back({tile, window_bytes});
-    window_bytes += round_up(shown.roots * bytes, kLine);
-  }
-  for (const Schedule::Hop& hop : schedule.hops) {
-    const bool shows = std::ranges::any_of(hop.sent.peers, &Schedule::Peer::in_place);
-    exchanges_.emplace_back(team, in_bytes(hop.sent, bytes), in_bytes(hop.received, bytes),
-                            shows ? window_bytes : 0);
-  }
-}
-
-void Carrier::open_window() {
-  char* const window = as_row(exchanges_.back().next_window());
-  if (windows_begun_ < Exchange::kWindows) {
-    std::ranges::copy(directory_, reinterpret_cast<Entry*>(window));
-    ++windows_begun_;
-  }
-  for (auto entry = directory_.begin(); const auto& [tile, shown] : schedule_.window)
-    rows_[shown.row] = window + entry++->offset;
+  for (const Schedule::Hop& hop : schedule.hops)
+    exchanges_.emplace_back(team, in_bytes(hop.sent, bytes), in_bytes(hop.received, bytes));
 }
 
 void Carrier::open() {
-  if (!directory_.empty()) open_window();
   for (std::size_t hop = 0; hop < exchanges_.size(); ++hop) {
     exchanges_[hop].start();
-    for (const auto& [row, kind, peer, at] : schedule_.hops[hop].sent.ports)
-      if (kind == Kind::packed)
-        rows_[row] = as_row(exchanges_[hop].outgoing(peer).data()) + at * combiner_.element_bytes;
+    for (const auto& [row, peer, at] : schedule_.hops[hop].sent.ports)
+      rows_[row] = as_row(exchanges_[hop].outgoing(peer).data()) + at * combiner_.element_bytes;
   }
 }
 
@@ -81,16 +55,8 @@ void Carrier::advance() {
   const Schedule::Hop& hop = schedule_.hops[hop_];
   Exchange& exchange = exchanges_[hop_];
   const std::size_t bytes = combiner_.element_bytes;
-  for (const auto& [row, kind, peer, at] : hop.received.ports) {
-    if (kind == Kind::packed) {
-      rows_[row] = as_row(exchange.incoming(peer).data()) + at * bytes;
-    } else {
-      const std::byte* window = exchange.window_of(peer);
-      const Entry* entry = reinterpret_cast<const Entry*>(window);
-      while (entry->tile != TileId(at)) ++entry;
-      rows_[row] = as_row(window + entry->offset);
-    }
-  }
+  for (const auto& [row, peer, at] : hop.received.ports)
+    rows_[row] = as_row(exchange.incoming(peer).data()) + at * bytes;
   for (std::size_t group = 0; const auto& [row, first, count] : hop.tasks) {
     char* const subject = rows_[row] + first * bytes;
     if (combiner_.real_bytes > 0) combiner_.identity(subject, count);

@@ -27,7 +27,6 @@ class Carrier {
   }
 
  private:
-  void open_window();
   void send_hop();
   /// Waits for the hop under way, and sends the next.
   void advance();
@@ -36,13 +35,6 @@ class Carrier {
   Combiner combiner_;
   std::vector<collectives::Exchange> exchanges_;  // By hop.
   std::vector<char*> rows_;
-  /// A window starts with these, for its readers: where each tile's elements are.
-  struct Entry {
-    TileId tile;
-    std::size_t offset;
-  };
-  std::vector<Entry> directory_;
-  int windows_begun_ = 0;
   std::size_t hop_;  // The one under way, or their number.
 };
 

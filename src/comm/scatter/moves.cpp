@@ -55,7 +55,7 @@ void copy(Elements to, Elements from, std::size_t count, std::size_t bytes) {
 void stream(Elements to, Elements from, std::size_t count, std::size_t bytes) {
 #ifdef __x86_64__
   using Word = long long;
-  if (bytes == sizeof(Word) && from.list) {
+  if (bytes == sizeof(Word) && from.list && !to.list && count >= kLongRun) {
     for_each_pair(to, from, count, std::integral_constant<std::size_t, sizeof(Word)>(),
                   [](char* left, const char* right, auto) {
                     _mm_stream_si64(reinterpret_cast<Word*>(left),

@@ -49,7 +49,7 @@ class Moves {
  public:
   enum class Action : std::uint8_t {
     copy,
-    stream,  // A copy to consecutive elements that passes the caches by, for another core to read.
+    stream,  // A copy that may pass the caches by, for another core to read.
     append,
     zero,
   };

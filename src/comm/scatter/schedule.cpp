@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "comm/collectives/all_to_all.h"
 #include "comm/transport/message_reader.h"
@@ -14,30 +15,13 @@ namespace {
 
 using Action = Moves::Action;
 using collectives::Parcel;
-using Kind = Schedule::Port::Kind;
 
 /// Some of one tile's roots, that another tile or a node of tiles has leaves for. In a parcel the
 /// roots follow it.
 struct Request {
   TileId tile, owner;
   Index count;
-  Kind kind;
 };
-
-constexpr std::size_t kMostSpread =
-    64;  // The span of roots that are read in place, over their number.
-
-/// Whether reading these elements where they lie would bring few others with them. If so, it is
-/// cheaper than having them packed.
-bool fill_their_lines(std::span<const Index> indices) {
-  constexpr std::size_t kPerLine = 8, kFew = 128, kMostWaste = 3;
-  if (indices.size() < kFew) return false;
-  const auto [low, high] = std::ranges::minmax(indices);
-  if (high - low > kMostSpread * indices.size()) return false;
-  std::vector<bool> is_used(high / kPerLine - low / kPerLine + 1);
-  for (const Index index : indices) is_used[index / kPerLine - low / kPerLine] = true;
-  return std::size_t(std::ranges::count(is_used, true)) * kPerLine <= kMostWaste * indices.size();
-}
 
 std::vector<Index> union_of(std::span<const Contribution> all) {
   if (all.empty()) return {};
@@ -103,6 +87,7 @@ class Planner {
         to_roots_(own_.size()) {}
 
   void plan(const std::vector<Leaves>& leaves) {
+    for (const Leaves& of_tile : leaves) elements_to_pack_ += is_fetch() ? 0 : of_tile.count;
     for (int tile = 0; tile < own_.size(); ++tile) plan_leaves(tile, leaves[tile]);
     std::vector<std::vector<Parcel>> arrived;  // Contributions point into these.
     for (int hop = 0; hop < route_.hops(); ++hop) {
@@ -126,10 +111,9 @@ class Planner {
 
   /// Sets room aside for a request in the message for a peer, and returns its row.
   RowId add_port(Schedule::Messages& messages, Rank peer, const Request& request) {
-    Schedule::Peer& sizes = messages.peers[peer];
-    const std::size_t at = request.kind == Kind::packed ? sizes.packed : std::size_t(request.owner);
-    (request.kind == Kind::packed ? sizes.packed : sizes.in_place) += request.count;
-    return messages.ports.emplace_back(schedule_.rows++, request.kind, peer, at).row;
+    std::size_t& elements = messages.peers[peer].elements;
+    const std::size_t at = std::exchange(elements, elements + request.count);
+    return messages.ports.emplace_back(schedule_.rows++, peer, at).row;
   }
 
   RowId ask(int hop, const Request& request, std::span<const Index> roots) {
@@ -144,21 +128,14 @@ class Planner {
     return add_port(messages, asked->second.peer, request);
   }
 
-  /// Leaves are always packed: reading those in place measured no faster.
-  Kind kind_for(TileId owner, std::span<const Index> roots) const {
-    const Rank next = route_.next(0, team_.owner_of(owner));
-    // An aggregator has many tiles to show, and keeps room for each from its first root on.
-    const bool has_room =
-        next == team_.owner_of(owner) || roots.back() <= kMostSpread * roots.size();
-    return is_fetch() && team_.endpoint().is_near(next) && has_room && fill_their_lines(roots)
-               ? Kind::in_place
-               : Kind::packed;
+  /// How to fill messages. Few elements would still be in a cache when they are read.
+  Action packing() const {
+    constexpr std::size_t kMostCached = 16 << 10;
+    return elements_to_pack_ > kMostCached ? Action::stream : Action::copy;
   }
 
   void plan_leaves(int tile, const Leaves& leaves) {
     Schedule::Tile& planned = schedule_.tiles[tile];
-    constexpr Index kMostCached = 32 << 10;
-    const Action packing = leaves.count > kMostCached ? Action::stream : Action::copy;
     planned.of_leaves.begin_group(0);
     for (const auto& [owner, begin, end] : leaves.owners) {
       const Index count = end - begin;
@@ -169,13 +146,11 @@ class Planner {
             {own_.begin + tile, count, {0, 0, roots}, own_leaves});
         continue;
       }
-      const Request request{own_.begin + tile, owner, count, kind_for(owner, roots)};
-      const Selection message{ask(0, request, roots), 0,
-                              roots.first(request.kind == Kind::packed ? 0 : count)};
+      const Selection message{ask(0, {own_.begin + tile, owner, count}, roots)};
       if (is_fetch())
         planned.of_leaves.add(Action::copy, message, own_leaves, count);
       else
-        planned.of_leaves.add(packing, own_leaves, message, count);
+        planned.of_leaves.add(packing(), own_leaves, message, count);
     }
     const RowId row = schedule_.leaves_row(tile);
     Selection from{row, 0, leaves.repeats}, to{row, 0, leaves.originals};
@@ -195,25 +170,11 @@ class Planner {
       Contribution contribution{
           request.tile, request.count, {0, 0, reader.take<Index>(request.count)}};
       contribution.elements.row = add_port(messages, int(messages.peers.size()) - 1, request);
-      if (request.kind == Kind::in_place)
-        contribution.elements.row = show(request.owner, contribution.roots.list.back());
+      elements_to_pack_ += request.count;
       (own_.contains(request.owner) ? to_roots_[request.owner - own_.begin]
                                     : to_forward[request.owner])
           .push_back(contribution);
     }
-  }
-
-  /// Makes room in the window for a tile's roots up to `last`, and returns their row.
-  RowId show(TileId owner, Index last) {
-    const auto [shown, is_new] = schedule_.window.try_emplace(owner);
-    if (is_new) shown->second.row = schedule_.rows++;
-    shown->second.roots = std::max(shown->second.roots, last + 1);
-    return shown->second.row;
-  }
-
-  bool is_shown(TileId owner, RowId row) const {
-    const auto shown = schedule_.window.find(owner);
-    return shown != schedule_.window.end() && shown->second.row == row;
   }
 
   /// Copies can be shared by any requests. Elements may be combined only node by node.
@@ -234,40 +195,23 @@ class Planner {
   void forward_as_one(int hop, TileId owner, std::span<Contribution> contributions) {
     const std::vector<Index> roots = union_of(contributions);
     const Index count = roots.size();
-    const RowId onward = ask(hop + 1, {contributions[0].tile, owner, count, Kind::packed}, roots);
+    const RowId onward = ask(hop + 1, {contributions[0].tile, owner, count}, roots);
     Schedule::Hop& before = hop_at(is_fetch() ? hop + 1 : hop);
     const auto lists = renumber(contributions, roots);
     for_each_block(contributions, [&](Index block, std::span<const Contribution> pieces) {
       before.forwarding.begin_group(before.tasks.size());
       const Index first = block * kBlock;
       before.tasks.push_back({onward, first, std::min(kBlock, count - first)});
-      plan_block(owner, pieces, before.forwarding);
-      plan_showing(owner, first, pieces, {0, 0, roots}, before.forwarding);
+      plan_block(pieces, before.forwarding);
     });
   }
 
   /// Returns how many roots a reduce reaches.
-  Index plan_block(TileId owner, std::span<const Contribution> pieces, Moves& moves) const {
+  Index plan_block(std::span<const Contribution> pieces, Moves& moves) const {
     if (!is_fetch()) return plan_combination(pieces, kBlock, *purpose_.gaps, moves);
     for (const auto& [tile, count, roots, elements] : pieces)
-      if (!is_shown(owner, elements.row))
-        moves.add(Action::copy, {register_row(0), roots.first, roots.list}, elements, count);
+      moves.add(packing(), {register_row(0), roots.first, roots.list}, elements, count);
     return 0;
-  }
-
-  /// Copies into the window the part of a block that anybody reads in place. The block starts at
-  /// the element `first`, and `roots` says which root each element is.
-  void plan_showing(TileId owner, Index first, std::span<const Contribution> pieces,
-                    Selection roots, Moves& moves) const {
-    Index low = kBlock, high = 0;
-    for (const Contribution& piece : pieces) {
-      if (!is_shown(owner, piece.elements.row)) continue;
-      roots.row = piece.elements.row;
-      low = std::min(low, piece.roots[0]);
-      high = std::max(high, piece.roots[piece.count - 1] + 1);
-    }
-    if (low < high)
-      moves.add(Action::copy, {register_row(0), low}, roots.after(first + low), high - low);
   }
 
   void plan_roots(int tile) {
@@ -280,8 +224,7 @@ class Planner {
     for_each_block(to_roots_[tile], [&](Index block, std::span<const Contribution> pieces) {
       planned.of_roots.begin_group(block);
       planned.reached_in_block.resize(block + 1);
-      planned.reached_in_block[block] = plan_block(own_.begin + tile, pieces, planned.of_roots);
-      plan_showing(own_.begin + tile, block * kBlock, pieces, {}, planned.of_roots);
+      planned.reached_in_block[block] = plan_block(pieces, planned.of_roots);
     });
   }
 
@@ -296,6 +239,7 @@ class Planner {
   Schedule::Purpose purpose_;
   Schedule& schedule_;
   TileRun own_;
+  std::size_t elements_to_pack_ = 0;
   std::map<int, Asked> asked_;                       // By rank, for the next hop.
   std::vector<std::vector<Contribution>> to_roots_;  // By this worker's tiles.
 };

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -29,20 +28,15 @@ struct Schedule {
     auto operator<=>(const Purpose&) const = default;
   };
 
-  /// A row that moves read or write.
+  /// A row that moves read or write: part of a message, from the element `at` on.
   struct Port {
-    enum class Kind {
-      packed,    // Part of a message, from the element `at` on.
-      in_place,  // The roots of the tile `at`, in the sender's window.
-    };
     RowId row = 0;
-    Kind kind = Kind::packed;
     Rank peer = 0;
     std::size_t at = 0;
   };
   struct Peer {
     Rank rank = 0;
-    std::size_t packed = 0, in_place = 0;  // Elements.
+    std::size_t elements = 0;
   };
   /// A hop's messages in one direction.
   struct Messages {
@@ -67,13 +61,6 @@ struct Schedule {
     std::vector<Index> reached;           // The roots, if only those have totals.
     std::vector<Index> reached_in_block;  // How many.
   };
-  /// A tile's roots in this worker's window, where others on its machine read them in place. They
-  /// are its own, or else it is their aggregator.
-  struct Shown {
-    RowId row = 0;
-    Index roots = 0;  // How many of the first there is room for.
-  };
-
   /// `leaves` has those of each of this worker's tiles. Collective.
   Schedule(collectives::Team& team, const Route& route, const std::vector<Leaves>& leaves,
            Purpose purpose);
@@ -84,7 +71,6 @@ struct Schedule {
   std::vector<Hop> hops;  // In the order in which they happen.
   std::vector<Tile> tiles;
   RowId rows = 0;
-  std::map<TileId, Shown> window;
 };
 
 }  // namespace tessel::scatter

@@ -21,8 +21,7 @@ struct alignas(64) BufferHeader {
   std::int32_t owner;  // The seat that allocated it, or -1 if it is in private memory.
   std::uint32_t size_class;
   std::int32_t reader;  // The rank that it was allocated for.
-  std::int64_t kept;    // How far off a buffer lies on which this one has a hold, or 0.
-  std::uint64_t unused;
+  std::uint64_t unused[2];
   /// Last, so that it can cross the network in one piece with the bytes.
   struct Envelope {
     Tag tag;
@@ -63,9 +62,6 @@ class Buffer {
     header_->holders.fetch_add(1, std::memory_order_relaxed);
     return {*heap_, header_};
   }
-
-  /// Holds `other` for as long as anybody holds this. Both are in shared memory.
-  void keep_alive(const Buffer& other) { header_->kept = other.share().release() - header_; }
 
   BufferHeader* header() const { return header_; }
   BufferHeader* release() { return std::exchange(header_, nullptr); }

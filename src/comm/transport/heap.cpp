@@ -45,7 +45,6 @@ BufferHeader* stamp(void* memory, std::size_t bytes, int owner, std::uint32_t si
 void Buffer::drop() {
   std::atomic<std::uint32_t>& holders = header_->holders;
   if (holders.load(std::memory_order_acquire) != 1 && holders.fetch_sub(1) != 1) return;
-  const Buffer kept(*heap_, header_->kept ? header_ + header_->kept : nullptr);
   heap_->free(header_);
 }
 

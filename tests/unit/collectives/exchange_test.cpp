@@ -38,7 +38,7 @@ Exchange random_exchange(Team& team, int salt) {
 void send_all(Team& team, Exchange& exchange, int use) {
   exchange.start();
   for (std::size_t i = 0; i < exchange.sends().size(); ++i) {
-    const auto [to, bytes, in_place] = exchange.sends()[i];
+    const auto [to, bytes] = exchange.sends()[i];
     std::ranges::copy(contents(team.rank(), to, use, bytes), exchange.outgoing(i).begin());
     exchange.send(i);
   }
@@ -46,7 +46,7 @@ void send_all(Team& team, Exchange& exchange, int use) {
 
 void expect_all(Team& team, Exchange& exchange, int use) {
   for (std::size_t j = 0; j < exchange.receives().size(); ++j) {
-    const auto [from, bytes, in_place] = exchange.receives()[j];
+    const auto [from, bytes] = exchange.receives()[j];
     ASSERT_TRUE(std::ranges::equal(exchange.incoming(j), contents(from, team.rank(), use, bytes)))
         << "use " << use << " from " << from;
   }

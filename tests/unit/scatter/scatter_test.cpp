@@ -189,7 +189,7 @@ NetworkTraffic traffic_of(const Crew& crew) {
         for (const Schedule::Peer& peer : hop.sent.peers)
           if (!team.endpoint().is_near(peer.rank))
             sent.push_back({placement.machine_of(team.rank()), placement.machine_of(peer.rank),
-                            int(peer.packed)});
+                            int(peer.elements)});
         std::map<int, std::map<int, std::int64_t>> messages;
         for (const auto& [from, to, elements] : collectives::concatenate(team, sent)) {
           all.elements[way] += elements;
