@@ -1,0 +1,28 @@
+# What a statement may cost
+
+**Problem.** We had claimed that shifts, sums, histograms and keys of a sparse array never make it dense, that building a matrix costs one sort, and that no large
+state is sent when its elements are fewer bytes. So we wrote 70 programs of a few lines, most on an array of 10^12 cells, and looked at bytes and memory. A third broke a claim.
+
+| What broke | Cure |
+|---|---|
+| A shift through a border that wraps, clamps or reflects went dense | The pattern includes the entries' echoes |
+| So did `sum[di, dj](a@(di, dj))` | A window is written out before its pattern is sought |
+| A mask that holds at zeros, such as `a < 1` | The mask becomes an input, which has one value in all gaps |
+| `max[(i, j) per j % 4](a)` | Reduce along `i`, and then those states by key |
+| A sum of products with `f64[3]` | It is tried on zeros |
+| A matrix built by rows or in a function, or `b += k * a` in a loop, was taken for a field | Three rules in `lower/storage.cpp` |
+| `A[i, j] += 1` in a scalar loop sorted on every trip: 4.8 s for 20,000 | It waits like any other store: 0.06 s |
+| So did `=` beside `+=`: 10 s | Both wait. A look-up of each element's last store drops the sums before it: 0.08 s |
+| A state of 8 MB whose `finalize` gives as much sent 240 MB for 20,000 elements, on 16 processes | Every process reduces a copy of the elements |
+| States under 64 KB, or 1 KB by key, always moved: 12 MB for 20,000 elements | The limits are 8 KB and 256 bytes: 0.2 MB |
+| An ordered reduction moved the grid if it was along dimensions (28 MB), by key (28), or had short rows (6) | Rows' states move: 2.9, 1.5 and 0.04 MB |
+| A gather from a table too large for one sweep to afford planned on every trip | Once plans have cost as much as a copy would, it makes the copy |
+
+The last is the rule for renting skis. The compiler cannot know the trips, and both ways give the same values, so the choice is the runtime's. `ray_matrix` on 4 processes
+took 0.35 of its time. Its waiting stores were dealt into 65,536 ranges at once, for 24 ns an entry in the profile; a radix sort takes 16. By itself that sort was fastest
+with 128 or 512 ranges first (10 to 13 ns), and took 15 with 2,048.
+
+## What still visits every index, or moves too much
+- Any reduction but a sum: over a window; by a key that follows all the indices; under a mask on the indices alone; or by key if it keeps order or sees `index`.
+- An array without the word `sparse` that a loop spreads, as in `a = a + a@(1, 1)`, or that is filled by single elements or by slices. Those are usually dense.
+- A scan with a large state sends states, however few its elements. An ordered reduction whose key changes along a row, or that has a key and a mask, moves its elements.
