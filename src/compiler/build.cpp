@@ -34,7 +34,7 @@ const Words kFlags = {"-std=c++2a",         "-O3",     "-ffp-contract=off", "-fn
                       "-fno-rtti",          "-fPIC",   "-fno-plt",          "-w"};
 
 /// Flags that not every compiler has, and that those without them do not need.
-const Words kOptionalFlags = {"-fno-loop-unroll-and-jam", "-fno-tree-pre",
+const Words kOptionalFlags = {"-fno-loop-unroll-and-jam", "-fno-tree-pre", "-fno-tree-sink",
                               "-fstack-reuse=none",       "-fno-tree-loop-distribution",
                               "-mmove-max=512",           "-mstore-max=512",
                               "-fdump-tree-vect"};
@@ -60,6 +60,8 @@ Words flags_for(const emit::Source& source, const std::string& level) {
   flags.push_back("-fno-loop-unroll-and-jam");
   // This would move a reduction's step into the branches of a clamp, where it cannot be vectorised.
   flags.push_back("-fno-tree-pre");
+  // And this a call of `sin` into the branch that uses its result.
+  flags.push_back("-fno-tree-sink");
   // The mark that ends the life of a local tuple or small array keeps a branch around it a branch.
   flags.push_back("-fstack-reuse=none");
   // This gives each reduction of a loop a loop of its own, and computes what they share in each.

@@ -94,6 +94,7 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   writes_ = operand.writes;
   is_table_ = !operand.anywhere.empty();
   is_packed_ = operand.packed;
+  is_snapshot_ = operand.is_snapshot;
   // A kernel goes on after a failed check, and reads the table's first element.
   stand_in_.resize(is_table_ && region_.box().empty() ? array.element_bytes() : 0);
   lender_ = nullptr;
@@ -101,7 +102,7 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   cells_ = positions.value_or(indices);
   spread_ = !positions;
 
-  holds_all_ = !is_produced && is_worth_holding_whole(setting, array);
+  holds_all_ = !is_produced && !is_snapshot_ && is_worth_holding_whole(setting, array);
   is_flood_ = 2 * double(region_.size()) <= double(setting.partition.whole().size());
 
   if (holds_all_) {
@@ -111,7 +112,7 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   } else if (!is_table_ && is_scattered(setting, array)) {
     reach_ = Reach::scattered;
     picked_ = PickedCells(operand, indices, region_);
-  } else if (spread_ || is_packed_ ||
+  } else if (spread_ || is_packed_ || is_snapshot_ ||
              (setting.partition.layout().is_replicated() && !array.layout().is_replicated())) {
     reach_ = Reach::anywhere;
   } else if (const std::optional<Reach> reach = reach_by_shift(setting, indices, array)) {
@@ -280,7 +281,7 @@ BoundOperand::Reach BoundOperand::reach_by_tiles(const Setting& setting, const A
 }
 
 bool BoundOperand::must_copy(TileId tile, const Box& needed, const Array& array) const {
-  return spread_ || is_packed_ || !held_by(tile, array).contains(needed);
+  return spread_ || is_packed_ || is_snapshot_ || !held_by(tile, array).contains(needed);
 }
 
 void BoundOperand::find_storage(Share& share, const Box& box, TileId tile,

@@ -106,7 +106,7 @@ class BoundOperand {
   dense::Region region_;
   Border border_ = Border::none;
   dense::Point below_{}, above_{};  // The further cells read around each one.
-  bool writes_ = false, is_table_ = false, is_packed_ = false;
+  bool writes_ = false, is_table_ = false, is_packed_ = false, is_snapshot_ = false;
   Bytes stand_in_;                        // For the elements of a table that has none.
   const BoundOperand* lender_ = nullptr;  // Whose copies it uses, if not its own.
 

@@ -99,8 +99,8 @@ template <Float T>
 inline Complex<T> exp(Complex<T> z) {
   const bool large = z.re > detail::kLargeExponent<T>;
   const T size = exp(large ? z.re / 4 : z.re);
-  return {detail::times(cos(z.im), size, large),
-          z.im == 0 ? z.im : detail::times(sin(z.im), size, large)};
+  const T im = detail::times(sin(z.im), size, large);  // A call under a condition is not vectorised.
+  return {detail::times(cos(z.im), size, large), z.im == 0 ? z.im : im};
 }
 /// Near the unit circle, the logarithm of the rounded magnitude would have few correct digits.
 template <Float T>
@@ -125,7 +125,8 @@ inline Complex<T> cos(Complex<T> z) {
 template <Float T>
 inline Complex<T> sqrt(Complex<T> z) {
   const T root = detail::root_of_scale(z), re = z.re * root * root, im = z.im * root * root;
-  const T large = is_inf(im) ? abs(im) : sqrt(abs(re) / 2 + hypot(re, im) / 2) / root;
+  const T if_finite = sqrt(abs(re) / 2 + hypot(re, im) / 2) / root;
+  const T large = is_inf(im) ? abs(im) : if_finite;
   const T small = (large == 0) | is_inf(im) ? large : abs(z.im) / (2 * large);
   return {z.re < 0 ? small : large, copysign(z.re < 0 ? large : small, z.im)};
 }

@@ -228,6 +228,16 @@ inline int64_t word_of(const T value) {
   return word;
 }
 
+/// GCC vectorises no loop that loads a bool, nor one of eight trips that loads bytes beside doubles.
+/// So a `lane` of a whole vector picks its flag out of a word that has all eight. Elsewhere it is -1.
+inline bool flag_at(const bool& flag, int64_t lane) {
+  if (lane < 0) return *(const unsigned char*)&flag != 0;
+  static constexpr uint64_t kBytes[kLanes] = {1, 1 << 8, 1 << 16, 1 << 24, 1ul << 32, 1ul << 40, 1ul << 48, 1ul << 56};
+  uint64_t word;
+  __builtin_memcpy(&word, &flag - lane, sizeof word);
+  return (word & kBytes[lane]) != 0;
+}
+
 /// This many calls of a function with an open loop run side by side.
 constexpr int kLoopLanes = 16;
 
@@ -290,8 +300,9 @@ inline To float_to_integer(Checker&, From x) {
 template <class To, class From>
 inline To float_to_integer(Hasty& checker, From x) {
   constexpr double kShift = 0x1.8p52, kLimit = sizeof(To) == 8 ? 0x1p51 : 0x1p31;
-  checker.failures |= !(abs(double(x)) < kLimit);
-  return To(word_of(__builtin_trunc(double(x)) + kShift) - uint64_t(word_of(kShift)));
+  const bool is_small = abs(double(x)) < kLimit;
+  checker.failures |= !is_small;
+  return To(word_of(__builtin_trunc(is_small ? double(x) : 0) + kShift) - uint64_t(word_of(kShift)));
 }
 
 template <Integer T>

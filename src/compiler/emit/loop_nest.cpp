@@ -27,7 +27,7 @@ class NestWriter {
     nest_.variables.insert(region.variable);
   }
 
-  enum class Checks { as_they_come, by_row, outside_rows };
+  enum class Checks { as_they_come, by_row, in_haste, outside_rows };
 
   std::string write(Checks checks) const {
     std::string code = open_loops(last_);
@@ -183,10 +183,8 @@ class NestWriter {
     if (checks == Checks::as_they_come) return row(body);
     if (checks == Checks::outside_rows) return row("tk::Hopeful k{context};\n" + body);
     // GCC vectorises the noting of failures only if it is done once for each index.
-    const bool stores = std::ranges::any_of(
-        nest_.operands, [&](std::uint32_t i) { return operands_.list()[i].writes; });
     return "int64_t failures = 0;\n" +
-           row((stores ? "tk::Hopeful k{context};\n" : "tk::Hasty k{{context}};\n") + body +
+           row((checks == Checks::by_row ? "tk::Hopeful k{context};\n" : "tk::Hasty k{{context}};\n") + body +
                "failures |= k.failures;\n") +
            "k.failures |= failures;\n";
   }
@@ -202,7 +200,7 @@ class NestWriter {
         "for (; start + tk::kLanes <= length; start += tk::kLanes) "
         "{{\n{prefetches}{before}"
         "#pragma GCC ivdep\n#pragma GCC unroll 1\nfor (int64_t l = 0; l < tk::kLanes; ++l) {{\n"
-        "const int64_t x = start + l;\n{body}}}\n{sift}}}\n{before}"
+        "const int64_t x = start + l, lane = l;\n{body}}}\n{sift}}}\n{before}"
         "#pragma GCC unroll 1\nfor (int64_t l = 0, x = start; x < length; ++l, ++x) "
         "{{\n{body}}}\n{sift_rest}",
         "prefetches"_a = prefetches("tk::kLanes"), "body"_a = body, "before"_a = before,
@@ -241,15 +239,19 @@ class NestWriter {
   std::map<std::uint32_t, std::uint32_t> leaders_;  // By follower.
 };
 
-/// Whether it only fills columns, and would do so faster in haste, as for a histogram's bins.
-bool gains_by_haste(Writer& writer, const loops::Nest& nest) {
-  bool truncates = false, stores = false;
+/// Whether it has an `int(x)`, and the second run would overwrite all that a kernel::Hasty first
+/// one got wrong.
+bool suits_haste(Writer& writer, const loops::Nest& nest) {
+  bool truncates = false, is_masked = false;
   for (const loops::Instruction& instruction : nest.per_index) {
-    for (const Expr* value : values_of(instruction))
-      truncates |= writer.effects.of(*value).truncates;
-    stores |= instruction.as<loops::Store>() || instruction.as<loops::Accumulate>();
+    for (const Expr* value : values_of(instruction)) {
+      const Effects effects = writer.effects.of(*value);
+      if (effects.calls_extern || effects.has_open_loop) return false;
+      truncates |= effects.truncates;
+    }
+    is_masked |= instruction.mask && instruction.as<loops::Store>();
   }
-  return truncates && !stores;
+  return truncates && !is_masked;
 }
 
 /// Whether running it again gives what running it once does.
@@ -270,7 +272,7 @@ std::string bounds_and_views(const Operands& operands, const Region& region,
   std::string code;
   for (int d = 0; d <= last; ++d)
     code += fmt::format("const int64_t low{0} = block->low[{0}], high{0} = block->high[{0}];\n", d);
-  code += fmt::format("const int64_t length = high{0} - low{0};\n", last);
+  code += fmt::format("const int64_t length = high{0} - low{0}, lane = -1;\n", last);
   for (std::uint32_t i : used) {
     code += fmt::format("const tk::View view{0} = block->operands[{0}];\n", i);
     const auto step = operands.known_step(i);
@@ -322,7 +324,8 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
     return writer.add_kernel(parameters,
                              guard + "tk::Careful k{context};\n" +
                                  nest_writer.write_recurrence(recurrence->downward, checks));
-  if (!checks && !gains_by_haste(writer, nest))
+  const bool is_hasty = suits_haste(writer, nest) && is_repeatable(nest);
+  if (!checks && !is_hasty)
     return writer.add_kernel(parameters, guard + "tk::Careful k{context};\n" +
                                              nest_writer.write(NestWriter::Checks::outside_rows) +
                                              store);
@@ -336,7 +339,7 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
       // The second run must find the lanes as the first did.
       guard +
           fmt::format("tk::Hopeful k{{context}};\n{}if (k.failed()) return {}(context, block);\n{}",
-                      nest_writer.write(NestWriter::Checks::by_row), again, store),
+                      nest_writer.write(is_hasty ? NestWriter::Checks::in_haste : NestWriter::Checks::by_row), again, store),
       fmt::format(
           "[[gnu::cold, gnu::noinline]] static void {}({}) {{\ntk::Careful k{{context}};\n{}}}\n",
           again, parameters, loops));

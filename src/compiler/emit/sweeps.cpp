@@ -49,6 +49,11 @@ plan::Sweep write_sweep(Writer& writer, const Sweep& sweep,
     out.anchor = written->access;
   else if (sweep.anchor)
     out.anchor = access_of(writer, *sweep.anchor, out.rank);
+  for (plan::Operand& read : out.operands)
+    read.is_snapshot = !recurrence && std::ranges::any_of(out.operands, [&](const auto& other) {
+      return other.writes && other.stage == read.stage && other.access.array == read.access.array &&
+             other.access != read.access;
+    });
   const Effects effects = writer.effects.of(Statement{sweep});
   for (ReductionId id : effects.states.written) out.can_fail |= writer.plan.reductions[id].can_fail;
   if (effects.can_fail) out.listed = listed_in(writer.program, sweep.region);

@@ -111,6 +111,12 @@ std::optional<std::vector<std::int64_t>> shift_of(const Program& program, const 
   return shift;
 }
 
+bool is_slice(const Expr& element, std::span<const VariableId> indices) {
+  const auto is_normal = [&](const Expr& subscript) { const auto affine = affine_in(subscript, indices); return affine && affine->is_normal(); };
+  return !is_table(element) && std::ranges::all_of(element.operands, is_normal) &&
+         std::ranges::any_of(indices, [&](const VariableId& index) { return !uses(element, {&index, 1}); });
+}
+
 bool runs_over_axes(const Program& program, const Expr& element,
                     std::span<const VariableId> indices, const Region& region) {
   const auto runs_over = [&](const Expr& subscript, Axis axis) {

@@ -44,6 +44,10 @@ std::vector<Affine> subscripts_of(const Program& program, const Expr& element, i
 std::optional<std::vector<std::int64_t>> shift_of(const Program& program, const Expr& element,
                                                   int rank);
 
+/// Whether the element does not move with one of the indices, as the pivot's row `a[k, j]` does not
+/// with `i`. All that a sweep reads so is cheap to copy.
+bool is_slice(const Expr& element, std::span<const VariableId> indices);
+
 /// Whether each subscript is one of the `indices`, which runs over just that dimension of the
 /// array, as in a flood or a transpose. Such an element is never outside.
 bool runs_over_axes(const Program& program, const Expr& element,

@@ -14,6 +14,11 @@ using ir::Op;
 /// How often a value changes.
 enum class Level { call, row, index };
 
+bool has_vector_form(const Expr& builtin) {
+  return builtin.type.is_float() ? builtin.name != "remainder"
+                                 : builtin.type.is_complex() && builtin.name != "power";
+}
+
 class Hoister {
  public:
   Hoister(const ir::Program& program, int rank, Pipeline& pipeline, Nest& nest)
@@ -26,16 +31,37 @@ class Hoister {
 
   void run() {
     for (Instruction& instruction : std::exchange(nest_.per_index, {})) {
-      const Level level = level_of(instruction);
-      if (instruction.result) levels_[instruction.result->id] = level;
-      // What runs under a mask might fail, or never end, where the mask is false.
       if (!instruction.mask)
-        for (Expr* value : values_of(instruction)) lift_parts(*value, level);
-      code_at(level).push_back(std::move(instruction));
+        for (Expr* value : values_of(instruction)) speculate(*value, false);
+      place(std::move(instruction));
     }
   }
 
  private:
+  void place(Instruction instruction) {
+    const Level level = level_of(instruction);
+    if (instruction.result) levels_[instruction.result->id] = level;
+    // What runs under a mask might fail, or never end, where the mask is false.
+    if (!instruction.mask)
+      for (Expr* value : values_of(instruction)) lift_parts(*value, level);
+    code_at(level).push_back(std::move(instruction));
+  }
+
+  /// GCC vectorises no call under a condition. So the `sin(x)` of `if c then sin(x) else 0` is
+  /// computed at every index, where that is harmless.
+  void speculate(Expr& expr, bool is_conditional) {
+    for (std::size_t i = 0; i < expr.operands.size(); ++i)
+      speculate(expr.operands[i], is_conditional || i >= ir::sure_operands(expr).size());
+    const auto is_harmful = [](const Expr& part) {
+      return part.op == Op::call || part.op == Op::extern_call || part.op == Op::nonzero ||
+             part.op == Op::within || part.type.kind == Type::Kind::table;
+    };
+    if (!is_conditional || expr.op != Op::builtin || !has_vector_form(expr) || ir::contains(expr, is_harmful))
+      return;
+    const Expr local = pipeline_.new_local(expr.type);
+    place({Let{std::exchange(expr, local)}, local});
+  }
+
   Code& code_at(Level level) {
     return level == Level::call  ? nest_.per_call
            : level == Level::row ? nest_.per_row

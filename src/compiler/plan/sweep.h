@@ -75,6 +75,7 @@ struct Operand {
   std::uint32_t stage = 0;  // The one that uses it.
   bool packed = false;      // All dimensions are `anywhere`, and the view has no gaps between rows.
   std::string name;         // What messages call the array at `span`.
+  bool is_snapshot = false;  // Its stage overwrites the array, so it must be read from a copy.
 };
 
 /// Runs a kernel::BlockKernel.
