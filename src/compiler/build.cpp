@@ -60,8 +60,8 @@ Words flags_for(const emit::Source& source, const std::string& level) {
   flags.push_back("-fno-loop-unroll-and-jam");
   // This would move a reduction's step into the branches of a clamp, where it cannot be vectorised.
   flags.push_back("-fno-tree-pre");
-  // And this a call of `sin` into the branch that uses its result.
-  flags.push_back("-fno-tree-sink");
+  // And this a call of `sin` into the branch that uses its result. But it speeds up wide stencils.
+  if (source.calls_library) flags.push_back("-fno-tree-sink");
   // The mark that ends the life of a local tuple or small array keeps a branch around it a branch.
   flags.push_back("-fstack-reuse=none");
   // This gives each reduction of a loop a loop of its own, and computes what they share in each.

@@ -13,6 +13,7 @@ struct Source {
   std::string prelude;
   std::vector<std::string> pieces;
   Subnormals subnormals = Subnormals::kept;
+  bool calls_library = false;  // As ir::calls_library, anywhere.
 };
 
 struct Generated {

@@ -138,6 +138,7 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
         return fmt::format("tk::float_to_integer<{}>(k, {})", type(expr.type), operand(0));
       return generic("convert");
     case Op::builtin:
+      calls_library_ |= calls_library(expr);
       if (expr.name == "remainder" && divides_in_lanes) return division("remainder");
       return expr.name == "tile_count" ? "k.context->tiles" : function(expr.name);
     case Op::call: return call(tree::FunctionId(expr.id), operands());

@@ -82,6 +82,7 @@ class Writer {
   std::string declarations_, definitions_, give_up_ = "return;";
   std::vector<std::string> pieces_;
   int loop_depth_ = 0;
+  bool calls_library_ = false;
 };
 
 }  // namespace tessel::emit

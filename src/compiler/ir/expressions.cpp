@@ -1,6 +1,7 @@
 #include "compiler/ir/expressions.h"
 
 #include <algorithm>
+#include <set>
 #include <cstring>
 
 #include "base/types/values.h"
@@ -129,6 +130,17 @@ std::optional<double> real_constant(const Expr& expr) {
     return value;
   };
   return expr.type.kind == Type::Kind::f32 ? read(0.0f) : read(0.0);
+}
+
+bool calls_library(const Expr& expr) {
+  static const std::set<std::string> kOfReals = {
+      "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "sinh", "cosh", "tanh", "asinh", "acosh",
+      "atanh", "erf", "erfc", "gamma", "lgamma", "hypot", "cbrt", "exp2", "expm1", "log2", "log10", "log1p", "arg"};
+  static const std::set<std::string> kOfComplexes = {"exp", "log", "sqrt", "abs"};
+  if (expr.op != Op::builtin || expr.operands.empty()) return false;
+  const Type& last = expr.operands.back().type;
+  return kOfReals.contains(expr.name) || (last.is_complex() && kOfComplexes.contains(expr.name)) ||
+         (last.is_float() && expr.name == "power");
 }
 
 std::vector<Extent> extents_of(const Expr& element) {

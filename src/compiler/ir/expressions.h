@@ -54,6 +54,9 @@ inline bool is_truncation(const Expr& expr) {
   return expr.op == Op::convert && expr.type.is_integer() && expr.operands[0].type.is_float();
 }
 
+/// Whether it is a builtin that calls SLEEF. GCC vectorises no such call that is under a condition.
+bool calls_library(const Expr& expr);
+
 /// Whether a pass may copy such a value freely, as into a variable of its own.
 inline bool is_small(const Type& type) { return size_of(type) <= 64; }
 

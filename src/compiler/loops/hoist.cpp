@@ -14,11 +14,6 @@ using ir::Op;
 /// How often a value changes.
 enum class Level { call, row, index };
 
-bool has_vector_form(const Expr& builtin) {
-  return builtin.type.is_float() ? builtin.name != "remainder"
-                                 : builtin.type.is_complex() && builtin.name != "power";
-}
-
 class Hoister {
  public:
   Hoister(const ir::Program& program, int rank, Pipeline& pipeline, Nest& nest)
@@ -56,7 +51,7 @@ class Hoister {
       return part.op == Op::call || part.op == Op::extern_call || part.op == Op::nonzero ||
              part.op == Op::within || part.type.kind == Type::Kind::table;
     };
-    if (!is_conditional || expr.op != Op::builtin || !has_vector_form(expr) || ir::contains(expr, is_harmful))
+    if (!is_conditional || !ir::calls_library(expr) || ir::contains(expr, is_harmful))
       return;
     const Expr local = pipeline_.new_local(expr.type);
     place({Let{std::exchange(expr, local)}, local});
