@@ -34,10 +34,9 @@ const Words kFlags = {"-std=c++2a",         "-O3",     "-ffp-contract=off", "-fn
                       "-fno-rtti",          "-fPIC",   "-fno-plt",          "-w"};
 
 /// Flags that not every compiler has, and that those without them do not need.
-const Words kOptionalFlags = {"-fno-loop-unroll-and-jam", "-fno-tree-pre", "-fno-tree-sink",
-                              "-fstack-reuse=none",       "-fno-tree-loop-distribution",
-                              "-mmove-max=512",           "-mstore-max=512",
-                              "-fdump-tree-vect"};
+const Words kOptionalFlags = {
+    "-fno-loop-unroll-and-jam",    "-fno-tree-pre",  "-fno-tree-sink",  "-fstack-reuse=none",
+    "-fno-tree-loop-distribution", "-mmove-max=512", "-mstore-max=512", "-fdump-tree-vect"};
 
 Words levels_for([[maybe_unused]] Processors processors) {
 #ifdef __x86_64__

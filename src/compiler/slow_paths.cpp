@@ -168,7 +168,8 @@ class Pricer {
       for (const Expr* value : values_of(task)) work += operations(*value);
       pay(work * kVectorOperation * sizes_.size(sweep.region));
       price_mask(sweep, task, work * kVectorOperation);
-      price_scalar_loop(task, work * (kScalarOperation - kVectorOperation) * sizes_.size(sweep.region));
+      price_scalar_loop(task,
+                        work * (kScalarOperation - kVectorOperation) * sizes_.size(sweep.region));
       std::vector<const Expr*> elements = elements_read(task);
       if (const auto* store = std::get_if<Store>(&task.work); store && store->kept)
         elements.push_back(&store->target);
@@ -180,22 +181,25 @@ class Pricer {
 
   void price_scalar_loop(const Task& task, double price) {
     const auto has = [&](const auto& wanted) {
-      return std::ranges::any_of(values_of(task), [&](const Expr* value) { return reaches(*value, wanted); });
+      return std::ranges::any_of(values_of(task),
+                                 [&](const Expr* value) { return reaches(*value, wanted); });
     };
     if (task.mask && has(calls_library))
       waste(price, task.span, "under a mask, functions such as `sin` take one element at a time",
             "if the mask is often true, write `if ... then ... else` in its place");
     if (program_.source.subnormals == Subnormals::flushed &&
         has([](const Expr& part) { return part.op == Op::builtin && part.name == "sqrt"; }))
-      waste(price, task.span, "where subnormals are flushed, a loop with `sqrt` takes one element at a time",
+      waste(price, task.span,
+            "where subnormals are flushed, a loop with `sqrt` takes one element at a time",
             "store the roots before the loop, or keep subnormals");
   }
 
   /// Whether it, or a function that it calls directly, has such a part.
   bool reaches(const Expr& expr, const std::function<bool(const Expr&)>& wanted) const {
     return contains(expr, [&](const Expr& part) {
-      return wanted(part) || (part.op == Op::call &&
-                              contains(program_.source.functions[tree::FunctionId(part.id)].body, wanted));
+      return wanted(part) ||
+             (part.op == Op::call &&
+              contains(program_.source.functions[tree::FunctionId(part.id)].body, wanted));
     });
   }
 
@@ -296,7 +300,8 @@ class Pricer {
 
   double operations(const Expr& expr) {
     double count = expr.op == Op::divide                            ? 4
-                   : calls_library(expr) ? 100 : expr.op == Op::builtin && expr.type.is_float() ? 8
+                   : calls_library(expr)                            ? 100
+                   : expr.op == Op::builtin && expr.type.is_float() ? 8
                    : expr.op == Op::element                         ? 1
                                                                     : !expr.operands.empty();
     if (const tree::FunctionId callee(expr.id); expr.op == Op::call) {

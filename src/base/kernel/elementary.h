@@ -99,7 +99,8 @@ template <Float T>
 inline Complex<T> exp(Complex<T> z) {
   const bool large = z.re > detail::kLargeExponent<T>;
   const T size = exp(large ? z.re / 4 : z.re);
-  const T im = detail::times(sin(z.im), size, large);  // A call under a condition is not vectorised.
+  const T im =
+      detail::times(sin(z.im), size, large);  // A call under a condition is not vectorised.
   return {detail::times(cos(z.im), size, large), z.im == 0 ? z.im : im};
 }
 /// Near the unit circle, the logarithm of the rounded magnitude would have few correct digits.

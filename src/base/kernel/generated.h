@@ -228,11 +228,13 @@ inline int64_t word_of(const T value) {
   return word;
 }
 
-/// GCC vectorises no loop that loads a bool, nor one of eight trips that loads bytes beside doubles.
-/// So a `lane` of a whole vector picks its flag out of a word that has all eight. Elsewhere it is -1.
+/// GCC vectorises no loop that loads a bool, nor one of eight trips that loads bytes beside
+/// doubles. So a `lane` of a whole vector picks its flag out of a word that has all eight.
+/// Elsewhere it is -1.
 inline bool flag_at(const bool& flag, int64_t lane) {
   if (lane < 0) return *(const unsigned char*)&flag != 0;
-  static constexpr uint64_t kBytes[kLanes] = {1, 1 << 8, 1 << 16, 1 << 24, 1ul << 32, 1ul << 40, 1ul << 48, 1ul << 56};
+  static constexpr uint64_t kBytes[kLanes] = {1,         1 << 8,    1 << 16,   1 << 24,
+                                              1ul << 32, 1ul << 40, 1ul << 48, 1ul << 56};
   uint64_t word;
   __builtin_memcpy(&word, &flag - lane, sizeof word);
   return (word & kBytes[lane]) != 0;
@@ -302,7 +304,8 @@ inline To float_to_integer(Hasty& checker, From x) {
   constexpr double kShift = 0x1.8p52, kLimit = sizeof(To) == 8 ? 0x1p51 : 0x1p31;
   const bool is_small = abs(double(x)) < kLimit;
   checker.failures |= !is_small;
-  return To(word_of(__builtin_trunc(is_small ? double(x) : 0) + kShift) - uint64_t(word_of(kShift)));
+  const uint64_t whole = word_of(__builtin_trunc(double(x)) + kShift) - uint64_t(word_of(kShift));
+  return To(whole & -uint64_t(is_small));
 }
 
 template <Integer T>

@@ -57,8 +57,9 @@ class Speller {
 
   std::string spell(const loops::Load& load) {
     if (load.element.type == Type::boolean())
-      return fmt::format("tk::flag_at({}, {})", address(load.element),
-                         operands_.known_step(operands_.find(load.element).operand) == 1 ? "lane" : "-1");
+      return fmt::format(
+          "tk::flag_at({}, {})", address(load.element),
+          operands_.known_step(operands_.find(load.element).operand) == 1 ? "lane" : "-1");
     if (!is_table(load.element)) return address(load.element);
     return fmt::format("tk::table(&{}, view{})", address(load.element),
                        operands_.find(load.element).operand);

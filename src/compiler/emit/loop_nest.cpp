@@ -184,8 +184,9 @@ class NestWriter {
     if (checks == Checks::outside_rows) return row("tk::Hopeful k{context};\n" + body);
     // GCC vectorises the noting of failures only if it is done once for each index.
     return "int64_t failures = 0;\n" +
-           row((checks == Checks::by_row ? "tk::Hopeful k{context};\n" : "tk::Hasty k{{context}};\n") + body +
-               "failures |= k.failures;\n") +
+           row((checks == Checks::by_row ? "tk::Hopeful k{context};\n"
+                                         : "tk::Hasty k{{context}};\n") +
+               body + "failures |= k.failures;\n") +
            "k.failures |= failures;\n";
   }
 
@@ -339,7 +340,9 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
       // The second run must find the lanes as the first did.
       guard +
           fmt::format("tk::Hopeful k{{context}};\n{}if (k.failed()) return {}(context, block);\n{}",
-                      nest_writer.write(is_hasty ? NestWriter::Checks::in_haste : NestWriter::Checks::by_row), again, store),
+                      nest_writer.write(is_hasty ? NestWriter::Checks::in_haste
+                                                 : NestWriter::Checks::by_row),
+                      again, store),
       fmt::format(
           "[[gnu::cold, gnu::noinline]] static void {}({}) {{\ntk::Careful k{{context}};\n{}}}\n",
           again, parameters, loops));

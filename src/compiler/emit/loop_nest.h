@@ -5,7 +5,8 @@
 
 namespace tessel::emit {
 
-/// Declares `lowD`, `highD` and `length` for the block, `lane` for kernel::flag_at, and `viewN` and `stepN` for these operands.
+/// Declares `lowD`, `highD` and `length` for the block, `lane` for kernel::flag_at, and `viewN` and
+/// `stepN` for these operands.
 std::string bounds_and_views(const Operands& operands, const Region& region,
                              const std::set<std::uint32_t>& used);
 /// Declares the sweep's index in dimension `d`.

@@ -112,9 +112,14 @@ std::optional<std::vector<std::int64_t>> shift_of(const Program& program, const 
 }
 
 bool is_slice(const Expr& element, std::span<const VariableId> indices) {
-  const auto is_normal = [&](const Expr& subscript) { const auto affine = affine_in(subscript, indices); return affine && affine->is_normal(); };
+  const auto is_normal = [&](const Expr& subscript) {
+    const auto affine = affine_in(subscript, indices);
+    return affine && affine->is_normal();
+  };
   return !is_table(element) && std::ranges::all_of(element.operands, is_normal) &&
-         std::ranges::any_of(indices, [&](const VariableId& index) { return !uses(element, {&index, 1}); });
+         std::ranges::any_of(indices, [&](const VariableId& index) {
+           return !uses(element, {&index, 1});
+         });
 }
 
 bool runs_over_axes(const Program& program, const Expr& element,

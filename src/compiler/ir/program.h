@@ -146,8 +146,8 @@ struct Task {
 using plan::Sharing;
 
 /// A pipeline, as in plan/sweep.h. If a task stores to an array, all in its stage that name the
-/// array do so at the same subscripts, and no other stage stores to it. But the task itself may read
-/// a slice of it (`is_slice`), and sees the values from before the sweep.
+/// array do so at the same subscripts, and no other stage stores to it. But the task itself may
+/// read a slice of it (`is_slice`), and sees the values from before the sweep.
 struct Sweep {
   Region region;
   /// Each index runs on the tile that owns this element. With none, the region's own layout

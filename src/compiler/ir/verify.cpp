@@ -68,7 +68,8 @@ class Verifier {
         }
         for (const Expr* read : elements_read(other))
           require(read->id != store->target.id || same(*read, store->target) ||
- (&other == &task && is_slice(*read, std::span(program_.indices).first(sweep.region.rank()))),
+                      (&other == &task &&
+                       is_slice(*read, std::span(program_.indices).first(sweep.region.rank()))),
                   "a stage reads at other subscripts what it writes");
       }
     }

@@ -71,10 +71,12 @@ void emit_in_place(Builder& builder, const Expr& target, Expr value, Site site) 
   // Under a mask the runtime cannot check the target's box, so the kernel checks each index.
   const bool checked_here = site.is_guarded() && !whole;
   // The runtime copies a slice first, which is less to copy than all the new values.
-  const bool copies_slices = !builder.may_be_sparse.contains(array_of(target)) && !is_slice(target, site.space.indices);
+  const bool copies_slices =
+      !builder.may_be_sparse.contains(array_of(target)) && !is_slice(target, site.space.indices);
   auto clashes = [&](const Expr& part) {
     return part.op == Op::element && part.id == target.id &&
-           (checked_here || !(same(part, target) || (copies_slices && is_slice(part, site.space.indices))));
+           (checked_here ||
+            !(same(part, target) || (copies_slices && is_slice(part, site.space.indices))));
   };
 
   const std::string copy = "the new values of " + array.info.name;
