@@ -15,6 +15,7 @@ The simulator could not see it, because a schedule stopped when the client heard
 
 Later schedules showed two more gaps. A client stayed with a coordinator that had been cut off, while the halted majority waited for it (seed 412112), so a coordinator that lacks only a client now outranks others.
 And a client let others go on, and then heard the old coordinator's end after all (seed 20619), so it now tells that one which epoch it has confirmed.
+The second million found an older fault: after the client had sided with each half of a split in turn, the job took the record of the half whose checkpoint the other had since replaced (seed 174005).
 
 Spin checks the rule, and finds either half of it broken: only half of the voters halted, or not every holder.
 

@@ -13,10 +13,14 @@ namespace {
 using Candidates = std::span<const Candidate>;
 using checkpoint::Configuration;
 
-/// The latest record, passing over those of a side that fell behind during an even split.
+/// The latest record, passing over those of a side that fell behind during an even split. It is
+/// behind too if the other side has saved the same iteration again, and removed the older copies.
 std::optional<Record> latest_record(Candidates candidates, const Circumstances& now) {
   auto worth = [&](const Record& record) {
-    return std::pair(record.checkpoint.iteration >= now.witnessed.iteration, record.version());
+    const auto& [epoch, iteration] = record.checkpoint;
+    const bool is_superseded =
+        iteration > 0 && iteration == now.witnessed.iteration && epoch.number < now.witnessed.epoch;
+    return std::tuple(iteration >= now.witnessed.iteration, !is_superseded, record.version());
   };
   const Record* latest = nullptr;
   for (const Candidate& candidate : candidates) {
