@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <set>
+#include <thread>
 
 #include "base/overloaded.h"
 #include "cluster/node/mesh.h"

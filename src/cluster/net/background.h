@@ -1,10 +1,5 @@
 #pragma once
 
-#include <condition_variable>
-#include <deque>
-#include <mutex>
-#include <thread>
-
 #include "cluster/net/loop.h"
 
 namespace tessel::net {
@@ -21,14 +16,10 @@ class Background {
   void run(std::function<Callback()> task);
 
  private:
-  void work(std::stop_token stop);
-
+  struct Thread;
   Loop& loop_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>(true);
-  std::mutex mutex_;
-  std::condition_variable_any changed_;
-  std::deque<std::function<Callback()>> tasks_;
-  std::jthread thread_;
+  std::unique_ptr<Thread> thread_;
 };
 
 }  // namespace tessel::net

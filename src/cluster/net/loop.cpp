@@ -8,8 +8,10 @@
 #include <asio/post.hpp>
 #include <asio/signal_set.hpp>
 #include <asio/steady_timer.hpp>
+#include <asio/thread_pool.hpp>
 
 #include "base/errors.h"
+#include "cluster/net/background.h"
 
 namespace tessel::net {
 namespace {
@@ -101,5 +103,27 @@ Wait Loop::while_readable(int fd, Callback callback) {
 }
 
 asio::io_context& Loop::context() { return state_->context; }
+
+struct Background::Thread {
+  asio::thread_pool pool{1};
+};
+
+Background::Background(Loop& loop) : loop_(loop), thread_(std::make_unique<Thread>()) {}
+
+Background::~Background() { *alive_ = false; }
+
+void Background::run(std::function<Callback()> task) {
+  asio::post(thread_->pool, [this, task = std::move(task)] {
+    Callback then;
+    try {
+      then = task();
+    } catch (...) {
+      then = [error = std::current_exception()] { std::rethrow_exception(error); };
+    }
+    loop_.post([alive = alive_, then = std::move(then)] {
+      if (*alive && then) then();
+    });
+  });
+}
 
 }  // namespace tessel::net

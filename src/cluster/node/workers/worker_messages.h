@@ -5,6 +5,8 @@
 #include <variant>
 
 #include "base/address.h"
+#include "base/encoding.h"
+#include "cluster/net/frames.h"
 #include "cluster/protocol/messages.h"
 
 namespace tessel::node {
@@ -70,7 +72,9 @@ using WorkerMessage = std::variant<says::Listening, says::Seeking, says::Running
                                    says::Line, says::Finished, says::Failed>;
 
 /// For a worker, to its supervisor.
-void tell(int channel, const WorkerMessage& message);
+inline void tell(int channel, const WorkerMessage& message) {
+  net::write_frame(channel, encoding::encode(message));
+}
 
 /// Other ranks wait so long before they report the program's error. Rank 0 may be a little behind,
 /// with lines still to print before it meets the same one.
