@@ -51,6 +51,11 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::span<const Parti
     epoch.holders.insert(holder.store);
   epoch.configurations = {adopt.record.configurations.back()};
   epoch.origin = adopt.record.checkpoint.iteration;
+  for (const Participant& one : seats) epoch.seated.insert(one.store);
+  epoch.broke_a_tie = std::ranges::any_of(adopt.record.configurations, [&](const auto& voters) {
+    const auto votes = [&](checkpoint::StoreId store) { return voters.contains(store); };
+    return 2 * std::size_t(std::ranges::count_if(epoch.seated, votes)) == voters.size();
+  });
   epoch.owes_at_most = excuse_of(adopt, seats);
   epoch.turn = epochs_.size();
 }
@@ -59,11 +64,7 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::span<const Parti
 std::optional<std::int64_t> Referee::excuse_of(const protocol::Adopt& adopt,
                                                std::span<const Participant> seats) const {
   const checkpoint::Record& record = adopt.record;
-  const auto is_split_evenly = [&](const checkpoint::Configuration& voters) {
-    const auto votes = [&](const Participant& one) { return voters.contains(one.store); };
-    return 2 * std::size_t(std::ranges::count_if(seats, votes)) == voters.size();
-  };
-  if (may_go_back_ || std::ranges::any_of(record.configurations, is_split_evenly)) return 0;
+  if (may_go_back_ || epochs_.at(record.epoch).broke_a_tie) return 0;
 
   const bool starts_anew =
       record.configurations.size() == 1 &&
@@ -75,6 +76,13 @@ std::optional<std::int64_t> Referee::excuse_of(const protocol::Adopt& adopt,
 
 /// How much of what `earlier` has saved `later` must keep.
 std::int64_t Referee::owed(Epoch earlier, Epoch later) const {
+  // The client may have sided with each half of an even split in turn.
+  for (const auto& [one, side] : epochs_) {
+    if (one > earlier || !side.broke_a_tie || side.meets(epochs_.at(later))) continue;
+    for (const auto& [other, rival] : epochs_) {
+      if (other <= later && rival.broke_a_tie && !rival.meets(side)) return 0;
+    }
+  }
   std::int64_t iteration = epochs_.at(earlier).saved;
   for (auto at = epochs_.upper_bound(earlier); at != epochs_.upper_bound(later); ++at)
     iteration = std::min(iteration, at->second.owes_at_most.value_or(iteration));

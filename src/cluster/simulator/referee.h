@@ -1,6 +1,7 @@
 // The promises of docs/guarantees.md, as checks.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <span>
@@ -76,7 +77,8 @@ class Referee {
 
  private:
   struct EpochFacts {
-    std::set<checkpoint::StoreId> holders;
+    std::set<checkpoint::StoreId> seated, holders;
+    bool broke_a_tie = false;
     std::vector<checkpoint::Configuration> configurations;  // The last that were proposed.
     std::int64_t saved = -1, origin = 0;
     std::uint32_t revision = 0;
@@ -84,6 +86,10 @@ class Referee {
     /// If it has an excuse: it may forget earlier epochs' saves beyond this iteration, unless a
     /// client has heard of them. The excuse does not cover its own saves, or any later ones.
     std::optional<std::int64_t> owes_at_most;
+
+    bool meets(const EpochFacts& other) const {
+      return std::ranges::any_of(seated, [&](auto store) { return other.seated.contains(store); });
+    }
   };
   std::optional<std::int64_t> excuse_of(const protocol::Adopt& adopt,
                                         std::span<const Participant> seats) const;
