@@ -345,7 +345,7 @@ class Expressions:
             return self.read(self.pick(*flags), scope, depth)
         if scope.indices and self.chance(0.25):
             i, j = (self.pick(*scope.indices).name for _ in range(2))
-            text = self.pick(f"({i} <= {j} + 1)", f"(({i} + {j}) % 3 == 0)", f"({i} % 40 == 1)", f"({i} < 3)")
+            text = self.pick(f"({i} <= {j} + 1)", f"(({i} + {j}) % 3 == 0)", f"({i} % 40 == 1)", f"({i} < 3)", f"({i} {self.pick('<', '>', '>=', '==')} {self.pick('', '2 * ', '9 - ')}{j})")
             return Expression(text, f"boolean{text}", "bool")
         type = self.number_type()
         if type in FLOATS and self.chance(0.15):

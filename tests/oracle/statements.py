@@ -28,6 +28,8 @@ class Statements:
         array = Array(self.fresh("a"), type, axes, self.pick(*spellings), **properties)
         if type != "bool" and not array.mostly_zero and not array.components and self.chance(0.8, "shifts"):
             return replace(array, border=self.pick(*self.borders))
+        if array.mostly_zero and not array.sparse and self.chance(0.3, "shifts"):
+            return replace(array, border=self.pick("0", "0", *self.borders))
         return array
 
     def declaration(self, array, word="var", values="0"):

@@ -5,7 +5,6 @@
 #include <segyio/segy.h>
 
 #include <algorithm>
-#include <limits>
 #include <map>
 
 #include "base/errors.h"

@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/kernel/abi.h"
 #include "base/rounding.h"
+#include "base/types/scalars.h"
 
 namespace tessel {
 namespace {
@@ -23,31 +24,14 @@ std::size_t end_of_fields(const Type& tuple, std::size_t count) {
 }  // namespace
 
 std::size_t size_of(const Type& type) {
-  switch (type.kind) {
-    case Kind::boolean:
-      return 1;
-    case Kind::i32:
-    case Kind::f32:
-      return 4;
-    case Kind::i64:
-    case Kind::f64:
-    case Kind::c64:
-      return 8;
-    case Kind::c128:
-      return 16;
-    case Kind::tuple:  // As in C++, even an empty one takes a byte.
-      return std::max<std::size_t>(
-          1, round_up(end_of_fields(type, type.fields.size()), align_of(type)));
-    case Kind::small:
-      return type.length * size_of(type.fields[0]);
-    case Kind::region:
-      return type.length * sizeof(kernel::Range);
-    case Kind::string:
-      return Type::kStringBytes;
-    case Kind::table:
-      return 2 * sizeof(void*);
-  }
-  TESSEL_UNREACHABLE("unknown kind of type");
+  if (type.is_scalar()) return with_scalar(type, [](auto zero) { return sizeof zero; });
+  if (type.kind == Kind::small) return type.length * size_of(type.fields[0]);
+  if (type.kind == Kind::region) return type.length * sizeof(kernel::Range);
+  if (type.kind == Kind::string) return Type::kStringBytes;
+  if (type.kind == Kind::table) return 2 * sizeof(void*);
+  // As in C++, even an empty tuple takes a byte.
+  return std::max<std::size_t>(1,
+                               round_up(end_of_fields(type, type.fields.size()), align_of(type)));
 }
 
 std::size_t align_of(const Type& type) {

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/radix_sort.h"
+#include "base/types/scalars.h"
 #include "comm/collectives/setup.h"
 #include "data/sparse/key_ranges.h"
 #include "data/sparse/redistribute.h"
@@ -14,19 +15,6 @@ namespace {
 
 using collectives::Team;
 using Run = EntryList::Run;
-
-template <class Part>
-Merge adding_parts(std::size_t bytes) {
-  return [bytes](std::byte* earlier, const std::byte* later) {
-    for (std::size_t at = 0; at < bytes; at += sizeof(Part)) {
-      Part sum, term;
-      std::memcpy(&sum, earlier + at, sizeof sum);
-      std::memcpy(&term, later + at, sizeof term);
-      sum += term;
-      std::memcpy(earlier + at, &sum, sizeof sum);
-    }
-  };
-}
 
 /// What others need to know of the lists of some consecutive workers.
 struct Summary {
@@ -116,25 +104,10 @@ std::int64_t Sorted::longest_whole_row(int tiles) const {
 }
 
 Merge adding(const Type& element) {
-  const std::size_t bytes = size_of(element);
-  switch (element.kind) {
-    case Type::Kind::boolean:
-      return [](std::byte* earlier, const std::byte* later) { *earlier |= *later; };
-    case Type::Kind::i32:
-      return adding_parts<std::uint32_t>(bytes);
-    case Type::Kind::i64:
-      return adding_parts<std::uint64_t>(bytes);
-    case Type::Kind::f32:
-    case Type::Kind::c64:
-      return adding_parts<float>(bytes);
-    case Type::Kind::f64:
-    case Type::Kind::c128:
-      return adding_parts<double>(bytes);
-    default:
-      return [bytes](std::byte* earlier, const std::byte* later) {
-        std::memcpy(earlier, later, bytes);
-      };
-  }
+  if (element.is_scalar()) return adder_of(element);
+  return [bytes = size_of(element)](std::byte* earlier, const std::byte* later) {
+    std::memcpy(earlier, later, bytes);
+  };
 }
 
 Sorted sort_entries(Team& team, const Shape& shape, const Type& element, EntryList entries,

@@ -147,9 +147,8 @@ Expr read_view(Context& context, const ArrayView& array, std::vector<Expr> subsc
   if (!array.shape) return element_at(context, array.id, std::move(subscripts), span);
   for (const Expr& subscript : subscripts) spend(context, node_count(subscript), span);
   const Expr& shape = *array.shape;
-  Expr position = make(
-      Op::select, Type::integer(),
-      list(contains(context, shape, subscripts), flatten(context, shape, subscripts), integer(-1)));
+  Expr position = select(contains(context, shape, subscripts), flatten(context, shape, subscripts),
+                         integer(-1));
   position = within(std::move(position), integer(0), volume(shape),
                     "a subscript is outside the reshaped array", span);
   return element_at(context, array.id,
@@ -228,9 +227,8 @@ void fill_array(Context& context, ArrayId array, Whole whole) {
   const Type element = context.program.arrays[array].element;
   Expr value = coerce(context, value_of(context, std::move(whole.entity), whole.span), element,
                       "each element");
-  store(context, *domain,
-        element_at(context, array, read_variables(context, domain->indices), whole.span),
-        std::move(value), whole.span);
+  store(context, *domain, element_at(context, array, *domain, whole.span), std::move(value),
+        whole.span);
 }
 
 ArrayId to_array(Context& context, Whole whole) {

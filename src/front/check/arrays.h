@@ -1,7 +1,7 @@
 // Distributed arrays: declaring them, reading them, and making them from expressions.
 #pragma once
 
-#include "front/check/context.h"
+#include "front/check/facts.h"
 
 namespace tessel::check {
 
@@ -26,6 +26,9 @@ const Type& element_type(const Context& context, const ArrayView& array);
 Region region_of(const Context& context, const ArrayView& array);
 
 Expr element_at(const Context& context, ArrayId array, std::vector<Expr> subscripts, Span span);
+inline Expr element_at(const Context& context, ArrayId array, const Domain& domain, Span span) {
+  return element_at(context, array, read_variables(context, domain.indices), span);
+}
 Expr read_view(Context& context, const ArrayView& array, std::vector<Expr> subscripts, Span span);
 void require_subscript_count(const Context& context, const ArrayView& array, std::size_t count,
                              const Syntax& written);

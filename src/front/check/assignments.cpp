@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "front/check/arrays.h"
-#include "front/check/conversions.h"
 #include "front/check/domains.h"
 #include "front/check/effects.h"
 #include "front/check/expressions.h"
@@ -10,7 +9,6 @@
 #include "front/check/facts.h"
 #include "front/check/statements.h"
 #include "front/check/stores.h"
-#include "front/check/types.h"
 
 namespace tessel::check {
 namespace {

@@ -7,7 +7,6 @@
 #include "front/check/expressions.h"
 #include "front/check/facts.h"
 #include "front/check/operators.h"
-#include "front/check/types.h"
 #include "front/tree/walk.h"
 
 namespace tessel::check {
@@ -58,7 +57,7 @@ Expr choose_by_statement(Context& context, Expr condition, Branch first, Branch 
   } else {
     const Domain& domain = context.domains.back();
     const ArrayId array = declare_array(context, {"", span}, first.value.type, *domain.region);
-    result = element_at(context, array, read_variables(context, domain.indices), span);
+    result = element_at(context, array, domain, span);
   }
   for (Branch* branch : {&first, &second}) {
     Temporarily out(context.out, &branch->statements);
@@ -113,8 +112,7 @@ Expr check_conditional(Context& context, const Syntax& conditional) {
   for (Branch* branch : {&first, &second})
     branch->value = convert(context, std::move(branch->value), *type);
   if (!needs_statement(context, condition, first, second))
-    return make(Op::select, *type,
-                list(std::move(condition), std::move(first.value), std::move(second.value)));
+    return select(std::move(condition), std::move(first.value), std::move(second.value));
   return choose_by_statement(context, std::move(condition), std::move(first), std::move(second),
                              before, conditional.span);
 }

@@ -57,6 +57,12 @@ Expr both(Expr left, Expr right) {
   return compare(Op::logical_and, std::move(left), std::move(right));
 }
 
+Expr select(Expr condition, Expr if_true, Expr if_false) {
+  Type type = if_true.type;
+  return make(Op::select, std::move(type),
+              list(std::move(condition), std::move(if_true), std::move(if_false)));
+}
+
 Expr negation(Expr condition) {
   return make(Op::logical_not, Type::boolean(), list(std::move(condition)));
 }
@@ -76,6 +82,11 @@ Expr tuple_of(std::vector<Expr> fields) {
 
 Expr one_or_tuple(std::vector<Expr> values) {
   return values.size() == 1 ? std::move(values[0]) : tuple_of(std::move(values));
+}
+
+Expr small_of(std::vector<Expr> elements) {
+  Type type = Type::small(elements[0].type, elements.size());
+  return make(Op::make_small, std::move(type), std::move(elements));
 }
 
 Expr field_of(Expr tuple, std::size_t field) {

@@ -36,12 +36,14 @@ std::optional<std::int64_t> integer_literal(const Expr& expr);
 Expr on_integers(Op op, Expr left, Expr right);
 Expr compare(Op op, Expr left, Expr right);
 Expr both(Expr left, Expr right);
+Expr select(Expr condition, Expr if_true, Expr if_false);
 Expr negation(Expr condition);
 Expr within(Expr value, Expr low, Expr high, std::string message, Span span);
 
 Expr tuple_of(std::vector<Expr> fields);
 /// The only value, or a tuple of several: how a program sees an index.
 Expr one_or_tuple(std::vector<Expr> values);
+Expr small_of(std::vector<Expr> elements);
 Expr field_of(Expr tuple, std::size_t field);
 Expr element_of(Expr small, Expr subscript);
 

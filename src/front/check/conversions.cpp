@@ -7,7 +7,6 @@
 #include "base/types/values.h"
 #include "front/check/facts.h"
 #include "front/check/per_element.h"
-#include "front/check/types.h"
 
 namespace tessel::check {
 namespace {
@@ -116,24 +115,10 @@ Expr map_elements(Context& context, const std::vector<Expr>& operands, std::int6
     }
     return operation(std::move(parts), 0);
   };
-  if (length <= kLongestUnrolled) {
-    std::vector<Expr> elements;
-    for (std::int64_t i = 0; i < length; ++i) elements.push_back(at(integer(i)));
-    const Type type = Type::small(elements[0].type, length);
-    return make(Op::make_small, type, std::move(elements));
-  }
-  const VariableId counter = new_variable(context, {"", span}, Type::integer(), Origin::counter);
-  Expr element = at(read_variable(context, counter));
-  const VariableId result =
-      new_variable(context, {"", span}, Type::small(element.type, length), Origin::variable);
-  tree::Loop loop{tree::Loop::Counter{counter, range(integer(0), integer(length))}};
-  loop.body.push_back(
-      {tree::Assign{element_of(read_variable(context, result), read_variable(context, counter)),
-                    std::move(element)},
-       span});
-  emit(context, tree::Declare{result}, span);
-  emit(context, std::move(loop), span);
-  return read_variable(context, result);
+  if (length > kLongestUnrolled) return tabulate(context, length, at, span);
+  std::vector<Expr> elements;
+  for (std::int64_t i = 0; i < length; ++i) elements.push_back(at(integer(i)));
+  return small_of(std::move(elements));
 }
 
 }  // namespace
@@ -217,26 +202,41 @@ Expr share(Context& context, std::vector<Expr> operands,
     return is_cheap(operand) || operand.op == Op::make_tuple;
   };
   if (!statements && std::ranges::all_of(operands, used_once)) return build(std::move(operands));
-  tree::Function function{.name = "each_part", .span = operands[0].span, .pure = true};
-  std::vector<Expr> inside, arguments;
-  for (Expr& operand : operands) {
-    if (operand.op == Op::literal) {
-      inside.push_back(std::move(operand));
-      continue;
-    }
-    function.parameters.push_back(
-        new_variable(context, {"", operand.span}, operand.type, Origin::argument));
-    inside.push_back(read_variable(context, function.parameters.back()));
-    arguments.push_back(std::move(operand));
-  }
-  function.body = collect(context, [&] {
-    Expr result = build(std::move(inside));
-    function.result = result.type;
-    emit(context, tree::Return{std::move(result)}, function.span);
+  const Span span = operands[0].span;
+  Closure closure{context};
+  for (Expr& operand : operands)
+    if (operand.op != Op::literal) operand = closure.pass(std::move(operand));
+  Type type;
+  tree::Block body = collect(context, [&] {
+    Expr result = build(std::move(operands));
+    type = result.type;
+    emit(context, tree::Return{std::move(result)}, span);
   });
-  add_tables(function);
-  const tree::FunctionId id = context.program.functions.add(function);
-  return call_pure(context, id, function.result, std::move(arguments), {}, function.span);
+  return closure.call("each_part", std::move(type), std::move(body), span);
+}
+
+void emit_loop(Context& context, std::int64_t length, const std::function<void(const Expr&)>& trip,
+               Span span) {
+  const Expr all = range(integer(0), integer(length));
+  const VariableId counter =
+      new_variable(context, {"", span}, Type::integer(), Origin::counter, &all);
+  tree::Block body = collect(context, [&] { trip(read_variable(context, counter)); });
+  emit(context, tree::Loop{.counter = {{counter, all}}, .body = std::move(body)}, span);
+}
+
+Expr tabulate(Context& context, std::int64_t length,
+              const std::function<Expr(const Expr&)>& element, Span span) {
+  VariableId result;  // Its type is known only once the loop's body is.
+  const auto trip = [&](const Expr& k) {
+    Expr value = element(k);
+    result = new_variable(context, {"", span}, Type::small(value.type, length), Origin::variable);
+    emit(context, tree::Assign{element_of(read_variable(context, result), k), std::move(value)},
+         span);
+  };
+  tree::Block loop = collect(context, [&] { emit_loop(context, length, trip, span); });
+  emit(context, tree::Declare{result}, span);
+  append(context, std::move(loop));
+  return read_variable(context, result);
 }
 
 Expr map_parts(Context& context, std::vector<Expr> operands, const PartOperation& operation) {

@@ -33,6 +33,13 @@ std::vector<Expr> spread(Context& context, Expr value);
 Expr share(Context& context, std::vector<Expr> operands,
            const std::function<Expr(std::vector<Expr>)>& build, bool statements = false);
 
+/// Emits a loop over `0..length`, whose body is what `trip` emits for the counter.
+void emit_loop(Context& context, std::int64_t length, const std::function<void(const Expr&)>& trip,
+               Span span);
+/// Emits a loop that fills a new small array with `element(k)`, and returns a read of that array.
+Expr tabulate(Context& context, std::int64_t length,
+              const std::function<Expr(const Expr&)>& element, Span span);
+
 /// Applies `operation` to each field or element. Operands that are scalars go to every one.
 /// The composite operands have one shape, and the result has the names of the first that has any.
 Expr map_parts(Context& context, std::vector<Expr> operands,

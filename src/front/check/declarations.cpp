@@ -115,9 +115,7 @@ void declare_typed_value(Context& context, const syntax::Declare& written, Place
   if (placement == Placement::under_prefix) {
     const Domain& domain = context.domains.back();
     const ArrayId array = declare_array(context, name, type, *domain.region);
-    return declare(context, name,
-                   element_at(context, array, read_variables(context, domain.indices), name.span),
-                   Role::per_element);
+    return declare(context, name, element_at(context, array, domain, name.span), Role::per_element);
   }
   const VariableId variable = new_variable(context, name, type, Origin::variable);
   emit(context, tree::Declare{variable}, name.span);

@@ -15,10 +15,6 @@ constexpr std::int64_t kMostShownWhole = 1000;
 constexpr std::size_t kLargeElementBytes =
     1024;  // Arrays of these are always shown by their edges.
 
-Expr select(Expr condition, Expr then, Expr otherwise) {
-  return make(Op::select, Type::integer(), list(condition, then, otherwise));
-}
-
 }  // namespace
 
 Expr excerpt_of(Context& context, ArrayId array, Span span) {

@@ -146,9 +146,9 @@ Expr make_small(Context& context, std::vector<Entity> items, const Syntax& writt
     widest = *met;
   }
   for (Expr& element : elements) element = convert(context, std::move(element), widest.type);
-  const Type type = Type::small(widest.type, elements.size());
-  require_storable(context, type, written.span);
-  return make(Op::make_small, type, std::move(elements));
+  Expr small = small_of(std::move(elements));
+  require_storable(context, small.type, written.span);
+  return small;
 }
 
 /// A region if any item is one, and else a small array.

@@ -6,7 +6,6 @@
 #include "front/check/names.h"
 #include "front/check/regions.h"
 #include "front/check/statements.h"
-#include "front/check/types.h"
 #include "front/tree/walk.h"
 
 namespace tessel::check {

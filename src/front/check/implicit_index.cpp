@@ -5,7 +5,6 @@
 #include "front/check/arrays.h"
 #include "front/check/domains.h"
 #include "front/check/facts.h"
-#include "front/check/types.h"
 
 namespace tessel::check {
 namespace {

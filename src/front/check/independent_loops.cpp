@@ -7,7 +7,6 @@
 #include "front/check/domains.h"
 #include "front/check/facts.h"
 #include "front/check/per_element.h"
-#include "front/check/statements.h"
 
 namespace tessel::check {
 namespace {

@@ -42,9 +42,9 @@ bool names(const Context& context, tree::FunctionId function, const Expr& root,
     return (expr.op == root.op && expr.id == root.id) ||
            (expr.op == Op::call && names(context, tree::FunctionId(expr.id), root, seen));
   };
-  bool found = false;
-  for_each_statement(context.program.functions[function].body, [&](const tree::Stmt& statement) {
-    for_each_expression(statement, [&](const Expr& expr) { found |= !!find_expr(expr, is_use); });
+  const tree::Block& body = context.program.functions[function].body;
+  bool found = any_expr(body, is_use);
+  for_each_statement(body, [&](const tree::Stmt& statement) {
     if (const auto* call = std::get_if<tree::Call>(&statement.node))
       found |= names(context, call->function, root, seen);
   });

@@ -7,7 +7,6 @@
 #include "base/types/values.h"
 #include "front/check/conversions.h"
 #include "front/check/facts.h"
-#include "front/check/types.h"
 
 namespace tessel::check {
 namespace {

@@ -1,6 +1,5 @@
 // Statements under a prefix. Each is a sweep of its own, but the region and the mask are fixed
 // before the first.
-#include <algorithm>
 
 #include "front/check/domains.h"
 #include "front/check/effects.h"

@@ -35,13 +35,17 @@ void Closure::pass(VariableId parameter, Expr argument) {
   arguments.push_back(std::move(argument));
 }
 
+Expr Closure::pass(Expr argument) {
+  const VariableId parameter =
+      new_variable(context, {"", argument.span}, argument.type, Origin::argument);
+  pass(parameter, std::move(argument));
+  return read_variable(context, parameter);
+}
+
 Expr Closure::adopt(Expr expr) {
   if (expr.op == Op::variable) {
     const VariableId outer(expr.id);
-    if (!renamed.contains(outer)) {
-      pass(new_variable(context, {"", expr.span}, expr.type, Origin::argument), expr);
-      renamed[outer] = parameters.back();
-    }
+    if (!renamed.contains(outer)) renamed[outer] = VariableId(pass(expr).id);
     expr.id = renamed[outer].value;
   }
   for (Expr& operand : expr.operands) operand = adopt(std::move(operand));

@@ -19,6 +19,8 @@ Expr call_pure(const Context& context, tree::FunctionId function, Type result,
 /// Moves code into a function: each variable that it reads from outside becomes a parameter.
 struct Closure {
   void pass(VariableId parameter, Expr argument);
+  /// To a new parameter, of which it gives a read.
+  Expr pass(Expr argument);
   Expr adopt(Expr expr);
   /// Leaves alone the variables that `block` declares, and those that were passed.
   void adopt(tree::Block& block);

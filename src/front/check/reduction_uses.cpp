@@ -10,7 +10,6 @@
 #include "front/check/implicit_index.h"
 #include "front/check/names.h"
 #include "front/check/reductions.h"
-#include "front/check/regions.h"
 #include "front/check/serial.h"
 
 namespace tessel::check {

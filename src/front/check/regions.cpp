@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/kernel/abi.h"
-#include "front/check/conversions.h"
 #include "front/check/domains.h"
 #include "front/check/expressions.h"
 #include "front/check/facts.h"

@@ -130,8 +130,7 @@ class Slice {
       elements.push_back(written_out(moved(at, d, integer(k)), d + 1));
       spend(context_, node_count(elements.back()), span_);
     }
-    const Type type = Type::small(elements[0].type, *lengths_[d]);
-    return make(Op::make_small, type, std::move(elements));
+    return small_of(std::move(elements));
   }
 
   Expr collected(const Operands& at, std::size_t d) {
@@ -147,18 +146,8 @@ class Slice {
   Expr looped(const Operands& at, std::size_t d) {
     if (d == lengths_.size()) return element(at);
     if (!lengths_[d]) return looped(at, d + 1);
-    const Expr all = range(integer(0), integer(*lengths_[d]));
-    const VariableId counter =
-        new_variable(context_, {"", span_}, Type::integer(), Origin::counter, &all);
-    const Expr k = read_variable(context_, counter);
-    Expr part;
-    tree::Block body = collect(context_, [&] { part = looped(moved(at, d, k), d + 1); });
-    const VariableId result =
-        new_variable(context_, {"", span_}, Type::small(part.type, *lengths_[d]), Origin::variable);
-    body.push_back({tree::Assign{element_of(read_variable(context_, result), k), part}, span_});
-    emit(context_, tree::Declare{result}, span_);
-    emit(context_, tree::Loop{.counter = {{counter, all}}, .body = std::move(body)}, span_);
-    return read_variable(context_, result);
+    const auto part = [&](const Expr& k) { return looped(moved(at, d, k), d + 1); };
+    return tabulate(context_, *lengths_[d], part, span_);
   }
 
   Context& context_;

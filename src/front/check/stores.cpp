@@ -76,7 +76,7 @@ void scatter(Context& context, const Domain& domain, Expr target, Expr value,
   // Integers wrap, so a total may be narrowed before it is applied.
   if (total.type.is_integer() && target.type.is_integer())
     total = convert(context, std::move(total), target.type);
-  Expr element = element_at(context, array, read_variables(context, all.indices), span);
+  Expr element = element_at(context, array, all, span);
   Expr updated = new_value(context, element, std::move(total), update);
   store(context, all, std::move(element), std::move(updated), span);
   std::get<tree::Parallel>(context.out->back().node).adds_by_key = adds && target.type.is_number();
@@ -106,14 +106,11 @@ Expr with_components(Context& context, const Expr& target, Expr whole, Expr row,
                      Span span) {
   auto replace = [&](std::vector<Expr> parts) {
     Expr copy = define(context, {"", span}, std::move(parts[0]), Origin::variable);
-    const VariableId counter = new_variable(context, {"", span}, Type::integer(), Origin::counter);
-    const Expr position = read_variable(context, counter);
-    tree::Loop loop{tree::Loop::Counter{counter, range(integer(0), integer(parts[1].type.length))}};
-    loop.body.push_back(
-        {tree::Assign{same_component(target, copy, unflatten(context, shape, position)),
-                      element_of(std::move(parts[1]), position)},
-         span});
-    emit(context, std::move(loop), span);
+    const auto trip = [&](const Expr& position) {
+      Expr component = same_component(target, copy, unflatten(context, shape, position));
+      emit(context, tree::Assign{std::move(component), element_of(parts[1], position)}, span);
+    };
+    emit_loop(context, parts[1].type.length, trip, span);
     return copy;
   };
   return share(context, list(std::move(whole), std::move(row)), replace, true);

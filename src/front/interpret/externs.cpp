@@ -13,20 +13,13 @@ namespace tessel::interpret {
 namespace {
 
 ffi_type* describe(const Type& type) {
-  switch (type.kind) {
-    case Type::Kind::boolean:
-      return &ffi_type_uint8;
-    case Type::Kind::i32:
-      return &ffi_type_sint32;
-    case Type::Kind::i64:
-      return &ffi_type_sint64;
-    case Type::Kind::f32:
-      return &ffi_type_float;
-    case Type::Kind::f64:
-      return &ffi_type_double;
-    default:
-      TESSEL_UNREACHABLE("only a bool or a real number is passed by value");
-  }
+  using enum Type::Kind;
+  static const std::map<Type::Kind, ffi_type*> kByValue = {{boolean, &ffi_type_uint8},
+                                                           {i32, &ffi_type_sint32},
+                                                           {i64, &ffi_type_sint64},
+                                                           {f32, &ffi_type_float},
+                                                           {f64, &ffi_type_double}};
+  return kByValue.at(type.kind);
 }
 
 }  // namespace

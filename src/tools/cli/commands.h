@@ -66,6 +66,9 @@ struct ReportOptions {
 };
 ExitStatus write_report(const ReportOptions& options);
 
+/// Tells the user how a job ended, with its profile if that was asked for.
+ExitStatus conclude(const launch::Outcome& ending, const job::Job& job);
+
 /// Writes to standard error. A diagnostic with a source position speaks for itself; any other
 /// message is marked as Tessel's.
 void complain(ExitStatus status, std::string message);

@@ -112,6 +112,13 @@ compiler::Options compiler_options(const ProgramOptions& options, const LoadedPr
           .formats = formats_of_files(program.tree, program.input_directory, program.bindings)};
 }
 
+void fill_in(job::Job& job, const LoadedProgram& program) {
+  job.parameters = program.parameters;
+  job.bindings = program.bindings;
+  job.input_directory = program.input_directory;
+  job.output_directory = full_path(job.output_directory);
+}
+
 std::string full_path(const std::string& path) {
   if (path.empty()) return path;
   std::filesystem::path whole;

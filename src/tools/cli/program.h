@@ -23,6 +23,9 @@ LoadedProgram load(const ProgramOptions& options, Purpose purpose);
 
 compiler::Options compiler_options(const ProgramOptions& options, const LoadedProgram& program);
 
+/// Gives the job the program's parameters and files.
+void fill_in(job::Job& job, const LoadedProgram& program);
+
 /// Absolute and without dots, so that it means the same to every process. Empty stays empty.
 std::string full_path(const std::string& path);
 

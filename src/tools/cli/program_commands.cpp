@@ -16,18 +16,12 @@ void show(const std::string& text) {
 /// Storage is chosen from the inputs, so this runs the program's beginning.
 ExitStatus survey(const ExplainOptions& options, const compiler::Compiled& compiled) {
   const LoadedProgram program = load(options.program, Purpose::run);
-  const launch::Outcome ending = launch::run(
-      {.job = {.executable = compiler::build(compiled, compiler::Processors::this_machine),
-               .parameters = program.parameters,
-               .input_directory = program.input_directory,
-               .bindings = program.bindings,
+  job::Job job{.executable = compiler::build(compiled, compiler::Processors::this_machine),
                .processes = options.processes,
                .tiles = options.tiles,
-               .survey = true},
-       .program = options.program.path,
-       .quiet = true});
-  if (ending.status != ExitStatus::done) complain(ending.status, ending.message);
-  return ending.status;
+               .survey = true};
+  fill_in(job, program);
+  return conclude(launch::run({.job = job, .program = options.program.path, .quiet = true}), job);
 }
 
 }  // namespace

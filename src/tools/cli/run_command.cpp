@@ -77,10 +77,7 @@ void complete_request(RunOptions& options, const LoadedProgram& program) {
     if (source.name == request.program) request.program_text = source.text;
   }
   request.expected_iterations = forecast_iterations(program);
-  request.job.parameters = program.parameters;
-  request.job.bindings = program.bindings;
-  request.job.input_directory = program.input_directory;
-  request.job.output_directory = full_path(request.job.output_directory);
+  fill_in(request.job, program);
   request.job_directory = full_path(request.job_directory);
   request.events = full_path(request.events);
   request.archive = full_path(request.archive);
@@ -125,11 +122,14 @@ ExitStatus run_program(RunOptions options) {
   require_directory("--output", options.request.job.output_directory);
   complete_request(options, program);
   require_writable_outputs(program.tree, options.request.job.output_directory, program.bindings);
-  const launch::Outcome ending = options.interpret
-                                     ? interpret_program(options.request, program.tree)
-                                     : compile_and_run(options, program);
+  const launch::Outcome ending = options.interpret ? interpret_program(options.request, program.tree)
+                                                  : compile_and_run(options, program);
+  return conclude(ending, options.request.job);
+}
+
+ExitStatus conclude(const launch::Outcome& ending, const job::Job& job) {
   if (ending.status != ExitStatus::done) complain(ending.status, ending.message);
-  if (options.request.job.profile && !ending.summary.steps.empty())
+  if (job.profile && !ending.summary.steps.empty())
     fmt::print(stderr, "{}", report::profile_table(ending.summary, launch::terminal_width()));
   return ending.status;
 }

@@ -9,11 +9,9 @@
 
 #include "base/files/members.h"
 #include "base/files/reader.h"
-#include "cluster/launch/display.h"
 #include "cluster/launch/run.h"
 #include "front/tree/walk.h"
 #include "tools/cli/program.h"
-#include "tools/report/profile.h"
 #include "tools/resident/connection.h"
 #include "tools/resident/driver.h"
 
@@ -88,10 +86,7 @@ ExitStatus serve_program(ServeOptions options) {
   job::Job& job = request.job;
   job.executable =
       compiler::compile_and_build(program.tree, compiling, compiler::Processors::this_machine);
-  job.parameters = program.parameters;
-  job.bindings = program.bindings;
-  job.input_directory = program.input_directory;
-  job.output_directory = full_path(job.output_directory);
+  fill_in(job, program);
   request.caller = {caller,
                     {kWireSocket, kWireArguments, kWireResults},
                     [&](std::vector<FileDescriptor> descriptors) {
@@ -99,11 +94,7 @@ ExitStatus serve_program(ServeOptions options) {
                                                                     std::move(descriptors));
                     }};
   watch = {};  // Workers are forks, so there must be no other thread.
-  const launch::Outcome ending = launch::run(request);
-  if (ending.status != ExitStatus::done) complain(ending.status, ending.message);
-  if (job.profile && !ending.summary.steps.empty())
-    fmt::print(stderr, "{}", report::profile_table(ending.summary, launch::terminal_width()));
-  return ending.status;
+  return conclude(launch::run(request), job);
 }
 
 }  // namespace tessel::cli
