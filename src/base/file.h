@@ -3,10 +3,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <filesystem>
 #include <span>
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 namespace tessel {
 
@@ -59,6 +61,9 @@ void sync_directory(const std::string& path);
 
 /// The directory that holds `path`: "." for a bare name.
 std::string directory_of(const std::string& path);
+
+/// What a directory holds, in no order, as far as it can be read.
+std::vector<std::filesystem::path> paths_in(const std::filesystem::path& directory);
 
 enum class Durability {
   cached,  // Survives the death of the process.

@@ -9,7 +9,6 @@
 
 #include <csignal>
 #include <cstring>
-#include <filesystem>
 #include <sstream>
 
 #include "base/errors.h"
@@ -43,10 +42,8 @@ FileDescriptor open_log(const std::string& path) {
 // A file in memory, unlike a pipe, holds any amount without anyone feeding it.
 FileDescriptor input_of(const Command& command) {
   FileDescriptor file(::memfd_create("input", MFD_CLOEXEC));
-  const auto size = static_cast<ssize_t>(command.input.size());
-  if (!file || ::pwrite(file.get(), command.input.data(), size, 0) != size) {
-    throw_errno("cannot pass input to " + command.words[0]);
-  }
+  if (!file) throw_errno("cannot pass input to " + command.words[0]);
+  file.write_at(0, std::as_bytes(std::span(command.input)));
   return file;
 }
 
@@ -190,10 +187,7 @@ void exit_when_interrupted() {
 }
 
 bool is_stopped(pid_t pid) {
-  const FileDescriptor file(
-      ::open(fmt::format("/proc/{}/stat", pid).c_str(), O_RDONLY | O_CLOEXEC));
-  char text[64];
-  const std::string_view status(text, std::max<ssize_t>(0, ::read(file.get(), text, sizeof text)));
+  const std::string status = read_or_nothing(fmt::format("/proc/{}/stat", pid));
   const std::size_t end_of_name = status.rfind(')');
   return end_of_name != status.npos && status.substr(end_of_name).starts_with(") T");
 }

@@ -35,7 +35,7 @@ Type parse_type(const Json& json) {
 /// Cuts every dimension into `parts`, and reads the boxes last to first.
 void read_boxes(Reader& reader, int parts, std::byte* out) {
   const Shape& shape = reader.array().shape;
-  const Shape strides = row_major_strides(shape);
+  const Shape strides = packed_strides(shape);
   for (std::int64_t number = volume(Shape(shape.size(), parts)); number-- > 0;) {
     Box box;
     std::int64_t rest = number, offset = 0;

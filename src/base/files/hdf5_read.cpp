@@ -58,7 +58,7 @@ class Hdf5Source : public DenseSource {
       return read_box(view, half, converter, out, out_strides);
     }
     const auto stored = std::as_bytes(std::span(library_.ask(encoding::encode(cover))));
-    const Shape strides = packed_strides(cover.count, element.bytes, /*is_column_major=*/false);
+    const Shape strides = packed_strides(cover.count, element.bytes);
     convert_box(converter, box.count, stored.data(), view.strides(strides), out, out_strides);
   }
 

@@ -54,11 +54,6 @@ std::vector<std::string> files_named(const fs::path& stem) {
   return found;
 }
 
-Location named(Location location, const std::string& name) {
-  location.name = name;
-  return location;
-}
-
 }  // namespace
 
 Location locate(const std::string& text, const std::string& directory) {
@@ -74,7 +69,8 @@ Location locate(const std::string& text, const std::string& directory) {
 
 Location for_array(Location location, const std::string& name) {
   location.is_own_file = fs::path(location.path).stem() == name;
-  return named(std::move(location), name);
+  location.name = name;
+  return location;
 }
 
 Location find_input(const std::string& name, const std::string& directory, const Bindings& bound,
@@ -103,7 +99,7 @@ Location find_input(const std::string& name, const std::string& directory, const
 
 Location place_output(const std::string& name, const std::string& directory,
                       const Bindings& bound) {
-  if (bound.contains(name)) return named(locate(bound.at(name)), name);
+  if (bound.contains(name)) return for_array(locate(bound.at(name)), name);
   return {.path = (fs::path(directory) / (name + ".npy")).string(), .name = name};
 }
 

@@ -82,10 +82,11 @@ std::optional<Packing> packing_of(hid_t variable, Number stored) {
   if (packing.missing.empty()) packing.missing = default_fill(stored);
   for (const double value : read_attribute(variable, "missing_value").values)
     packing.missing.push_back(value);
-  std::vector<double> range = read_attribute(variable, "valid_range").values;
-  const Attribute lowest = read_attribute(variable, "valid_min");
-  const Attribute highest = read_attribute(variable, "valid_max");
-  const bool has_range = range.size() == 2 || !lowest.values.empty() || !highest.values.empty();
+  std::vector<double> lowest = read_attribute(variable, "valid_min").values;
+  std::vector<double> highest = read_attribute(variable, "valid_max").values;
+  if (const auto range = read_attribute(variable, "valid_range").values; range.size() == 2)
+    lowest = {range[0]}, highest = {range[1]};
+  const bool has_range = !lowest.empty() || !highest.empty();
   if (packing.missing.empty() && scale.values.empty() && offset.values.empty() && !has_range)
     return std::nullopt;
 
@@ -96,10 +97,8 @@ std::optional<Packing> packing_of(hid_t variable, Number stored) {
     return value < 0 ? value + packing.wrap : value;
   };
   for (double& value : packing.missing) value = as_stored(value);
-  if (range.size() == 2 || !lowest.values.empty())
-    packing.lowest = as_stored(range.size() == 2 ? range[0] : lowest.values[0]);
-  if (range.size() == 2 || !highest.values.empty())
-    packing.highest = as_stored(range.size() == 2 ? range[1] : highest.values[0]);
+  if (!lowest.empty()) packing.lowest = as_stored(lowest[0]);
+  if (!highest.empty()) packing.highest = as_stored(highest[0]);
   if (!scale.values.empty()) packing.scale = scale.values[0];
   if (!offset.values.empty()) packing.offset = offset.values[0];
   return packing;

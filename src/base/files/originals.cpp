@@ -4,8 +4,6 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <filesystem>
-
 #include "base/errors.h"
 #include "base/file.h"
 
@@ -86,22 +84,19 @@ Originals::Trail Originals::follow(const std::string& path) const {
 
 std::vector<std::string> originals_left_in(const std::string& directory) {
   std::vector<std::string> found;
-  std::error_code error, ignored;
-  for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    if (name.starts_with(".tessel-") && name.find("-original-") != name.npos &&
-        !fs::is_empty(entry->path(), ignored))
-      found.push_back(entry->path());
-  }
+  std::error_code ignored;
+  for (const fs::path& path : paths_in(directory))
+    if (const std::string name = path.filename(); name.starts_with(".tessel-") &&
+                                                  name.find("-original-") != name.npos &&
+                                                  !fs::is_empty(path, ignored))
+      found.push_back(path);
   return found;
 }
 
 void remove_prefixed(const std::string& prefix) {
   const std::string start = fs::path(prefix).filename();
-  std::error_code error;
-  for (fs::directory_iterator entry(directory_of(prefix), error), end; entry != end;
-       entry.increment(error))
-    if (entry->path().filename().string().starts_with(start)) unlink(entry->path().c_str());
+  for (const fs::path& path : paths_in(directory_of(prefix)))
+    if (path.filename().string().starts_with(start)) unlink(path.c_str());
 }
 
 }  // namespace tessel::files

@@ -67,8 +67,8 @@ std::unique_ptr<DenseSource> open_raw(FileDescriptor file, const RawLayout& layo
 
   auto source = std::make_unique<StridedSource>();
   source->strides = packed_strides(outer, item, layout.is_column_major);
-  for (const std::int64_t step : row_major_strides(inner))
-    source->strides.push_back(step * layout.number.bytes);
+  for (const std::int64_t step : packed_strides(inner, layout.number.bytes))
+    source->strides.push_back(step);
   source->shape = outer;
   source->shape.insert(source->shape.end(), inner.begin(), inner.end());
   source->element = Element::of(layout.number);

@@ -137,8 +137,8 @@ struct Reader::Opened {
     if (volume(inner) == 0) return;
     box.begin.resize(match.view.shape.size(), 0);
     box.count.insert(box.count.end(), inner.begin(), inner.end());
-    for (const std::int64_t stride : row_major_strides(inner))
-      strides.push_back(stride * converter.to_bytes());
+    for (const std::int64_t stride : packed_strides(inner, converter.to_bytes()))
+      strides.push_back(stride);
     static_cast<DenseSource&>(*source).read_box(match.view, box, converter, out, strides);
   }
 
@@ -185,7 +185,7 @@ void Reader::read_box(const Box& box, std::byte* out, const Shape& strides) {
   for (std::size_t d = 0; d < array_.shape.size(); ++d)
     TESSEL_CHECK(box.begin[d] >= 0 && box.begin[d] + box.count[d] <= array_.shape[d],
                  "a box to be read reaches outside its array");
-  Shape byte_strides = strides.empty() ? row_major_strides(box.count) : strides;
+  Shape byte_strides = strides.empty() ? packed_strides(box.count) : strides;
   for (std::int64_t& stride : byte_strides) stride *= size_of(array_.element);
   naming(opened_->location, array_, [&] {
     if (opened_->sparse)

@@ -83,8 +83,7 @@ std::unique_ptr<DenseSource> open_segy(FileDescriptor file, std::size_t rank,
   if (rank > 2 && traces > 0) array->shape = geometry(segy.get(), int(traces), start, trace_bytes);
   if (rank == 3 && !array->shape.empty() && array->shape[2] == 1) array->shape.pop_back();
   if (array->shape.empty() && (rank != 1 || traces != 1)) array->shape = {traces};
-  for (const std::int64_t step : row_major_strides(array->shape))
-    array->strides.push_back(step * stride);
+  array->strides = packed_strides(array->shape, stride);
   array->contents = contents_of(std::move(file));
   if (!trace_field.empty()) {
     array->element = trace_header(trace_field, big_endian);

@@ -25,16 +25,17 @@ std::int64_t volume(std::span<const std::int64_t> shape) {
   return product;
 }
 
-Shape row_major_strides(const Shape& shape) {
-  Shape strides(shape.size());
-  for (std::size_t d = 0; d < shape.size(); ++d)
-    strides[d] = volume(std::span(shape).subspan(d + 1));
+Shape packed_strides(std::span<const std::int64_t> shape, std::int64_t item_size,
+                     bool is_column_major) {
+  Shape strides(shape.size());  // Those of an empty array could overflow.
+  for (std::size_t d = 0; d < shape.size() && volume(shape) > 0 && item_size > 0; ++d)
+    strides[d] = item_size * volume(is_column_major ? shape.first(d) : shape.subspan(d + 1));
   return strides;
 }
 
 std::vector<Box> boxes_of_run(const Shape& shape, std::int64_t first, std::int64_t count) {
   if (shape.empty()) return std::vector<Box>(count);
-  const Shape strides = row_major_strides(shape);
+  const Shape strides = packed_strides(shape);
   std::vector<Box> boxes;
   while (count > 0) {
     std::size_t widest = 0;  // The first dimension of which a whole step fits here.

@@ -73,8 +73,9 @@ using EntryVisitor = std::function<void(const Entries&)>;
 /// The product of the extents, or the largest int64 if that is too small to hold it.
 std::int64_t volume(std::span<const std::int64_t> shape);
 
-/// The distance between neighbours along each dimension of a packed row-major array, in elements.
-Shape row_major_strides(const Shape& shape);
+/// The distance between neighbours along each dimension of an array without gaps.
+Shape packed_strides(std::span<const std::int64_t> shape, std::int64_t item_size = 1,
+                     bool is_column_major = false);
 
 /// The fewest boxes, in order, that make up the row-major positions first <= i < first + count.
 std::vector<Box> boxes_of_run(const Shape& shape, std::int64_t first, std::int64_t count);

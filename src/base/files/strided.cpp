@@ -90,14 +90,6 @@ void StridedSource::read_box(const View& view, const Box& box, const Converter& 
                                                 start, out);
 }
 
-Shape packed_strides(std::span<const std::int64_t> shape, std::int64_t item_bytes,
-                     bool is_column_major) {
-  Shape strides(shape.size());  // Those of an empty array could overflow.
-  for (std::size_t d = 0; d < shape.size() && volume(shape) > 0 && item_bytes > 0; ++d)
-    strides[d] = item_bytes * volume(is_column_major ? shape.first(d) : shape.subspan(d + 1));
-  return strides;
-}
-
 void convert_box(const Converter& converter, const Shape& count, const std::byte* from,
                  const Shape& from_strides, std::byte* to, const Shape& to_strides) {
   convert_axes(converter, axes_of(converter, count, from_strides, to_strides), from, to);

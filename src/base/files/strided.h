@@ -20,10 +20,6 @@ class StridedSource : public DenseSource {
   Bytes buffer_;
 };
 
-/// Of an array without gaps, whose elements take `item_bytes`.
-Shape packed_strides(std::span<const std::int64_t> shape, std::int64_t item_bytes,
-                     bool is_column_major);
-
 /// Converts a box of elements from one place in memory to another. Strides are in bytes.
 void convert_box(const Converter& converter, const Shape& count, const std::byte* from,
                  const Shape& from_strides, std::byte* to, const Shape& to_strides);

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <cstdio>
-#include <filesystem>
 #include <system_error>
 
 #include "base/errors.h"
@@ -59,10 +58,9 @@ void Temporary::remove_earlier(const std::string& target) {
 void Temporary::mark_all(std::string mark) { process_mark = std::move(mark); }
 
 void Temporary::remove_marked(const std::string& directory, const std::string& mark) {
-  std::error_code error;
-  for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error))
-    if (entry->path().filename().string().find(".partial-" + mark) != std::string::npos)
-      unlink(entry->path().c_str());
+  for (const fs::path& path : paths_in(directory))
+    if (path.filename().string().find(".partial-" + mark) != std::string::npos)
+      unlink(path.c_str());
 }
 
 void Temporary::publish(Durability durability, const std::string& second_name) {

@@ -41,13 +41,11 @@ std::filesystem::path Archive::directory_of(const CheckpointId& checkpoint) cons
 
 std::vector<CheckpointId> Archive::checkpoints() const {
   std::vector<CheckpointId> found;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory_, error), end; !error && entry != end;
-       entry.increment(error)) {
+  for (const std::filesystem::path& path : paths_in(directory_)) {
     CheckpointId id;
-    std::sscanf(entry->path().filename().c_str(), "iteration-%" SCNd64 ".epoch-%u-%x",
-                &id.iteration, &id.epoch.number, &id.epoch.tag);
-    if (directory_of(id) == entry->path()) found.push_back(id);
+    std::sscanf(path.filename().c_str(), "iteration-%" SCNd64 ".epoch-%u-%x", &id.iteration,
+                &id.epoch.number, &id.epoch.tag);
+    if (directory_of(id) == path) found.push_back(id);
   }
   return found;
 }

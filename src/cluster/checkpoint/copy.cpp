@@ -76,10 +76,8 @@ std::string CopyName::file_name() const {
 
 std::vector<CopyName> copies_in(const std::filesystem::path& directory) {
   std::vector<CopyName> names;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    std::string file = entry->path().filename();
+  for (const std::filesystem::path& path : paths_in(directory)) {
+    const std::string file = path.filename();
     CopyName name;
     std::sscanf(file.c_str(), "epoch-%u-%x.tiles-%d-%d", &name.epoch.number, &name.epoch.tag,
                 &name.tiles.begin, &name.tiles.end);

@@ -12,16 +12,11 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/processor.h"
 #include "comm/transport/commons.h"
 
 namespace tessel::transport {
 namespace {
-
-/// Returns how many there are.
-int find_usable_cores(cpu_set_t& cores) {
-  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
-  return static_cast<int>(sysconf(_SC_NPROCESSORS_ONLN));
-}
 
 std::size_t limit_on(int resource) {
   rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
@@ -59,8 +54,8 @@ SharedMemory SharedMemory::create(int workers, int busy_threads) {
     throw_errno("cannot make the workers' shared memory");
   auto* commons = reinterpret_cast<Commons*>(map(file.get(), size));
   commons->seats = workers;
-  commons->threads_per_core =
-      1 + (std::max(workers, busy_threads) - 1) / find_usable_cores(commons->cores);
+  sched_getaffinity(0, sizeof commons->cores, &commons->cores);
+  commons->threads_per_core = 1 + (std::max(workers, busy_threads) - 1) / usable_cores();
   commons->heap_end = heap_start;
   return {file.release(), commons->base(), size};
 }

@@ -75,10 +75,8 @@ WrittenTile write_tile(const fs::path& folder, const Tile& tile, const Box& box,
 std::vector<fs::path> others_in(const fs::path& folder, const std::vector<WrittenTile>& tiles) {
   std::set<std::string> wanted;
   for (const WrittenTile& tile : tiles) wanted.insert(tile.file_name());
-  std::vector<fs::path> others;
-  std::error_code error;
-  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error))
-    if (!wanted.contains(entry->path().filename())) others.push_back(entry->path());
+  std::vector<fs::path> others = paths_in(folder);
+  std::erase_if(others, [&](const fs::path& path) { return wanted.contains(path.filename()); });
   return others;
 }
 

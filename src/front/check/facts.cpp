@@ -126,9 +126,7 @@ ValueNumbers value_numbers(Context& context, const Expr& expr) {
   if (expr.op == Op::axis) return {operands[expr.id]};
   if (expr.type.kind == Type::Kind::region && rank_of(expr) > 1)
     return fresh_numbers(context, expr.type);
-  std::string key = fmt::format("{} {} {} {} {};", int(expr.op), int(expr.type.kind), expr.id,
-                                expr.name, fmt::join(operands, ","));
-  for (std::byte byte : expr.value) key += char(byte);
+  const std::tuple key{expr.op, expr.type.kind, expr.id, expr.name, operands, expr.value};
   return {context.numbering.try_emplace(key, ++context.last_number).first->second};
 }
 

@@ -42,10 +42,6 @@ void continue_instead_of_return(tree::Block& block) {
   }
 }
 
-void append(tree::Block& block, tree::Block more) {
-  std::ranges::move(more, std::back_inserter(block));
-}
-
 }  // namespace
 
 bool is_serial(const Context& context, const Domain& domain, const Binding& binding) {
@@ -76,7 +72,7 @@ std::optional<Expr> fold_serially(Context& context, ReductionName reduction, con
   for (VariableId parameter : steps.parameters) closure.pass(parameter, *value++);
   for (VariableId input : steps.inputs)
     trip.push_back({tree::Declare{input, closure.adopt(*value++)}, span});
-  append(trip, std::move(steps.accumulate));
+  std::ranges::move(steps.accumulate, std::back_inserter(trip));
   for (const Expr& mask : domain.mask)
     trip = {{tree::If{closure.adopt(mask), std::move(trip)}, span}};
   for (int d = domain.region->rank(); d-- > 0;) {
@@ -86,7 +82,7 @@ std::optional<Expr> fold_serially(Context& context, ReductionName reduction, con
   }
   tree::Block body = {{tree::Declare{steps.state}, span}};
   for (tree::Block* part : {&steps.identity, &trip, &steps.finalize})
-    append(body, std::move(*part));
+    std::ranges::move(*part, std::back_inserter(body));
   return closure.call(steps.name, steps.result, std::move(body), span);
 }
 

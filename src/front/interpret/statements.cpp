@@ -208,7 +208,7 @@ Flow Interpreter::run(const tree::Fourier& stmt, Span) {
   if (source.elements.empty()) return Flow::next;
   const files::Shape shape = shape_of(source.region);
   const std::int64_t from = shape[stmt.dimension], to = target.region[stmt.dimension].count;
-  const std::int64_t step = files::row_major_strides(shape)[stmt.dimension];
+  const std::int64_t step = files::packed_strides(shape)[stmt.dimension];
   const auto transform =
       fourier::Transform::make(stmt.kind, program_.arrays[stmt.source].element, std::max(from, to));
   for (std::int64_t i = 0; i < files::volume(shape) / from; ++i) {

@@ -122,8 +122,9 @@ ExitStatus run_program(RunOptions options) {
   require_directory("--output", options.request.job.output_directory);
   complete_request(options, program);
   require_writable_outputs(program.tree, options.request.job.output_directory, program.bindings);
-  const launch::Outcome ending = options.interpret ? interpret_program(options.request, program.tree)
-                                                  : compile_and_run(options, program);
+  const launch::Outcome ending = options.interpret
+                                     ? interpret_program(options.request, program.tree)
+                                     : compile_and_run(options, program);
   return conclude(ending, options.request.job);
 }
 

@@ -51,22 +51,6 @@ json last_lines(const std::filesystem::path& log) {
   return {{"count", count}, {"last", lines}};
 }
 
-json profile_of(const job::Summary& summary) {
-  json rows = json::array();
-  for (const job::StepProfile& row : by_source_line(summary))
-    rows.push_back({{"file", row.file},
-                    {"kind", row.kind},
-                    {"lines", row.lines},
-                    {"source", row.source},
-                    {"calls", row.calls},
-                    {"mean_s", row.mean_s},
-                    {"max_s", row.max_s},
-                    {"waiting_s", row.waiting_s},
-                    {"messages", row.messages},
-                    {"sent_bytes", row.sent_bytes}});
-  return rows;
-}
-
 /// Of many outputs, such as a run of snapshots, the last ones.
 json outputs_of(const job::Summary& summary, const files::Bindings& bindings) {
   constexpr std::size_t kMostFiles = 12;
@@ -101,7 +85,7 @@ json facts_of(const launch::Ledger& ledger) {
           {"printed", last_lines(ledger.log())},
           {"outputs", outputs_of(summary, description->value("bindings", files::Bindings{}))},
           {"output_count", summary.outputs.size()},
-          {"profile", profile_of(summary)},
+          {"profile", by_source_line(summary)},
           {"resumed_from", summary.resumed_from},
           {"busy_s", summary.busy_s}};
 }
