@@ -70,4 +70,27 @@ std::vector<int> order_in_memory(const std::vector<Expr>& values,
   return order;
 }
 
+void transpose_strided_operands(Builder& builder, const Space& space, std::vector<Expr>& values) {
+  std::vector<std::pair<Expr, Expr>> copies;
+  const auto transpose = [&](Expr& part) {
+    if (part.op != Op::element || is_table(part) || count_strided({part}, space.indices.back()) == 0) return;
+    for (std::size_t d = 0; d < part.operands.size(); ++d)
+      if (!builder.runs_over_axis(space, part, d)) return;
+    auto copy = std::ranges::find_if(copies, [&](const auto& known) { return same(known.first, part); });
+    if (copy == copies.end()) {
+      Space own;
+      std::vector<std::pair<Region, int>> dimensions;
+      for (int d = 0; d < space.region.rank(); ++d) {
+        if (!uses(part, {&space.indices[d], 1})) continue;
+        own.indices.push_back(space.indices[d]);
+        dimensions.emplace_back(space.region, d);
+      }
+      own.region = builder.product(dimensions);
+      copy = copies.emplace(copy, part, builder.at_index(builder.materialise("a transposed copy", own, part), own));
+    }
+    part = copy->second;
+  };
+  for (Expr& value : values) rewrite(value, transpose);
+}
+
 }  // namespace tessel::lower

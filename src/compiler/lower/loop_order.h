@@ -21,4 +21,8 @@ std::vector<int> order_in_memory(const std::vector<Expr>& values,
                                  const std::vector<VariableId>& indices,
                                  const std::vector<bool>& is_short, int kept);
 
+/// Replaces each element that a sweep over `space` would read again and again, and with a stride,
+/// by one of a transposed copy.
+void transpose_strided_operands(Builder& builder, const Space& space, std::vector<Expr>& values);
+
 }  // namespace tessel::lower

@@ -244,6 +244,7 @@ class ReduceLowering {
         masked(builder_, inner.can_fail ? site_ : Site{site_.space}, inner.use.domain);
     for (const Expr& input : inner.use.inputs)
       lowered.inputs.push_back(lower_value(builder_, input, site));
+    transpose_strided_operands(builder_, site_.space, lowered.inputs);
     Reduction& use = builder_.program.reductions[lowered.reduction];
     use.form = Reduction::Form::along;
     make_mask_an_input(builder_, use, lowered.inputs, site.guard);
