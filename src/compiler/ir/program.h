@@ -109,7 +109,7 @@ struct Lines {
   std::vector<int> kept, reduced;
   std::uint64_t element_bytes = 0;
   bool is_scan = false;
-  /// One of the inputs, which cannot fail. Where it is false, an element need not be visited.
+  /// One of the inputs. Where it is false, an element changes no state.
   std::optional<std::size_t> mask;
 
   /// A reduction that is computed at each index where the inputs need it, and is never stored. All

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "compiler/ir/columns.h"
+#include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/ir/walk.h"
 #include "compiler/loops/loops.h"
@@ -126,7 +127,8 @@ class StageTranslator {
     }
     Accumulate accumulate{lines.reduction};
     for (const Expr& input : lines.inputs) accumulate.inputs.push_back(let(input));
-    if (lines.mask) accumulate.mask = accumulate.inputs[*lines.mask];
+    if (lines.mask && !ir::EffectAnalysis(program_).of(lines.inputs[*lines.mask]).can_fail)
+      accumulate.mask = accumulate.inputs[*lines.mask];
     append(std::move(accumulate));
   }
 

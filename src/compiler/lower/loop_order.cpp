@@ -73,10 +73,13 @@ std::vector<int> order_in_memory(const std::vector<Expr>& values,
 void transpose_strided_operands(Builder& builder, const Space& space, std::vector<Expr>& values) {
   std::vector<std::pair<Expr, Expr>> copies;
   const auto transpose = [&](Expr& part) {
-    if (part.op != Op::element || is_table(part) || count_strided({part}, space.indices.back()) == 0) return;
+    if (part.op != Op::element || is_table(part) ||
+        count_strided({part}, space.indices.back()) == 0)
+      return;
     for (std::size_t d = 0; d < part.operands.size(); ++d)
       if (!builder.runs_over_axis(space, part, d)) return;
-    auto copy = std::ranges::find_if(copies, [&](const auto& known) { return same(known.first, part); });
+    auto copy =
+        std::ranges::find_if(copies, [&](const auto& known) { return same(known.first, part); });
     if (copy == copies.end()) {
       Space own;
       std::vector<std::pair<Region, int>> dimensions;
@@ -86,7 +89,8 @@ void transpose_strided_operands(Builder& builder, const Space& space, std::vecto
         dimensions.emplace_back(space.region, d);
       }
       own.region = builder.product(dimensions);
-      copy = copies.emplace(copy, part, builder.at_index(builder.materialise("a transposed copy", own, part), own));
+      copy = copies.emplace(
+          copy, part, builder.at_index(builder.materialise("a transposed copy", own, part), own));
     }
     part = copy->second;
   };

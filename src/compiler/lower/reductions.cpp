@@ -5,7 +5,6 @@
 #include <numeric>
 #include <ranges>
 
-#include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/inner_reductions.h"
@@ -215,7 +214,7 @@ class ReduceLowering {
     set_target(Reduction::Form::along, target);
     prepare_inputs();
     Lines lines{id_, inputs_, kept_, in_loop_order(reduced_)};
-    if (site_.is_guarded() && !EffectAnalysis(builder_.program).of(site_.guard).can_fail)
+    if (site_.is_guarded())
       lines.mask = std::ranges::find_if(
                        inputs_, [&](const Expr& input) { return same(input, site_.guard); }) -
                    inputs_.begin();
