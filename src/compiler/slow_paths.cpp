@@ -234,10 +234,6 @@ class Pricer {
           "this goes down the columns of " + quoted(named.info) + ", whose elements lie far apart",
           "put the dimension that varies fastest last; or, in a loop along rows that do not read "
           "one another, leave only plain parallel statements");
-    if (&element == target_of(task) && subscripts.back().factors.back().constant > 1)
-      waste(3 * traffic(named), task.span,
-            "this stores at a stride, so passes over " + quoted(named.info) + " move the gaps too",
-            "compute the values where they are used, as in `coarse[i div 2]`");
     if (named.region.axes == sweep.region.axes && is_far_shift(subscripts))
       waste(2 * traffic(named), task.span,
             "the shift of " + quoted(named.info) +

@@ -61,8 +61,8 @@ void schedule(ir::Program& program);
 /// `next = 2 * now - before + ...`. The loop then cycles two buffers, and not three.
 void overwrite_dying_arrays(ir::Program& program);
 
-/// Declares before a loop the temporaries that it swaps with other arrays, or stores only in part,
-/// so that they keep their borders and their zeros from trip to trip.
+/// Declares before a loop the temporaries that it swaps with other arrays, so that their storage
+/// keeps its border from trip to trip.
 void keep_spare_arrays(ir::Program& program);
 
 /// Gives each array the ghosts that its shifts need.

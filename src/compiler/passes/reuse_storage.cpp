@@ -72,30 +72,6 @@ Block overwrite_inputs(const Program& program, Statement& statement, ArraySet sp
   return swaps;
 }
 
-/// Whether each trip stores the same elements of the array before it reads any, and no others. The
-/// rest are then zeros on every trip.
-bool is_filled_alike(EffectAnalysis& analysis, const Statement& loop, ArrayId array) {
-  const Effects changing{.variables = analysis.of(loop).variables};
-  bool is_filled = false;
-  for (const Statement& statement : loop.as<Repeat>()->body) {
-    const Touched<ArrayId> arrays = analysis.of(statement).arrays;
-    if (!arrays.has(array) || statement.as<Declare>() ||
-        (is_filled && !arrays.written.contains(array)))
-      continue;
-    const auto* sweep = statement.as<Sweep>();
-    if (!sweep) return false;
-    for (const Task& task : sweep->tasks) {
-      const Touched<ArrayId> own = analysis.of(task, sweep->region).arrays;
-      if (!own.has(array)) continue;
-      if (own.read.contains(array) || !target_of(task) || task.mask) return false;
-      Effects place{.variables = analysis.of(*target_of(task)).variables};
-      place.variables.read.insert(sweep->region.variable);
-      if (std::exchange(is_filled, true) || conflict(place, changing)) return false;
-    }
-  }
-  return is_filled;
-}
-
 bool can_outlive_trip(const Program& program, const Liveness& liveness, const Statement& loop,
                       const Statement& declaration) {
   EffectAnalysis analysis(program);
@@ -106,12 +82,10 @@ bool can_outlive_trip(const Program& program, const Liveness& liveness, const St
     is_swapped |= swap && (swap->first == array || swap->second == array);
     renames |= inner.as<Call>() || inner.as<Alias>() || inner.as<Return>();
   });
-  if (renames || !program.arrays[array].is_swappable() ||
-      conflict({.variables = analysis.of(declaration).variables},
-               {.variables = analysis.of(loop).variables}))
-    return false;
-  return liveness.after(declaration).contains(array) ? is_filled_alike(analysis, loop, array)
-                                                     : is_swapped;
+  return is_swapped && !renames && program.arrays[array].is_swappable() &&
+         !liveness.after(declaration).contains(array) &&
+         !conflict({.variables = analysis.of(declaration).variables},
+                   {.variables = analysis.of(loop).variables});
 }
 
 void move_before_loops(Program& program, const std::function<bool(const Statement&)>& moves) {
