@@ -73,3 +73,16 @@ def test_parts_of_a_vast_array_are_read_and_all_of_it_is_written(tessel):
     assert (load("row") == matrix.getrow(2999990).toarray()[0]).all()
     assert load("corner") == [3]
     assert (sparse.load_npz(tessel.directory / "out" / "copy.npz") != matrix).nnz == 0
+
+
+@pytest.mark.parametrize("loop", ["put(h, t)", "u = 0.9 * u + h"])
+def test_a_few_entries_do_not_make_sparse_what_a_loop_fills(tessel, loop):
+    program = tessel.write(f"""
+        region Line = [0..500]
+        var h, u: [Line, Line] f64
+        fn put(inout m: [Line, Line] f64, t: int) {{ [p in Line] m[t, p] = p + t }}
+        [t in Line] h[t, t] = 1
+        u = 1
+        for t in 0..100 {{ {loop} }}
+        print sum(h), sum(u)""")
+    assert "visiting where" not in tessel("explain", program).stdout

@@ -84,6 +84,26 @@ const Reduce* added_by_key(const Parallel& store) {
   return adds ? &sum.reduce[0] : nullptr;
 }
 
+/// What one store writes of its array: scattered entries, a box of lower rank, or perhaps all.
+enum class Cover { entries, slice, much };
+
+Cover cover_of(const Parallel& store) {
+  const Reduce* added = added_by_key(store);
+  const std::vector<VariableId>& indices = (added ? added->domain : store.domain).indices;
+  const std::vector<Expr>& subscripts = added ? added->keys : store.subscripts;
+  const auto is_used_twice = [&](const VariableId& index) {
+    return std::ranges::count_if(subscripts, [&](const Expr& e) {
+             return ir::uses(e, {&index, 1});
+           }) > 1;
+  };
+  const auto is_computed = [&](const Expr& e) {
+    return !ir::affine_in(e, indices) && ir::uses(e, indices);
+  };
+  if (std::ranges::any_of(indices, is_used_twice)) return Cover::entries;
+  if (indices.size() >= subscripts.size()) return Cover::much;
+  return std::ranges::any_of(subscripts, is_computed) ? Cover::entries : Cover::slice;
+}
+
 /// Whether it is like `a = 0.9 * a`, which fills in no zeros.
 bool rescales(const Parallel& store) {
   const auto is_target = [&](const Expr& expr) {
@@ -140,40 +160,27 @@ class Chooser {
   }
 
  private:
-  /// Its own, and those of the parameters that it is given for.
-  Arrays names_of(ArrayId array) const {
+  /// Also those to the parameters that it is given for.
+  std::vector<const Parallel*> stores_to(ArrayId array) const {
     Arrays names{array};
     for (std::size_t known = 0; std::exchange(known, names.size()) < names.size();)
       for (const Call* call : uses_.calls)
         for (std::size_t i = 0; i < call->arrays.size(); ++i)
           if (names.contains(call->arrays[i]))
             names.insert(program_.functions[call->function].array_parameters[i]);
-    return names;
+    std::vector<const Parallel*> stores = uses_.stores;
+    std::erase_if(stores, [&](const Parallel* store) { return !names.contains(store->array); });
+    return stores;
   }
 
   /// Whether no store covers much of the array, and some store is not to a box.
   bool is_built_by_entries(ArrayId array) const {
     bool scattered = false;
-    const Arrays names = names_of(array);
-    for (const Parallel* store : uses_.stores) {
-      if (!names.contains(store->array) || rescales(*store)) continue;
-      const Reduce* added = added_by_key(*store);
-      const Domain& domain = added ? added->domain : store->domain;
-      const std::vector<Expr>& subscripts = added ? added->keys : store->subscripts;
-      const auto is_used_twice = [&](const VariableId& index) {
-        return std::ranges::count_if(subscripts, [&](const Expr& e) {
-                 return ir::uses(e, {&index, 1});
-               }) > 1;
-      };
-      const bool is_thinner = domain.indices.size() < store->subscripts.size();
-      const auto is_computed = [&](const Expr& e) {
-        return !ir::affine_in(e, domain.indices) && ir::uses(e, domain.indices);
-      };
-      if (std::ranges::any_of(domain.indices, is_used_twice) ||
-          (is_thinner && std::ranges::any_of(subscripts, is_computed)))
-        scattered = true;
-      else if (!is_thinner)
-        return false;
+    for (const Parallel* store : stores_to(array)) {
+      if (rescales(*store)) continue;
+      const Cover cover = cover_of(*store);
+      if (cover == Cover::much) return false;
+      scattered |= cover == Cover::entries;
     }
     return scattered;
   }
@@ -181,12 +188,15 @@ class Chooser {
   /// Whether a loop fills it in, or something computed from it: as a wave does from a few sources.
   /// A loop that adds entries to a matrix is only building it.
   bool becomes_a_field(ArrayId array) const {
-    const Arrays family = descendants_of({array}), names = names_of(array);
+    const Arrays family = descendants_of({array});
+    const std::vector<const Parallel*> own = stores_to(array);
+    const auto is_thin = [&](const Parallel* one) { return stays_thin(one->value, *one, family); };
     return std::ranges::any_of(uses_.loop_stores, [&](const Parallel* store) {
-      const bool is_built =
-          names.contains(store->array) && program_.arrays[array].factors.size() > 1;
-      return family.contains(store->array) && !is_built &&
-             !stays_thin(store->value, *store, family);
+      if (!std::ranges::count(own, store))
+        return family.contains(store->array) &&
+               !std::ranges::all_of(stores_to(store->array), is_thin);
+      const bool builds = store->array == array || cover_of(*store) == Cover::entries;
+      return !(builds && program_.arrays[array].factors.size() > 1) && !is_thin(store);
     });
   }
 
