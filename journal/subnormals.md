@@ -15,8 +15,7 @@ example hid the band under a background of 1e-15 (wave.md), a trick that no user
 - The C++ compiler drops `x * 1`, which under DAZ would have flushed a subnormal `x`; the interpreter does not drop it. So no value may be subnormal to
   begin with. Literals, parameters and files' elements are flushed on the way in, by their bits.
 - The C++ compiler folds `1e-300 * 1e-10` with its own IEEE arithmetic. Kernels in this mode are built with `-frounding-math`, under which it folds
-  only exact operations.
-
+  only exact operations. That flag made every loop with `sqrt` scalar, five times slower, until `arithmetic.h` declared the function `const`.
 - It still folds *exact* subnormal results, such as `0.5^1060`, and the checker folds numbers too. So the checker flushes every literal that it makes, and each operation
   of `base/kernel/scalar.h` flushes a result that `__builtin_constant_p` says was folded.
 

@@ -180,18 +180,10 @@ class Pricer {
   }
 
   void price_scalar_loop(const Task& task, double price) {
-    const auto has = [&](const auto& wanted) {
-      return std::ranges::any_of(values_of(task),
-                                 [&](const Expr* value) { return reaches(*value, wanted); });
-    };
-    if (task.mask && has(calls_library))
+    const auto is_scalar = [&](const Expr* value) { return reaches(*value, calls_library); };
+    if (task.mask && std::ranges::any_of(values_of(task), is_scalar))
       waste(price, task.span, "under a mask, functions such as `sin` take one element at a time",
             "if the mask is often true, write `if ... then ... else` in its place");
-    if (program_.source.subnormals == Subnormals::flushed &&
-        has([](const Expr& part) { return part.op == Op::builtin && part.name == "sqrt"; }))
-      waste(price, task.span,
-            "where subnormals are flushed, a loop with `sqrt` takes one element at a time",
-            "store the roots before the loop, or keep subnormals");
   }
 
   /// Whether it, or a function that it calls directly, has such a part.

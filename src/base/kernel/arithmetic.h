@@ -6,6 +6,10 @@
 
 #include "base/kernel/scalar.h"
 
+// Under -frounding-math GCC takes its own `sqrt` to read memory, and vectorises no loop with one.
+extern "C" [[gnu::const]] double sqrt(double) noexcept;
+extern "C" [[gnu::const]] float sqrtf(float) noexcept;
+
 namespace tessel::kernel {
 
 namespace detail {
@@ -65,8 +69,8 @@ inline double trunc(double x) { return __builtin_trunc(x); }
 /// Halves go to the even neighbour, as in NumPy.
 inline float round(float x) { return __builtin_nearbyintf(x); }
 inline double round(double x) { return __builtin_nearbyint(x); }
-inline float sqrt(float x) { return __builtin_sqrtf(x); }
-inline double sqrt(double x) { return __builtin_sqrt(x); }
+inline float sqrt(float x) { return ::sqrtf(x); }
+inline double sqrt(double x) { return ::sqrt(x); }
 
 /// Has the divisor's sign. A divisor of zero gives 0.
 template <Integer T>
