@@ -4,7 +4,6 @@
 #include "base/files/originals.h"
 #include "cluster/checkpoint/archive.h"
 #include "cluster/launch/reception.h"
-#include "cluster/node/drafts.h"
 #include "cluster/protocol/timing.h"
 
 namespace tessel::launch {
@@ -94,9 +93,7 @@ void Client::hear(const protocol::Peer& from, protocol::Message message) {
 
 void Client::tick() {
   watcher_.tick();
-  if (++ticks_ % protocol::ticks::second != 0) return;
-  if (std::string mark = directory_.end_mark(); !mark.empty() && mark != end_mark_)
-    watcher_.saw_end_mark();
+  if (++ticks_ % protocol::ticks::second == 0 && directory_.has_ended()) watcher_.saw_end_mark();
 }
 
 }  // namespace tessel::launch

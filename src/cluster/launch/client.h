@@ -28,7 +28,6 @@ class Client {
 
   node::JobDirectory directory_;
   job::Job job_;
-  std::string end_mark_ = directory_.end_mark();
   std::string host_;
   /// It listens on the first, if there are any. Any client of the job on one of these has the same
   /// name, and all are published, so that old copies of `addresses/` still lead to it. No promise

@@ -89,7 +89,7 @@ class Inquiry {
   void settle(const Peer& peer) {
     if (stopping_) {
       if (peer != coordinator_) return;
-      stopped_ |= directory_.end_mark() != end_mark_;
+      stopped_ |= directory_.has_ended();
       return loop_.stop();
     }
     awaited_.erase(peer);
@@ -98,7 +98,6 @@ class Inquiry {
   }
 
   node::JobDirectory directory_;
-  std::string end_mark_ = directory_.end_mark();
   net::Loop loop_;
   node::Mesh mesh_;
   std::vector<Peer> unasked_;

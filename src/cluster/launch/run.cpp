@@ -15,7 +15,7 @@
 #include "cluster/launch/local_run.h"
 #include "cluster/launch/status.h"
 #include "cluster/launch/viewer.h"
-#include "cluster/node/drafts.h"
+#include "cluster/node/delivery.h"
 #include "cluster/node/job_directory.h"
 
 namespace tessel::launch {

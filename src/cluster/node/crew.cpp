@@ -6,7 +6,7 @@
 
 #include "base/encoding.h"
 #include "base/overloaded.h"
-#include "cluster/node/drafts.h"
+#include "cluster/node/delivery.h"
 #include "cluster/protocol/timing.h"
 #include "comm/transport/shared_memory.h"
 

@@ -98,6 +98,17 @@ void keep_trying(const Sender& sender, const Heading& heading,
 
 }  // namespace
 
+std::set<std::string> output_directories(const job::Job& job) {
+  std::set<std::string> places{job.output_directory};
+  for (const auto& [name, path] : job.bindings) places.insert(directory_of(path));
+  return places;
+}
+
+void remove_drafts(const job::Job& job, const std::string& mark) {
+  for (const std::string& place : output_directories(job))
+    files::Temporary::remove_marked(place, mark);
+}
+
 bool shares_directory(const job::Submitter& submitter) {
   std::error_code ignored;
   return submitter.addresses.empty() || fs::exists(submitter.sign, ignored);

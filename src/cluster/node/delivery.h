@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
 #include <thread>
 
 #include "base/files/originals.h"
@@ -33,6 +34,12 @@ struct Heading {
   job::Inputs inputs;
   TESSEL_FIELDS(verb, path, number, bytes, keep_original, inputs)
 };
+
+/// Those that are known before the job runs.
+std::set<std::string> output_directories(const job::Job& job);
+/// An output is written under a hidden name, which a killed worker leaves behind. This removes
+/// those whose mark starts with `mark`: the job's name, and then perhaps a node's own part.
+void remove_drafts(const job::Job& job, const std::string& mark);
 
 bool shares_directory(const job::Submitter& submitter);
 

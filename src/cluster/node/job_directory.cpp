@@ -36,7 +36,9 @@ net::Security security_of(const std::filesystem::path& keys, const std::string& 
 }
 
 JobDirectory::JobDirectory(std::filesystem::path path)
-    : path_(std::filesystem::absolute(path)), job_name_(name_of(net::credentials_in(keys()))) {}
+    : path_(std::filesystem::absolute(path)),
+      job_name_(name_of(net::credentials_in(keys()))),
+      end_mark_(read_or_nothing(path_ / "ended")) {}
 
 void JobDirectory::publish(const std::string& name, const std::string& address) const {
   std::error_code ignored;
@@ -85,8 +87,9 @@ void JobDirectory::witness(const protocol::Witness& saved) {
   }
 }
 
-std::string JobDirectory::end_mark_in(const std::filesystem::path& path) {
-  return read_or_nothing(path / "ended");
+bool JobDirectory::has_ended(const std::filesystem::path& path, const std::string& earlier) {
+  const std::string mark = read_or_nothing(path / "ended");
+  return !mark.empty() && mark != earlier;
 }
 
 void JobDirectory::mark_end() const { try_to_write(path_ / "ended", unique_suffix()); }

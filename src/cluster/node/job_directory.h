@@ -53,13 +53,15 @@ class JobDirectory {
   /// Not synced: after a power cut it may be too low, which is safe.
   void witness(const protocol::Witness& saved);
 
-  std::string end_mark() const { return end_mark_in(path_); }
-  static std::string end_mark_in(const std::filesystem::path& path);
+  /// Whether the job has ended since this was made, or since the mark was `earlier`.
+  bool has_ended() const { return has_ended(path_, end_mark_); }
+  static bool has_ended(const std::filesystem::path& path, const std::string& earlier);
+  const std::string& end_mark() const { return end_mark_; }
   void mark_end() const;
 
  private:
   std::filesystem::path path_;
-  std::string job_name_;
+  std::string job_name_, end_mark_;
   FileDescriptor witness_;
 };
 

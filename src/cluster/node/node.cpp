@@ -55,7 +55,6 @@ class Node {
   Node(const NodeOptions& options, Zygote& zygote)
       : options_(options),
         directory_(options.job_directory),
-        end_mark_(directory_.end_mark()),
         locks_(occupy_stores(options, directory_.job_name())),
         caveat_(judge_scratch(options)),
         store_(store_path()),
@@ -70,7 +69,7 @@ class Node {
         disk_(loop_, store_, activity_),
         crew_(loop_, zygote,
               {options, directory_.job_name(), options.name, host_, store_.directory(), activity_,
-               end_mark_}),
+               directory_.end_mark()}),
         dock_(loop_, host_, options.ports, store_.directory(),
               [this](auto& copy, auto socket) { crew_.take_delivery(copy, std::move(socket)); }),
         machine_({mesh_, disk_, crew_}, profile(), store_.hard_state(), std::random_device()(),
@@ -126,9 +125,8 @@ class Node {
   void hear(const protocol::Peer& from, protocol::Message message) {
     if (status_) return;
     // Whoever runs the job again must not take a node of the last run for a live one.
-    if (std::holds_alternative<protocol::StatusRequest>(message))
-      check_end_mark(directory_.end_mark());
-    if (status_) return;
+    if (std::holds_alternative<protocol::StatusRequest>(message) && directory_.has_ended())
+      return leave(ExitStatus::done);
     if (const auto* ping = std::get_if<protocol::Ping>(&message);
         ping && ping->answer && ping->sent_ns)
       return crew_.note_round_trip(std::chrono::nanoseconds(now_ns() - ping->sent_ns));
@@ -149,15 +147,11 @@ class Node {
     leave_if_ended();
     if (++ticks_ % protocol::ticks::second != 0 || std::exchange(reading_mark_, true)) return;
     mark_reader_.run([this]() -> net::Callback {
-      return [this, mark = directory_.end_mark()] {
+      return [this, ended = directory_.has_ended()] {
         reading_mark_ = false;
-        check_end_mark(mark);
+        if (ended) leave(ExitStatus::done);
       };
     });
-  }
-
-  void check_end_mark(const std::string& mark) {
-    if (!mark.empty() && mark != end_mark_) leave(ExitStatus::done);
   }
 
   void leave_if_ended() {
@@ -165,8 +159,7 @@ class Node {
     if (!outcome || status_) return;
     // A coordinator that gave up in a pause may have been the minority of a job that runs on.
     bool final = outcome->status != ExitStatus::try_later || outcome->stopped;
-    if (final && machine_.coordinates() && directory_.end_mark() == end_mark_)
-      directory_.mark_end();
+    if (final && machine_.coordinates() && !directory_.has_ended()) directory_.mark_end();
     if (!outcome->message.empty()) fmt::print(stderr, "{}\n", outcome->message);
     leave(outcome->status);
   }
@@ -183,7 +176,6 @@ class Node {
 
   const NodeOptions& options_;
   JobDirectory directory_;
-  std::string end_mark_;
   std::vector<FileDescriptor> locks_;
   std::string caveat_;
   checkpoint::Store store_;

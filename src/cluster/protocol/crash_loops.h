@@ -20,7 +20,6 @@ class CrashLoopDetector {
   /// Says why the job was given up after a fault of this kind, described by `what`.
   Outcome diagnose(Fault::Kind kind, const std::string& what, std::int64_t saved) const;
   bool empty() const { return counts_.empty(); }
-  void clear() { counts_.clear(); }
 
  private:
   std::map<Fault::Kind, int> counts_;

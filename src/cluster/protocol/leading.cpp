@@ -73,7 +73,7 @@ void Coordinator::note_progress(Leading& phase) {
           follower.suspicion = 0;
       }
     }
-    crash_loops_.clear();
+    crash_loops_ = {};
   }
   if (phase.leader.stopped()) return stop();
   if (phase.leader.computing()) admit_newcomers(phase);

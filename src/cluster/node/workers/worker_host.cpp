@@ -72,8 +72,7 @@ void WorkerHost::load_checkpoint() {
 }
 
 bool WorkerHost::has_ended() const {
-  const std::string mark = JobDirectory::end_mark_in(directory_of(order_.keys));
-  return !mark.empty() && mark != order_.earlier_end_mark;
+  return JobDirectory::has_ended(directory_of(order_.keys), order_.earlier_end_mark);
 }
 
 InputList WorkerHost::input_list() const { return InputList(directory_of(order_.keys)); }
