@@ -22,7 +22,8 @@ Spin checks the rule, and finds either half of it broken: only half of the voter
 The price: if a holder is lost in that last round trip, the end is repeated from the last checkpoint. And if the coordinator is lost after it, with no client attached, the others wait for one.
 
 The question to the client also narrows an older gap, in which both halves of an even split believed that the client was theirs.
-What no protocol can rule out is a node that freezes with an order in hand, and obeys it after the end. So the mark and the fence among the outputs stay.
+One gap is left, and is in the manual: a client that has sided with each half of an even split has made two jobs that do not need each other (seed 874919). Refusing the second half would pause a job
+of two machines whenever the first is lost soon after. Nor can any protocol rule out a node that freezes with an order in hand, and obeys it after the end. So the mark and the fence among the outputs stay.
 
 ## The referee's excuses
 [A second reading](checking-the-promises.md) found that one excuse, such as a start from the archive, let the rest of a schedule forget any save that no client had heard of. Now an excuse belongs to one epoch,

@@ -74,15 +74,21 @@ std::optional<std::int64_t> Referee::excuse_of(const protocol::Adopt& adopt,
   return std::ranges::max(seats, {}, &Participant::recorded).recorded;
 }
 
-/// How much of what `earlier` has saved `later` must keep.
-std::int64_t Referee::owed(Epoch earlier, Epoch later) const {
-  // The client may have sided with each half of an even split in turn.
+/// Whether a client has sided with each half of an even split in turn, and `later` has no machine
+/// of a half that had begun by `earlier`.
+bool Referee::is_other_half(Epoch earlier, Epoch later) const {
   for (const auto& [one, side] : epochs_) {
     if (one > earlier || !side.broke_a_tie || side.meets(epochs_.at(later))) continue;
     for (const auto& [other, rival] : epochs_) {
-      if (other <= later && rival.broke_a_tie && !rival.meets(side)) return 0;
+      if (other <= later && rival.broke_a_tie && !rival.meets(side)) return true;
     }
   }
+  return false;
+}
+
+/// How much of what `earlier` has saved `later` must keep.
+std::int64_t Referee::owed(Epoch earlier, Epoch later) const {
+  if (is_other_half(earlier, later)) return 0;
   std::int64_t iteration = epochs_.at(earlier).saved;
   for (auto at = epochs_.upper_bound(earlier); at != epochs_.upper_bound(later); ++at)
     iteration = std::min(iteration, at->second.owes_at_most.value_or(iteration));
@@ -153,7 +159,7 @@ void Referee::called_saved(const CheckpointId& checkpoint) {
 }
 
 void Referee::workers_started(Epoch epoch, const CheckpointId& from) {
-  require(!told_finished_ || epoch <= begun_epoch_,
+  require(!told_finished_ || epoch <= begun_epoch_ || is_other_half(begun_epoch_, epoch),
           "epoch {} began after the user had been told that the job had finished", epoch.number);
   begun_epoch_ = std::max(begun_epoch_, epoch);
   for (auto earlier = epochs_.begin(); earlier->first < epoch; ++earlier) {

@@ -93,6 +93,7 @@ class Referee {
   };
   std::optional<std::int64_t> excuse_of(const protocol::Adopt& adopt,
                                         std::span<const Participant> seats) const;
+  bool is_other_half(Epoch earlier, Epoch later) const;
   std::int64_t owed(Epoch earlier, Epoch later) const;
   /// Whether all holders, and a majority of the voters, have its record or a later one.
   bool is_recorded(const CheckpointId& checkpoint) const;
