@@ -28,5 +28,5 @@ of two machines whenever the first is lost soon after. Nor can any protocol rule
 ## The referee's excuses
 [A second reading](checking-the-promises.md) found that one excuse, such as a start from the archive, let the rest of a schedule forget any save that no client had heard of. Now an excuse belongs to one epoch,
 and covers only the saves before it. After a start from the archive or beside an old disk it covers only what no seated machine's record names, where it used to ask only who had recorded a save in time.
-In a million schedules the stricter referee found nothing in the protocol. It was twice too strict about even splits: the epoch that a client chooses may have a lower number than those that it leaves behind (seed 200099), and a client may side with each half in turn (seed 965267).
+In a million schedules the stricter referee found nothing in the protocol. It was too strict in one way: a client may side with each half of an even split in turn, and neither half then owes the other anything (seeds 200099 and 965267).
 And the faults were once more than is promised: a disk was erased after its promise but before its epoch, and a second one in that same epoch (seed 401354).

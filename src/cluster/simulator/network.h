@@ -22,7 +22,6 @@ class Process : public protocol::Messenger {
   const Peer& peer() const { return peer_; }
   int host() const { return host_; }
   bool alive() const { return alive_; }
-  bool frozen() const { return frozen_; }
   bool awake() const { return alive_ && !frozen_; }
 
   /// The action is put off while the process is frozen, and dropped if it is dead.

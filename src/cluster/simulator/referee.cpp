@@ -57,7 +57,6 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::span<const Parti
     return 2 * std::size_t(std::ranges::count_if(epoch.seated, votes)) == voters.size();
   });
   epoch.owes_at_most = excuse_of(adopt, seats);
-  epoch.turn = epochs_.size();
 }
 
 /// The cases are those of "What is assumed" in docs/guarantees.md.
@@ -144,12 +143,6 @@ void Referee::called_saved(const CheckpointId& checkpoint) {
           checkpoint.iteration);
   epoch.saved = checkpoint.iteration;
   for (auto later = epochs_.upper_bound(checkpoint.epoch); later != epochs_.end(); ++later) {
-    // An epoch that had an excuse not to know of `later` may have been given a lower number.
-    const auto left_it_behind = [&](const auto& other) {
-      return other.first <= checkpoint.epoch && other.second.owes_at_most &&
-             other.second.turn > later->second.turn;
-    };
-    if (std::ranges::any_of(epochs_, left_it_behind)) continue;
     require(later->second.saved < 0 || later->second.origin >= owed(checkpoint.epoch, later->first),
             "epoch {} saved iteration {} after a later epoch had resumed from {}",
             checkpoint.epoch.number, checkpoint.iteration, later->second.origin);

@@ -82,7 +82,6 @@ class Referee {
     std::vector<checkpoint::Configuration> configurations;  // The last that were proposed.
     std::int64_t saved = -1, origin = 0;
     std::uint32_t revision = 0;
-    std::size_t turn = 0;  // In the order of time.
     /// If it has an excuse: it may forget earlier epochs' saves beyond this iteration, unless a
     /// client has heard of them. The excuse does not cover its own saves, or any later ones.
     std::optional<std::int64_t> owes_at_most;

@@ -219,13 +219,7 @@ class Schedule {
   void play_lasting_fault() {
     while (cluster_.events[EventKind::started] == 0) run_for(10ms);
     run_for(clock_.up_to(shape_.program.iterations * shape_.iteration_time));
-    if (!finished()) {
-      if (kind_ == Kind::muted) {
-        faults_.cut_workers();
-      } else {
-        faults_.lasting_fault();
-      }
-    }
+    if (!finished()) kind_ == Kind::muted ? faults_.cut_workers() : faults_.lasting_fault();
     run_for(kind_ == Kind::muted ? 150s : 40s);
     if (cluster_.events[EventKind::paused] > 0) throw Violation("the job paused with a spare");
   }
