@@ -47,6 +47,8 @@ Start with [where the main job stands](the-main-job.md).
 | [Pipelines](pipelines.md) | Any number of stages in a sweep, so `grid` takes one pass and one round |
 | [Tables](tables.md) | Code that runs for each element may loop and read arrays |
 | [Reductions in the loop](reductions-in-the-loop.md) | A user's reduction is compiled into the loop that feeds it |
+| [Warnings](warnings.md) | `explain` prices what the compiler left, in place of matching spellings |
+| [Twelve programs on fields](fields.md) | Five were slow, from four general causes: flags, slices, conditional calls and conversions |
 | [Twenty more programs](twenty-more-programs.md) | Written from the manual alone, they took 1.5 times as long as C++ at first, and none was wrong |
 | [Subnormals](subnormals.md), [Fourier transforms](fft.md) | A declared mode that flushes; an FFT with the same bits everywhere |
 | [One scatter plan](one-scatter-plan.md) | One way to move elements by index, which knows about machines |

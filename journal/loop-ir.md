@@ -48,5 +48,6 @@ Rows that tiles cut could run as a wavefront. The loop as written is kept as a f
 - Without the prefetches, or with the strips unrolled, kernels that run from cache moved by under 10% either way. With 256-bit vectors they were 7-24% slower.
 
 ## Still slow
+See also [fields.md](fields.md).
 - `prolongation` (3.2) spreads values among zeros and then smooths. It makes three passes; one would need subscripts that divide, and a loop unrolled by their period.
 - `heated_plate` and `point_sources` take one or two microseconds a step in C++, and walking the plan costs about as much again.

@@ -334,7 +334,8 @@ class Explainer {
         },
         [&](const Round& s) { tell("ROUND of " + names(s.reductions) + why); },
         [&](const Deliver& s) {
-          tell("ROUND that takes " + names(s.reductions) + " to the keys' owners");
+          tell("ROUND that takes " + names(s.reductions) +
+               " to the results' owners, unless each was reduced there");
         },
         [&](const StartHalo& s) { tell("start the halo exchange of " + name(s.array)); },
         [&](const Multiply& s) {
