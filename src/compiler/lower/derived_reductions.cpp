@@ -266,6 +266,19 @@ bool can_key_rows(const tree::Reduce& reduce, std::span<const VariableId> outer)
          });
 }
 
+Expr use_keys_only_if(Builder& builder, tree::Reduce& reduce, const Expr& condition) {
+  Expr has_keys = boolean(true);
+  for (int d = 0; Expr & key : reduce.keys) {
+    const Region keys = builder.region(lower_value(builder, reduce.key_region[0]));
+    const auto of_range = [&, range = axis(builder.program, keys, d++)](const char* name) {
+      return builtin(name, Type::integer(), {range});
+    };
+    key = select(condition, key, of_range("range_first"));
+    has_keys = both(has_keys, negation(equal(of_range("range_count"), integer(0))));
+  }
+  return has_keys;
+}
+
 Expr by_rows(Builder& builder, Expr whole, std::span<const VariableId> outer) {
   tree::Reduce& rows = whole.reduce[0];
   const Space space = lower_space(builder, rows.domain);
@@ -296,6 +309,9 @@ Expr by_rows(Builder& builder, Expr whole, std::span<const VariableId> outer) {
   rows.reduction = builder.program.source.reductions.add(std::move(steps));
   rows.domain = part(true, {});
   rows.inputs = {std::move(row)};
+  // A row without elements has no key, and may not fail for one.
+  const Expr size = times_size(builder, integer(1), space.region);
+  use_keys_only_if(builder, rows, apply(Op::less, Type::boolean(), {as_real(integer(0)), size}));
   return whole;
 }
 

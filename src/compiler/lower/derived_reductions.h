@@ -36,6 +36,10 @@ Expr with_indices(Expr expr, const std::vector<VariableId>& indices);
 /// Makes a keyed use only record each element's inputs, for the keys' owners to reduce.
 void reduce_at_owners(Builder& builder, ReductionId id);
 
+/// Where `condition` fails, the first of the region of keys stands in for the key. Returns whether
+/// that region has any.
+Expr use_keys_only_if(Builder& builder, tree::Reduce& reduce, const Expr& condition);
+
 /// A reduction over several dimensions, as one over the `outer` indices of the states of the rest.
 /// It keeps order if those are the first.
 Expr by_rows(Builder& builder, Expr whole, std::span<const VariableId> outer);

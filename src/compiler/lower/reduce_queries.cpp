@@ -391,16 +391,9 @@ class ReduceQuery {
 /// For a mask that holds at zeros too, as `a < 1` does. As an input it has one value in all gaps.
 std::optional<Expr> lower_with_masked_gaps(Builder& builder, const Expr& expr, const Site& site) {
   Expr unmasked = with_mask_as_input(builder, expr);
-  Expr has_keys = boolean(true);
   // What the mask leaves out must still have a key that is in range.
-  for (int d = 0; Expr & key : unmasked.reduce[0].keys) {
-    const Region keys = builder.region(lower_value(builder, expr.reduce[0].key_region[0]));
-    const auto of_range = [&, range = axis(builder.program, keys, d++)](const char* name) {
-      return builtin(name, Type::integer(), {range});
-    };
-    key = select(expr.reduce[0].domain.mask[0], key, of_range("range_first"));
-    has_keys = both(has_keys, negation(equal(of_range("range_count"), integer(0))));
-  }
+  const Expr has_keys =
+      use_keys_only_if(builder, unmasked.reduce[0], expr.reduce[0].domain.mask[0]);
   ReduceQuery query(builder, unmasked, site);
   if (!query.has_pattern()) return std::nullopt;
   query.stand_for(expr, has_keys);
