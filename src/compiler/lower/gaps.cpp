@@ -43,7 +43,9 @@ class GapWriter {
     }
   }
 
-  GapFilling write() {
+  /// Its parameters are the original's, then the background, the number of elements, and the first
+  /// `index` and its stride. Its inputs have the element's position in place of `index`.
+  tree::ReductionId write() {
     tree::Reduction out{.name = original_.name, .span = original_.span, .result = original_.result};
     // If order means nothing then all the gaps can be taken as one, at the end.
     out.commutative = original_.commutative && !original_.sees_index;
@@ -88,11 +90,14 @@ class GapWriter {
     out.finalize.push_back(assign(total, call(combine_, {total, inner})));
     out.finalize.push_back(when(boolean(true), gap(total, next, size)));
     out.finalize.push_back({tree::Return{call(finalize_, {total})}});
-    return {builder_.program.source.reductions.add(std::move(out)),
-            run_ ? "each gap of zeros is one accumulate_run"
-            : original_.sees_index
-                ? "its zeros are visited one by one: declare accumulate_run to spare that"
-                : "gaps of zeros are taken by doubling"};
+    return builder_.program.source.reductions.add(std::move(out));
+  }
+
+  const char* method() const {
+    if (run_) return "each gap of zeros is one accumulate_run";
+    return original_.sees_index
+               ? "its zeros are visited one by one: declare accumulate_run to spare that"
+               : "gaps of zeros are taken by doubling";
   }
 
   tree::FunctionId write_finalize_after_gap() {
@@ -191,8 +196,36 @@ tree::FunctionId finalize_after_gap(Builder& builder, tree::ReductionId original
   return GapWriter(builder, original).write_finalize_after_gap();
 }
 
-GapFilling fill_gaps(Builder& builder, tree::ReductionId original) {
-  return GapWriter(builder, original).write();
+Expr count_indices(const Builder& builder, const Region& region) {
+  Expr count = integer(1);
+  for (int d = 0; d < region.rank(); ++d) count = multiply(count, builder.count_of(region, d));
+  return count;
+}
+
+Expr fill_gaps(Builder& builder, Expr use, const Region& region,
+               const std::vector<Expr>& background, std::string& method) {
+  tree::Reduce& reduce = use.reduce[0];
+  const auto of_axis = [&](const char* name, int d, std::vector<Expr> more = {}) {
+    more.insert(more.begin(), axis(builder.program, region, d));
+    return builtin(name, Type::integer(), std::move(more));
+  };
+  Expr position = integer(0);
+  for (int d = 0; d < region.rank(); ++d)
+    position = add(multiply(position, builder.count_of(region, d)),
+                   of_axis("range_position", d, {builder.read(reduce.domain.indices[d])}));
+  GapWriter writer(builder, reduce.reduction);
+  method = writer.method();
+  reduce.reduction = writer.write();
+  const bool is_line = region.rank() == 1;
+  reduce.parameters.insert(reduce.parameters.end(), background.begin(), background.end());
+  reduce.parameters.insert(
+      reduce.parameters.end(),
+      {count_indices(builder, region), is_line ? of_axis("range_first", 0) : integer(0),
+       is_line ? of_axis("range_stride", 0) : integer(1)});
+  reduce.inputs.resize(background.size());
+  const bool is_ordered = !builder.program.source.reductions[reduce.reduction].commutative;
+  reduce.inputs.push_back(is_ordered ? position : integer(0));
+  return use;
 }
 
 }  // namespace tessel::lower

@@ -4,16 +4,13 @@
 
 namespace tessel::lower {
 
-/// A reduction that is given only some of another's elements, and makes up for the gaps between
-/// them, in all of which the inputs have the same values.
-///
-/// Its parameters are the other's, then those values, the number of elements, and the first `index`
-/// and its stride. Its inputs are the other's, with the element's position in place of `index`.
-struct GapFilling {
-  tree::ReductionId reduction;
-  std::string method;  // What a gap costs, for `tessel explain`.
-};
-GapFilling fill_gaps(Builder& builder, tree::ReductionId original);
+/// The same use of a reduction over `region`, for when it is given only some elements. It makes up
+/// for the gaps between them, in all of which the inputs have the `background` values. `method`
+/// is set to what a gap costs, for `tessel explain`.
+Expr fill_gaps(Builder& builder, Expr use, const Region& region,
+               const std::vector<Expr>& background, std::string& method);
+
+Expr count_indices(const Builder& builder, const Region& region);
 
 /// For a reduction to which order means nothing, a function that takes all the gaps as one and then
 /// finalizes. It is given the state, how many elements are missing, their inputs, and the

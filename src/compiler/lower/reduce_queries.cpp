@@ -136,7 +136,9 @@ class ReduceQuery {
     Query query{.space = space_, .condition = condition_};
     if (has_pattern()) query.pattern = pattern_;
     const bool has_gaps = has_pattern() && !background_.empty();
-    const Expr listed = has_gaps && reduce_.form == Form::fold ? with_gaps(query.remark) : expr_;
+    const Expr listed = has_gaps && reduce_.form == Form::fold
+                            ? fill_gaps(builder_, expr_, own_, background_, query.remark)
+                            : expr_;
     query.work = [=, this](const Pattern& pattern) -> std::optional<EntryWork> {
       if (reduce_.form == Form::keyed || (sparse_result && binds_results(pattern)))
         return std::nullopt;
@@ -263,20 +265,13 @@ class ReduceQuery {
     return builder_.program.source.reductions[reduce_.reduction].commutative && !sees_index_;
   }
 
-  Expr size_of_domain() const {
-    Expr size = integer(1);
-    for (int d = 0; d < own_.rank(); ++d)
-      size = multiply(size,
-                      builtin("range_count", Type::integer(), {axis(builder_.program, own_, d)}));
-    return size;
-  }
-
   /// Reduces the entries alone, as fast as any array's elements. All the others then go at once
   /// into the one state that they belong to.
   void store_with_one_gap(const Listing& listing) {
     const auto held = [&](Expr value) { return builder_.read(builder_.hold(std::move(value))); };
     const Expr entries = builtin("range_count", Type::integer(), {listing.domain.region});
-    Expr missing = held(apply(Op::subtract, Type::integer(), {size_of_domain(), entries}));
+    Expr missing =
+        held(apply(Op::subtract, Type::integer(), {count_indices(builder_, own_), entries}));
     if (!key_of_gaps_.empty()) {
       const Expr position = checked_position(builder_, results_.region, key_of_gaps_,
                                              "the region of keys", reduce_.keys[0].span);
@@ -290,33 +285,6 @@ class ReduceQuery {
     call.operands.insert(call.operands.begin(), first.begin(), first.end());
     call.id = finalize_after_gap(builder_, reduce_.reduction).value;
     store_value(call);
-  }
-
-  /// The same reduction, for when it is given only the pattern's entries.
-  Expr with_gaps(std::string& method) const {
-    Expr expr = expr_;
-    tree::Reduce& reduce = expr.reduce[0];
-    auto of_axis = [&](const char* name, int d, std::vector<Expr> more = {}) {
-      more.insert(more.begin(), axis(builder_.program, own_, d));
-      return builtin(name, Type::integer(), std::move(more));
-    };
-    Expr position = integer(0);
-    for (int d = 0; d < own_.rank(); ++d) {
-      position = add(multiply(position, of_axis("range_count", d)),
-                     of_axis("range_position", d, {builder_.read(reduce.domain.indices[d])}));
-    }
-    const bool line = own_.rank() == 1;
-    const GapFilling gaps = fill_gaps(builder_, reduce_.reduction);
-    method = gaps.method;
-    reduce.reduction = gaps.reduction;
-    reduce.parameters.insert(reduce.parameters.end(), background_.begin(), background_.end());
-    reduce.parameters.insert(reduce.parameters.end(),
-                             {size_of_domain(), line ? of_axis("range_first", 0) : integer(0),
-                              line ? of_axis("range_stride", 0) : integer(1)});
-    reduce.inputs.resize(background_.size());
-    const bool is_ordered = !builder_.program.source.reductions[gaps.reduction].commutative;
-    reduce.inputs.push_back(is_ordered ? position : integer(0));
-    return expr;
   }
 
   Expr over(Expr expr, const Listing& listing) const {
@@ -344,17 +312,9 @@ class ReduceQuery {
 
   /// A histogram, whose elements outnumber its keys, wants a table and no sorting.
   void add_up_unless_crowded() {
-    auto size = [&](const Region& region) {
-      Expr product = apply(Op::convert, Type::real(), {integer(1)});
-      for (int d = 0; d < region.rank(); ++d) {
-        const Expr count =
-            builtin("range_count", Type::integer(), {axis(builder_.program, region, d)});
-        product =
-            apply(Op::multiply, product.type, {product, apply(Op::convert, product.type, {count})});
-      }
-      return product;
-    };
-    const Expr are_few = apply(Op::less, Type::boolean(), {size(own_), size(results_.region)});
+    const Expr are_few = apply(Op::less, Type::boolean(),
+                               {times_size(builder_, integer(1), own_),
+                                times_size(builder_, integer(1), results_.region)});
     builder_.emit(If{builder_.hold(are_few), builder_.collect([&] { add_up(reduce_); }),
                      builder_.collect([&] { store_dense(expr_); }), If::Asks::if_listable});
   }

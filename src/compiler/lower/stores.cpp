@@ -99,17 +99,6 @@ void emit_in_place(Builder& builder, const Expr& target, Expr value, Site site) 
   builder.emit_sweep(site.space, {Store{target, std::move(value)}, site.guard}, target);
 }
 
-/// As a float, which cannot overflow.
-Expr size_of_region(const Builder& builder, const Region& region) {
-  std::optional<Expr> size;
-  for (int d = 0; d < region.rank(); ++d) {
-    const Expr count = builtin("range_count", Type::integer(), {axis(builder.program, region, d)});
-    const Expr real = apply(Op::convert, Type::real(), {count});
-    size = size ? apply(Op::multiply, Type::real(), {*size, real}) : real;
-  }
-  return *size;
-}
-
 }  // namespace
 
 bool is_single_index(const Builder& builder, const tree::Domain& domain) {
@@ -144,10 +133,9 @@ void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr targ
   tree::Reduce updates = total->reduce[0];
   const Region region = lower_space(builder, updates.domain).region;
   updates.domain.region = builder.read(region.variable);
-  const Expr cost = apply(
-      Op::multiply, Type::real(),
-      {apply(Op::convert, Type::real(), {integer(kUpdateCost)}), size_of_region(builder, region)});
-  const Expr size = size_of_region(builder, builder.program.arrays[array_of(target)].region);
+  const Expr cost = times_size(builder, integer(kUpdateCost), region);
+  const Expr size =
+      times_size(builder, integer(1), builder.program.arrays[array_of(target)].region);
   const auto scatter = [&] {
     Expr term = updates.inputs[0];
     if (term.type != type) term = apply(Op::convert, type, {term});
