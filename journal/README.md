@@ -61,6 +61,7 @@ Start with [where the main job stands](the-main-job.md).
 | [Fewer bytes a save](fewer-bytes-a-save.md) | Only what changed, where least is live, as a distance from a guess |
 | [Without etcd](without-etcd.md), [spares and saves](spares-and-saves.md) | A fixed order of succession; no save waits for a spare |
 | [Stragglers](stragglers.md) | Gauges against the median machine, and a swap when it has paid |
+| [What checkpoints cost](what-checkpoints-cost.md) | Mostly the second machine, not the saves. Scatters pack past the caches, and smooth fields shrink fourfold |
 | [Outputs in pieces](outputs-in-pieces.md) | A result may stay on the machines |
 | [One allocator](one-allocator.md) | Dense arrays, sparse vectors and arriving checkpoints share one list of huge pages |
 

@@ -1,6 +1,7 @@
 # Making a save cheap
 
 [fewer-bytes-a-save.md](fewer-bytes-a-save.md) overturns "Not done" below: a third of a save could be left out after all.
+[what-checkpoints-cost.md](what-checkpoints-cost.md) overturns the gathering of 3 MB.
 
 ## The problem
 The job may not run more than 50 iterations past a save. On `latency`, 50 iterations take about 13 ms and a save is 6 MB twice over, so its latency is all that counts.

@@ -1,6 +1,7 @@
 # Fewer bytes a save
 
 This overturns the end of [checkpoint-speed.md](checkpoint-speed.md), which found nothing to leave out of the main job's state.
+[what-checkpoints-cost.md](what-checkpoints-cost.md) has later figures.
 
 ## The problem
 If a save takes S and an iteration t, promise 3 makes an iteration take at least `max(t, min(S / 25, t + S / 50))`. On a slow disk only the bytes matter.

@@ -1,5 +1,7 @@
 # One plan for moving elements by index
 
+[what-checkpoints-cost.md](what-checkpoints-cost.md) overturns reading in place, and the rule for stripes.
+
 Partly overturned by [one-off-routing.md](one-off-routing.md), which moved the rest onto it.
 
 **Problem.** Sparse products, sparse queries, gathers and scatters each had a way of their own to fetch elements by index, or to combine them at their

@@ -119,13 +119,6 @@ std::unique_ptr<CopyReader> read_copy(const std::filesystem::path& file) {
   return std::make_unique<FileReader>(file);
 }
 
-bool WriteCount::add(const Write& write) {
-  if (write.count > 0) expected_ = write.count;
-  if (++seen_ != expected_) return false;
-  seen_ = expected_ = 0;
-  return true;
-}
-
 CopyWriter::CopyWriter(std::filesystem::path file,
                        std::span<const std::filesystem::path> other_disks) {
   files_.push_back({file});
@@ -143,9 +136,10 @@ bool CopyWriter::write(std::span<const Write> run) {
   }
   {
     std::lock_guard lock(mutex_);
-    bool whole = false;
-    for (const Write& write : run) whole = count_.add(write);
-    if (!whole) return false;
+    for (const Write& write : run) expected_ = std::max(expected_, write.count);
+    written_ += run.size();
+    if (written_ != expected_) return false;
+    written_ = expected_ = 0;
   }
   sync();
   return true;

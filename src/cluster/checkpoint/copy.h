@@ -65,16 +65,6 @@ struct Write {
   std::uint64_t end() const { return offset + bytes.size(); }
 };
 
-/// Tells when all the writes of one checkpoint after another have come, in whatever order.
-class WriteCount {
- public:
-  /// True if that was a checkpoint's last.
-  bool add(const Write& write);
-
- private:
-  std::uint64_t seen_ = 0, expected_ = 0;
-};
-
 /// Takes a copy's writes from several threads, in any order, one checkpoint after another.
 class CopyWriter {
  public:
@@ -98,8 +88,8 @@ class CopyWriter {
   void sync();
 
   std::mutex mutex_;
-  std::vector<File> files_;  // By disk.
-  WriteCount count_;
+  std::vector<File> files_;                   // By disk.
+  std::uint64_t written_ = 0, expected_ = 0;  // Of this checkpoint's writes; 0 until one tells.
   bool names_are_synced_ = false;
 };
 

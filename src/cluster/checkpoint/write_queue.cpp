@@ -3,21 +3,16 @@
 namespace tessel::checkpoint {
 
 void WriteQueue::push(Write write) {
-  constexpr std::uint64_t kWorthwhileBytes = 3 << 20;
   std::unique_lock lock(mutex_);
   if (closed_) return;
-  bytes_ += write.bytes.size();
-  draining_ |= count_.add(write);
-  draining_ |= bytes_ >= kWorthwhileBytes;
   writes_.emplace(write.offset, std::move(write));
-  if (!draining_) return;
   lock.unlock();
   changed_.notify_one();
 }
 
 std::vector<Write> WriteQueue::pop() {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] { return closed_ || draining_; });
+  changed_.wait(lock, [this] { return closed_ || !writes_.empty(); });
   std::vector<Write> run;
   if (closed_) return run;
   const std::uint64_t start = writes_.begin()->first;
@@ -27,9 +22,6 @@ std::vector<Write> WriteQueue::pop() {
     end += next->second.bytes.size();
     run.push_back(std::move(writes_.extract(next++).mapped()));
   }
-  bytes_ -= end - start;
-  draining_ = !writes_.empty();
-  if (draining_) changed_.notify_one();
   return run;
 }
 

@@ -104,8 +104,7 @@ class Copier::Shared : public std::enable_shared_from_this<Shared> {
   }
 
   void start_writers(Copy& copy) {
-    constexpr std::size_t kWriters = 3;  // So that each disk has its next request at hand.
-    for (std::size_t i = 0; i < kWriters * (1 + setting_.other_disks.size()); ++i)
+    for (std::size_t disk = 0; disk <= setting_.other_disks.size(); ++disk)
       start_thread([this, &copy] { store(copy); }, Kind::disk);
   }
 

@@ -1,0 +1,68 @@
+# What turning checkpoints on costs
+
+**Problem.** Against MPI, `rays` went from 0.92 to 1.08 when checkpoints were turned on, and `latency` from 0.64 to 0.78. We took that for the price of saving.
+But a job that saves needs two machines, so it also sends over TCP what it would have shared in memory.
+
+All figures are from 32 processes on a 32-core EPYC, with temporary switches and time stamps. Variants ran in turn, and the hosts differ from table to table. At the start, in ms:
+
+| | `grid` | `rays` | `latency` | `skew` |
+|---|---|---|---|---|
+| Median iteration on one machine | 9.4 | 6.6 | 0.11 | 3.5 |
+| On two simulated ones | 9.6 | 7.6 | 0.17 | 3.7 |
+| And saves, spread over their iterations | 2.0 | about 0.1 | 0.07 | 0.4 |
+
+**So only on `grid` was it mostly the saves.**
+
+## The second machine
+On `rays` an aggregator packed again what it had just received, and 10 aggregators served 16 owners, so that some had two. The median iteration of `rays` in ms, from four runs of each:
+
+| | One machine | Two |
+|---|---|---|
+| Before | 6.47 | 7.93 |
+| Even stripes; leaves read in place from their aggregator's window, as from an owner's | | 7.14 |
+| And a reduce's messages are packed with stores that pass the caches by (e7b3b6c) | 6.53 | 6.89 |
+| No windows: a fetch packs too, with ordinary stores | | 7.14 |
+| **No windows, and both directions pass the caches by** | 6.52 | **6.65** |
+
+We had just extended reading in place when the last row showed that it could all go, and 9049578 removed it. A window makes each reader pull whole lines from another core, of which it wants a third.
+An ordinary store fetches its line first, from the core that last read it. On `skew` none of this showed above the noise. A first, noisy run had promised 10% on one machine, which was false.
+
+On `latency` the second machine still costs 60 microseconds an iteration. The worker with most neighbours there sends three halos, at up to 20 each, and the round's one message takes about 35.
+Reno in place of this kernel's BBR gained nothing, and nor did huge pages for the shared heap. A round in which each worker sends its own slice would spare the leader's copies, but send 16 messages for one; it was not built.
+
+## Starting
+A node took 40 to 100 ms to take over its workers' sockets. Once a process has threads, each doubling of its table of descriptors waits for every core to pass through the kernel, and ours were spinning.
+The table now grows before the first thread. Workers run after 75 to 80 ms, where it was 118 to 179.
+
+The pacer's first trial of stopping cost a job of 400 iterations about 5%, and hiding won on every shape. It now comes at the 20th save and not the 6th.
+
+## `grid` is bound by memory
+A save is 269 MB, twice. It holds the workers for 23 to 29 ms (6 for the guess, up to 13 to pack), and the disk then needs 250 to 300 ms beside them, but only 140 when they are stopped. That is just over 25 iterations.
+
+| Tried, 600 iterations; one run each | Seconds |
+|---|---|
+| Two machines, no saves | 6.4 |
+| **As it is** | 7.7 |
+| Stopping for each save | 8.6 |
+| No guess | 9.0 |
+| All but the writes to the disk, as a bound | 7.0 |
+
+`m` as its distance from the last save takes 52 bits in the second pass and 49 in the eighth, for 57, and a neighbour predicts it to 53. That is 4 to 7% of a save, for another copy of `m` to read at each. Neither was built.
+Eight writers a copy, or one, changed nothing.
+
+## Smooth fields
+`wavefield_history` was at the disk's bound, so only fewer bytes could help. Bits for each `f32`, as differences of the given order along a row, with a width for every eight:
+
+| Order | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Its field after 300 steps | 16.7 | 14.3 | 12.5 | 11.2 |
+| After 3,000 | 13.1 | 9.0 | 6.1 | 5.9 |
+| A wave of 40 points a wavelength | 26.5 | 25.8 | 25.4 | 25.9 |
+| Of 10 points | 32 | 32 | 32 | 32 |
+
+Packing now tries third differences where two samples of a block are promising. A save fell from 28.7 MB to 6.7, and the job from 7.0 s (6.9-7.4) to 3.4 (3.3-3.5).
+**That field diffuses, and keeps one sign. A real wave at 10 points a wavelength gains nothing,** and stays at 28 bits. Velocity models, travel times and temperatures should gain.
+
+## Small saves
+The queue used to wait for 3 MB, which for a small save meant nearly all of it. Now one writer for each disk starts at once, and what comes meanwhile is gathered: 2.79 s for 3.05 on the history, and 1.16 for 1.21 on `latency`.
+These were within the noise: writing the record directly, four lanes for 16, and `SCHED_BATCH` for the node's threads. Without the guess `latency` is the same, and `skew` 3% faster, but a slow disk needs it.
