@@ -1,7 +1,7 @@
 # Keyed reductions and scans without a flooded owner
 
-**Since then** ([reductions-in-the-loop.md](reductions-in-the-loop.md)): scans and reductions along dimensions have kernels of their own, there is a
-partitioned table, and elements travel in place of large states. The courier and the merger are now part of the scatter engine ([one-off-routing.md](one-off-routing.md)).
+**Since then** ([reductions-in-the-loop.md](reductions-in-the-loop.md)): scans and reductions along dimensions have kernels of their own, a
+[sorted table](reductions-inside-reductions.md) replaced the hashed one, and elements travel in place of large states. The courier and the merger are now part of the scatter engine ([one-off-routing.md](one-off-routing.md)).
 
 **Problem.** A million-bucket histogram from 1,000 processes is 8 GB. On 64 separate machines MPI took
 10.9 s to gather 8 MB tables at one root, and 2.2 s to reduce-scatter them. Ours must also keep index

@@ -1,5 +1,7 @@
 # Users' reductions, as fast as the loops one would write
 
+**Since then** ([reductions-inside-reductions.md](reductions-inside-reductions.md)): lines in one expression do fuse, and one sorted table replaced the partitioned and the hashed.
+
 **Problem.** A reduction's inputs were written to columns, sieved by the mask, and handed to a reducer that copied the state in and out
 of every call. That suited `sum`. Of the everyday programs in `bench/everyday/programs/reductions`, the worst took over 100 times as long as its twin.
 

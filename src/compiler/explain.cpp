@@ -51,7 +51,7 @@ void add_cost(const Program& program, const Block& block, TripCost& cost) {
     cost.rounds += statement.as<Round>() || statement.as<Deliver>();
     if (const auto* sweep = statement.as<Sweep>())
       if (const auto* lines = std::get_if<Lines>(&sweep->tasks[0].work))
-        cost.rounds += lines->is_scan;
+        cost.rounds += program.reductions[lines->reduction].is_scan();
     const auto* traversal = statement.as<Traversal>();
     cost.rounds += traversal && traversal->reduction;
     cost.passes += statement.as<Sweep>() || statement.as<Recurrence>() || traversal;
@@ -173,9 +173,9 @@ class Explainer {
   std::string method(ReductionId id) const {
     const tree::Reduction& reduction = declaration(id);
     if (runs_in_lanes(program_, id)) return "in lanes, inside the loop";
-    if (has_flat_state(program_.source, reduction)) return "in lanes that keep index order";
-    return sifting_test(reduction) ? "skipping vectors that fail its test"
-                                   : "one element at a time";
+    if (sifting_test(reduction)) return "skipping vectors that fail its test";
+    return has_flat_state(program_.source, reduction) ? "in lanes that keep index order"
+                                                      : "one element at a time";
   }
 
   std::string describe(const Pattern& pattern) const {
@@ -212,9 +212,10 @@ class Explainer {
           if (!inners.empty())
             return names({s.reduction}) + " along dimensions, of " + names(inners) +
                    " block by block";
-          return s.is_scan ? "a scan of " + names({s.reduction}) +
-                                 ", with a ROUND and a pass more if tiles cut its lines"
-                           : names({s.reduction}) + " along dimensions";
+          return program_.reductions[s.reduction].is_scan()
+                     ? "a scan of " + names({s.reduction}) +
+                           ", with a ROUND and a pass more if tiles cut its lines"
+                     : names({s.reduction}) + " along dimensions";
         },
         [&](const Append& s) {
           if (s.position)

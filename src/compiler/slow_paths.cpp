@@ -266,12 +266,12 @@ class Pricer {
     const Array& results = program_.arrays[use.target];
     const double count = sizes_.size(sweep.region), lines_count = sizes_.size(results.region);
     pay(kVectorOperation * operations(steps.accumulate) * count);
-    if (!lines.is_scan)
+    if (!use.is_scan())
       waste(lines_count * (size_of(program_.source.variables[steps.state].type) * kCachedByte +
                            operations(steps.finalize) * kVectorOperation),
             span, "starting and finishing each line's state costs more than its elements",
             "take the row as a small array, as in `f(x[i, Time])`, or make the state smaller");
-    if (results.info.is_temporary || (lines.is_scan && bytes(results) > kCacheBytes))
+    if (results.info.is_temporary || (use.is_scan() && bytes(results) > kCacheBytes))
       waste((loop_ ? 1 : kFreshMemory) * traffic(results), span,
             fmt::format("all {:.3g} results of `{}` are stored, and read back by another pass",
                         lines_count, steps.name),

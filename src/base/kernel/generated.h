@@ -128,8 +128,7 @@ inline bool drifts(const Block& block, int one, int other) {
   }
 }
 
-// These are typedefs because Clang ignores an alignment that is lowered in a `using`.
-typedef int64_t LaneWords __attribute__((vector_size(8 * kLanes), aligned(8), may_alias));
+// Vector types are typedefs because Clang ignores an alignment that is lowered in a `using`.
 
 /// In halves, as a loop with 32-bit values stores them. A wider load would wait for the cache.
 inline bool any_lane(const int64_t (&flags)[kLanes]) {
@@ -147,25 +146,7 @@ inline bool any_lane(const int64_t (&flags)[kLanes]) {
 /// tile[j][l] = from[l * share + j]: the next few elements of each lane's share of a column.
 template <class T>
 [[gnu::always_inline]] inline void deal(T (&tile)[kLanes][kLanes], const T* from, int64_t share) {
-#if !__has_builtin(__builtin_shufflevector)
-  // GCC before 12 gets only the plain loop.
-#elif defined(__AVX512F__)
-  if constexpr (sizeof(T) == 8) {
-    static_assert(kLanes == 8);
-    LaneWords rows[kLanes], next[kLanes];
-    for (int l = 0; l < kLanes; ++l) rows[l] = *(const LaneWords*)(from + l * share);
-    // Three perfect shuffles make a transpose.
-    for (int pass = 0; pass < 3; ++pass) {
-      for (int l = 0; l < 4; ++l) {
-        next[2 * l] = __builtin_shufflevector(rows[l], rows[l + 4], 0, 8, 1, 9, 2, 10, 3, 11);
-        next[2 * l + 1] = __builtin_shufflevector(rows[l], rows[l + 4], 4, 12, 5, 13, 6, 14, 7, 15);
-      }
-      for (int l = 0; l < kLanes; ++l) rows[l] = next[l];
-    }
-    for (int j = 0; j < kLanes; ++j) *(LaneWords*)tile[j] = rows[j];
-    return;
-  }
-#elif defined(__AVX2__)
+#if defined(__AVX2__) && __has_builtin(__builtin_shufflevector)
   if constexpr (sizeof(T) == 8) {
     typedef int64_t Four __attribute__((vector_size(32), aligned(8), may_alias));
     for (int l = 0; l < kLanes; l += 4) {

@@ -233,26 +233,14 @@ class LineWriter {
                        is_flat_ ? "*first = total;\n" : "");
   }
 
-  /// Each trip asks for one cache line of a later group. The hardware cannot follow such short
-  /// rows.
-  std::string prefetch_next_lines(int d) const {
-    std::string code =
-        fmt::format("{{\nconst int64_t p{} = line + 4 * tk::kLanes + trip % tk::kLanes;\n", d);
-    for (std::uint32_t i : text_.operands)
-      if (operands_.known_step(i) == 1 && operands_.moves_along(i, d))
-        code += row_of(writer_, operands_, region_, i) +
-                fmt::format("__builtin_prefetch(a{} + trip);\n", i);
-    return code + "}\n";
-  }
-
   /// Lanes are neighbours in dimension `d`. Each line gets the same bits as it does `one_by_one`.
   std::string side_by_side(int d) const {
     const Lanes lanes(writer_, lines_.reduction);
     const std::string each = each_lane("tk::kLanes");
     const std::string trips = fmt::format(
-        "for (int64_t trip = 0; trip < length; ++trip) {{\n{}{}{{\nconst int64_t p{} = line + l;\n"
-        "tk::Hopeful k{{context}};\n{}{}failures |= k.failures;\n{}}}\n}}\n",
-        prefetch_next_lines(d), each, d, index_at(writer_, region_, d, "line + l"), start_row(),
+        "for (int64_t trip = 0; trip < length; ++trip)\n{}{{\nconst int64_t p{} = line + l;\n"
+        "tk::Hopeful k{{context}};\n{}{}failures |= k.failures;\n{}}}\n",
+        each, d, index_at(writer_, region_, d, "line + l"), start_row(),
         at("trip", take_in_lane(lanes)));
     return with_lanes(lanes, each, fmt::format("first[l * states.step[{}]]", d),
                       loops(lines_.reduced, trips));

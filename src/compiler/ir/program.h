@@ -108,7 +108,6 @@ struct Lines {
   std::vector<Expr> inputs;
   std::vector<int> kept, reduced;
   std::uint64_t element_bytes = 0;
-  bool is_scan = false;
   /// One of the inputs. Where it is false, an element changes no state.
   std::optional<std::size_t> mask;
 

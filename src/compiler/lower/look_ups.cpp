@@ -188,7 +188,8 @@ void lower_computed_reads(Builder& builder, Block& block) {
       const auto* lines = std::get_if<Lines>(&work);
       const bool reduces =
           std::holds_alternative<Fold>(work) || std::holds_alternative<Group>(work) || lines;
-      if (std::holds_alternative<Store>(work) || (lines && lines->is_scan))
+      if (std::holds_alternative<Store>(work) ||
+          (lines && builder.program.reductions[lines->reduction].is_scan()))
         reads.emit_in_versions(std::nullopt);
       else if (reduces && next != before.end() && (next->as<Round>() || next->as<Deliver>()))
         reads.emit_in_versions(*next++);

@@ -305,8 +305,7 @@ class ReduceLowering {
     set_target(form, builder_.temporary(result_name(), expr_.type, site_.space.region));
     prepare_inputs();
     Expr result = builder_.at_index(use().target, site_.space);
-    builder_.emit_sweep(site_.space,
-                        {Lines{id_, inputs_, in_loop_order(kept_), reduced_, 0, true}});
+    builder_.emit_sweep(site_.space, {Lines{id_, inputs_, in_loop_order(kept_), reduced_}});
     for (std::size_t k = 0; k < reduced_.size(); ++k) result.operands[reduced_[k]] = reduce_.at[k];
     return lower_element(builder_, std::move(result), outer_);
   }
