@@ -26,3 +26,10 @@ with 128 or 512 ranges first (10 to 13 ns), and took 15 with 2,048.
 - Any reduction but a sum: over a window; by a key that follows all the indices; under a mask on the indices alone; or by key if it keeps order or sees `index`.
 - An array without the word `sparse` that a loop spreads, as in `a = a + a@(1, 1)`, or that is filled by single elements or by slices. Those are usually dense.
 - A scan with a large state sends states, however few its elements. An ordered reduction whose key changes along a row, or that has a key and a mask, moves its elements.
+
+## The sparse everyday programs
+Three sets of alternating runs on one process of a busy machine gave geometric means of 1.19, 1.21 and 1.28 times the twins, where 1.2 was wanted. `ray_matrix` (2.0 to 2.4)
+and `amplitude_histogram` (2.1 to 3.0) stay above 2. A third of the first is its sort, which the twin does not need. The second's twin takes 27 ms, and starting any job takes 16,
+of which UCX's libraries are about 3. Overwriting a traversal's values in place, where two buffers had taken turns, brought `decaying_sources` from 1.4 to 1.1.
+
+*Wrong guess:* that a store in a function says as much about an array as one beside it. A matrix with a diagonal, which a function then filled by rows, became sparse and took 15 times as long.
