@@ -204,7 +204,9 @@ inline To convert(From x) {
     constexpr To largest = detail::kLargest<To>, smallest = -largest - 1;
     constexpr From limit = -From(smallest);
     const bool fits = (sizeof x == 4 ? __builtin_fabsf(x) : __builtin_fabs(x)) < limit;
-    const To inside = To(fits ? x : From(0));
+    // The last term is 0 wherever this is used. Without it, GCC 12 turns a conversion there and
+    // back into `trunc`, which keeps a -0.
+    const To inside = To(fits ? x : From(0)) + To(x != x);
     return fits ? inside : x > 0 ? largest : x < 0 ? smallest : 0;
   } else if constexpr (Float<To> && __is_same(From, int64_t) && !detail::kVectorsConvertInt64) {
     return detail::from_halves<To>(x);
