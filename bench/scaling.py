@@ -2,7 +2,7 @@
 """Fits the cost model of docs/scaling.md to runs on separate machines, and draws its plot.
 
 The runs come from bench/machines.py. The model is fitted to the small ones of exchange.json alone, and
-then tried on more machines, and on several processes a machine. The plot is of machines.json.
+then tried on its larger ones, and on later.json: a later build, on other machines. The plot is of machines.json.
 """
 
 import json
@@ -79,12 +79,12 @@ def plot(runs):
 
 
 def main():
-    points = medians(json.loads(RESULTS.with_name("exchange.json").read_text()), "tessel")
+    points, later = (medians(json.loads(RESULTS.with_name(name).read_text()), "tessel") for name in ("exchange.json", "later.json"))
     costs = fit([point for point in points if is_fitted(point)])
     print(", ".join(f"{cost:.1f} {term}" for cost, term in zip(costs, TERMS)))
-    for point in points:
+    for point in points + later:
         model = costs @ terms(point)
-        print("fitted  " if is_fitted(point) else "held out", end=" ")
+        print("later   " if point in later else "fitted  " if is_fitted(point) else "held out", end=" ")
         print(f"{point['shape']:8}{point['processes']:5} processes: {point['ms']:6.1f} ms, model {model:6.1f} ({model / point['ms']:.2f})")
     plot(json.loads(RESULTS.read_text()))
 
