@@ -39,3 +39,10 @@ their estimate went from 1.41 to 1.39 at 32 tiles, and stayed 2.46 at 64.
 ## Labels cost more than records
 At 8,192 processes a worker of `skew` has 1,300 nonzeros for hundreds of tiles. Of 3.8 GB in set-up, 0.5 fitted the layout, 0.9 told the tiles what they would get, and 2.3 moved the entries.
 Nearly every parcel held one record of 16 bytes, under a label of 16. Records now travel bare, since every worker on the way can work out where they go.
+With that, and with entries that no longer send a notice ahead, set-up sends 2.6 GB.
+
+## `rays` on 64 machines
+Its clusters were estimated at 2.46 a nonzero and its columns at 2.62, so it stayed in clusters, although they send half as much again. A remote slot cost the same whether or not it crossed a network.
+Placement may not know the network, but it knows T, and more than 32 tiles seldom share a machine. Such slots now cost up to 6 more; any price over 0.6 would have turned this choice, and 6 is a guess.
+Its iterations went from 0.97 of the rival's time (one pair) to 0.77 (three, on other machines). The wall time of 200 iterations is still 0.99, for set-up and the start weigh more.
+Next to try: its entries move in 50 waves, sized for the cache, and each waits for the network twice.

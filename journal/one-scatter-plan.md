@@ -4,6 +4,8 @@
 
 Partly overturned by [one-off-routing.md](one-off-routing.md), which moved the rest onto it.
 
+**Overturned in part:** what still grew with the job, and the price of a slot, are in `no-table-of-tiles.md`; reordering is in `graph-partitioners.md`.
+
 **Problem.** Sparse products, sparse queries, gathers and scatters each had a way of their own to fetch elements by index, or to combine them at their
 owners. Only the products' knew about machines, and even those merged messages by rank: at 32 machines of 8 processes, a machine sent 8 x 31 messages where 31
 would do. The order of the fixed tree, on which promise 2 rests, was written out five times. And `u[place[p]] += x` made a pass over all of `u`, and a round.
