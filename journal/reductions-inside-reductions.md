@@ -37,7 +37,7 @@ themselves (5d81c7d) takes about 3. At 32 processes, delivering and reading the 
 |---|---|
 | Would not if-convert a branch in which a local array's life ends | `-fstack-reuse=none` |
 | Gave each of two sums a loop of its own, and computed their common subscript in each | `-fno-tree-loop-distribution` |
-| Made four branches of a saturating `int(x)` | One test of the magnitude |
+| Made four branches of a saturating `int(x)` | One test of the magnitude. GCC then took `f64(int(x))` for `trunc(x)` again, which a test caught; a term that is always 0 hides it |
 
 ## What did not help
 - **A large state as an operand of the loop**, taking eight elements at a time, was slower than columns: 0.37 s against 0.28 for `markov_transitions`, 0.59 against 0.43
