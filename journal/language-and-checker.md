@@ -27,6 +27,7 @@ took 6.2 ms of user time, and 2.3 ms for an empty program, which still parses th
 |---|---|---|
 | `[north in Grid]` and `[c in Grid]` | One is an edge and one declares an index. Deciding by whether the name is already a tuple would turn `[c in Grid]` into an edge, silently, the day someone writes `let c = centre` | `direction north = ...` makes it an edge. If the name is any other tuple of integers, that is an error |
 | An array without subscripts, in a reduction | In `[Rows] y = sum[Columns](A * w)`, `w: [Rows]` has the rank of both indices. Matching by name first breaks `u - mean[Interior](u)`; matching by rank first misreads `w` | Rank first, then names. If the two rules disagree and the reduction uses an outer index, ask for subscripts |
+| `let r = count[j in N](x[j] < x)` | It was silently a scalar, with the bare `x` read at `j`; a NumPy user means each element's rank | An error, where a whole reduction gives one array a needless subscript and leaves another bare. The message spells out both meanings |
 | A scan along a dimension | Nothing said which dimension | `scan sum[j](a)` runs along the statement's index `j`. Folds got the same form for free |
 | `let d = a - b` in a block, then `sum[R](d * d)` | `d` is one element's value, so the sum is size(R) times its square | An error, unless the reduction names its indices |
 | `[a, b]` | A region or a small array | The checker decides from the items; the parser does not care |

@@ -34,6 +34,9 @@ differed. Such arrays have since been made commoner.
 **The count.** Over 25,000 programs were run, on sixteen successive commits from dd47363 to b3fcf81 and as the generator grew, so a few thousand seeds were used
 twice. Every difference was one of those above or a mistake in the oracle. No one commit has had 20,000: the longest clean runs were 3,100 on 7b3608a and 2,700 on cdffcd3.
 
+Later it gained the flush mode, long slices, `argsort`, real transforms and bordered sparse matrices (13 themes), and ran beside a day of work on the compiler. It found one wrong answer
+then, a diagonal `a[j, j]` in a sweep of two dimensions, which 6adfad2 mends.
+
 **GCC's fault** looks like its bug 114375: a vectorised load under a mask ignores a permutation of the fields. It needs an element of several fields, read under a
 condition, whose address is known outside that condition, as with a moving pointer. We first thought `-fno-tree-sink` a cure, since it mended the failing
 loop; but it broke others, which index with `a[k]` and had been safe because the address sank into the branch. So the two loops that moved pointers are

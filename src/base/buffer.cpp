@@ -10,16 +10,16 @@
 
 namespace tessel {
 
-Buffer::Buffer(std::size_t bytes, Start start) : size_(bytes) {
+Buffer::Buffer(std::size_t bytes, Contents contents) : size_(bytes) {
   constexpr std::size_t kLine = 64;
   if (bytes >= kLeastLargeBytes) {
     // Steps of 9 lines visit all 64 offsets in a page, and keep neighbours far apart.
     static std::atomic<std::size_t> made = 0;
-    data_ = allocate_large(bytes + kPageBytes, start) + made++ * 9 * kLine % kPageBytes;
+    data_ = allocate_large(bytes + kPageBytes, contents) + made++ * 9 * kLine % kPageBytes;
   } else if (bytes > 0) {
     data_ = static_cast<char*>(std::aligned_alloc(kLine, round_up(bytes, kLine)));
     if (!data_) throw std::bad_alloc();
-    if (start == Start::zeros) std::memset(data_, 0, bytes);
+    if (contents == Contents::zeros) std::memset(data_, 0, bytes);
   }
 }
 

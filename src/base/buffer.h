@@ -11,10 +11,8 @@ namespace tessel {
 /// streams of one loop do not fall in the same cache sets. Throws std::bad_alloc.
 class Buffer {
  public:
-  using Start = Contents;
-
   Buffer() = default;
-  Buffer(std::size_t bytes, Start start);
+  Buffer(std::size_t bytes, Contents contents);
   Buffer(Buffer&& other) noexcept { swap(other); }
   Buffer& operator=(Buffer&& other) noexcept {
     swap(other);
@@ -26,7 +24,7 @@ class Buffer {
   std::size_t size() const { return size_; }
   /// Makes it at least this large. Growing loses the contents.
   void reserve(std::size_t bytes) {
-    if (bytes > size_) *this = Buffer(bytes, Start::anything);
+    if (bytes > size_) *this = Buffer(bytes, Contents::anything);
   }
 
  private:

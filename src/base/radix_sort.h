@@ -109,7 +109,7 @@ void radix_sort(Vector& items, Key key) {
 /// Moves a value of so many `bytes` with each key.
 inline void radix_sort(std::span<std::int64_t> keys, void* values, std::size_t bytes) {
   if (std::ranges::is_sorted(keys)) return;
-  const Buffer spare(keys.size_bytes() + keys.size() * bytes, Buffer::Start::anything);
+  const Buffer spare(keys.size_bytes() + keys.size() * bytes, Contents::anything);
   with_size(bytes, [&](auto size) {
     radix::sort(
         radix::KeysAndValues<decltype(size)>{keys.data(), static_cast<char*>(values), size},

@@ -180,18 +180,17 @@ class Pricer {
   }
 
   void price_scalar_loop(const Task& task, double price) {
-    const auto is_scalar = [&](const Expr* value) { return reaches(*value, calls_library); };
+    const auto is_scalar = [&](const Expr* value) { return reaches_library(*value); };
     if (task.mask && std::ranges::any_of(values_of(task), is_scalar))
       waste(price, task.span, "under a mask, functions such as `sin` take one element at a time",
             "if the mask is often true, write `if ... then ... else` in its place");
   }
 
-  /// Whether it, or a function that it calls directly, has such a part.
-  bool reaches(const Expr& expr, const std::function<bool(const Expr&)>& wanted) const {
+  /// Whether it calls the maths library, itself or in a function that it calls directly.
+  bool reaches_library(const Expr& expr) const {
     return contains(expr, [&](const Expr& part) {
-      return wanted(part) ||
-             (part.op == Op::call &&
-              contains(program_.source.functions[tree::FunctionId(part.id)].body, wanted));
+      if (part.op != Op::call) return calls_library(part);
+      return contains(program_.source.functions[tree::FunctionId(part.id)].body, calls_library);
     });
   }
 

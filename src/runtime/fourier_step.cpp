@@ -22,7 +22,7 @@ Layout pencils_of(const Layout& layout, int dimension) {
 
 dense::Array array_over(Layout layout, const collectives::Team& team, std::size_t bytes) {
   return dense::Array(std::make_shared<Layout>(std::move(layout)), {bytes}, team.own_tiles(),
-                      Buffer::Start::anything);
+                      Contents::anything);
 }
 
 /// Room for the array's values, cut like `pencils`, unless it is cut so itself.

@@ -29,7 +29,7 @@ namespace {
 }  // namespace
 
 Frame::Frame(const plan::Plan& plan, const std::map<std::string, std::string>& parameters)
-    : memory_(std::max<std::size_t>(plan.frame_bytes, 1), Buffer::Start::zeros) {
+    : memory_(std::max<std::size_t>(plan.frame_bytes, 1), Contents::zeros) {
   for (const auto& [name, text] : parameters)
     if (std::ranges::count(plan.parameters, name, &plan::Parameter::name) == 0)
       refuse_unknown(plan, name);

@@ -116,10 +116,9 @@ void Instances::retire(Instance* instance) {
 dense::Array& Instances::allocate(Instance& instance) {
   check_memory(instance);
   if (!instance.layout) instance.layout = registry_.layout_of(instance.region);
-  using Start = Buffer::Start;
   dense::Array& dense = instance.dense.emplace(
       instance.layout, instance.format, team_.own_tiles(),
-      instance.needs_zeros || instance.sparse ? Start::zeros : Start::anything);
+      instance.needs_zeros || instance.sparse ? Contents::zeros : Contents::anything);
   if (instance.sparse) {
     sparse::store_entries(team_, instance.sparse->sorted(team_), dense);
     instance.version_of_copy = dense.version();

@@ -26,7 +26,7 @@ struct Sizes {
 }  // namespace
 
 char* Arena::take(std::size_t bytes) {
-  constexpr auto kAnything = Buffer::Start::anything;
+  constexpr auto kAnything = Contents::anything;
   bytes = in_words(bytes);
   if (bytes > kBlockBytes / 4) return blocks_.emplace_back(bytes, kAnything).data();
   if (bytes > left_ || !next_) {

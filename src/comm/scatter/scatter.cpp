@@ -16,7 +16,7 @@ LeafStore::LeafStore(const Plan& plan, std::size_t element_bytes)
 
 const std::vector<char*>& LeafStore::next(Last last) {
   if (last == Last::still_wanted) std::swap(memory_, spare_);
-  if (memory_.size() < offsets_.back()) memory_ = Buffer(offsets_.back(), Buffer::Start::zeros);
+  if (memory_.size() < offsets_.back()) memory_ = Buffer(offsets_.back(), Contents::zeros);
   for (std::size_t tile = 0; tile < tiles_.size(); ++tile)
     tiles_[tile] = memory_.data() + offsets_[tile];
   return tiles_;

@@ -48,7 +48,7 @@ void for_each_outside(Box box, const Box& inner, const std::function<void(const 
   }
 }
 
-Array::Array(SharedLayout layout, Format format, TileRun owned, Buffer::Start start)
+Array::Array(SharedLayout layout, Format format, TileRun owned, Contents start)
     : layout_(std::move(layout)), format_(std::move(format)), owned_(owned), tiles_(owned.size()) {
   for (int i = 0; i < owned.size(); ++i) {
     Tile& tile = tiles_[i];
@@ -57,10 +57,10 @@ Array::Array(SharedLayout layout, Format format, TileRun owned, Buffer::Start st
     allocate(tile, start);
   }
   fill_border();
-  fresh_ = start == Buffer::Start::zeros;
+  fresh_ = start == Contents::zeros;
 }
 
-void Array::allocate(Tile& tile, Buffer::Start start) const {
+void Array::allocate(Tile& tile, Contents start) const {
   const auto element = static_cast<std::int64_t>(format_.element_bytes);
   tile.patch.element_bytes = element;
   if (tile.box.empty()) return;

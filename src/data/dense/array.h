@@ -41,8 +41,7 @@ struct Tile {
 /// ghosts a tile's elements are in row-major order with no gaps.
 class Array {
  public:
-  Array(SharedLayout layout, Format format, TileRun owned,
-        Buffer::Start start = Buffer::Start::zeros);
+  Array(SharedLayout layout, Format format, TileRun owned, Contents start = Contents::zeros);
 
   const Layout& layout() const { return *layout_; }
   const SharedLayout& shared_layout() const { return layout_; }
@@ -79,7 +78,7 @@ class Array {
   void swap_values(Array& other);
 
  private:
-  void allocate(Tile& tile, Buffer::Start start) const;
+  void allocate(Tile& tile, Contents start) const;
   void fill_border();
 
   SharedLayout layout_;

@@ -221,8 +221,8 @@ Panels::Panels(const Nonzeros& nonzeros, const Draft& draft)
   // Both streams are as long as they could need to be. What is not touched is not in memory.
   constexpr std::size_t kMostStructure = sizeof(DiaBand) + sizeof(std::uint32_t);  // A nonzero.
   structure_ =
-      Buffer(count * kMostStructure + draft.panels() * sizeof(DiaBand), Buffer::Start::anything);
-  values_ = Buffer(count * element_bytes_, Buffer::Start::anything);
+      Buffer(count * kMostStructure + draft.panels() * sizeof(DiaBand), Contents::anything);
+  values_ = Buffer(count * element_bytes_, Contents::anything);
   // In a graph without weights all values are equal. Then panels share theirs, which stay in cache.
   const bool shares_values = std::equal(nonzeros.values.begin() + element_bytes_,
                                         nonzeros.values.end(), nonzeros.values.begin());
