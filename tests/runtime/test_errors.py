@@ -104,4 +104,4 @@ def test_a_statement_on_one_element_has_no_index_of_its_own(tessel, statement, h
 def test_an_expression_that_is_read_outside_is_said_to_have_no_border(tessel):
     program = tessel.write("var x: [0..5] f64 border 0\nfn slope<R>(a: [R] f64) = a@1 - a\nprint slope(2 * x)")
     message = tessel("run", program, status=1).stderr
-    assert "outside a temporary array" in message and "an expression has no border" in message
+    assert "outside `a`" in message and "an expression has no border" in message
