@@ -26,3 +26,6 @@ A newcomer that is not needed stays outside the roster, and the heartbeats name 
 The simulator's `racks` schedule loses four domains in turn. With the fix taken out, 13 of its first 100 seeds fail. `tests/model/domains.pml` visits every order of losses and returns for up to nine machines.
 A wrong guess: we expected the pairs to matter most, but the model found no fault with a rule that looks only at votes. In a line of up to nine, whatever spoils the pairs also
 spoils the majority. Uneven racks can spoil the pairs alone, and a test of the simulator has that case.
+
+With the fix, 60 runs of `racks` weather had no finding. Of 40 more, one paused for 0.4 s (seed 60050): a machine that had been cut off was seated again and at once reported a broken link, most likely an old connection
+that timed out. So a healthy machine was left out just as a second rack was lost. One that is blamed for the first time is now tried again before the job pauses.

@@ -125,7 +125,7 @@ class Coordinator {
     HeartbeatReply reply;
     bool joining = false;     // It may not be counted on until a new epoch has saved.
     std::string unfit;        // Why it is left out of epochs, such as a full disk, if it is.
-    bool pardonable = false;  // The job has run since it was found unfit, so try it if need be.
+    bool pardonable = false;  // It may be fit after all, so try it before pausing.
     int troubles = 0;         // That it has reported since the job last got further.
     int blame = 0;            // How many broken links it has been an end of.
     int suspicion = 0;        // That its link to the workers' network is broken.

@@ -157,7 +157,9 @@ void Coordinator::handle(Leading& phase, Follower& follower, const Fault& fault)
 std::string Coordinator::cut_between(Follower& accuser, Follower& accused) {
   std::string what =
       fmt::format("machine {} cannot reach machine {}", accuser.profile.name, accused.profile.name);
-  (++accuser.blame > ++accused.blame ? accuser : accused).unfit = what;
+  Follower& left_out = ++accuser.blame > ++accused.blame ? accuser : accused;
+  left_out.unfit = what;
+  left_out.pardonable = left_out.blame == 1;  // It may be only an old connection that timed out.
   return what;
 }
 
@@ -183,7 +185,7 @@ void Coordinator::fail(Fault::Kind kind, const std::string& what) {
 
 void Coordinator::end_epoch(const std::string& what) {
   for (auto& [peer, follower] : followers_) {
-    follower.pardonable =
+    follower.pardonable |=
         !follower.unfit.empty() && leader()->computing() && !leader()->has_seat(peer);
   }
   // An attempt to leave a pause that fails is no news.
