@@ -30,6 +30,8 @@ struct Effects {
   bool visible = false;  // Prints, writes a file or ends the program.
   bool barrier = false;  // Control may leave, or the job may be saved, so nothing moves past it.
 
+  /// Whether it may run only where the program asks: elsewhere it might fail, crash or never end.
+  bool needs_guard() const { return can_fail || calls_extern || has_open_loop; }
   void merge(const Effects& other);
 };
 

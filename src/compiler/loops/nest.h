@@ -52,7 +52,7 @@ struct Accumulate {
   ir::ReductionId reduction;
   std::uint32_t lanes = 0;
   std::vector<Expr> inputs;
-  std::optional<Expr> mask;  // As in ir::Lines, if it cannot fail.
+  std::optional<Expr> mask;  // As in ir::Lines, if it is harmless anywhere.
 };
 
 /// Locals are variables that are numbered after all of the program's own.

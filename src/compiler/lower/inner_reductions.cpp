@@ -76,7 +76,7 @@ class Finder {
     EffectAnalysis effects(builder_.program);
     return effects.of(use.reduction).can_fail ||
            std::ranges::any_of(values_of(use), [&](const Expr& value) {
-             return contains(value, may_be_outside) || effects.of(value).can_fail;
+             return contains(value, may_be_outside) || effects.of(value).needs_guard();
            });
   }
 

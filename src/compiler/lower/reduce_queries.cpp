@@ -64,8 +64,7 @@ class ReduceQuery {
       return uses(expr, {&index, 1}) || !uses(outer.guard, {&index, 1});
     });
     is_possible_ = reduce_.form <= Form::keyed && indices_.size() <= kernel::kMaxRank &&
-                   (!needs_guard_ || guard_suits) &&
-                   !(is_guarded && EffectAnalysis(builder.program).of(expr).can_fail);
+                   (!needs_guard_ || guard_suits) && !(is_guarded && may_do_harm());
     space_.indices = indices_;
     if (is_possible_) find_pattern();
   }
@@ -132,6 +131,14 @@ class ReduceQuery {
   }
 
  private:
+  /// If it is computed for a result that nobody wants. Its steps' own loops end on any input.
+  bool may_do_harm() const {
+    EffectAnalysis effects(builder_.program);
+    const auto needs_guard = [&](const Expr& value) { return effects.of(value).needs_guard(); };
+    return effects.of(expr_).can_fail || std::ranges::any_of(reduce_.inputs, needs_guard) ||
+           std::ranges::any_of(reduce_.domain.mask, needs_guard);
+  }
+
   Query query(bool sparse_result) {
     Query query{.space = space_, .condition = condition_};
     if (has_pattern()) query.pattern = pattern_;

@@ -69,9 +69,10 @@ class Follower {
   }
 
   bool has_not_changed(const Effects& reads) const {
-    return !reads.can_fail && std::ranges::none_of(reads.variables.read, [&](VariableId variable) {
-      return since_.variables.written.contains(variable);
-    });
+    return !reads.needs_guard() &&
+           std::ranges::none_of(reads.variables.read, [&](VariableId variable) {
+             return since_.variables.written.contains(variable);
+           });
   }
 
   bool mark(const Feed& back, const Region& rows) {
