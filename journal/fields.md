@@ -38,7 +38,6 @@ GCC moves the call back into its branch unless told not to. That flag seemed to 
 
 ## Still slow
 - `point_sources` and `heated_plate` pay about a microsecond a trip to walk the plan, spread over twenty functions of which none takes over a tenth.
-- Where subnormals are flushed, a loop with `sqrt` is scalar, since `-frounding-math` makes GCC treat it as impure: `eikonal_times` then takes five times as long.
 - A function with an early `return` around `exp` is scalar on AVX2.
 
 ## What each older mechanism buys
@@ -49,3 +48,20 @@ Each was switched off in turn, to find those that could go. None could. Times wi
 | 5.5 (`kepler_orbits`) | 1.2 to 1.4 (the waves) | 1.5 to 1.8 (diffusion) | 1.75 (`trace_modes`) | 4.4 (`amplitude_histogram`) | 1.26 (`sta_lta`) | 1.1 (`grouped_slopes`) |
 
 Open loops had a second kind of fission of their own, which went into the first.
+
+## Targets that had never been measured
+At 0a6d433, on an otherwise idle 32-core EPYC with AVX2, from three alternating runs; the guards on the loaded Zen 5, from seven.
+
+| Target | Measured | |
+|---|---|---|
+| `grid` on one process within 1.05 of the rival | 1.47 (1.44-1.54), solving 100 iterations; answers not checked | **missed** |
+| The same on eight | 0.94 (0.93-1.08); the last pair's answer checked | met |
+| The textbook form within 1.2 of the two-sweep form, solving on 32 | `grid` 1.16, `rays` 1.09 (0.89-1.23), `skew` 1.13, `latency` 1.31 (1.19-1.36); answers not checked | **missed** on `latency` |
+| The main job compiles in 1 s on 8 cores | 2.05 s, with a run of one tiny iteration | **missed** |
+| No program 1.1 times slower with fusion | Best of three, ten programs at a time: `station_signals` 2.0, `synthetic_noise` 1.7, and at least four more up to 1.3 | **missed** |
+| Four times faster on 8 processes | 2 of 67; the median is 3.1. Even `welford_variance` gets only 3, so the 8 cores may have been threads of 4 | **missed** |
+| Memory within 1.5 | 85 of 89; `sta_lta` 2.7, `polarization` and `label_spreading` 2.0, `noise_correlation` 1.6 | **missed** |
+| No guard slower than c15c021 | `kahan_rows` 0.54, `heat_diffusion` 0.92, `welford_variance` 0.99, `plain_product` 1.02 (0.72-1.25) | met |
+
+The two that fusion clearly harmed both divide 64-bit integers beside `exp` or `cos`, and AVX2 has no such division, so the whole loop was scalar. A loop is now cut around
+the division on every processor, which costs AVX-512 nothing that shows. Built for AVX2 they then took 0.99 and 0.95 of their unfused times (best of seven). The smaller four were not looked into, and may be noise.

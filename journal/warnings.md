@@ -20,7 +20,9 @@ It asks the loop IR itself whether a mask has narrowed a loop. So when a pass le
 The third option was used by hand instead, on seventy one-line statements, and found the causes in [fields.md](fields.md).
 
 ## How well it does
-@@WARN@@
+Of the eight everyday programs that take over twice as long as C++ (at 0a6d433), it warns of four: `locate_events`, `ray_matrix`, `point_sources` and `prolongation`.
+**It misses `kendall_tau` (2.3), `amplitude_histogram` (2.2), `beam_power` (2.2) and `bootstrap_ratio` (2.1).** The first and last are under 2 with AVX-512, and the prices know no processor.
+Of the other 81 it warns of five, which take 1.5 to 1.9.
 
 A wrong guess: that the prices would have to be right. They are off by up to a factor of twenty in total, and only their shares are used.
 But the threshold and the prices were set by looking at the everyday programs, so they flatter it.

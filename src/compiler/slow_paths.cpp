@@ -76,8 +76,7 @@ class Pricer {
     using enum If::Asks;
     if (branch.asks == if_first_trip) return;
     if (branch.asks == the_program) return price(branch.then, 0.5), price(branch.otherwise, 0.5);
-    const bool is_other =
-        branch.asks == if_less_moves || (branch.asks == if_table_fits && !tables_fit(branch.then));
+    const bool is_other = branch.asks == if_table_fits && !tables_fit(branch.then);
     price(is_other ? branch.otherwise : branch.then);
   }
 
@@ -200,7 +199,8 @@ class Pricer {
     const Expr* mask = task.mask              ? &*task.mask
                        : lines && lines->mask ? &lines->inputs[*lines->mask]
                                               : nullptr;
-    if (!mask || names_array(*mask) || !uses(*mask, program_.indices)) return;
+    if (!mask || mask->op == Op::not_equal || names_array(*mask) || !uses(*mask, program_.indices))
+      return;
     const double half = each * sizes_.size(sweep.region) / 2;
     pay(-half);
     for (const loops::Stage& stage : loops::pipeline_for(program_, sweep).stages)
@@ -230,10 +230,6 @@ class Pricer {
             "the shift of " + quoted(named.info) +
                 " is long or is not known beforehand, so a tile may copy all that it reads",
             "make it a number, or a `let` of one, of at most 16");
-    if (sweep.sharing == Sharing::in_order)
-      waste(traffic(named), task.span,
-            "the reduction takes its elements in order, which may need them dealt out anew",
-            "declare it `commutative`, if it is");
   }
 
   static bool is_far_shift(const std::vector<Affine>& subscripts) {
@@ -265,12 +261,18 @@ class Pricer {
     const Array& results = program_.arrays[use.target];
     const double count = sizes_.size(sweep.region), lines_count = sizes_.size(results.region);
     pay(kVectorOperation * operations(steps.accumulate) * count);
+    const int last = sweep.region.rank() - 1;
+    if (const double length = sizes_.extent(sweep.region, last);
+        !std::ranges::count(lines.kept, last) && length >= 8 && length < 32)
+      waste(kFarElement / 8 * count, span,
+            "its lines are short rows, so vectors must go across them",
+            "declare the array with the reduced dimension first");
     if (!use.is_scan())
       waste(lines_count * (size_of(program_.source.variables[steps.state].type) * kCachedByte +
                            operations(steps.finalize) * kVectorOperation),
             span, "starting and finishing each line's state costs more than its elements",
             "take the row as a small array, as in `f(x[i, Time])`, or make the state smaller");
-    if (results.info.is_temporary || (use.is_scan() && bytes(results) > kCacheBytes))
+    if (results.info.is_temporary && !use.is_scan())
       waste((loop_ ? 1 : kFreshMemory) * traffic(results), span,
             fmt::format("all {:.3g} results of `{}` are stored, and read back by another pass",
                         lines_count, steps.name),

@@ -144,7 +144,7 @@ bool BoundOperand::slide(const Setting& setting, const Affine& indices, const Ar
   const std::optional<Affine> cells = to_positions(indices, region_);
   if (!cells || cells->slope != cells_.slope || !stays_inside(*cells, setting)) return false;
   cells_.base = cells->base;
-  for (Share& share : shares_) share.offset = std::uintptr_t(share.storage.at(cells_.base));
+  for (TileView& share : shares_) share.offset = std::uintptr_t(share.storage.at(cells_.base));
   return true;
 }
 
@@ -212,7 +212,7 @@ void BoundOperand::bind(const Setting& setting, const Array& array) {
 
 void BoundOperand::bind_scattered(const Setting& setting, const Array& array) {
   for (std::size_t i = 0; i < shares_.size(); ++i) {
-    Share& share = shares_[i];
+    TileView& share = shares_[i];
     share.cells = picked_.cells_for(setting.shares[i]);
     share.copied = !share.cells.empty();
     share.copy_bytes = share.cells.size() * array.element_bytes();
@@ -284,7 +284,7 @@ bool BoundOperand::must_copy(TileId tile, const Box& needed, const Array& array)
   return spread_ || is_packed_ || is_snapshot_ || !held_by(tile, array).contains(needed);
 }
 
-void BoundOperand::find_storage(Share& share, const Box& box, TileId tile,
+void BoundOperand::find_storage(TileView& share, const Box& box, TileId tile,
                                 const Array& array) const {
   share.home = array.layout().is_replicated() ? 0 : tile - array.owned().begin;
   share.storage = array.tiles()[share.home].patch;
@@ -305,7 +305,7 @@ void BoundOperand::find_storage(Share& share, const Box& box, TileId tile,
   for (int a = 0; a < region_.rank; ++a) share.in_copy.step[a] *= region_.ranges[a].stride;
 }
 
-void BoundOperand::find_view(Share& share, const dense::Patch& storage) const {
+void BoundOperand::find_view(TileView& share, const dense::Patch& storage) const {
   share.offset = std::uintptr_t(storage.at(cells_.base));
   share.step = {};
   share.array_step = storage.step;
@@ -353,7 +353,7 @@ void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
   fetched_ = values;
   if (!is_fetching_) return;
   for (std::size_t i = 0; i < shares_.size(); ++i) {
-    Share& share = shares_[i];
+    TileView& share = shares_[i];
     if (!share.copied) continue;
     share.copy.reserve(share.copy_bytes);
     targets_[i] = share.in_copy;
@@ -364,7 +364,7 @@ void BoundOperand::start_fetch(collectives::Team& team, const Array& array) {
   }
   if (transfer_) return transfer_->start(array, targets_);
   std::vector<Box> boxes;
-  for (const Share& share : shares_) boxes.push_back(share.cells);
+  for (const TileView& share : shares_) boxes.push_back(share.cells);
   pick(team, array, std::bind_front(&PickedCells::index_of, picked_), boxes, targets_);
 }
 
@@ -372,7 +372,7 @@ void BoundOperand::finish_fetch() {
   if (!transfer_ || !is_fetching_) return;
   transfer_->finish(targets_);
   if (!spread_ || !dense::echoes(border_)) return;
-  for (const Share& share : shares_)
+  for (const TileView& share : shares_)
     if (share.copied)
       fill_between_indices(
           dense::Patch::packed(share.copy.data(), share.cells, share.in_copy.element_bytes),
@@ -389,7 +389,7 @@ void BoundOperand::put_back(const Array& array) const {
 void BoundOperand::drop_copies() {
   constexpr std::size_t kKeptBytes = 16 << 10;
   if (fetched_.version != 0) return;
-  for (Share& share : shares_)
+  for (TileView& share : shares_)
     if (share.copy.size() > kKeptBytes) share.copy = {};
 }
 

@@ -57,7 +57,7 @@ class BoundOperand {
   void set_steps(std::size_t i, kernel::View& view) const;
   char* origin(std::size_t i, const dense::Array& array) const {
     if (!stand_in_.empty()) return reinterpret_cast<char*>(std::uintptr_t(stand_in_.data()));
-    const Share& share = (lender_ ? lender_ : this)->shares_[i];
+    const TileView& share = (lender_ ? lender_ : this)->shares_[i];
     const std::uintptr_t start =
         share.copied ? std::uintptr_t(share.copy.data()) : array.tiles()[share.home].patch.origin;
     return reinterpret_cast<char*>(start + shares_[i].offset);
@@ -70,7 +70,8 @@ class BoundOperand {
   /// The furthest that any tile must go.
   enum class Reach { own, ghosts, anywhere, scattered };
 
-  struct Share {
+  /// Where one of this worker's tiles finds the elements that its share of the sweep names.
+  struct TileView {
     std::size_t home = 0;  // Which of this worker's tiles of the array it uses.
     dense::Patch storage;  // By cells, with the tile's origin or the copy's start at address 0.
     std::uintptr_t offset = 0;
@@ -95,9 +96,9 @@ class BoundOperand {
   void bind_scattered(const Setting& setting, const dense::Array& array);
   void plan_fetch(const Setting& setting, const dense::Array& array);
   bool must_copy(TileId tile, const dense::Box& needed, const dense::Array& array) const;
-  void find_storage(Share& share, const dense::Box& box, TileId tile,
+  void find_storage(TileView& share, const dense::Box& box, TileId tile,
                     const dense::Array& array) const;
-  void find_view(Share& share, const dense::Patch& storage) const;
+  void find_view(TileView& share, const dense::Patch& storage) const;
 
   // A view's cells are the array's positions. But an operand may fall between the indices
   // of a strided array; its copy is then spread out, and its cells are indices.
@@ -116,7 +117,7 @@ class BoundOperand {
 
   Reach reach_ = Reach::own;
   PickedCells picked_;  // If it is scattered.
-  std::vector<Share> shares_;
+  std::vector<TileView> shares_;
   std::vector<dense::Patch> targets_;
   std::optional<dense::Transfer> transfer_;
 

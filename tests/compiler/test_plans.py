@@ -242,10 +242,6 @@ def test_a_compiler_that_is_too_old_is_no_bug_in_tessel(tessel, tmp_path):
 SLOW = """param lag = 2
 var place: [Grid] (int, int)
 var row: [0..n] f64
-reduction last(x: f64) { state { n, value: f64 }
-  accumulate { n += 1; value = x }
-  combine(right) { if right.n > 0 { state = right } }
-  finalize { return value } }
 """
 
 
@@ -261,7 +257,6 @@ def warnings_of(tessel, body, n):
         ("for t in 0..n * n { a[0, t % n] += a[1, 2] }", "does so little"),
         ("for t in 0..n { [r in 0..n] a[r, t] = a[r - 1, t - 1] }", "down the columns"),
         ("[(i, j) in Grid] a += b[j, i]", "down the columns"),
-        ("total += last(a)", "takes its elements in order"),
         ("[(i, j) in Grid where (i * j) % 7 == 0] a = exp(exp(a) * log(b)) / exp(b) + log(a)", "where the mask is false"),
         ("[Grid where b > 0] a = tanh(a)", "one element at a time"),
         ("[(i, j) in Grid] a = b[place[i, j]]", "asked for each element"),

@@ -27,6 +27,7 @@ class NestWriter {
     nest_.variables.insert(region.variable);
   }
 
+  /// Which checker the loop over a row uses: kernel::Careful, Hopeful, Hasty, or none that matters.
   enum class Checks { as_they_come, by_row, in_haste, outside_rows };
 
   std::string write(Checks checks) const {

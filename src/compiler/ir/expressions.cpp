@@ -134,9 +134,9 @@ std::optional<double> real_constant(const Expr& expr) {
 
 bool calls_library(const Expr& expr) {
   static const std::set<std::string> kOfReals = {
-      "sin",  "cos",   "tan",   "asin",  "acos",  "atan",  "atan2", "sinh",   "cosh",
-      "tanh", "asinh", "acosh", "atanh", "erf",   "erfc",  "gamma", "lgamma", "hypot",
-      "cbrt", "exp2",  "expm1", "log2",  "log10", "log1p", "arg"};
+      "sin",  "cos",   "tan",   "asin",  "acos",  "atan",  "atan2", "sinh",         "cosh",
+      "tanh", "asinh", "acosh", "atanh", "erf",   "erfc",  "gamma", "lgamma",       "hypot",
+      "cbrt", "exp2",  "expm1", "log2",  "log10", "log1p", "arg",   "random_normal"};
   static const std::set<std::string> kOfComplexes = {"exp", "log", "sqrt", "abs"};
   if (expr.op != Op::builtin || expr.operands.empty()) return false;
   const Type& last = expr.operands.back().type;

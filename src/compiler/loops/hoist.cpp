@@ -1,5 +1,6 @@
 // Loop-invariant code motion. The C++ compiler does this too, but not for checks, which would keep
-// the loop from vectorising, nor for loads that it cannot tell apart from the stores.
+// the loop from vectorising, nor for loads that it cannot tell apart from the stores. Long
+// calls also move out of conditions.
 #include <algorithm>
 
 #include "compiler/ir/effects.h"

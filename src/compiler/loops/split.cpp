@@ -3,6 +3,7 @@
 // failed. Such a nest is cut into several, which hand values on in columns. A call of a
 // function with an open loop gets a nest of its own, where several run side by side.
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "compiler/ir/columns.h"
@@ -17,6 +18,13 @@ using ir::Op;
 
 /// Less work than this costs no more in a scalar loop than a column does.
 constexpr std::size_t kLeastVectorWork = 12;
+
+/// Only AVX-512 does that in vectors, unless the divisor is a power of two.
+bool divides_ints(const Expr& expr) {
+  return (expr.op == Op::divide || (expr.op == Op::builtin && expr.name == "remainder")) &&
+         expr.type == Type::integer() &&
+         !std::has_single_bit(std::uint64_t(ir::constant_of(expr.operands[1]).value_or(0)));
+}
 
 class Splitter {
  public:
@@ -50,10 +58,12 @@ class Splitter {
  private:
   /// Whether the operation itself, whatever its operands, runs one index at a time.
   bool is_scalar_operation(const Expr& expr) {
-    if (expr.op == Op::builtin) return expr.name == "remainder" && expr.type.is_float();
+    if (expr.op == Op::builtin && expr.name == "remainder" && expr.type.is_float()) return true;
+    if (divides_ints(expr)) return true;
     if (expr.op != Op::call) return expr.op == Op::extern_call;
     const ir::Effects& callee = effects_.of(tree::FunctionId(expr.id));
-    return callee.has_open_loop || callee.calls_extern;
+    return callee.has_open_loop || callee.calls_extern ||
+           ir::contains(program_.source.functions[tree::FunctionId(expr.id)].body, divides_ints);
   }
   bool is_scalar(const Expr& expr) {
     return ir::contains(expr, [&](const Expr& part) { return is_scalar_operation(part); });
@@ -62,7 +72,9 @@ class Splitter {
     std::size_t work = 0;
     ir::walk(expr, [&](const Expr& part) {
       const bool is_long = part.op == Op::call || (part.op == Op::builtin && part.type.is_float());
-      work += is_long ? kLeastVectorWork / 2 : !part.operands.empty();
+      work += ir::calls_library(part) ? kLeastVectorWork
+              : is_long               ? kLeastVectorWork / 2
+                                      : !part.operands.empty();
     });
     return work;
   }
