@@ -66,3 +66,18 @@ Packing now tries third differences where two samples of a block are promising. 
 ## Small saves
 The queue used to wait for 3 MB, which for a small save meant nearly all of it. Now one writer for each disk starts at once, and what comes meanwhile is gathered: 2.79 s for 3.05 on the history, and 1.16 for 1.21 on `latency`.
 These were within the noise: writing the record directly, four lanes for 16, and `SCHED_BATCH` for the node's threads. Without the guess `latency` is the same, and `skew` 3% faster, but a slow disk needs it.
+
+## Where it stands
+`bench/checkpoints.py --outer 5` at 99accf5: 1,000 iterations, three pairs, results compared byte for byte. The history has 12,000 steps.
+
+| | `grid` | `rays` | `skew` | The history |
+|---|---|---|---|---|
+| On over off | **1.20** (1.17-1.32) | 1.06 (0.99-1.06) | 1.14 (1.07-1.14) | **2.44** (1.23-2.47) |
+| The aim | 1.15: missed | 1.15 | 1.15 | 1.5: missed |
+| Slowest 1% of iterations, ms: off, on | 26, 97 | 15, 18 | 9, 16 | 1.1, 6.9 |
+| GB written | 17.0 | 0.35 | 1.8 | 3.9 |
+
+The history's lowest figure is from a slow first run without saves. It lasts 1.05 s without them and 2.6 with, and another such host's disk took 2.9 GB/s. So stopping for each save cannot beat 2.4 s, and hiding them,
+which writes half as much again, 2.0. What is left is about 3 ms a save of packing, syncs and messages.
+
+At that commit, which also has faster products, `versus.py --checkpoints --outer 2` gave 0.78 (0.77-0.80) on `rays`, and 0.72 and 0.73 in two pairs on `skew`.
