@@ -41,7 +41,8 @@ GCC moves the call back into its branch unless told not to. That flag seemed to 
 - A function with an early `return` around `exp` is scalar on AVX2.
 
 ## What each older mechanism buys
-Each was switched off in turn, to find those that could go. None could. Times without it, over those with it:
+Each was switched off in turn, to find those that could go. Only one could: a rule that took the branch out of a bisection, which no everyday program used and which
+bought a binary search 11%. Times without it, over those with it:
 
 | Open loops in lanes | Followers of one pointer | Spare arrays | Skipping idle trips | Hasty conversions, on AVX2 | Results straight into their target | Fission |
 |---|---|---|---|---|---|---|

@@ -36,13 +36,6 @@ inline S fill(const T& value) {
   return small;
 }
 
-/// `if (first) a = x; else b = y;` without a branch.
-template <Integer A, Integer B>
-inline void assign_either(bool first, A& a, A x, B& b, B y) {
-  a ^= (a ^ x) & -A(first);
-  b ^= (b ^ y) & -B(!first);
-}
-
 inline Range axis(Range range, int) { return range; }
 template <int N>
 inline Range axis(const Region<N>& region, int dimension) {

@@ -24,20 +24,6 @@ bool is_eager(const Expr& expr) {
   });
 }
 
-/// As in a bisection, whose branch no processor can predict. GCC removes a branch only if both
-/// sides assign the same variable.
-bool moves_one_of_two_integers(const tree::If& branch) {
-  const auto target_of = [](const tree::Block& side) -> const Expr* {
-    const auto* assign = side.size() == 1 ? std::get_if<tree::Assign>(&side[0].node) : nullptr;
-    const bool is_plain = assign && assign->target.op == Op::variable &&
-                          assign->target.type.is_integer() && node_count(assign->value) <= 3 &&
-                          is_eager(assign->value);
-    return is_plain ? &assign->target : nullptr;
-  };
-  const Expr *one = target_of(branch.then), *other = target_of(branch.otherwise);
-  return one && other && one->id != other->id;
-}
-
 /// Whether the loop stores along small arrays, for a vector's length or more. GCC would unroll
 /// a short one before trying to vectorise it, and could then seldom put it together again.
 bool fills_vectors(const tree::Loop& loop) {
@@ -351,13 +337,6 @@ std::string Writer::statement(const tree::Stmt& stmt) {
       },
       [&](const tree::Assign& s) { return assignment(s); },
       [&](const tree::If& s) {
-        if (loop_depth_ > 0 && moves_one_of_two_integers(s)) {
-          const auto &one = std::get<tree::Assign>(s.then[0].node),
-                     &other = std::get<tree::Assign>(s.otherwise[0].node);
-          return fmt::format("tk::assign_either({}, {}, {}, {}, {});\n", expression(s.condition),
-                             expression(one.target), expression(one.value),
-                             expression(other.target), expression(other.value));
-        }
         return fmt::format("if ({}) {{\n{}}} else {{\n{}}}\n", expression(s.condition),
                            statements(s.then), statements(s.otherwise));
       },
