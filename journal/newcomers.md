@@ -28,4 +28,4 @@ A wrong guess: we expected the pairs to matter most, but the model found no faul
 spoils the majority. Uneven racks can spoil the pairs alone, and a test of the simulator has that case.
 
 With the fix, 60 runs of `racks` weather had no finding. Of 40 more, one paused for 0.4 s (seed 60050): a machine that had been cut off was seated again and at once reported a broken link, most likely an old connection
-that timed out. So a healthy machine was left out just as a second rack was lost. One that is blamed for the first time is now tried again before the job pauses.
+that timed out. So a healthy machine was left out just as a second rack was lost. One that is blamed for the first time is now tried again before the job pauses. The next 50 runs, that seed among them, had no finding.

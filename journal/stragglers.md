@@ -60,3 +60,20 @@ But their readings, and a referee that now objects to any false name, showed a w
 
 Then `bench/healthy.py` ran on five cores of a host with a load of 60 or more, partly beside the model checker: the main job on 1,000 processes and the uneven job, on 15 machines and on 4 (only those had
 cores of their own), for 40 s each. Nothing was named in the eight runs.
+
+## Measured again, with those rules
+The same job and shape of cluster, in one run that met the conditions in turn. Rates are from the `saved` events in windows of 10 s; undisturbed they ranged from 71 to 83 iterations a second.
+There was no twin, and the job was not run to its end, so its bytes were not compared. Every machine that was named was the slowed one.
+
+| On one machine | Before | While slow | Computing again after | In the window that begins 20 to 30 s after the onset |
+|---|---|---|---|---|
+| Two programs that spin | 77 | 70 | 11 s | 79 |
+| 1% loss | 76 | 28 | 12 s | 81 |
+| 20 ms of delay | 77 | 23 | 12 s | 76 |
+| Disk at 2 MiB/s | 78 | 7 | **35 s** | none; then 73 |
+| The same, on another | 83 | 17 | 20 s | 68; then 80 |
+| The same, on a third | 81 | 6 | 19 s | 74 |
+| Two idle spares: that disk, and 500 ms of delay | 74 | 72 | | |
+
+In the first case of the disk, a healthy holder took over 5 s to sync its promise, for a reason that we did not find, and was left out. It had been paired with the slow machine, so we take it
+that their tiles were then read from the slow disk. Waiting longer for the holder of a straggler's other copy might have saved that time, and was not tried.

@@ -30,3 +30,5 @@ of two machines whenever the first is lost soon after. Nor can any protocol rule
 and covers only the saves before it. After a start from the archive or beside an old disk it covers only what no seated machine's record names, where it used to ask only who had recorded a save in time.
 In a million schedules the stricter referee found nothing in the protocol. It was too strict in one way: a client may side with each half of an even split in turn, and neither half then owes the other anything (seeds 200099 and 965267).
 And the faults were once more than is promised: a disk was erased after its promise but before its epoch, and a second one in that same epoch (seed 401354).
+
+The million of commit d5a39ae, seeds 0 to 999,999, was clean: 13,987 simulated hours and 1,238,080 failures.
