@@ -304,6 +304,8 @@ class Explainer {
          {"if its operands are stored sparsely", "else, visiting the zeros too"}},
         {If::Asks::if_table_fits, {"if each tile can hold all that it might look up", "else"}},
         {If::Asks::if_less_moves, {"if this way moves fewer bytes", "else"}},
+        {If::Asks::if_inner_results_are_many,
+         {"if the inner results would outgrow their data", "else"}},
         {If::Asks::if_updates_are_few, {"if the updates are few beside their target", "else"}},
         {If::Asks::if_rows_are_whole,
          {"", "or, if there are too few rows to keep each on one tile"}},

@@ -202,7 +202,7 @@ class ReduceLowering {
           If{builder_.hold(outgrow_their_data(builder_, *inners, site_.space.region)),
              builder_.collect([&] { ReduceLowering(*this).reduce_lines(target, *inners); }),
              builder_.collect([&] { reduce_lines(target, {.outer = reduce_}); }),
-             If::Asks::if_less_moves});
+             If::Asks::if_inner_results_are_many});
     else
       reduce_lines(target, {.outer = reduce_});
     return builder_.at_index(target, kept);
