@@ -94,14 +94,16 @@ TEST(Domains, ANewcomerRelievesARackThatHasBothCopies) {
 }
 
 TEST(Domains, ALinkThatFailedOnceIsTriedAgainBeforeAPause) {
-  Rehearsal job(3, 0);
-  ASSERT_TRUE(job.await(Kind::saved));
-  const int one = (job.coordinator() + 1) % 3, other = (job.coordinator() + 2) % 3;
-  job.cluster.network.cut(one, other, Network::Cut::rejects);
-  ASSERT_TRUE(job.await(Kind::failed));
-  ASSERT_NE(job.cluster.last[Kind::failed].text.find("cannot reach"), std::string::npos);
-  job.cluster.network.mend_all();
-  EXPECT_TRUE(goes_on(job));
+  for (int seed = 0; seed < 10; ++seed) {
+    Rehearsal job(3, 0, "", seed);
+    ASSERT_TRUE(job.await(Kind::saved));
+    const int one = (job.coordinator() + 1) % 3, other = (job.coordinator() + 2) % 3;
+    job.cluster.network.cut(one, other, Network::Cut::rejects);
+    ASSERT_TRUE(job.await(Kind::failed));
+    ASSERT_NE(job.cluster.last[Kind::failed].text.find("cannot reach"), std::string::npos);
+    job.cluster.network.mend_all();
+    EXPECT_TRUE(goes_on(job));
+  }
 }
 
 TEST(Domains, ASuccessorWaitsForANewcomerThatHasNoSeat) {
