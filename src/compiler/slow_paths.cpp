@@ -23,6 +23,7 @@ constexpr double kCachedByte = 0.005, kMemoryByte = 0.04, kCacheBytes = 8 << 20;
 constexpr double kFreshMemory = 5;     // So many passes, to have the system hand over its pages.
 constexpr double kFarElement = 2;      // One that has a cache line to itself.
 constexpr double kSortedElement = 20;  // One that is listed and sorted, or asked of its owner.
+constexpr double kSentByte = 0.5;      // Between processes.
 constexpr double kStep = 500;          // Setting up a sweep or an exchange, however small.
 constexpr double kNonzeros = 1e5;      // A guess, for any pattern.
 constexpr double kLeastShare = 0.22, kLeastWaste = 2e6;
@@ -77,7 +78,9 @@ class Pricer {
     if (branch.asks == if_first_trip) return;
     if (branch.asks == the_program) return price(branch.then, 0.5), price(branch.otherwise, 0.5);
     const bool is_other = branch.asks == if_table_fits && !tables_fit(branch.then);
+    const bool outer = std::exchange(in_query_, in_query_ || branch.asks == if_listable);
     price(is_other ? branch.otherwise : branch.then);
+    in_query_ = outer;
   }
 
   bool tables_fit(const Block& block) const {
@@ -174,8 +177,30 @@ class Pricer {
         elements.push_back(&store->target);
       for (const Expr* element : elements)
         if (seen.insert(array_of(*element)).second) price_access(sweep, task, *element);
+      price_zeros(sweep, task);
       std::visit([&](const auto& kind) { price(kind, sweep, task.span); }, task.work);
     }
+  }
+
+  /// Of a reduction that reads every element of a sparse array, or counts its zeros one by one.
+  void price_zeros(const Sweep& sweep, const Task& task) {
+    if (!std::holds_alternative<Fold>(task.work) && !std::holds_alternative<Group>(task.work) &&
+        !std::holds_alternative<Lines>(task.work))
+      return;
+    const double count = sizes_.size(sweep.region);
+    constexpr double kLeastCounted = 100 * kNonzeros;
+    bool only_counts = in_query_ && sweep.region.rank() > 1 && count > kLeastCounted;
+    for (const Expr* element : elements_read(task)) {
+      const Array& named = array(*element);
+      only_counts &= named.region.rank() == 1;
+      if (named.starts_sparse && !named.product && !is_table(*element))
+        waste(kFreshMemory * traffic(named), task.span,
+              "this reduction visits the zeros of " + quoted(named.info) + ", in a dense copy",
+              "if they need not count, reduce over `nonzero(...)`");
+    }
+    if (only_counts)
+      waste(count, task.span, "the mask or the key is evaluated at every index, to count the zeros",
+            "if they need not count, reduce over `nonzero(...)`");
   }
 
   void price_scalar_loop(const Task& task, double price) {
@@ -199,7 +224,8 @@ class Pricer {
     const Expr* mask = task.mask              ? &*task.mask
                        : lines && lines->mask ? &lines->inputs[*lines->mask]
                                               : nullptr;
-    if (!mask || mask->op == Op::not_equal || names_array(*mask) || !uses(*mask, program_.indices))
+    if (!mask || in_query_ || mask->op == Op::not_equal || names_array(*mask) ||
+        !uses(*mask, program_.indices))
       return;
     const double half = each * sizes_.size(sweep.region) / 2;
     pay(-half);
@@ -230,6 +256,10 @@ class Pricer {
             "the shift of " + quoted(named.info) +
                 " is long or is not known beforehand, so a tile may copy all that it reads",
             "make it a number, or a `let` of one, of at most 16");
+    if (sweep.sharing == Sharing::in_order && std::holds_alternative<Group>(task.work))
+      waste(kSentByte * bytes(named), task.span,
+            "the reduction takes its elements in order, which may need them dealt out anew",
+            "declare it `commutative`, if it is, or give each row one key");
   }
 
   static bool is_far_shift(const std::vector<Affine>& subscripts) {
@@ -267,9 +297,10 @@ class Pricer {
       waste(kFarElement / 8 * count, span,
             "its lines are short rows, so vectors must go across them",
             "declare the array with the reduced dimension first");
+    const double state = size_of(program_.source.variables[steps.state].type);
+    if (use.is_scan()) price_carries(lines, sweep, state, span);
     if (!use.is_scan())
-      waste(lines_count * (size_of(program_.source.variables[steps.state].type) * kCachedByte +
-                           operations(steps.finalize) * kVectorOperation),
+      waste(lines_count * (state * kCachedByte + operations(steps.finalize) * kVectorOperation),
             span, "starting and finishing each line's state costs more than its elements",
             "take the row as a small array, as in `f(x[i, Time])`, or make the state smaller");
     if (results.info.is_temporary && !use.is_scan())
@@ -277,6 +308,18 @@ class Pricer {
             fmt::format("all {:.3g} results of `{}` are stored, and read back by another pass",
                         lines_count, steps.name),
             "write this and what uses its results as one function with a loop, for each index");
+  }
+
+  /// A scan sends a state wherever tiles cut a line. The fewer the lines, the more they are cut.
+  void price_carries(const Lines& lines, const Sweep& sweep, double state, Span span) {
+    constexpr double kLargeState = 8 << 10, kTiles = 32, kElement = 8;
+    double count = 1;
+    for (const int d : lines.kept) count *= sizes_.extent(sweep.region, d);
+    const double sent = std::max(kTiles, count) * state;
+    if (state >= kLargeState && sent > kElement * sizes_.size(sweep.region))
+      waste(kSentByte * sent, span,
+            "this scan sends each tile a state, and those are more bytes than its elements",
+            "make the state smaller");
   }
 
   void price(const Append& append, const Sweep& sweep, Span span) {
@@ -330,6 +373,7 @@ class Pricer {
   std::optional<Span> loop_;                      // The innermost around what is being priced,
   double times_ = 1;                              // and how often that runs.
   Effects changing_;                              // What that loop does.
+  bool in_query_ = false;                         // Whether it is to visit only nonzeros.
   double total_ = 0;
   std::vector<std::pair<Warning, double>> wastes_;
 };

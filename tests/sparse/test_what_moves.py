@@ -21,6 +21,15 @@ STAYS_SPARSE = {
     "print histogram(10, 0, 1000)[Line, Line where a < 50](a)[0]": 10**12 - 951,
     "[0..4] keyed = mean[Line, Line where a < 40 per int(a / 10)](a); print keyed[3]": 34.5,
     "[0..4] keyed = max[i in Line, j in Line per j % 4](a); print keyed[0]": 997,
+    "print max[i in Line, j in Line where i % 3000 == 2000](a)": 999,
+    "print histogram(10, 0, 1000)[i in Line, j in Line where j < 999](a)[0]": 999 * 10**6,
+    "[0..4] keyed = max[i in Line, j in Line where i < 9000 per i div 1000 % 4](a); print keyed[1]": 6,
+    "[0..4] keyed = min[i in Line, j in Line where j > 0 per j % 4](1 - a); print keyed[0]": -996,
+    "print max[i in Line, j in Line where i != j](-1 - a)": -1,
+    "print histogram(10, 0, 1000)[i in Line, j in Line where i < j](a)[0]": 999999 * 10**6 // 2,
+    "print histogram(10, 0, 1000)[i in Line, j in Line where j >= i - 1 and j <= i + 1](a)[0]": 3 * 10**6 - 2,
+    "b = max[di in -1..2, dj in -1..2](a@(di, dj)); print sum(b)": 9 * 500500 - 5,
+    "b = max[di in -1..2, dj in -1..2 where di != 0](a@(di, dj)); print sum(b)": 6 * 500500 - 4,
     "for k in 0..100 { [e in 0..50] b[k, e * e] = 1 }; print sum(b)": 5000,
     "for k in 0..100 { put(b, k) }; print sum(b)": 5000,
 }
@@ -35,6 +44,23 @@ def run(tessel, program, processes):
 def test_a_vast_array_stays_sparse(tessel, statement):
     printed, costs = run(tessel, VAST + statement, 3)
     assert float(*printed) == STAYS_SPARSE[statement]
+    assert SANITIZED or costs["peak_memory_bytes"] < 100e6
+
+
+LARGE = VAST.replace("1000000]", "20000]").replace("e * 1000, e * 999", "e * 20, e * 19")
+
+# Counting the zeros may visit every index here. A dense copy would take 3.2 GB.
+ZEROS_ARE_COUNTED = {
+    "print histogram(10, 0, 1000)[i in Line, j in Line where abs(i - j) < 1](a)[0]": 20000,
+    "[0..4] keyed = max[i in Line, j in Line per (i + j) % 4](a); print keyed[0]": 997,
+    "print sum[i in Line](max[j in Line where j != i](a[i, j]))": 500500 - 1,
+}
+
+
+@pytest.mark.parametrize("statement", ZEROS_ARE_COUNTED)
+def test_a_mask_or_key_on_all_indices_makes_no_dense_copy(tessel, statement):
+    printed, costs = run(tessel, LARGE + statement, 3)
+    assert float(*printed) == ZEROS_ARE_COUNTED[statement]
     assert SANITIZED or costs["peak_memory_bytes"] < 100e6
 
 
@@ -99,6 +125,9 @@ SENDS_AT_MOST = {
     "print digest(v)": 30e3,
     "[k in 0..200] m = digest[i in 0..60, j in 0..70](u[i, j, k])": 700e3,
     "[0..4] m = digest[(i, j, k) in region_of(u) per i % 4](u)": 300e3,
+    "[0..4] m = digest[(i, j, k) in region_of(u) where u > 3 per i % 4](u)": 500e3,
+    "[0..4] m = digest[(i, j, k) in region_of(u) where i < 4 per i](u)": 300e3,
+    "[0..4] m = digest[(i, j, k) in region_of(u) where i + k < 4 per i](u)": 500e3,
 }
 
 
@@ -124,3 +153,21 @@ def test_a_gather_stops_planning_for_a_source_that_does_not_change(tessel):
     printed, costs = run(tessel, program, 8)
     assert printed == run(tessel, program, 1)[0]
     assert costs["sent_bytes"] < 8e6  # Planning on every trip sends 12 MB.
+
+
+@pytest.mark.parametrize(
+    "program, problem",
+    [
+        (VAST + "print max_at[i in Line, j in Line where i != j](a).index", "visits the zeros"),
+        (VAST + "print max[i in Line, j in Line where i * j % 3 == 1](a)", "to count the zeros"),
+        (REDUCTIONS + "[0..1000] m = scan mode(70000)(x); print m[9]", "sends each tile a state"),
+        (
+            REDUCTIONS + "var w: [0..9000, 0..9000] int\n"
+            "[0..4] m = digest[(i, j) in region_of(w) per j % 4](w); print m[0]",
+            "dealt out anew",
+        ),
+    ],
+    ids=["zeros", "counted", "scan", "ordered"],
+)
+def test_explain_warns_of_what_still_costs_more(tessel, program, problem):
+    assert problem in tessel("explain", tessel.write(program)).stdout

@@ -4,6 +4,7 @@
 
 #include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
+#include "compiler/lower/counts.h"
 
 namespace tessel::lower {
 namespace {
@@ -132,6 +133,16 @@ void add_mask(Builder& builder, tree::Reduction& steps, std::vector<Expr>& input
   }
 }
 
+/// Whether the row's mask keeps any element. The row loses a mask that is the same all along it.
+Expr split_off_mask(Builder& builder, Expr& row) {
+  tree::Domain& domain = row.reduce[0].domain;
+  if (!uses(domain.mask[0], domain.indices)) return std::exchange(domain.mask, {})[0];
+  std::vector<VariableId> indices(domain.indices.size());
+  for (VariableId& index : indices) index = builder.new_local("", Type::integer());
+  return apply(Op::less, Type::boolean(),
+               {integer(0), with_indices(count_of_elements(builder, row), indices)});
+}
+
 }  // namespace
 
 tree::ReductionId declare_sum(tree::Program& program, std::string name, Span span,
@@ -148,6 +159,11 @@ tree::ReductionId declare_sum(tree::Program& program, std::string name, Span spa
   sum.combine = adding(field(read(program, sum.right), 0));
   sum.finalize = {{tree::Return{total}}};
   return program.reductions.add(std::move(sum));
+}
+
+std::size_t state_bytes(const Builder& builder, const tree::Reduce& reduce) {
+  const tree::Program& source = builder.program.source;
+  return size_of(source.variables[source.reductions[reduce.reduction].state].type);
 }
 
 void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& inputs) {
@@ -256,14 +272,12 @@ void reduce_at_owners(Builder& builder, ReductionId id) {
 }
 
 bool can_key_rows(const tree::Reduce& reduce, std::span<const VariableId> outer) {
-  // A row that the mask leaves out might have a key that is out of range.
-  return reduce.domain.mask.empty() &&
-         std::ranges::all_of(reduce.domain.indices, [&](const VariableId& index) {
-           return std::ranges::count(outer, index) ||
-                  std::ranges::none_of(reduce.keys, [&](const Expr& key) {
-                    return uses(key, {&index, 1});
-                  });
-         });
+  return std::ranges::all_of(reduce.domain.indices, [&](const VariableId& index) {
+    return std::ranges::count(outer, index) ||
+           std::ranges::none_of(reduce.keys, [&](const Expr& key) {
+             return uses(key, {&index, 1});
+           });
+  });
 }
 
 Expr use_keys_only_if(Builder& builder, tree::Reduce& reduce, const Expr& condition) {
@@ -297,6 +311,12 @@ Expr by_rows(Builder& builder, Expr whole, std::span<const VariableId> outer) {
                    .parameters = rows.parameters,
                    .domain = part(false, rows.domain.mask),
                    .inputs = rows.inputs};
+  // A row without elements has no key, and may not fail for one.
+  const Expr size = times_size(builder, integer(1), space.region);
+  const Expr has_elements = apply(Op::less, Type::boolean(), {as_real(integer(0)), size});
+  std::vector<Expr> mask;
+  if (!rows.keys.empty() && !rows.domain.mask.empty())
+    mask = {both(has_elements, split_off_mask(builder, row))};
   // `index` stays a position in the whole region, so to a row it is an input like any other.
   tree::Reduction& of_row = builder.program.source.reductions[row.reduce[0].reduction];
   if (std::exchange(of_row.sees_index, false)) of_row.accumulate_run.reset();
@@ -307,11 +327,9 @@ Expr by_rows(Builder& builder, Expr whole, std::span<const VariableId> outer) {
   steps.accumulate_run.reset();
   steps.sees_index = false;
   rows.reduction = builder.program.source.reductions.add(std::move(steps));
-  rows.domain = part(true, {});
+  rows.domain = part(true, std::move(mask));
   rows.inputs = {std::move(row)};
-  // A row without elements has no key, and may not fail for one.
-  const Expr size = times_size(builder, integer(1), space.region);
-  use_keys_only_if(builder, rows, apply(Op::less, Type::boolean(), {as_real(integer(0)), size}));
+  use_keys_only_if(builder, rows, has_elements);
   return whole;
 }
 

@@ -11,6 +11,8 @@ namespace tessel::lower {
 tree::ReductionId declare_sum(tree::Program& program, std::string name, Span span,
                               const Type& type);
 
+std::size_t state_bytes(const Builder& builder, const tree::Reduce& reduce);
+
 /// Gives each sum of integers one type for its terms, its state and its result.
 ///
 /// That is `i32` if the result is at once narrowed to it: integers wrap, so the bits are the same,

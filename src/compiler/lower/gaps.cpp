@@ -115,6 +115,16 @@ class GapWriter {
     return builder_.program.source.functions.add(std::move(out));
   }
 
+  Expr write_fold(std::vector<Expr> parameters, std::vector<std::vector<Expr>> elements) {
+    parameters_ = std::move(parameters);
+    Expr state = call(identity_, {});
+    for (std::vector<Expr>& inputs : elements) {
+      inputs.insert(inputs.begin(), std::move(state));
+      state = call(accumulate_, std::move(inputs));
+    }
+    return call(finalize_, {std::move(state)});
+  }
+
  private:
   tree::FunctionId as_function(std::vector<VariableId> parameters, tree::Block body,
                                const Type& result) {
@@ -194,6 +204,11 @@ class GapWriter {
 
 tree::FunctionId finalize_after_gap(Builder& builder, tree::ReductionId original) {
   return GapWriter(builder, original).write_finalize_after_gap();
+}
+
+Expr fold_by_calls(Builder& builder, const tree::Reduce& use,
+                   std::vector<std::vector<Expr>> elements) {
+  return GapWriter(builder, use.reduction).write_fold(use.parameters, std::move(elements));
 }
 
 Expr count_indices(const Builder& builder, const Region& region) {

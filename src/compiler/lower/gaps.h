@@ -10,6 +10,10 @@ namespace tessel::lower {
 Expr fill_gaps(Builder& builder, Expr use, const Region& region,
                const std::vector<Expr>& background, std::string& method);
 
+/// The reduction of a few elements, each given by its inputs, as nested calls of its steps.
+Expr fold_by_calls(Builder& builder, const tree::Reduce& use,
+                   std::vector<std::vector<Expr>> elements);
+
 Expr count_indices(const Builder& builder, const Region& region);
 
 /// For a reduction to which order means nothing, a function that takes all the gaps as one and then

@@ -4,6 +4,7 @@
 
 #include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
+#include "compiler/lower/counts.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/gaps.h"
 #include "compiler/lower/joins.h"
@@ -77,6 +78,27 @@ class ReduceQuery {
     condition_ = std::move(condition);
   }
 
+  /// A last resort, for a mask or keys that differ from gap to gap. If order means nothing, each
+  /// result need only know how many elements it missed. Returns whether that gives a pattern.
+  bool try_counting_gaps() {
+    constexpr std::size_t kLargestState = 256;  // If there is one for each row.
+    if (!is_possible_ || needs_guard_ || !ignores_order() ||
+        (kept_ > 0 && state_bytes(builder_, reduce_) > kLargestState))
+      return false;
+    find_background();
+    for (const Expr& mask : reduce_.domain.mask)
+      pattern_ = only_if(builder_, mask, std::move(pattern_), indices_);
+    const auto hinders_counting = [&](const Expr& part) {
+      return part.op == Op::reduce ||
+             (part.op == Op::element &&
+              std::ranges::count(leaves_of(*pattern_), part.id, &Expr::id));
+    };
+    const auto is_hard = [&](const Expr& expr) { return contains(expr, hinders_counting); };
+    counts_gaps_ = has_pattern() && std::ranges::none_of(reduce_.domain.mask, is_hard) &&
+                   std::ranges::none_of(reduce_.keys, is_hard);
+    return counts_gaps_;
+  }
+
   bool has_sparse_sums() const {
     Expr copy = expr_;
     return is_possible_ && !needs_guard_ && reduce_.form == Form::fold && !sums_in(copy).empty();
@@ -119,7 +141,9 @@ class ReduceQuery {
     auto dimensions = dimensions_;
     for (int d = 0; d < own_.rank(); ++d) dimensions.emplace_back(own_, d);
     if (is_possible_) space_ = {indices_, builder_.product(dimensions)};
-    auto compute = [&] { emit_query(builder_, query(sparse_result)); };
+    auto compute = [&] {
+      emit_query(builder_, counts_gaps_ ? counting_query() : query(sparse_result));
+    };
     // A sparse result is computed before its statement's guard has been lowered.
     const bool may_fail = kept_ > 0 && !needs_guard_ && !has_plain_subscripts(expr_);
     const Expr is_needed = sparse_result ? boolean(true)
@@ -182,7 +206,8 @@ class ReduceQuery {
       }
     };
     query.over_list = [=, this](const Listing& listing) {
-      if (has_gaps && kept_ == 0 && ignores_order()) return store_with_one_gap(listing);
+      if (has_gaps && kept_ == 0 && ignores_order())
+        return store_with_one_gap(listing, size_of_only_gap(listing));
       store(over(listed, listing));
     };
     query.otherwise = [=, this] {
@@ -190,6 +215,18 @@ class ReduceQuery {
       store_dense(*original_);
     };
     return query;
+  }
+
+  Query counting_query() {
+    // Without elements there are no keys and no mask, so none may fail.
+    const Expr size = times_size(builder_, integer(1), space_.region);
+    return {.space = space_,
+            .pattern = pattern_,
+            .work = [](const Pattern&) { return std::optional<EntryWork>(); },
+            .over_list = [this](const Listing& all) { store_with_one_gap(all, count_gaps(all)); },
+            .otherwise = [this] { store_dense(expr_); },
+            .condition = apply(Op::less, Type::boolean(), {as_real(integer(0)), size}),
+            .remark = "its zeros are counted"};
   }
 
   Shortcut as_product(Expr over_entries) {
@@ -242,14 +279,7 @@ class ReduceQuery {
     if (pattern_ || !reduce_.domain.mask.empty() ||
         (reduce_.form == Form::keyed && !ignores_order()))
       return;
-    pattern_ = Pattern{};
-    for (std::size_t i = 0; pattern_ && i < reduce_.inputs.size() - sees_index_; ++i) {
-      const VariableId input = builder_.program.source.reductions[reduce_.reduction].inputs[i];
-      const Signs signs = builder_.shows_zero_sign.contains(input) ? Signs::kept : Signs::ignored;
-      const auto background = background_of(builder_, reduce_.inputs[i], indices_, signs);
-      pattern_ = background ? in_either(pattern_, background->pattern) : std::nullopt;
-      if (background) background_.push_back(background->value);
-    }
+    find_background();
     for (std::size_t k = 0; pattern_ && k < reduce_.keys.size(); ++k) {
       const auto background = background_of(builder_, reduce_.keys[k], indices_, Signs::ignored);
       pattern_ = background ? in_either(pattern_, background->pattern) : std::nullopt;
@@ -258,6 +288,18 @@ class ReduceQuery {
     if (!has_pattern()) background_.clear();
     if (!pattern_ && (is_sum_ || is_library_sum()))
       pattern_ = pattern_by_trial(builder_, reduce_.inputs[0], indices_);
+  }
+
+  void find_background() {
+    background_.clear();
+    pattern_ = Pattern{};
+    for (std::size_t i = 0; pattern_ && i < reduce_.inputs.size() - sees_index_; ++i) {
+      const VariableId input = builder_.program.source.reductions[reduce_.reduction].inputs[i];
+      const Signs signs = builder_.shows_zero_sign.contains(input) ? Signs::kept : Signs::ignored;
+      const auto background = background_of(builder_, reduce_.inputs[i], indices_, signs);
+      pattern_ = background ? in_either(pattern_, background->pattern) : std::nullopt;
+      if (background) background_.push_back(background->value);
+    }
   }
 
   /// Also of small arrays, which `is_sum` does not see through.
@@ -272,10 +314,10 @@ class ReduceQuery {
     return builder_.program.source.reductions[reduce_.reduction].commutative && !sees_index_;
   }
 
-  /// Reduces the entries alone, as fast as any array's elements. All the others then go at once
-  /// into the one state that they belong to.
-  void store_with_one_gap(const Listing& listing) {
-    const auto held = [&](Expr value) { return builder_.read(builder_.hold(std::move(value))); };
+  Expr held(Expr value) { return builder_.read(builder_.hold(std::move(value))); }
+
+  /// How many elements each result misses, if all that are not listed belong to the same one.
+  Expr size_of_only_gap(const Listing& listing) {
     const Expr entries = builtin("range_count", Type::integer(), {listing.domain.region});
     Expr missing =
         held(apply(Op::subtract, Type::integer(), {count_indices(builder_, own_), entries}));
@@ -286,9 +328,23 @@ class ReduceQuery {
     }
     for (std::size_t k = 0; k < key_of_gaps_.size(); ++k)
       missing = select(equal(reduce_.at[k], held(key_of_gaps_[k])), missing, integer(0));
+    return missing;
+  }
+
+  /// The same, if they need not.
+  Expr count_gaps(const Listing& listing) {
+    const Expr count = count_of_elements(builder_, expr_);
+    const Expr listed = lower_dense_reduce(builder_, over(count, listing), {results_});
+    const Expr all = lower_count(builder_, count, own_, {results_});
+    return apply(Op::subtract, Type::integer(), {all, listed});
+  }
+
+  /// Reduces the entries alone, as fast as any array's elements. Each state then takes all its
+  /// `missing` elements at once.
+  void store_with_one_gap(const Listing& listing, const Expr& missing) {
     auto [states, call] = split_off_finalize(builder_, over(expr_, listing));
     std::vector<Expr> first{lower_dense_reduce(builder_, states, {results_}), missing};
-    std::ranges::transform(background_, std::back_inserter(first), held);
+    for (const Expr& input : background_) first.push_back(held(input));
     call.operands.insert(call.operands.begin(), first.begin(), first.end());
     call.id = finalize_after_gap(builder_, reduce_.reduction).value;
     store_value(call);
@@ -349,6 +405,7 @@ class ReduceQuery {
   std::optional<Pattern> pattern_;
   std::vector<Expr> background_;  // The inputs outside the pattern, if they count.
   std::vector<Expr> key_of_gaps_;
+  bool counts_gaps_ = false;
   Region own_;
   Space space_, results_;  // Their regions are known only in `emit`.
   Expr result_;
@@ -438,8 +495,10 @@ std::optional<Expr> lower_reduce_query(Builder& builder, const Expr& expr, const
   if (query.has_pattern() || query.has_sparse_sums()) return query.emit(false);
   const tree::Reduce& reduce = expr.reduce[0];
   if (reduce.form > Form::keyed || !reads_sparse(builder, expr)) return std::nullopt;
-  return reduce.domain.mask.empty() ? lower_by_keyed_rows(builder, expr, site)
-                                    : lower_with_masked_gaps(builder, expr, site);
+  if (!reduce.domain.mask.empty())
+    if (auto result = lower_with_masked_gaps(builder, expr, site)) return result;
+  if (auto result = lower_by_keyed_rows(builder, expr, site)) return result;
+  return query.try_counting_gaps() ? std::optional(query.emit(false)) : std::nullopt;
 }
 
 }  // namespace tessel::lower

@@ -50,11 +50,6 @@ Expr lower_either(Builder& builder, const Expr& expr, const Site& site, const Ex
   return result;
 }
 
-std::size_t state_bytes(const Builder& builder, const tree::Reduce& reduce) {
-  const tree::Program& source = builder.program.source;
-  return size_of(source.variables[source.reductions[reduce.reduction].state].type);
-}
-
 /// A whole reduction's round gives every process a state. If the elements are fewer bytes, they
 /// move in its place: to one process if the result is small, and otherwise to all.
 std::optional<Expr> lower_moving_elements(Builder& builder, const Expr& expr, const Site& site) {

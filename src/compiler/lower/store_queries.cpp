@@ -226,7 +226,9 @@ void lower_parallel(Builder& builder, tree::Domain domain, Expr target, Expr val
   domain.region = builder.read(space.region.variable);
   rewrite(value, [&](Expr& part) {  // A window's shifts of a sparse array then make a pattern.
     if (part.op != Op::reduce || !reads_sparse(builder, part)) return;
-    if (auto terms = written_out(builder, part, {space})) part = std::move(*terms);
+    auto terms = written_out(builder, part, {space});
+    if (!terms) terms = written_as_calls(builder, part, {space});
+    if (terms) part = std::move(*terms);
   });
   StoreQuery(builder, space, std::move(domain), std::move(target), std::move(value)).emit();
 }

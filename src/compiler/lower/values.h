@@ -128,6 +128,8 @@ void lower_sibling_reductions(Builder& builder, Expr& expr, const Site& site);
 // windows.cpp
 /// A short sum over a window, term by term. It is not yet lowered.
 std::optional<Expr> written_out(const Builder& builder, const Expr& expr, const Site& site);
+/// The same for any other reduction. Trying that on zeros shows whether it keeps them.
+std::optional<Expr> written_as_calls(Builder& builder, const Expr& expr, const Site& site);
 
 // products.cpp
 

@@ -6,6 +6,8 @@
 
 #include "compiler/ir/affine.h"
 #include "compiler/ir/reduction_traits.h"
+#include "compiler/lower/derived_reductions.h"
+#include "compiler/lower/gaps.h"
 #include "compiler/lower/values.h"
 
 namespace tessel::lower {
@@ -55,6 +57,18 @@ Expr at(Expr term, const std::vector<VariableId>& names, const std::vector<std::
   return term;
 }
 
+/// The window's indices, if `terms` read one and are small enough to repeat for each.
+std::vector<std::vector<std::int64_t>> window_of(const Builder& builder, const Expr& terms,
+                                                 const tree::Domain& domain, const Site& site) {
+  std::vector<std::vector<std::int64_t>> indices(1);
+  if (!reads_window(terms, domain, site) ||
+      contains(terms, [](const Expr& part) { return part.op == Op::reduce; }) ||
+      !enumerate(builder, domain.region, indices) ||
+      indices.size() * node_count(terms) > kMostNodes)
+    return {};
+  return indices;
+}
+
 }  // namespace
 
 std::optional<Expr> written_out(const Builder& builder, const Expr& expr, const Site& site) {
@@ -64,17 +78,31 @@ std::optional<Expr> written_out(const Builder& builder, const Expr& expr, const 
     return std::nullopt;
   Expr term = reduce.inputs[0];
   for (const Expr& mask : reduce.domain.mask) term = select(mask, term, zero(term.type));
-  std::vector<std::vector<std::int64_t>> indices(1);
-  if (term.type != expr.type || !reads_window(term, reduce.domain, site) ||
-      contains(term, [](const Expr& part) { return part.op == Op::reduce; }) ||
-      !enumerate(builder, reduce.domain.region, indices) ||
-      indices.size() * node_count(term) > kMostNodes)
-    return std::nullopt;
+  const auto indices = window_of(builder, term, reduce.domain, site);
+  if (term.type != expr.type || indices.empty()) return std::nullopt;
 
   Expr total = zero(expr.type);
   for (const auto& index : indices)
     total = apply(Op::add, expr.type, {std::move(total), at(term, reduce.domain.indices, index)});
   return total;
+}
+
+std::optional<Expr> written_as_calls(Builder& builder, const Expr& expr, const Site& site) {
+  constexpr std::size_t kLargestState = 128;  // Each call copies it.
+  if (expr.reduce[0].form != tree::Reduce::Form::fold ||
+      state_bytes(builder, expr.reduce[0]) > kLargestState)
+    return std::nullopt;
+  const Expr unmasked =
+      expr.reduce[0].domain.mask.empty() ? expr : with_mask_as_input(builder, expr);
+  const tree::Reduce& reduce = unmasked.reduce[0];
+  Expr terms = apply(Op::make_tuple, Type::tuple({}), reduce.inputs);  // Only to be looked at.
+  std::ranges::copy(reduce.parameters, std::back_inserter(terms.operands));
+  std::vector<std::vector<Expr>> elements;
+  for (const auto& index : window_of(builder, terms, reduce.domain, site))
+    for (auto& inputs = elements.emplace_back(); const Expr& input : reduce.inputs)
+      inputs.push_back(at(input, reduce.domain.indices, index));
+  if (elements.empty()) return std::nullopt;
+  return fold_by_calls(builder, reduce, std::move(elements));
 }
 
 }  // namespace tessel::lower
