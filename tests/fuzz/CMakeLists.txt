@@ -1,12 +1,10 @@
 # Each tests/fuzz/COMPONENT_fuzz.cpp, or COMPONENT_SUBJECT_fuzz.cpp, is a libFuzzer target:
-#   CXX=clang++ cmake -S . -B build/fuzz -G Ninja -DTESSEL_FUZZ=ON -DTESSEL_TESTS=OFF \
+#   CXX=clang++-16 cmake -S . -B build/fuzz -G Ninja -DTESSEL_FUZZ=ON -DTESSEL_TESTS=OFF \
 #     -DTESSEL_SANITIZE=fuzzer-no-link,address,undefined
 #   ninja -C build/fuzz files_fuzz && build/fuzz/bin/files_fuzz CORPUS_DIRECTORY
 
-# workers_fuzz takes only these files of `sparse`: Clang 14 cannot compile them all.
-set(formats sparse/entries.cpp sparse/large_vector.cpp)
-list(TRANSFORM formats PREPEND ${PROJECT_SOURCE_DIR}/src/data/)
-add_library(tessel_workers STATIC ${formats})
+# workers_fuzz takes only this file of `sparse`.
+add_library(tessel_workers STATIC ${PROJECT_SOURCE_DIR}/src/data/sparse/entries.cpp)
 target_link_libraries(tessel_workers PUBLIC tessel_dense)
 
 file(GLOB sources CONFIGURE_DEPENDS *_fuzz.cpp)

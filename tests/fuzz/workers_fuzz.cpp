@@ -2,6 +2,7 @@
 // message, or an error. Each part is read in full, so that the sanitizers see one that does not.
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include <array>
 #include <cstdlib>
 
 #include "base/errors.h"
@@ -23,6 +24,13 @@ void entries(const Bytes& image, std::size_t element_bytes) {
   sparse::EntryList list(element_bytes);
   list.append_image(image);
   list.for_each([&](sparse::Key, const std::byte* value) { touch(value, element_bytes); });
+}
+
+void two_images(const Bytes& message, std::size_t element_bytes) {
+  const std::span whole(message);
+  const std::array images{whole.first(whole.size() / 2), whole.subspan(whole.size() / 2)};
+  sparse::EntryList::from_images(images, element_bytes)
+      .for_each([&](sparse::Key, const std::byte* value) { touch(value, element_bytes); });
 }
 
 void routed_parcels(const Bytes& message, int ranks) {
@@ -52,7 +60,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const auto message = [&] { return input.ConsumeRemainingBytes<std::byte>(); };
   try {
     if (kind == 0) routed_parcels(message(), number);
-    if (kind == 1) collectives::read_gathered(message(), number);
+    if (kind == 1) two_images(message(), number);
     if (kind == 2) pieces(message(), number);
     if (kind == 3) entries(message(), number);
   } catch (const WorldError&) {
