@@ -17,14 +17,14 @@ sys.path[0] = str(Path(__file__).resolve().parents[1])
 from promises import records, witnesses
 from promises.campaign import report
 from promises.checks import CHECKS
-from promises.programs import PROGRAMS, WIDER_PROGRAMS, prepare
+from promises.programs import NEWEST_PROGRAMS, PROGRAMS, WIDER_PROGRAMS, prepare
 from promises.weather import Setup
 from support import Tessel, wait_until
 
 # The first three need a shared directory, `main` would be over before any fault came, and the records
 # of the last two take gigabytes.
 UNUSABLE = ["rereading", "replacing", "in-pieces", "main", "bulky", "patching"]
-USABLE = [name for name in PROGRAMS + WIDER_PROGRAMS if name not in UNUSABLE]
+USABLE = [name for name in PROGRAMS + WIDER_PROGRAMS + NEWEST_PROGRAMS if name not in UNUSABLE]
 
 
 def _make_keys(source, destination):

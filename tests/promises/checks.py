@@ -158,6 +158,18 @@ def same_layout(world):
             yield f"fewer than {min(asked)} processes did the iterations {short[:10]}"
 
 
+def stays_finished(world):
+    """No worker begins after `finished`, unless a command is given again."""
+    births = {}
+    for line in (world.directory / "trace").read_text().splitlines():
+        pid, _, nanoseconds = map(int, line.split())
+        births.setdefault(pid, nanoseconds / 1e9)
+    for event in world.events("finished"):
+        until = min((one.began for one in world.commands if one.began > event["time"]), default=float("inf"))
+        if late := [birth for birth in births.values() if event["time"] < birth < until]:
+            yield f"{len(late)} workers began, {min(late) - event['time']:.1f} s after the job had finished"
+
+
 def no_needless_pause(world):
     if world.setup.weather in ("calm", "muted", "hail", "racks", "slow"):
         for event in world.events("paused"):
@@ -165,4 +177,4 @@ def no_needless_pause(world):
 
 
 CHECKS = [same_bytes, whole_files, each_line_once, exit_status, well_formed_events, resumes_from_the_latest,
-          two_copies, lost_iterations, same_layout, no_needless_pause]
+          two_copies, lost_iterations, same_layout, stays_finished, no_needless_pause]

@@ -84,6 +84,15 @@ class Faults:
         victim.signal_group(signal.SIGSTOP)
         return lambda: victim.signal_group(signal.SIGCONT)
 
+    def lose(self, victim):
+        """At once, for the moment matters."""
+        how = self.random.choice(["kill", "freeze", "cut"])
+        self._strike(f"lose {how} {victim.name}")
+        if how == "freeze":
+            victim.signal_group(signal.SIGSTOP)
+            return lambda: victim.signal_group(signal.SIGCONT)
+        return self.hold_down(victim) if how == "kill" else self.world.network.cut_off(victim.name)
+
     def stutter(self):
         """Stalls a machine again and again, each time too briefly to be given up."""
         victim, stall = self._victim(), self.random.uniform(0.05, 0.6)

@@ -14,6 +14,7 @@ TOO_LARGE_TO_INTERPRET = ["scattered", "bulky"]
 PROGRAMS = [*EXACT_PROGRAMS, "main", "main-traced"]  # `main` is the main job, untouched.
 # `main-swept` takes the main job's one-sweep loop, and `in-pieces` is `patching` with `--pieces`.
 WIDER_PROGRAMS = ["solving", "patching", "in-pieces", "looping", "replacing", "main-swept"]
+NEWEST_PROGRAMS = ["routing"]
 
 
 @dataclass
@@ -55,7 +56,7 @@ def _run_in_peace(name, arguments, directory):
     with Tessel(directory) as tessel:
         printed = tessel("run", *arguments, "-n", 1, "--output", "out", "--events", "events", status=status).stdout
         files = files_in(directory / "out")
-        if name in [*EXACT_PROGRAMS, "looping"] and name not in TOO_LARGE_TO_INTERPRET:
+        if name in [*EXACT_PROGRAMS, *NEWEST_PROGRAMS, "looping"] and name not in TOO_LARGE_TO_INTERPRET:
             interpreted = tessel("run", arguments[0], "--interpret", "--output", "interpreted", status=status)
             assert interpreted.stdout == printed
             assert files_in(directory / "interpreted") == files

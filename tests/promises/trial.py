@@ -7,7 +7,7 @@ from random import Random
 
 from promises.checks import CHECKS
 from promises.programs import prepare
-from promises.weather import FIRST_WIDER_SEED, Weather, choose_setup, widen
+from promises.weather import FIRST_NEWEST_SEED, FIRST_WIDER_SEED, Weather, choose_setup, widen, widen_again
 from promises.world import World
 
 
@@ -42,6 +42,8 @@ def run_trial(seed, directory, large=False, script=Weather, **changes):
     setup = choose_setup(random, large)
     if seed >= FIRST_WIDER_SEED and not large:
         widen(setup, random)
+    if seed >= FIRST_NEWEST_SEED and not large:
+        widen_again(setup, random)
     vars(setup).update(changes)
     program = prepare(directory / "shelf", setup.program, setup.tiles)
     shutil.rmtree(directory / str(seed), ignore_errors=True)

@@ -9,6 +9,8 @@ dawn   Faults strike while the job starts.
 dusk   Faults strike while the job ends, and frozen machines wake only when it is over.
 bare   Checkpoints are off. A failure must end the run cleanly, and the same command starts afresh.
 racks  A rack, or a contiguous third, is lost until the job has gone on unaided. It may not pause.
+hasty  Racks are lost without waiting for the last to count again. The job may pause only if it did not.
+coda   The coordinator is lost as the job ends. Once the user has been told, nothing may begin again.
 slow   A machine straggles, and a worker may be killed as it is replaced. The job may not pause.
 late   All is killed, and resumed with `--accept-older`, but some machines come late. The job may not go back.
 """
@@ -20,7 +22,7 @@ from random import Random
 
 from promises import stopping
 from promises.faults import Faults
-from promises.programs import LATER_PROGRAMS, PROGRAMS, WIDER_PROGRAMS
+from promises.programs import LATER_PROGRAMS, NEWEST_PROGRAMS, PROGRAMS, WIDER_PROGRAMS
 
 # The job must get past each of these while it lasts.
 SURVIVABLE = ["kill_worker", "freeze_worker", "kill_machine", "kill_node_only", "kill_machine", "freeze_machine",
@@ -29,6 +31,7 @@ SURVIVABLE = ["kill_worker", "freeze_worker", "kill_machine", "kill_node_only", 
 OF_THE_SUBMITTER = ["kill_submitter", "freeze_submitter", "cut_submitter", "partition", "blackout",
                     "submitter_power_cut", "second_command"]
 FIRST_WIDER_SEED = 60_000  # Earlier seeds keep their jobs and faults.
+FIRST_NEWEST_SEED = 200_000
 PATIENCE = 90  # Seconds without progress that count as a hang.
 
 
@@ -91,6 +94,16 @@ def widen(setup, random):
         setup.weather = "hail"
     setup.two_disks = random.random() < (0.7 if setup.program in ("bulky", "patching", "in-pieces") else 0.1)
     setup.save_period = random.choice([0, 0, 1])
+
+
+def widen_again(setup, random):
+    if random.random() < 0.12:
+        setup.program = random.choice(NEWEST_PROGRAMS)
+    if setup.weather == "racks":
+        setup.weather = random.choice(["racks", "hasty"])
+        setup.pace = 10_000  # So that the job lasts for more losses.
+    elif setup.weather != "bare" and setup.program not in ("main", "mistaken") and random.random() < 0.08:
+        setup.weather = "coda"
 
 
 class Weather:
@@ -160,8 +173,46 @@ class Weather:
         while going and self._linger(self.random.uniform(0, 0.1)):
             cure = self.faults.lose_rack()
             going = self._await_fresh_save("the job to get past a lost rack unaided")
+            failures = len(self.world.events("failed"))
             cure()
             going = going and self._await(self._all_present, "every machine to be back")
+            for event in self.world.events("failed")[failures:] * going:
+                self.world.find("newcomers", f"machines that came back gave {event}")
+
+    def hasty(self):
+        world, random = self.world, self.random
+        going = self._await(self._all_present, "every machine") and self._await_iteration(random.randint(1, 150))
+        while going:
+            all_count, since, goal = self._all_present(), len(world.events()), world.saved() + 101
+            cure = self.faults.lose_rack()
+
+            def pauses():
+                return [event for event in world.events()[since:] if event["event"] == "paused"]
+
+            self._await(lambda: world.saved() >= goal or pauses() or world.ended_unattended(), "a pause or progress")
+            if all_count and pauses():
+                world.find("newcomers", f"every machine was listed, and a lost rack gave {pauses()[0]}")
+            cure()
+            if pauses():
+                self._give_up_if_stuck()
+                if world.went_back:
+                    return
+            going = self._linger(random.choice([0, 0.1, 0.3, 0.6, 1, 2])) and not world.ended_unattended()
+
+    def coda(self):
+        world, random = self.world, self.random
+        world.leash.touch()
+        last = f" {world.program.iterations} "
+        if not self._await(lambda: last in (world.directory / "trace").read_text()[-4000:], "the last iteration"):
+            return
+        leaders = [one["name"] for one in world.status()["machines"] if one["coordinator"]]
+        victim = next((machine for machine in world.machines if machine.name in leaders), world.machines[0])
+        world.leash.unlink()
+        time.sleep(random.uniform(0, random.choice([0.02, 0.1, 0.3])))
+        self._with_cure(self.faults.lose(victim))
+        self._await(lambda: False, "the end")
+        world.cure()
+        world.wait(lambda: not any(machine.tessel.processes() for machine in world.machines), 15)
 
     def slow(self):
         world = self.world
