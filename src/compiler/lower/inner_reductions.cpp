@@ -93,6 +93,8 @@ std::optional<InnerReductions> find_inner_reductions(Builder& builder, const Exp
   if (use.form != tree::Reduce::Form::fold || names_array(use.domain.region) ||
       std::ranges::none_of(values_of(use), has_reduce))
     return std::nullopt;
+  // A gather's results would lie along the inner dimensions too, which the outer loop lacks.
+  if (contains(site.guard, is_computed)) return std::nullopt;
   Space space = lower_space(builder, use.domain);
   for (std::size_t d = 0; d < site.space.indices.size(); ++d) {
     if (!uses(outer, {&site.space.indices[d], 1}) && !uses(site.guard, {&site.space.indices[d], 1}))

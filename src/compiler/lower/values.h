@@ -67,6 +67,7 @@ Expr checked_position(const Builder& builder, const Region& region, int dimensio
 /// Marks an element whose subscripts are lowered, but are not to be taken as affine. A task may
 /// read it like any other, until `lower_computed_reads` has seen all the sweeps of a procedure.
 Expr computed_read(Expr element);
+bool is_computed(const Expr& expr);
 void lower_computed_reads(Builder& builder, Block& block);
 
 // tables.cpp
