@@ -75,11 +75,19 @@ def resumes_from_the_latest(world):
             yield f"{event} came after iteration {saved} was saved"
 
 
+def _places(world):
+    """Racks, unless losses may have left too few, and the run has said so."""
+    warned = any("both copies of some tiles" in command.running.stderr for command in world.commands)
+    if world.setup.racks and not (warned and world.setup.weather == "hasty"):
+        return world.setup.racks
+    return [machine.name for machine in world.machines]
+
+
 def _held_twice(world, moment, new_since=0):
     """The (epoch, iteration) of each checkpoint that had been synced whole on two machines (or racks), in
     files made after `new_since`. A disk that the harness spoiled is credited with what it held until then."""
     holders = defaultdict(set)
-    for place, machine in zip(world.setup.racks or [one.name for one in world.machines], world.machines):
+    for place, machine in zip(_places(world), world.machines):
         old = {name for history in machine.disk.histories for name in history.synced(new_since)}
         for history in machine.disk.histories:
             for held in history.verify(moment, without=old)["checkpoints"]:

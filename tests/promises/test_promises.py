@@ -125,3 +125,15 @@ class OldDisks(Weather):
 
 def test_a_job_that_reads_its_own_files_can_accept_an_older_start(trial):
     assert trial(16, script=OldDisks, weather="ruin", program="rereading")["went_back"]
+
+
+class OneRackIsLeft(Weather):
+    def hasty(self):
+        self._await_iteration(100)
+        release = self.faults.hold_down(self.world.machines[2])
+        self._await_fresh_save("the job to go on in one rack")
+        release()
+
+
+def test_a_job_that_is_left_with_one_rack_says_so(trial):
+    assert "resumed" in trial(18, script=OneRackIsLeft, weather="hasty", program="ordered", racks="aab")["events"]

@@ -59,11 +59,12 @@ void put_holders_first(Machines& machines, std::span<const Source> sources) {
   machines = std::move(seated);
 }
 
-/// A job that lies wholly in one domain has no better choice, so nothing is said of that.
-std::string caveat_about(const Machines& holders, const Machines& all) {
+/// A job that starts wholly in one domain has no better choice, so nothing is said of that. One
+/// that resumes there may have lost its other domains.
+std::string caveat_about(const Machines& holders, const Machines& all, bool resumes) {
   const std::string domain = crowded_domain(holders);
-  if (domain.empty() || std::ranges::count(all, domain, &Profile::domain) == std::ssize(all))
-    return {};
+  const bool has_all = std::ranges::count(all, domain, &Profile::domain) == std::ssize(all);
+  if (domain.empty() || (has_all && !resumes)) return {};
   return fmt::format(
       "more than half of the working machines are in the failure domain {}, so it has both copies "
       "of some tiles",
@@ -103,7 +104,8 @@ std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines 
   for (const Profile* machine : machines) {
     if (!seated.contains(machine)) roster.add(*machine, 0);
   }
-  return Seating{std::move(roster), job.saves ? caveat_about(holders, machines) : ""};
+  return Seating{std::move(roster),
+                 job.saves ? caveat_about(holders, machines, !sources.empty()) : ""};
 }
 
 }  // namespace tessel::protocol
