@@ -50,18 +50,18 @@ some strides only, so the model spells that product out.
 
 ## A search by reading, from 9862c99 to 784ac3c
 Someone who had written none of that day's changes read them and aimed programs at them. **Read:** rows bounded by masks, slices of a statement's own target, hasty
-conversions, reductions along lines, nested and sharing a loop, what a reduction sends, the sorted table, carries and one-off routing, sparse borders, masked gaps, stores
+conversions, reductions along lines, nested and sharing a loop, what a reduction sends, the sorted table, carries and one-off routing, sparse borders, masked and counted gaps, stores
 that wait, look-ups, layouts, gathers that copy, fused normal products, and saves of changed parts and of distances. **Not read:** `src/cluster`, the packing of checkpoints,
 transports, planned scatters' routes, clustering and bisection, and most of the front end's reshaping.
 
-**Run:** 69 programs written by hand, and about 1,250 from throw-away generators, on successive commits and mostly with unoptimised kernels. Most had two or three sizes and four
+**Run:** 75 programs written by hand, and about 1,450 from throw-away generators, on successive commits and mostly with unoptimised kernels. Most had two or three sizes and four
 layouts, against the interpreter; 56 were large, against the build of 9862c99. 80 with inexact floats were compared bit for bit at one tile count (up to 2,300 tiles, and
 19 processes on 10 simulated machines). 64 runs had a worker killed twice, and printed what undisturbed runs did.
 
 | Fault | Kind | Test in `tests/language/reductions` |
 |---|---|---|
 | A keyed reduction that went by rows checked the keys of rows without elements | False error | `keys_of_empty_rows` |
-| A function with a `while`, or an `extern fn`, ran outside its mask: in a nested reduction, a line's bounds, a product and a sparse query | Hang or crash | `guarded_loops` |
+| A function with a `while`, or an `extern fn`, ran outside its mask: in a nested reduction, a line's bounds, a product, a sparse query and a count of zeros | Hang or crash | `guarded_loops` |
 | A gather in the condition around two nested reductions | Kernels did not build | `nested_under_a_gather` |
 
 None was a wrong value. The second came from asking only `can_fail` before computing something where the program had not asked for it; `Effects::needs_guard` is the right

@@ -20,7 +20,7 @@ std::vector<Expr> bounds_of(const Builder& builder, Expr count, const VariableId
   constexpr std::size_t kMostBounds = 2;  // The code grows with their square.
   const auto is_bound = [&](const Expr& other) {
     return !uses(other, {&index, 1}) && !names_array(other) &&
-           !EffectAnalysis(builder.program).of(other).can_fail;
+           !EffectAnalysis(builder.program).of(other).needs_guard();
   };
   std::vector<Expr> bounds;
   for (Expr& mask : count.reduce[0].domain.mask)
