@@ -167,13 +167,16 @@ def same_layout(world):
 
 
 def stays_finished(world):
-    """No worker begins after `finished`, unless a command is given again."""
+    """No worker begins after `finished`, unless a command runs the job again. That may have been given
+    just before, and have found the job only when it was over."""
     births = {}
     for line in (world.directory / "trace").read_text().splitlines():
         pid, _, nanoseconds = map(int, line.split())
         births.setdefault(pid, nanoseconds / 1e9)
     for event in world.events("finished"):
         until = min((one.began for one in world.commands if one.began > event["time"]), default=float("inf"))
+        if anew := [one["time"] for one in world.events("started") if one["time"] > event["time"]]:
+            until = min(until, max(one.began for one in world.commands if one.began < anew[0]))
         if late := [birth for birth in births.values() if event["time"] < birth < until]:
             yield f"{len(late)} workers began, {min(late) - event['time']:.1f} s after the job had finished"
 
