@@ -6,6 +6,56 @@ commands. Its checks came from the documents. The code was read later, only to a
 
 ## The latest result
 
+A fourth checker, who wrote none of Tessel, repeated the check after the protocol, the client, the supervisor of workers, control TLS, packing, layouts and the scatter engine had changed.
+The harness gained `hasty` and `coda` weather, `routing.tsl`, and a check that a finished job stays finished. On commit `784ac3c`, with fresh seeds:
+
+| | One host | 1,000 processes | Separate machines | Random call graphs |
+|---|---|---|---|---|
+| Seeds | 210000 to 211199, 22 at a time, at a load of 75 to 450 | 230000 to 230003 | 310000 to 310099, on 6 virtual machines and a submitter | 220000 to 220023 |
+| Runs | 1,200, of 18 programs | 4 | 100, of 12 programs | 240 |
+| **Of those, struck** | **1,145** | **4** | **78**; 60 had to recover | **240** |
+| Faults | 4,331, of 33 kinds | 8 | 19, which hit a job's machines 175 times | 480 |
+| Events at which two copies were verified | 25,540 | 38 | 1,723 | |
+| Most iterations lost | 50 | 21 | 50 | at most 50 |
+| Wrong bytes or lines | none | none | none | none |
+| **Findings** | none; 4 false alarms, below | none | **16** | none |
+
+The separate machines each ran a busy loop too. They lost power (one, two, all six, the submitter, all seven), froze, were cut off, lost packets, and had a disk slowed, erased, rolled back and damaged.
+The simulator passed 50,000 fresh schedules. After one later fix in the compiler, `8bdb873`, seeds 240000 to 240399 gave 400 more runs on one host, 381 of them struck, with no finding.
+Before `784ac3c`, 164 runs on one host and 43 on separate machines gave finding 15.
+
+| | Finding | Seeds | Now |
+|---|---|---|---|
+| 15 | A rack that was cut off had a majority and went on alone, with both copies of every tile, **and the run did not say so**. It also ran 6 processes on 3 of 4 machines without `--slots`, which the manual did not mention | 202174 | Fixed by the checker in `784ac3c`, with a test. The manual now says where lost ranks may go |
+| 16 | The submitter lost power 0.4 s after `finished`, and the empty file `.tessel-JOB` came back among the outputs. Its removal is not synced | 310058 | **Open**, and in the manual |
+| 17 | The fuzzers did not build: they named a file and a function that were gone, and Clang 14 cannot compile the sources | | They use Clang 16. Those of the workers, the frames and the protocol ran for 45 s each, and found nothing |
+
+**Finding 13 is fixed, not hidden.** `joining` changes what the harness waits for, but the wait ends in a new epoch in which the machines vote and keep copies; before, they never did.
+The same `racks` weather fails 3 of 12 runs on `9862c99`, and none of 81 now, 78 of which lost two racks or more. `hasty` does not wait. Of its 103 runs 13 paused, never when `status` had listed every machine.
+Twelve went on when the rack returned, and one, whose disks had been spoiled, needed `--accept-older`. The manual promised too much for a returning machine that is slow, and too little harm from the other half of an even split; both are corrected.
+
+**The harness was changed twice after a finding,** and nobody else has read either change yet. In `hasty` weather only, `two_copies` counts machines in place of racks once the run has said that one rack has both copies.
+And the new `stays_finished` blamed the job when a command that was given just before the end ran it again, as documented (seeds 210039, 210523, 210978 and 211057). Those records pass the corrected check.
+
+**Changes to fault tests since `9862c99`** were all read.
+
+| Change | As strict? |
+|---|---|
+| The referee's excuses belong to one epoch; it checks the end of a job, and who is called slow | Stricter. One corner is wider: a start from nothing is now excused also if the restarted machines are all original ones, if none has a record of a save. The manual allows that |
+| `is_other_half` | It needs a broken tie, which used to excuse all forgetting. But it also exempts the new rule for the end, and so stands for a real gap, which the manual states |
+| The simulator waits longer before it spoils a second disk | **Gentler**, and made for seed 401354, which fails without it. There two of three voters are erased within 1.6 s, so the pause is the documented one. `reckless` schedules still do that |
+| `consent_test.cpp` asks for the partner, where it assumed a seat | Yes: the same assertions |
+| `Garbled.ShippedEntriesMustBeThoseAnnounced` and two cases went with their formats | Lists of entries and pieces are cut at every length, and fuzzed. Bare records, the bin of a parcel of entries, a scan's carries and a look-up's answer use the same checked reader, but no test gives them garbage |
+| Models, seeds, `test_resuming.py`, the guard against processes left behind | Only additions |
+
+A control connection that is destroyed drops the frames that it still has queued. It is destroyed only when its peer is lost or its process ends, and a node first waits up to 0.3 s for them.
+On separate machines, where no shared directory tells of the end, 349 of 374 nodes left within 1.5 s of `finished`. The other 25 were down or cut off then, or had been until just before.
+
+**Not covered:** labelled racks, second disks and a destroyed machine on separate machines; random programs under faults other than kills and stops; the archive, Slurm and ssh; a client that sides with
+each half of a split, outside the simulator; that `stays_finished` catches a planted bug; the new claims about speed.
+
+## The third checker's result
+
 A third checker, who wrote none of Tessel, repeated the check after etcd was removed and saves, seating and most of the compiler were rewritten. The harness gained
 racks, stragglers, late holders, second disks, saves by the clock, and programs for partial saves, guesses, plain loops, replaced inputs, outputs in pieces and the main job's
 one-sweep loop. On commit `a63504d`, with fresh seeds:
