@@ -73,4 +73,4 @@ Start with [where the main job stands](the-main-job.md).
 | [Solvers](solvers.md) | LSMR, GMRES, L-BFGS and preconditioners, all in Tessel |
 | [Old systems](old-systems.md) | A wheel and a tarball that start on an older glibc |
 | [Libraries](libraries.md) | `asio::ssl`, Highway, FFTW and pocketfft were built with; only the first is used |
-| [The size of the source](the-size-of-the-source.md) | It was not to grow, and grew by a quarter |
+| [The size of the source](the-size-of-the-source.md) | It was not to grow, and grew by over a quarter. The design's counts, and a newcomer's trial |

@@ -1,20 +1,43 @@
 # The size of the source
 
-**The aim** for round 2 was to replace special paths with general mechanisms, and so to end with `src/` no larger than it began. **It was missed by a quarter.**
+**The aim** for round 2 was to replace special paths with general mechanisms, and so to end with `src/` no larger than it began. **It was missed by over a quarter.**
 
-| Lines in | After the move into eight folders (cbc260f) | At 07d647e | What came |
-|---|--:|--:|---|
-| `base` | 7,067 | 10,397 | The FFT, vector `exp` and its kin, the sparse loops, file formats |
-| `front` | 10,798 | 12,388 | NumPy's rules, slices, loops for each element |
-| `compiler` | 11,161 | 17,614 | The loop IR, pipelines, tables, lines, product kernels, guesses |
-| `comm` | 3,747 | 6,091 | The scatter plan, and our own TCP |
-| `data` | 12,915 | 11,106 | Hand-written products and their exchange left |
-| `runtime` | 4,782 | 6,708 | Stages, saves of what changed, calls from outside |
-| `cluster` | 15,507 | 16,714 | Failure domains and stragglers came; etcd left |
-| `tools` | 2,108 | 3,746 | The resident job and the C library |
+| Lines in | After the move into eight folders (cbc260f) | At 07d647e | At 784ac3c | What came |
+|---|--:|--:|--:|---|
+| `base` | 7,067 | 10,397 | 10,645 | The FFT, vector `exp` and its kin, the sparse loops, file formats |
+| `front` | 10,798 | 12,388 | 12,420 | NumPy's rules, slices, loops for each element |
+| `compiler` | 11,161 | 17,614 | 19,397 | The loop IR, pipelines, tables, lines, product kernels, guesses, priced warnings |
+| `comm` | 3,747 | 6,091 | 6,515 | The scatter plan, and our own TCP |
+| `data` | 12,915 | 11,106 | 10,715 | Hand-written products and their exchange left |
+| `runtime` | 4,782 | 6,708 | 6,839 | Stages, saves of what changed, calls from outside |
+| `cluster` | 15,507 | 16,714 | 16,692 | Failure domains and stragglers came; etcd left |
+| `tools` | 2,108 | 3,746 | 3,740 | The resident job and the C library |
 
 Some of that is new features, which replace nothing. But the compiler's growth is not: the wrong guess was that a general mechanism lets its special cases go.
 Mostly it needs a fall-back beside it for the sizes where it cannot serve, such as a gather beside a table, a loop in step beside a function, and column sweeps
-beside a recurrence. Kinds of plan step went from 32 to 31, where the aim was about 22, and the glossary in `ARCHITECTURE.md` is no shorter.
+beside a recurrence.
 
-What did go: etcd, UCX's TCP transport, the products' intrinsics and codings of repeated values, their links, relays and junctions, and the rules for which arrays are sparse.
+After 07d647e we set out to shrink every folder, by turning paths off one at a time and timing what was left. Nearly all stayed: without traversals sparse programs took 6 to 126 times
+as long, without the product of two matrices 3 to 10, and without any of five ways to run a dense reduction 1.2 to 12. Meanwhile each new set of programs found causes that needed more code.
+
+## The design's counts
+| | Before | Aim | At 784ac3c |
+|---|---|---|---|
+| Ways to move elements | 8 | 2 | Boxes, and by index: on a scatter plan or [routed once](one-off-routing.md). Sorting sparse entries is a third |
+| Combines along the fixed tree | 4 | 1 | 1 |
+| Ways to run a sparse statement | 5 | 2 | 4 |
+| Kinds of plan step | 32 | about 22 | 30 |
+| Allocators; supervisors of workers | 5; 2 | 2; 1 | 2; 1 |
+| Terms in the glossaries | about 60 | about 25 | 23 in `ARCHITECTURE.md`, but mostly because the others moved to their folders' READMEs |
+| Lines in `src/` | 68,090 | no more | 86,963 |
+
+What did go: etcd, UCX's TCP transport, the products' intrinsics and codings of repeated values, their links, relays and junctions, the rules for which arrays are sparse, and the keyed reductions' own exchange.
+
+## A newcomer's trial
+Someone who had not seen the code added a pass and a sparse format from `ARCHITECTURE.md`, at 9862c99. Both compiled at the first try, but:
+- The format was almost never chosen, because the recipe did not say that a format sees renumbered indices.
+- A deliberately broken format passed all nine tests of products. A test now fails unless some test matrix has each format.
+- The formats were listed in about 15 places, two of them by position. They are now one enumeration, though the loops that write and read a panel still name each.
+- The recipe for a pass did not say where in the order it must go to be tested at all, and a language test outside a subfolder was silently ignored.
+
+Both recipes were rewritten, in the READMEs of `passes` and `sparse`. The trial was not repeated.

@@ -81,3 +81,14 @@ The history's lowest figure is from a slow first run without saves. It lasts 1.0
 which writes half as much again, 2.0. What is left is about 3 ms a save of packing, syncs and messages.
 
 At that commit, which also has faster products, `versus.py --checkpoints --outer 2` gave 0.78 (0.77-0.80) on `rays`, and 0.72 and 0.73 in two pairs on `skew`.
+
+## Against the earlier builds
+With checkpoints on both sides, over MPI's wall time: 32 processes of a Zen 3 EPYC, 600 iterations (8,000 for `latency`), one fresh seed, the builds in turn three times, every answer checked.
+
+| | `grid` | `rays` | `latency` | `skew` | Geometric mean |
+|---|---|---|---|---|---|
+| `bench/BASELINE` | 1.13 (1.13-1.17) | 1.11 (1.03-1.16) | 0.91 (0.86-0.96) | 1.01 (0.97-1.05) | 1.04 |
+| c15c021, where round 2 began | 1.03 (1.03-1.05) | 0.81 (0.80-0.81) | 0.69 (0.66-0.70) | 0.77 (0.77-0.83) | 0.82 |
+| 2c5be65 | 0.79 (0.79-0.81) | 0.77 (0.70-0.78) | 0.69 (0.65-0.70) | 0.79 (0.70-0.81) | 0.76 |
+
+So the round's gain is nearly all on `grid`, the worst shape and the users' own. On `latency` and `skew` there is none: the general kernels have only won back what the hand-written ones had.
