@@ -239,3 +239,6 @@ wrong, and at most 50 iterations were lost. Two runs had findings. Both are mend
   woken worker that begins a draft after the last good write, and is then killed. Its node now removes such drafts when the job is over, and so does the client (`tests/faults/test_moments.py`).
 - Seed 5053: a second command died of SIGINT without a word, where Ctrl-C should end it with a message and a status. It was still asking
   whether the job ran, across a cut, and had no handler yet. It now has one from its first line (`tests/launch/test_jobs.py`).
+
+A second reader judged the harness's two changes above. No check that existed at 9862c99 is looser. But both new ones are looser than the manual, and are still to be tightened: in `hasty`, one warning
+waives the rule of racks for the whole run, and not only until all machines count again; and `stays_finished` credits a later start to any earlier command, even the one that reported the end.

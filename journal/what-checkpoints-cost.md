@@ -92,3 +92,10 @@ With checkpoints on both sides, over MPI's wall time: 32 processes of a Zen 3 EP
 | 2c5be65 | 0.79 (0.79-0.81) | 0.77 (0.70-0.78) | 0.69 (0.65-0.70) | 0.79 (0.70-0.81) | 0.76 |
 
 So the round's gain is nearly all on `grid`, the worst shape and the users' own. On `latency` and `skew` there is none: the general kernels have only won back what the hand-written ones had.
+
+## All 8,000 iterations
+At 784ac3c, on fresh seeds, `grid` takes 0.73 of MPI's time, `rays` 0.75, `latency` 0.76 and `skew` 0.87 (0.83-1.03); the README has the ranges. No median is above 0.9, which meets that target. **The mean of 0.78 misses 0.72.**
+
+One of the first three runs of `skew` failed one line of the checker: its pace was 1.7, against a limit of 1.5. All else passed, and its model was within 2.8e-5 of MPI's. The yardstick warns that correct runs can
+reach 1.9, and asks for a second reference. We could not give one for that run, because `versus.py` then printed the seed only on success. On three more seeds, which all passed, Tessel's pace against MPI on 32 and on 30
+processes was 1.0 to 1.3, and MPI's against itself 1.0 to 1.4. So it was probably rounding, but that is not shown.

@@ -35,8 +35,8 @@ const Words kFlags = {"-std=c++2a",         "-O3",     "-ffp-contract=off", "-fn
 
 /// Flags that not every compiler has, and that those without them do not need.
 const Words kOptionalFlags = {
-    "-fno-loop-unroll-and-jam",    "-fno-tree-pre",  "-fno-tree-sink",  "-fstack-reuse=none",
-    "-fno-tree-loop-distribution", "-mmove-max=512", "-mstore-max=512", "-fdump-tree-vect"};
+    "-fno-loop-unroll-and-jam", "-fno-tree-pre",   "-fno-tree-sink",  "-fno-tree-loop-distribution",
+    "-mmove-max=512",           "-mstore-max=512", "-fdump-tree-vect"};
 
 Words levels_for([[maybe_unused]] Processors processors) {
 #ifdef __x86_64__
@@ -61,8 +61,6 @@ Words flags_for(const emit::Source& source, const std::string& level) {
   flags.push_back("-fno-tree-pre");
   // And this a call of `sin` into the branch that uses its result. But it speeds up wide stencils.
   if (source.calls_library) flags.push_back("-fno-tree-sink");
-  // The mark that ends the life of a local tuple or small array keeps a branch around it a branch.
-  flags.push_back("-fstack-reuse=none");
   // This gives each reduction of a loop a loop of its own, and computes what they share in each.
   flags.push_back("-fno-tree-loop-distribution");
   // A vector that is loaded just after it was copied in halves waits for them to reach the cache.
