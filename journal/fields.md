@@ -44,7 +44,7 @@ GCC moves the call back into its branch unless told not to. That flag seemed to 
 Each was switched off in turn, to find those that could go. Only one could: a rule that took the branch out of a bisection, which no everyday program used and which
 bought a binary search 11%. Times without it, over those with it:
 
-| Open loops in lanes | Followers of one pointer | Spare arrays | Skipping idle trips | Hasty conversions, on AVX2 | Results straight into their target | Fission |
+| Open loops in lanes | Followers of one pointer | Spare arrays | Skipping idle trips | Speculative conversions, on AVX2 | Results straight into their target | Fission |
 |---|---|---|---|---|---|---|
 | 5.5 (`kepler_orbits`) | 1.2 to 1.4 (the waves) | 1.5 to 1.8 (diffusion) | 1.75 (`trace_modes`) | 4.4 (`amplitude_histogram`) | 1.26 (`sta_lta`) | 1.1 (`grouped_slopes`) |
 

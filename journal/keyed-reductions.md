@@ -61,7 +61,7 @@ array, so those keep the whole result. So do a tuple of results and a `finalize`
 - **AVX2.** All of the above was tuned on AVX-512, and the machine that we time on lacks it. It cannot convert a vector to 64-bit integers, so
   key kernels ran one element at a time. An exact conversion in two halves vectorised, but with saturation it was most of a loop of 45
   instructions a vector. A loop that stores no array now takes a short way, good below 2^51, and runs the block again if it met anything else
-  (`Hasty`, 7cac7b5). With that and the test of the flags moved into the accumulating loop, few buckets went from 1.56 to 0.64 of the twin's time.
+  (`SpeculativeStores`, 7cac7b5). With that and the test of the flags moved into the accumulating loop, few buckets went from 1.56 to 0.64 of the twin's time.
 - *Wrong:* that the hashed table was bound by the chain through its count of keys. A search without that chain took about half as long again.
 
 ## Scans

@@ -30,7 +30,7 @@ A tree of loops, as in Halide, was not needed: the runtime owns tiles and blocks
 
 ## Integer division
 The first plan was to split the loop around each division. But then `flatten`, `%` and every `div` inside a function or a step stay scalar. The second was one division of
-doubles, falling back to a careful rerun beyond 2^52; but hashes are that large all the time, and every block would run twice. So it is long division in two digits of
+doubles, falling back to a checked rerun beyond 2^52; but hashes are that large all the time, and every block would run twice. So it is long division in two digits of
 49 bits, exact for all 64-bit operands, with no branch. It needs AVX-512's conversions; elsewhere the processor's own division gives the same numbers.
 
 GCC 12 turns `double(int(x))` into `trunc(x)` when nothing may trap, so `f64(0 div -3)` of 32-bit integers came out as -0. Random seed 252 found it.

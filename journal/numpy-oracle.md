@@ -49,7 +49,7 @@ aimed at those found a wrong answer in three of their first sixty programs. And 
 some strides only, so the model spells that product out.
 
 ## A search by reading, from 9862c99 to 784ac3c
-Someone who had written none of that day's changes read them and aimed programs at them. **Read:** rows bounded by masks, slices of a statement's own target, hasty
+Someone who had written none of that day's changes read them and aimed programs at them. **Read:** rows bounded by masks, slices of a statement's own target, speculative
 conversions, reductions along lines, nested and sharing a loop, what a reduction sends, the sorted table, carries and one-off routing, sparse borders, masked and counted gaps, stores
 that wait, look-ups, layouts, gathers that copy, fused normal products, and saves of changed parts and of distances. **Not read:** `src/cluster`, the packing of checkpoints,
 transports, planned scatters' routes, clustering and bisection, and most of the front end's reshaping.

@@ -44,7 +44,7 @@ Expr Sizes::resolved(Expr expr) const {
       part = values_.at(VariableId(part.id));
     else if (part.op == Op::select && constant_of(part.operands[0]))
       part = Expr(part.operands[*constant_of(part.operands[0]) ? 1 : 2]);
-    else if (part.op == Op::builtin && part.name == "range_count" && count(part.operands[0], 0))
+    else if (part.builtin == ir::Builtin::range_count && count(part.operands[0], 0))
       part = integer(*count(part.operands[0], 0));
     fold_constants(part);
   });

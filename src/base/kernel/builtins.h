@@ -1,4 +1,4 @@
-// One overloaded function for each name that a tree::Op::builtin can have. None of them fails.
+// One overloaded function for each tree::Builtin. None of them fails.
 // Operands that are alike have one type; the checker has written out the conversions.
 #pragma once
 

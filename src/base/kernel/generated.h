@@ -234,10 +234,10 @@ inline T blend(int64_t mask, T chosen, T otherwise) {
 }
 
 // Run-time checks, such as of subscripts. A kernel is a template on one of the next three. It runs
-// speculatively, with branch-free checks that vectorise, and again with `Careful` if any failed.
+// speculatively, with branch-free checks that vectorise, and again with `Checked` if any failed.
 
 /// Makes checks, and records the first that fails. Its branches keep a loop from vectorising.
-struct Careful {
+struct Checked {
   const Context* context;
   int64_t position[kMaxRank] = {};
   int depth = 0;
@@ -251,8 +251,8 @@ struct Careful {
   }
 };
 
-/// Only notes that some check failed. The block is then run again, carefully.
-struct Hopeful {
+/// Only notes that some check failed. The block is then run again with `Checked`.
+struct Speculative {
   const Context* context;
   int64_t failures = 0;
   int depth = 0;
@@ -264,7 +264,7 @@ struct Hopeful {
 
 /// Also takes shortcuts that are wrong for rare values, such as `int(1e300)`, and notes those as
 /// failures. Its stores may then be wrong, so it suits only a block that the second run overwrites.
-struct Hasty : Hopeful {};
+struct SpeculativeStores : Speculative {};
 
 template <class To, class Checker, class From>
 inline To float_to_integer(Checker&, From x) {
@@ -274,7 +274,7 @@ inline To float_to_integer(Checker&, From x) {
 /// Saturating takes three times the instructions. And AVX2 converts no vector to 64-bit integers,
 /// but a small whole number plus 1.5 * 2^52 has it in its low bits.
 template <class To, class From>
-inline To float_to_integer(Hasty& checker, From x) {
+inline To float_to_integer(SpeculativeStores& checker, From x) {
   constexpr double kShift = 0x1.8p52, kLimit = sizeof(To) == 8 ? 0x1p51 : 0x1p31;
   const bool is_small = abs(double(x)) < kLimit;
   checker.failures |= !is_small;
@@ -283,11 +283,11 @@ inline To float_to_integer(Hasty& checker, From x) {
 }
 
 template <Integer T>
-inline Division<T> division(const Careful&, T x, T y) {
+inline Division<T> division(const Checked&, T x, T y) {
   return {divide(x, y), remainder(x, y)};
 }
 template <Integer T>
-inline Division<T> division(const Hopeful&, T x, T y) {
+inline Division<T> division(const Speculative&, T x, T y) {
   return divide_in_lanes(x, y);
 }
 

@@ -96,7 +96,7 @@ class PlanWriter {
       code.push_back(std::move(stmt));
     }
     const std::string body =
-        "tk::Careful k{context};\n" + writer_.refer(variables) + writer_.block(code, "");
+        "tk::Checked k{context};\n" + writer_.refer(variables) + writer_.block(code, "");
     add(plan::Scalars{writer_.add_kernel("const tk::Context* context", body)});
   }
 

@@ -54,7 +54,7 @@ class LineWriter {
     const bool is_across = std::ranges::count(lines_.kept, last_);
     const std::string body = fmt::format(
         "using State = {};\nconst tk::View states = *block->states;\nint64_t failures = 0;\n"
-        "tk::Hopeful k{{context}};\n{}{}{}"
+        "tk::Speculative k{{context}};\n{}{}{}"
         "if (failures | k.failures) context->trap->check = tk::kSomeInputFailed;\n",
         writer_.type(writer_.type_of(steps_.state)),
         writer_.load(text_.variables) + bounds_and_views(operands_, region_, text_.operands),
@@ -106,7 +106,8 @@ class LineWriter {
   /// Computes the inputs at `x`, and then does `rest`.
   std::string at(const std::string& x, const std::string& rest) const {
     return fmt::format(
-        "{{\nconst int64_t x = {};\ntk::Hopeful k{{context}};\n{}{}failures |= k.failures;\n{}}}\n",
+        "{{\nconst int64_t x = {};\ntk::Speculative k{{context}};\n{}{}failures |= "
+        "k.failures;\n{}}}\n",
         x, index_at(writer_, region_, last_, fmt::format("low{} + x", last_)), text_.per_index,
         rest);
   }
@@ -133,7 +134,7 @@ class LineWriter {
                            call_step(writer_, lines_.reduction, "finalize", state), steps_.result);
     return fmt::format(
         "{{\n{}{}}}\n",
-        writer_.plan.reductions[lines_.reduction].can_fail ? "tk::Careful k{context};\n" : "",
+        writer_.plan.reductions[lines_.reduction].can_fail ? "tk::Checked k{context};\n" : "",
         use_.form == Reduction::Form::exclusive_scan ? give + accumulate : accumulate + give);
   }
   std::string take_in_lane(const Lanes& lanes) const {
@@ -239,7 +240,7 @@ class LineWriter {
     const std::string each = each_lane("tk::kLanes");
     const std::string trips = fmt::format(
         "for (int64_t trip = 0; trip < length; ++trip)\n{}{{\nconst int64_t p{} = line + l;\n"
-        "tk::Hopeful k{{context}};\n{}{}failures |= k.failures;\n{}}}\n",
+        "tk::Speculative k{{context}};\n{}{}failures |= k.failures;\n{}}}\n",
         each, d, index_at(writer_, region_, d, "line + l"), start_row(),
         at("trip", take_in_lane(lanes)));
     return with_lanes(lanes, each, fmt::format("first[l * states.step[{}]]", d),
@@ -257,8 +258,8 @@ class LineWriter {
         wanted(), prefetches("tk::kLanes"), each_lane("tk::kLanes"),
         at("start + l", take_in_lane(lanes)), at("start", take("total")));
     return fmt::format(
-        "State total = *first;\n{} lanes;\n{{\ntk::Careful k{{context}};\n{}}}\n{}"
-        "{{\ntk::Careful k{{context}};\n{}}}\n*first = total;\n",
+        "State total = *first;\n{} lanes;\n{{\ntk::Checked k{{context}};\n{}}}\n{}"
+        "{{\ntk::Checked k{{context}};\n{}}}\n*first = total;\n",
         writer_.type(lanes.type()), lanes.open(), each_row(row), lanes.close(0));
   }
 

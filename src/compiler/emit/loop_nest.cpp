@@ -27,7 +27,8 @@ class NestWriter {
     nest_.variables.insert(region.variable);
   }
 
-  /// Which checker the loop over a row uses: kernel::Careful, Hopeful, Hasty, or none that matters.
+  /// Which checker the loop over a row uses: kernel::Checked, Speculative, SpeculativeStores, or
+  /// none that matters.
   enum class Checks { as_they_come, by_row, in_haste, outside_rows };
 
   std::string write(Checks checks) const {
@@ -44,7 +45,7 @@ class NestWriter {
     const std::string step = fmt::format(
         "const int64_t p{0} = first + l;\n{1}{{\nconst int64_t x = {2};\n{3}{4}}}\n", last_ - 1,
         index(last_ - 1, "first + l") + start_row() + nest_.per_row,
-        downward ? "length - 1 - trip" : "trip", checks ? "" : "tk::Hopeful k{context};\n",
+        downward ? "length - 1 - trip" : "trip", checks ? "" : "tk::Speculative k{context};\n",
         index(last_, fmt::format("low{} + x", last_)) + nest_.per_index);
     const auto rows = [&](const std::string& count) {
       return fmt::format(
@@ -182,11 +183,11 @@ class NestWriter {
     if (const auto& call = nest_.call)
       return call_in_lanes(writer_, call->value, body, fmt::format("c{}", call->column.value));
     if (checks == Checks::as_they_come) return row(body);
-    if (checks == Checks::outside_rows) return row("tk::Hopeful k{context};\n" + body);
+    if (checks == Checks::outside_rows) return row("tk::Speculative k{context};\n" + body);
     // GCC vectorises the noting of failures only if it is done once for each index.
     return "int64_t failures = 0;\n" +
-           row((checks == Checks::by_row ? "tk::Hopeful k{context};\n"
-                                         : "tk::Hasty k{{context}};\n") +
+           row((checks == Checks::by_row ? "tk::Speculative k{context};\n"
+                                         : "tk::SpeculativeStores k{{context}};\n") +
                body + "failures |= k.failures;\n") +
            "k.failures |= failures;\n";
   }
@@ -241,8 +242,8 @@ class NestWriter {
   std::map<std::uint32_t, std::uint32_t> leaders_;  // By follower.
 };
 
-/// Whether it has an `int(x)`, and the second run would overwrite all that a kernel::Hasty first
-/// one got wrong.
+/// Whether it has an `int(x)`, and the second run would overwrite all that a
+/// kernel::SpeculativeStores first one got wrong.
 bool suits_haste(Writer& writer, const loops::Nest& nest) {
   bool truncates = false, is_masked = false;
   for (const loops::Instruction& instruction : nest.per_index) {
@@ -324,28 +325,28 @@ plan::KernelId write_loop_nest(Writer& writer, const Region& region, const Opera
   const bool checks = can_fail(writer, {.per_index = nest.per_index});
   if (recurrence)
     return writer.add_kernel(parameters,
-                             guard + "tk::Careful k{context};\n" +
+                             guard + "tk::Checked k{context};\n" +
                                  nest_writer.write_recurrence(recurrence->downward, checks));
   const bool is_hasty = suits_haste(writer, nest) && is_repeatable(nest);
   if (!checks && !is_hasty)
-    return writer.add_kernel(parameters, guard + "tk::Careful k{context};\n" +
+    return writer.add_kernel(parameters, guard + "tk::Checked k{context};\n" +
                                              nest_writer.write(NestWriter::Checks::outside_rows) +
                                              store);
   const std::string loops = nest_writer.write(NestWriter::Checks::as_they_come) + store;
   if (!is_repeatable(nest))
-    return writer.add_kernel(parameters, guard + "tk::Careful k{context};\n" + loops);
+    return writer.add_kernel(parameters, guard + "tk::Checked k{context};\n" + loops);
 
   const std::string again = fmt::format("find_trap{}", writer.next_kernel().value);
   return writer.add_kernel(
       parameters,
       // The second run must find the lanes as the first did.
-      guard +
-          fmt::format("tk::Hopeful k{{context}};\n{}if (k.failed()) return {}(context, block);\n{}",
-                      nest_writer.write(is_hasty ? NestWriter::Checks::in_haste
-                                                 : NestWriter::Checks::by_row),
-                      again, store),
+      guard + fmt::format(
+                  "tk::Speculative k{{context}};\n{}if (k.failed()) return {}(context, block);\n{}",
+                  nest_writer.write(is_hasty ? NestWriter::Checks::in_haste
+                                             : NestWriter::Checks::by_row),
+                  again, store),
       fmt::format(
-          "[[gnu::cold, gnu::noinline]] static void {}({}) {{\ntk::Careful k{{context}};\n{}}}\n",
+          "[[gnu::cold, gnu::noinline]] static void {}({}) {{\ntk::Checked k{{context}};\n{}}}\n",
           again, parameters, loops));
 }
 

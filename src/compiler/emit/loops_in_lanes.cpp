@@ -36,7 +36,7 @@ class LaneWriter {
                            writer_.expression(call.operands[i]));
     return fmt::format(
         "for (; start < length; start += tk::kLoopLanes) {{\n"
-        "constexpr int kWidth = tk::kLoopLanes;\ntk::Hopeful k{{context}};\n"
+        "constexpr int kWidth = tk::kLoopLanes;\ntk::Speculative k{{context}};\n"
         "alignas(64) int64_t all_active[kWidth];\n{arrays}"
         "{each}const int64_t x = tk::min(start + l, length - 1);\n{arguments}{bound}{before}{put}"
         "all_active[l] = -1;\n}}\n"

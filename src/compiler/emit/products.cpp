@@ -51,7 +51,7 @@ class ProductWriter {
   std::string set_up(const Product& product, const Product* back = nullptr) {
     Effects effects = writer_.effects.of(product, back != nullptr);
     if (back) effects.merge(writer_.effects.of(*back, false));
-    return "tk::Careful k{context};\n" + writer_.load(effects.variables.read);
+    return "tk::Checked k{context};\n" + writer_.load(effects.variables.read);
   }
 
   std::string in_lanes(const Product& product, const Type& type) {

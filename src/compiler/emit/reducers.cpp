@@ -132,7 +132,7 @@ class ReducerWriter {
            const char* result = "void") {
     const auto needed = with_globals(writer_, use_.declaration, use_.parameters);
     functions_ += fmt::format(
-        "static {} {}(const tk::Context* context, {}) {{\ntk::Careful k{{context}};\n{}{}}}\n",
+        "static {} {}(const tk::Context* context, {}) {{\ntk::Checked k{{context}};\n{}{}}}\n",
         result, name, parameters, writer_.load({needed.begin(), needed.end()}), body);
     members_ += fmt::format(".{0} = reducer{1}::{0},\n", name, id_.value);
   }
@@ -224,7 +224,7 @@ class ReducerWriter {
     if (!sifting_test(reduction_)) return "";
     return fmt::format(
         "for (constexpr int kChunk = 32; i + kChunk <= count; i += kChunk) {{\n"
-        "int64_t any = 0;\n{{\ntk::Hopeful k{{context}};\n#pragma GCC unroll 1\n"
+        "int64_t any = 0;\n{{\ntk::Speculative k{{context}};\n#pragma GCC unroll 1\n"
         "for (int l = 0; l < kChunk; ++l) any |= {};\nany |= k.failures;\n}}\n"
         "if (any)\n#pragma GCC unroll 1\nfor (int l = 0; l < kChunk; ++l) {}}}\n",
         call_step(writer_, id_, "wanted", "total" + inputs("i + l")),
@@ -349,7 +349,8 @@ Sifter::Sifter(Writer& writer, ReductionId id, const std::string& state,
     held += fmt::format(", {}_copy[l]", name);
   }
   test += fmt::format(
-      "{{\ntk::Hopeful k{{context}};\nconst bool wanted = {};\n{}_wanted[l] = -int64_t(wanted) | "
+      "{{\ntk::Speculative k{{context}};\nconst bool wanted = {};\n{}_wanted[l] = -int64_t(wanted) "
+      "| "
       "k.failures;\n}}\n",
       call_step(writer, id, "wanted", arguments), state);
   any = fmt::format("tk::any_lane({}_wanted)", state);

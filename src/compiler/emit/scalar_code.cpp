@@ -95,7 +95,7 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
     return fmt::format("({} {} {})", operand(0), symbol, operand(1));
   };
   auto check = [&](const char* name) {
-    const int number = add_check({expr.name, expr.op == Op::within, expr.span});
+    const int number = add_check({expr.message, expr.op == Op::within, expr.span});
     return fmt::format("tk::{}(k, {}, {})", name, number, operands());
   };
   // A loop of the program's own seldom vectorises, and one division at a time is faster as it is.
@@ -125,8 +125,9 @@ std::string Writer::expression(const Expr& expr, const ElementName& element) {
       return generic("convert");
     case Op::builtin:
       calls_library_ |= calls_library(expr);
-      if (expr.name == "remainder" && divides_in_lanes) return division("remainder");
-      return expr.name == "tile_count" ? "k.context->tiles" : function(expr.name);
+      if (expr.builtin == Builtin::remainder && divides_in_lanes) return division("remainder");
+      if (expr.builtin == Builtin::tile_count) return "k.context->tiles";
+      return function(tree::name_of(expr.builtin));
     case Op::call: return call(tree::FunctionId(expr.id), operands());
     case Op::nonzero: return check("nonzero");
     case Op::within: return check("within");
@@ -274,7 +275,7 @@ std::string Writer::skip_idle_trips(const tree::Loop& loop) {
   return fmt::format(
       "if ({0}_trip % {1} == 0 && {0}_trip + {1} <= {0}_range.count) {{\nint64_t any = 0;\n"
       "const tk::Context* const context = k.context;\n#pragma GCC unroll 4\n"
-      "for (int64_t l = 0; l < {1}; ++l) {{\ntk::Hopeful k{{context}};\n"
+      "for (int64_t l = 0; l < {1}; ++l) {{\ntk::Speculative k{{context}};\n"
       "const int64_t {0} = tk::range_index({0}_range, {0}_trip + l);\n{2}"
       "const bool holds = {3};\nany |= holds | k.failures;\n}}\n"
       "if (!any) {{\n{0}_trip += {1} - 1;\ncontinue;\n}}\n}}\n",

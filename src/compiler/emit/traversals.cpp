@@ -88,7 +88,7 @@ class TraversalWriter {
   }
 
   std::string set_up() const {
-    std::string code = "tk::Careful k{context};\nconst int64_t count = block->count;\n" +
+    std::string code = "tk::Checked k{context};\nconst int64_t count = block->count;\n" +
                        writer_.load(writer_.effects.of(Statement{source_}).variables.read);
     for (int d = out_.bound; d < out_.rank; ++d)
       code += fmt::format("const int64_t n{0} = tk::axis({1}, {0}).count;\n", d,

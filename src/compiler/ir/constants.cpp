@@ -25,11 +25,10 @@ std::optional<Expr> of_integers(const Expr& expr, std::int64_t x, std::int64_t y
     default: break;
       // clang-format on
   }
-  if (expr.op != Op::builtin) return std::nullopt;
-  if (expr.name == "remainder") return integer(kernel::remainder(x, y));
-  if (expr.name == "min") return integer(std::min(x, y));
-  if (expr.name == "max") return integer(std::max(x, y));
-  if (expr.name == "abs") return integer(kernel::abs(x));
+  if (expr.builtin == Builtin::remainder) return integer(kernel::remainder(x, y));
+  if (expr.builtin == Builtin::min) return integer(std::min(x, y));
+  if (expr.builtin == Builtin::max) return integer(std::max(x, y));
+  if (expr.builtin == Builtin::abs) return integer(kernel::abs(x));
   return std::nullopt;
 }
 

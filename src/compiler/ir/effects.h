@@ -23,7 +23,7 @@ struct Effects {
   Touched<Axes> layouts;        // Written by what settles them.
   bool settles = false;         // May settle a layout, which depends on those settled before.
   bool can_fail = false;
-  bool truncates = false;  // Converts a float to an integer; see kernel::Hasty.
+  bool truncates = false;  // Converts a float to an integer; see kernel::SpeculativeStores.
   bool calls_extern = false;
   bool has_open_loop = false;  // In a function: one whose trips are not counted beforehand.
   bool reads_files = false;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <set>
 
 #include "base/types/values.h"
 
@@ -31,9 +30,9 @@ Expr apply(Op op, Type type, std::vector<Expr> operands) {
   return {op, std::move(type), span, std::move(operands)};
 }
 
-Expr builtin(std::string name, Type type, std::vector<Expr> operands) {
+Expr builtin(Builtin function, Type type, std::vector<Expr> operands) {
   Expr expr = apply(Op::builtin, std::move(type), std::move(operands));
-  expr.name = std::move(name);
+  expr.builtin = function;
   return expr;
 }
 
@@ -103,7 +102,7 @@ Expr at_indices(const Program& program, Expr expr, std::span<const Expr> indices
 
 Expr after(Expr check, Expr value) {
   if (check.op == Op::literal) return value;
-  return builtin("after", value.type, {check, value});
+  return builtin(Builtin::after, value.type, {check, value});
 }
 
 std::optional<std::int64_t> constant_of(const Expr& expr) {
@@ -133,15 +132,11 @@ std::optional<double> real_constant(const Expr& expr) {
 }
 
 bool calls_library(const Expr& expr) {
-  static const std::set<std::string> kOfReals = {
-      "sin",  "cos",   "tan",   "asin",  "acos",  "atan",  "atan2", "sinh",         "cosh",
-      "tanh", "asinh", "acosh", "atanh", "erf",   "erfc",  "gamma", "lgamma",       "hypot",
-      "cbrt", "exp2",  "expm1", "log2",  "log10", "log1p", "arg",   "random_normal"};
-  static const std::set<std::string> kOfComplexes = {"exp", "log", "sqrt", "abs"};
   if (expr.op != Op::builtin || expr.operands.empty()) return false;
   const Type& last = expr.operands.back().type;
-  return kOfReals.contains(expr.name) || (last.is_complex() && kOfComplexes.contains(expr.name)) ||
-         (last.is_float() && expr.name == "power");
+  return has(expr.builtin, tree::kCallsLibrary) ||
+         (last.is_complex() && has(expr.builtin, tree::kCallsLibraryIfComplex)) ||
+         (last.is_float() && expr.builtin == Builtin::power);
 }
 
 std::vector<Extent> extents_of(const Expr& element) {
@@ -154,7 +149,8 @@ void add_extent(Expr& table, Extent extent) { table.value.push_back(std::byte(ex
 
 bool same(const Expr& left, const Expr& right) {
   return left.op == right.op && left.op != Op::reduce && left.id == right.id &&
-         left.value == right.value && left.name == right.name && left.type == right.type &&
+         left.value == right.value && left.builtin == right.builtin &&
+         left.message == right.message && left.type == right.type &&
          same(left.operands, right.operands);
 }
 

@@ -15,7 +15,7 @@ Expr zero(const Type& type);
 Expr variable(const Program& program, VariableId id);
 Expr element(const Program& program, ArrayId array, std::vector<Expr> subscripts, Span span);
 Expr apply(Op op, Type type, std::vector<Expr> operands);
-Expr builtin(std::string name, Type type, std::vector<Expr> operands);
+Expr builtin(Builtin function, Type type, std::vector<Expr> operands);
 Expr field(Expr tuple, std::uint32_t number);
 Expr axis(const Program& program, const Region& region, int dimension);
 

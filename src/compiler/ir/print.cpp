@@ -204,7 +204,8 @@ std::string print(const Program& program, const Expr& expr) {
     case Op::extern_call: return call(program.source.externs[expr.id].symbol);
     case Op::field: case Op::axis: return fmt::format("{}.{}", operand(0), expr.id);
     case Op::small_element: return operand(0) + "[" + operand(1) + "]";
-    default: return call(expr.name);
+    case Op::builtin: return call(tree::name_of(expr.builtin));
+    default: return call("");
       // clang-format on
   }
 }

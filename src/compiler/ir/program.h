@@ -21,6 +21,7 @@ namespace tessel::ir {
 using plan::ArrayId;
 using plan::ProductId;
 using plan::ReductionId;
+using tree::Builtin;
 using tree::Expr;
 using tree::Op;
 using tree::VariableId;

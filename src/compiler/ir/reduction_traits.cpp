@@ -44,9 +44,8 @@ bool adds(const tree::Block& block, VariableId state,
 }
 
 bool ignores_order(const Expr& on_integers) {
-  static const std::set<std::string> builtins{"min", "max", "bit_and", "bit_or", "bit_xor"};
   return on_integers.op == Op::add || on_integers.op == Op::multiply ||
-         (on_integers.op == Op::builtin && builtins.contains(on_integers.name));
+         has(on_integers.builtin, tree::kIgnoresOrder);
 }
 
 /// A longer small array fills a vector by itself.

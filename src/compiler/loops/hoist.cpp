@@ -52,7 +52,7 @@ class Hoister {
       return part.op == Op::call || part.op == Op::extern_call || part.op == Op::nonzero ||
              part.op == Op::within || part.type.kind == Type::Kind::table;
     };
-    const bool is_long = ir::calls_library(expr) || (expr.op == Op::builtin && expr.name == "exp");
+    const bool is_long = ir::calls_library(expr) || expr.builtin == ir::Builtin::exp;
     if (!is_conditional || !is_long || ir::contains(expr, is_harmful)) return;
     const Expr local = pipeline_.new_local(expr.type);
     place({Let{std::exchange(expr, local)}, local});

@@ -53,7 +53,7 @@ class Narrower {
   /// left < right + slack
   void add_less(const Expr& left, const Expr& right, std::int64_t slack) {
     if (left.type != Type::integer() || !is_fixed_in_row(left) || !is_fixed_in_row(right)) return;
-    if (left.op == Op::builtin && left.name == "abs" && ir::uses(left, {&index_, 1})) {
+    if (left.builtin == ir::Builtin::abs && ir::uses(left, {&index_, 1})) {
       add_less(left.operands[0], right, slack);
       return add_less(ir::apply(Op::negate, left.type, {left.operands[0]}), right, slack);
     }

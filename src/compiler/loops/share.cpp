@@ -41,15 +41,15 @@ class Sharer {
     std::size_t nodes = 1, uses = 0;
     std::set<int> sure;  // The large values that evaluating this one always evaluates.
   };
-  using Key = std::tuple<ir::Op, Type::Kind, std::int64_t, std::uint32_t, std::string, Bytes,
-                         std::vector<int>>;
+  using Key = std::tuple<ir::Op, Type::Kind, std::int64_t, std::uint32_t, ir::Builtin, std::string,
+                         Bytes, std::vector<int>>;
 
   int number(const Expr& expr) {
     Value value;
     for (const Expr& operand : expr.operands) value.operands.push_back(number(operand));
     const auto [known, is_new] =
-        numbers_.emplace(Key{expr.op, expr.type.kind, expr.type.length, expr.id, expr.name,
-                             expr.value, value.operands},
+        numbers_.emplace(Key{expr.op, expr.type.kind, expr.type.length, expr.id, expr.builtin,
+                             expr.message, expr.value, value.operands},
                          values_.size());
     if (!is_new) return known->second;
     for (std::size_t i = 0; i < value.operands.size(); ++i) {

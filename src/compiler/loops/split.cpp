@@ -21,7 +21,7 @@ constexpr std::size_t kLeastVectorWork = 12;
 
 /// Only AVX-512 does that in vectors, unless the divisor is a power of two.
 bool divides_ints(const Expr& expr) {
-  return (expr.op == Op::divide || (expr.op == Op::builtin && expr.name == "remainder")) &&
+  return (expr.op == Op::divide || expr.builtin == ir::Builtin::remainder) &&
          expr.type == Type::integer() &&
          !std::has_single_bit(std::uint64_t(ir::constant_of(expr.operands[1]).value_or(0)));
 }
@@ -58,7 +58,7 @@ class Splitter {
  private:
   /// Whether the operation itself, whatever its operands, runs one index at a time.
   bool is_scalar_operation(const Expr& expr) {
-    if (expr.op == Op::builtin && expr.name == "remainder" && expr.type.is_float()) return true;
+    if (expr.builtin == ir::Builtin::remainder && expr.type.is_float()) return true;
     if (divides_ints(expr)) return true;
     if (expr.op != Op::call) return expr.op == Op::extern_call;
     const ir::Effects& callee = effects_.of(tree::FunctionId(expr.id));

@@ -12,7 +12,7 @@
 namespace tessel::lower {
 namespace {
 
-bool makes_stride(const Expr& expr) { return expr.op == Op::builtin && expr.name == "range_by"; }
+bool makes_stride(const Expr& expr) { return expr.builtin == Builtin::range_by; }
 
 bool has_strides(const tree::Program& source) {
   bool found = false;
@@ -145,20 +145,19 @@ Expr Builder::first_of(const Region& region, int dimension) const {
   const auto known = firsts_.find(region.axes[dimension].number);
   return known != firsts_.end()
              ? integer(known->second)
-             : builtin("range_first", Type::integer(), {axis(program, region, dimension)});
+             : builtin(Builtin::range_first, Type::integer(), {axis(program, region, dimension)});
 }
 
 Expr Builder::count_of(const Region& region, int dimension) const {
   const auto known = known_count(region.axes[dimension]);
   return known ? integer(*known)
-               : builtin("range_count", Type::integer(), {axis(program, region, dimension)});
+               : builtin(Builtin::range_count, Type::integer(), {axis(program, region, dimension)});
 }
 
 bool Builder::equates_equals(const Expr& condition) {
   const auto& sides = condition.operands;
   if (condition.op == Op::logical_and) return equates_equals(sides[0]) && equates_equals(sides[1]);
-  return condition.op == Op::builtin && condition.name == "range_equal" &&
-         axes_of(sides[0]) == axes_of(sides[1]);
+  return condition.builtin == Builtin::range_equal && axes_of(sides[0]) == axes_of(sides[1]);
 }
 
 std::optional<std::int64_t> Builder::known_count(Axis axis) const {

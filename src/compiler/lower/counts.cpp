@@ -9,8 +9,8 @@
 namespace tessel::lower {
 namespace {
 
-Expr of_integers(const char* name, std::vector<Expr> operands) {
-  return builtin(name, Type::integer(), std::move(operands));
+Expr of_integers(Builtin function, std::vector<Expr> operands) {
+  return builtin(function, Type::integer(), std::move(operands));
 }
 Expr less(Expr left, Expr right) { return apply(Op::less, Type::boolean(), {left, right}); }
 Expr minus(Expr left, Expr right) { return apply(Op::subtract, Type::integer(), {left, right}); }
@@ -40,12 +40,13 @@ std::vector<Expr> bounds_of(const Builder& builder, Expr count, const VariableId
 
 /// The positions in `range` at which a comparison with one of the bounds may change, and 0.
 std::vector<Expr> starts_of_runs(const Expr& range, const std::vector<Expr>& bounds) {
-  const Expr first = of_integers("range_first", {range});
-  const Expr last =
-      of_integers("range_index", {range, minus(of_integers("range_count", {range}), integer(1))});
+  const Expr first = of_integers(Builtin::range_first, {range});
+  const Expr last = of_integers(
+      Builtin::range_index, {range, minus(of_integers(Builtin::range_count, {range}), integer(1))});
   const auto after = [&](const Expr& index) {
-    return add(of_integers("range_position", {range, of_integers("min", {index, last})}),
-               integer(1));
+    return add(
+        of_integers(Builtin::range_position, {range, of_integers(Builtin::min, {index, last})}),
+        integer(1));
   };
   std::vector<Expr> starts{integer(0)};
   for (const Expr& bound : bounds) {
@@ -59,18 +60,18 @@ std::vector<Expr> starts_of_runs(const Expr& range, const std::vector<Expr>& bou
 /// each run stands for all of it. A run that begins where an earlier one does is empty.
 void count_by_runs(Builder& builder, tree::Reduce& count, VariableId index, const Expr& range,
                    const std::vector<Expr>& starts) {
-  const Expr size = of_integers("range_count", {range}), run = builder.read(index);
+  const Expr size = of_integers(Builtin::range_count, {range}), run = builder.read(index);
   Expr start = starts[0];
   for (int k = 1; k < std::ssize(starts); ++k)
     start = select(equal(run, integer(k)), starts[k], start);
   Expr end = size, is_run = less(start, size);
   for (int k = 0; k < std::ssize(starts); ++k) {
-    end = of_integers("min", {end, select(less(start, starts[k]), starts[k], size)});
+    end = of_integers(Builtin::min, {end, select(less(start, starts[k]), starts[k], size)});
     is_run = both(is_run, negation(both(less(integer(k), run), equal(start, starts[k]))));
   }
   Expr& mask = count.domain.mask[0];
   rewrite(mask, [&](Expr& part) {
-    if (is_variable(part, index)) part = of_integers("range_index", {range, start});
+    if (is_variable(part, index)) part = of_integers(Builtin::range_index, {range, start});
   });
   mask = both(is_run, mask);
   count.inputs = {minus(end, start)};

@@ -284,11 +284,11 @@ Expr use_keys_only_if(Builder& builder, tree::Reduce& reduce, const Expr& condit
   Expr has_keys = boolean(true);
   for (int d = 0; Expr & key : reduce.keys) {
     const Region keys = builder.region(lower_value(builder, reduce.key_region[0]));
-    const auto of_range = [&, range = axis(builder.program, keys, d++)](const char* name) {
-      return builtin(name, Type::integer(), {range});
+    const auto of_range = [&, range = axis(builder.program, keys, d++)](Builtin function) {
+      return builtin(function, Type::integer(), {range});
     };
-    key = select(condition, key, of_range("range_first"));
-    has_keys = both(has_keys, negation(equal(of_range("range_count"), integer(0))));
+    key = select(condition, key, of_range(Builtin::range_first));
+    has_keys = both(has_keys, negation(equal(of_range(Builtin::range_count), integer(0))));
   }
   return has_keys;
 }

@@ -17,7 +17,8 @@ Expr check(Op op, std::vector<Expr> operands, std::string message, Span span) {
 Expr has_indices(const Builder& builder, const Region& region) {
   Expr all = boolean(true);
   for (int d = 0; d < region.rank(); ++d) {
-    const Expr count = builtin("range_count", Type::integer(), {axis(builder.program, region, d)});
+    const Expr count =
+        builtin(Builtin::range_count, Type::integer(), {axis(builder.program, region, d)});
     all = both(all, negation(equal(count, integer(0))));
   }
   return all;
@@ -52,13 +53,13 @@ Expr has_border(const Array& array, Border border) {
 
 std::vector<Expr> fold_into(const Builder& builder, const Array& array,
                             std::vector<Expr> subscripts) {
-  static const std::pair<Border, const char*> kFolds[] = {{Border::clamp, "clamp_index"},
-                                                          {Border::wrap, "wrap_index"},
-                                                          {Border::reflect, "reflect_index"}};
+  static const std::pair<Border, Builtin> kFolds[] = {{Border::clamp, Builtin::clamp_index},
+                                                      {Border::wrap, Builtin::wrap_index},
+                                                      {Border::reflect, Builtin::reflect_index}};
   for (std::size_t d = 0; d < subscripts.size(); ++d) {
     const std::vector operands{axis(builder.program, array.region, d), subscripts[d]};
-    for (const auto& [border, name] : kFolds)
-      subscripts[d] = select(has_border(array, border), builtin(name, Type::integer(), operands),
+    for (const auto& [border, fold] : kFolds)
+      subscripts[d] = select(has_border(array, border), builtin(fold, Type::integer(), operands),
                              subscripts[d]);
   }
   return subscripts;
@@ -77,7 +78,7 @@ Expr unless_on_border(const Builder& builder, const Expr& element, Expr inside, 
 Expr is_inside(const Builder& builder, const Region& region, const std::vector<Expr>& subscripts) {
   Expr inside = boolean(true);
   for (int d = 0; d < region.rank(); ++d)
-    inside = both(inside, builtin("range_contains", Type::boolean(),
+    inside = both(inside, builtin(Builtin::range_contains, Type::boolean(),
                                   {axis(builder.program, region, d), subscripts[d]}));
   return inside;
 }
@@ -88,14 +89,14 @@ Expr checked_position(const Builder& builder, const Region& region, int dimensio
   const Expr first = builder.first_of(region, dimension);
   const bool is_unit = region.axes[dimension].unit_stride;
   const Expr end = is_unit ? add(first, builder.count_of(region, dimension))
-                           : builtin("range_end", Type::integer(), {range});
+                           : builtin(Builtin::range_end, Type::integer(), {range});
   const Expr index =
       check(Op::within, {subscript, first, end}, "this index is outside " + what, span);
   if (is_unit) return apply(Op::subtract, Type::integer(), {index, first});
-  const Expr hit = builtin("range_contains", Type::boolean(), {range, index});
+  const Expr hit = builtin(Builtin::range_contains, Type::boolean(), {range, index});
   return after(check(Op::nonzero, {apply(Op::convert, Type::integer(), {hit})},
                      "this index falls between the strides of " + what, span),
-               builtin("range_position", Type::integer(), {range, index}));
+               builtin(Builtin::range_position, Type::integer(), {range, index}));
 }
 
 Expr checked_position(const Builder& builder, const Region& region,

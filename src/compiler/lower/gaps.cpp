@@ -181,7 +181,7 @@ class GapWriter {
       const Expr power =
           local(code, call(accumulate_, with_inputs(call(identity_, {}), background_, from)));
       const Expr is_odd =
-          equal(builtin("remainder", Type::integer(), {left, integer(2)}), integer(1));
+          equal(builtin(Builtin::remainder, Type::integer(), {left, integer(2)}), integer(1));
       const Expr more = less(integer(0), left);
       code.push_back(
           repeat_while(more, {when(is_odd, {assign(state, call(combine_, {state, power}))}),
@@ -220,14 +220,14 @@ Expr count_indices(const Builder& builder, const Region& region) {
 Expr fill_gaps(Builder& builder, Expr use, const Region& region,
                const std::vector<Expr>& background, std::string& method) {
   tree::Reduce& reduce = use.reduce[0];
-  const auto of_axis = [&](const char* name, int d, std::vector<Expr> more = {}) {
+  const auto of_axis = [&](Builtin function, int d, std::vector<Expr> more = {}) {
     more.insert(more.begin(), axis(builder.program, region, d));
-    return builtin(name, Type::integer(), std::move(more));
+    return builtin(function, Type::integer(), std::move(more));
   };
   Expr position = integer(0);
   for (int d = 0; d < region.rank(); ++d)
     position = add(multiply(position, builder.count_of(region, d)),
-                   of_axis("range_position", d, {builder.read(reduce.domain.indices[d])}));
+                   of_axis(Builtin::range_position, d, {builder.read(reduce.domain.indices[d])}));
   GapWriter writer(builder, reduce.reduction);
   method = writer.method();
   reduce.reduction = writer.write();
@@ -235,8 +235,8 @@ Expr fill_gaps(Builder& builder, Expr use, const Region& region,
   reduce.parameters.insert(reduce.parameters.end(), background.begin(), background.end());
   reduce.parameters.insert(
       reduce.parameters.end(),
-      {count_indices(builder, region), is_line ? of_axis("range_first", 0) : integer(0),
-       is_line ? of_axis("range_stride", 0) : integer(1)});
+      {count_indices(builder, region), is_line ? of_axis(Builtin::range_first, 0) : integer(0),
+       is_line ? of_axis(Builtin::range_stride, 0) : integer(1)});
   reduce.inputs.resize(background.size());
   const bool is_ordered = !builder.program.source.reductions[reduce.reduction].commutative;
   reduce.inputs.push_back(is_ordered ? position : integer(0));

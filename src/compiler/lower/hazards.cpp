@@ -32,7 +32,7 @@ Expr power_of_two(const Type& type, int exponent) {
   return type == literal.type ? literal : apply(Op::convert, type, {literal});
 }
 
-Expr magnitude(const Expr& x) { return builtin("abs", real_type_of(x.type), {x}); }
+Expr magnitude(const Expr& x) { return builtin(Builtin::abs, real_type_of(x.type), {x}); }
 
 /// Whether x is a NaN, or not below 2^exponent. It is written so that patterns.h sees that it is
 /// false for a zero.
@@ -44,7 +44,8 @@ Expr exceeds(const Expr& x, int exponent) {
 }
 
 Expr has_minus_sign(const Expr& x) {
-  return compare(Op::less, builtin("copysign", x.type, {power_of_two(x.type, 0), x}), zero(x.type));
+  return compare(Op::less, builtin(Builtin::copysign, x.type, {power_of_two(x.type, 0), x}),
+                 zero(x.type));
 }
 
 /// Whether the flag is true at any index of the domain.
@@ -60,8 +61,8 @@ Expr anywhere(const Builder& builder, tree::Domain domain, const Expr& flag) {
 bool is_sum_of_squares(const Expr& x) {
   if (x.op == Op::add) return std::ranges::all_of(x.operands, is_sum_of_squares);
   if (is_product(x)) return same(x.operands[0], x.operands[1]);
-  return x.op == Op::builtin &&
-         (x.name == "abs" || (x.name == "power" && constant_of(x.operands[1]) == 2));
+  return x.builtin == Builtin::abs ||
+         (x.builtin == Builtin::power && constant_of(x.operands[1]) == 2);
 }
 
 /// Finds hazards without which a value is finite, by bounding its operands until those are cheap to
@@ -114,12 +115,11 @@ class Bounds {
       return exponent >= 63 && is_safe_anywhere(builder_, x);
     }
     if (x.op != Op::builtin || !x.type.is_float() || !x.operands[0].type.is_float()) return false;
-    if (const auto power = x.name == "power" ? constant_of(x.operands[1]) : std::nullopt; power > 0)
+    if (const auto power = x.builtin == Builtin::power ? constant_of(x.operands[1]) : std::nullopt;
+        power > 0)
       return each_below(1, exponent / *power - 1);
-    static const std::set<std::string> kNeverLarger = {"abs",  "min",  "max",   "sin",  "cos",
-                                                       "tanh", "atan", "floor", "ceil", "round"};
-    return (kNeverLarger.contains(x.name) ||
-            (x.name == "sqrt" && is_sum_of_squares(x.operands[0]))) &&
+    return (has(x.builtin, tree::kKeepsBound) ||
+            (x.builtin == Builtin::sqrt && is_sum_of_squares(x.operands[0]))) &&
            each_below(x.operands.size(), exponent);
   }
 
@@ -154,7 +154,7 @@ Expr add_strays(const Builder& builder, const Expr& expr, const Space& space,
   const Expr subscripts_are_readable = all;
   for (std::size_t d = 0; d < expr.operands.size(); ++d) {
     if (builder.runs_over_axis(space, expr, d)) continue;
-    const Expr inside = builtin("range_contains", Type::boolean(),
+    const Expr inside = builtin(Builtin::range_contains, Type::boolean(),
                                 {axis(builder.program, array.region, d), expr.operands[d]});
     hazards.push_back(both(subscripts_are_readable, negation(inside)));
     all = both(all, inside);
@@ -210,7 +210,7 @@ Hazards of_divisor(const Expr& divisor, std::span<const VariableId> indices, Sig
   if (follows_fewer(divisor, indices))
     return Hazards({unless_positive(signs == Signs::kept ? divisor : magnitude(divisor))});
   // What is left is d[i] * d[j], d[i] + d[j] and their square roots.
-  const bool is_root = divisor.op == Op::builtin && divisor.name == "sqrt";
+  const bool is_root = divisor.builtin == Builtin::sqrt;
   const Expr& inside = is_root ? divisor.operands[0] : divisor;
   if (!is_product(inside) && inside.op != Op::add) return std::nullopt;
   std::vector<Expr> hazards;
@@ -248,10 +248,10 @@ Expr is_not_zero(const Expr& value, Signs signs) {
   const Expr differs = compare(Op::not_equal, value, zero(value.type));
   if (signs == Signs::kept && value.type.is_float()) return either(differs, has_minus_sign(value));
   if (signs == Signs::ignored || !value.type.is_complex()) return differs;
-  const auto of_part = [&](const char* name) {
-    return is_not_zero(builtin(name, real_type_of(value.type), {value}), signs);
+  const auto of_part = [&](Builtin part) {
+    return is_not_zero(builtin(part, real_type_of(value.type), {value}), signs);
   };
-  return either(of_part("real"), of_part("imag"));
+  return either(of_part(Builtin::real), of_part(Builtin::imag));
 }
 
 bool is_safe_anywhere(const Builder& builder, const Expr& hazard) {

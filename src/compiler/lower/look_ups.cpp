@@ -12,9 +12,6 @@
 namespace tessel::lower {
 namespace {
 
-/// It surrounds the first subscript, so that nothing takes the element for one in normal form.
-constexpr std::string_view kMark = "computed";
-
 Expr unmarked(Expr element) {
   element.operands[0] = Expr(element.operands[0].operands[0]);
   return element;
@@ -162,12 +159,12 @@ bool has_computed_reads(const Statement& statement) {
 }  // namespace
 
 bool is_computed(const Expr& expr) {
-  return expr.op == Op::element && expr.operands[0].op == Op::builtin &&
-         expr.operands[0].name == kMark;
+  return expr.op == Op::element && expr.operands[0].builtin == Builtin::computed;
 }
 
+// The mark surrounds the first subscript, so that nothing takes the element for one in normal form.
 Expr computed_read(Expr element) {
-  element.operands[0] = builtin(std::string(kMark), Type::integer(), {element.operands[0]});
+  element.operands[0] = builtin(Builtin::computed, Type::integer(), {element.operands[0]});
   return element;
 }
 

@@ -25,12 +25,9 @@ bool is_leaf(const Builder& builder, const Expr& expr, std::span<const VariableI
          });
 }
 
-bool keeps_zero(const Expr& builtin) {
-  static const std::set<std::string> kOfOneOperand = {
-      "sign", "sqrt", "floor", "ceil", "round", "trunc", "real", "imag",
-      "conj", "sin",  "tan",   "sinh", "tanh",  "asin",  "atan", "is_nan"};
-  return kOfOneOperand.contains(builtin.name) ||
-         (builtin.name == "power" && real_constant(builtin.operands[1]) > 0.0);
+bool keeps_zero(const Expr& call) {
+  return has(call.builtin, tree::kKeepsZero) ||
+         (call.builtin == Builtin::power && real_constant(call.operands[1]) > 0.0);
 }
 
 std::optional<Pattern> combine(Kind kind, Pattern left, Pattern right) {
@@ -109,10 +106,12 @@ std::optional<Pattern> of_builtin(const Builder& builder, const Expr& call,
   const auto of = [&](int i, Signs its) {
     return nonzero_pattern(builder, call.operands[i], indices, its);
   };
-  if (call.name == "abs" || (call.name == kWithoutZeroSign && constant_of(call.operands[1]) == 1))
+  if (call.builtin == Builtin::abs ||
+      (call.builtin == Builtin::without_zero_sign && constant_of(call.operands[1]) == 1))
     return of(0, Signs::ignored);
-  if (call.name == kWithoutZeroSign) return of(0, signs);
-  if (call.name == "min" || call.name == "max" || call.name == "complex")
+  if (call.builtin == Builtin::without_zero_sign) return of(0, signs);
+  if (call.builtin == Builtin::min || call.builtin == Builtin::max ||
+      call.builtin == Builtin::complex)
     return in_either(of(0, signs), of(1, signs));
   return keeps_zero(call) && (signs == Signs::ignored || !call.type.is_complex()) ? of(0, signs)
                                                                                   : std::nullopt;

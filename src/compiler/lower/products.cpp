@@ -135,15 +135,15 @@ class ProductLowering {
 
  private:
   VariableId batch_index() const { return site_.space.indices[batch_[0]]; }
-  Expr of_batch(const char* name, std::vector<Expr> more = {}) const {
+  Expr of_batch(Builtin function, std::vector<Expr> more = {}) const {
     more.insert(more.begin(), axis(builder_.program, site_.space.region, batch_[0]));
-    return builtin(name, Type::integer(), std::move(more));
+    return builtin(function, Type::integer(), std::move(more));
   }
   Expr result_at(ArrayId result, std::vector<Expr> subscripts) const {
     return element(builder_.program, result, std::move(subscripts), expr_.span);
   }
   Expr lane_of(Expr lanes, const Expr& first) const {
-    const Expr position = of_batch("range_position", {builder_.read(batch_index())});
+    const Expr position = of_batch(Builtin::range_position, {builder_.read(batch_index())});
     return apply(Op::small_element, expr_.type,
                  {std::move(lanes), apply(Op::subtract, Type::integer(), {position, first})});
   }
@@ -227,9 +227,9 @@ class ProductLowering {
     std::vector<Expr> lanes;
     for (int lane = 0; lane < product_.info.lanes; ++lane) {
       const Expr position =
-          builtin("min", Type::integer(),
-                  {add(*first, integer(lane)), add(of_batch("range_count"), integer(-1))});
-      const Expr index = builder_.read(builder_.hold(of_batch("range_index", {position})));
+          builtin(Builtin::min, Type::integer(),
+                  {add(*first, integer(lane)), add(of_batch(Builtin::range_count), integer(-1))});
+      const Expr index = builder_.read(builder_.hold(of_batch(Builtin::range_index, {position})));
       rewrite(lanes.emplace_back(joined(parts)), [&](Expr& part) {
         if (is_variable(part, batch_index())) part = index;
       });
@@ -283,14 +283,14 @@ class ProductLowering {
       const Expr first = builder_.read(builder_.hold(builder_.read(next))),
                  end = add(first, integer(product_.info.lanes));
       const Expr has_enough = apply(Op::less_equal, Type::boolean(),
-                                    {add(first, integer(least)), of_batch("range_count")});
+                                    {add(first, integer(least)), of_batch(Builtin::range_count)});
       builder_.emit(If{builder_.hold(has_enough), {}, {{Exit{done}, builder_.span}}});
       const Expr lanes = builder_.at_index(emit_lanes(first), side_);
-      const Expr these =
-          builtin("range_meet", Type::region(1),
-                  {axis(builder_.program, site_.space.region, batch_[0]),
-                   apply(Op::range, Type::region(1),
-                         {of_batch("range_index", {first}), of_batch("range_index", {end})})});
+      const Expr these = builtin(Builtin::range_meet, Type::region(1),
+                                 {axis(builder_.program, site_.space.region, batch_[0]),
+                                  apply(Op::range, Type::region(1),
+                                        {of_batch(Builtin::range_index, {first}),
+                                         of_batch(Builtin::range_index, {end})})});
       dimensions.back() = {builder_.region(these), 0};
       lower_dense_parallel(builder_,
                            {all.indices, builder_.read(builder_.product(dimensions).variable)},

@@ -318,7 +318,7 @@ class ReduceQuery {
 
   /// How many elements each result misses, if all that are not listed belong to the same one.
   Expr size_of_only_gap(const Listing& listing) {
-    const Expr entries = builtin("range_count", Type::integer(), {listing.domain.region});
+    const Expr entries = builtin(Builtin::range_count, Type::integer(), {listing.domain.region});
     Expr missing =
         held(apply(Op::subtract, Type::integer(), {count_indices(builder_, own_), entries}));
     if (!key_of_gaps_.empty()) {

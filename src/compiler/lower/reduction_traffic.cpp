@@ -42,8 +42,8 @@ Expr lower_either(Builder& builder, const Expr& expr, const Site& site, const Ex
       builder.emit_sweep(site.space, {Store{result, lower()}});
     });
   };
-  const Expr is_spread =
-      apply(Op::less, Type::boolean(), {integer(1), builtin("tile_count", Type::integer(), {})});
+  const Expr is_spread = apply(Op::less, Type::boolean(),
+                               {integer(1), builtin(Builtin::tile_count, Type::integer(), {})});
   builder.emit(If{builder.hold(both(is_spread, pays)), way(other_way),
                   way([&] { return lower_as_one_sweep(builder, expr, site); }),
                   If::Asks::if_less_moves});

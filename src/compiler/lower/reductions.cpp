@@ -257,7 +257,7 @@ class ReduceLowering {
     std::size_t record = 0;
     for (const Expr& input : inputs_) record += size_of(input.type);
     if (state < std::max(kLargeState, kLeastGain * record) || record == 0) return std::nullopt;
-    const Expr tiles = builtin("tile_count", Type::integer(), {});
+    const Expr tiles = builtin(Builtin::tile_count, Type::integer(), {});
     return apply(Op::less_equal, Type::boolean(),
                  {times_size(builder_, integer(record), site_.space.region),
                   times_size(builder_, multiply(tiles, integer(state)), keys)});

@@ -3,11 +3,6 @@
 #include "front/tree/sparseness.h"
 
 namespace tessel::lower {
-namespace {
-
-constexpr const char* kMarkedProduct = "multiply_sparse";
-
-}  // namespace
 
 Expr is_declared_sparse(const Builder& builder, ArrayId id) {
   const Array& array = builder.program.arrays[id];
@@ -29,14 +24,14 @@ Expr as_stored(const Builder& builder, ArrayId array, Expr value) {
   if (!builder.program.arrays[array].info.keeps_zero_signs || constant_of(is_sparse) == 0 ||
       !(type.is_float() || type.is_complex()))
     return value;
-  return builtin(kWithoutZeroSign, type, {std::move(value), is_sparse});
+  return builtin(Builtin::without_zero_sign, type, {std::move(value), is_sparse});
 }
 
 Expr marked_product(Expr left, Expr right, Expr left_is_sparse, Expr right_is_sparse) {
   const Type type = left.type;
   if (type.is_integer() || (constant_of(left_is_sparse) == 0 && constant_of(right_is_sparse) == 0))
     return apply(Op::multiply, type, {std::move(left), std::move(right)});
-  return builtin(kMarkedProduct, type,
+  return builtin(Builtin::multiply_sparse, type,
                  {std::move(left), std::move(right), left_is_sparse, right_is_sparse});
 }
 
@@ -47,7 +42,7 @@ Expr marked_product(const Builder& builder, Expr left, Expr right) {
 }
 
 bool is_product(const Expr& expr) {
-  return expr.op == Op::multiply || (expr.op == Op::builtin && expr.name == kMarkedProduct);
+  return expr.op == Op::multiply || expr.builtin == Builtin::multiply_sparse;
 }
 
 Expr zero_wins(const Builder& builder, const Expr& product, int side) {

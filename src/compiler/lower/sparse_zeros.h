@@ -10,9 +10,8 @@ namespace tessel::lower {
 Expr is_declared_sparse(const Builder& builder, ArrayId array);
 Expr is_sparse_factor(const Builder& builder, const Expr& factor);
 
-/// The value as the array will hold it.
+/// The value as the array will hold it. This may add a Builtin::without_zero_sign.
 Expr as_stored(const Builder& builder, ArrayId array, Expr value);
-constexpr const char* kWithoutZeroSign = "without_zero_sign";  // The builtin that this may add.
 
 /// left * right, where the two bools say whether each factor's zero is a sparse one.
 Expr marked_product(Expr left, Expr right, Expr left_is_sparse, Expr right_is_sparse);

@@ -316,12 +316,13 @@ void StatementLowering::lower_trips(const tree::Stmt& stmt, const tree::Loop& lo
   auto trip = [&] {
     std::optional<VariableId> is_last;
     if (loop.counter) {
-      const Expr count = builtin("range_count", Type::integer(), {range});
+      const Expr count = builtin(Builtin::range_count, Type::integer(), {range});
       exit_unless(apply(Op::less, Type::boolean(), {trips, count}), labels.after);
       const Expr next = add(trips, integer(1));
       const Expr position =
           loop.counter->downward ? apply(Op::subtract, Type::integer(), {count, next}) : trips;
-      bind(loop.counter->variable, builtin("range_index", Type::integer(), {range, position}));
+      bind(loop.counter->variable,
+           builtin(Builtin::range_index, Type::integer(), {range, position}));
       builder_.assign(VariableId(trips.id), next);
       if (loop.iterate) is_last = builder_.hold(apply(Op::equal, Type::boolean(), {trips, count}));
     }

@@ -62,8 +62,7 @@ class StoreQuery {
 
   /// For A[r, cell[r]] += term, where no two indices meet. It need not read the array.
   std::optional<Expr> added_term() const {
-    const Expr& sum =
-        value_.op == Op::builtin && value_.name == kWithoutZeroSign ? value_.operands[0] : value_;
+    const Expr& sum = value_.builtin == Builtin::without_zero_sign ? value_.operands[0] : value_;
     const auto is_subscript = [&](VariableId index) {
       return std::ranges::any_of(target_.operands,
                                  [&](const Expr& e) { return is_variable(e, index); });
@@ -194,7 +193,7 @@ class StoreQuery {
     const Region& whole = builder_.program.arrays[array_].region;
     Expr is_all = boolean(true);
     for (int d = 0; d < whole.rank(); ++d)
-      is_all = both(is_all, builtin("range_equal", Type::boolean(),
+      is_all = both(is_all, builtin(Builtin::range_equal, Type::boolean(),
                                     {axis(builder_.program, whole, d),
                                      axis(builder_.program, space_.region, d)}));
     return is_all;

@@ -34,7 +34,7 @@ Expr adds_nothing(const Expr& term, Scattering how) {
   const Expr is_zero = apply(Op::equal, Type::boolean(), {term, zero(term.type)});
   if (how != Scattering::add_once || !term.type.is_float()) return is_zero;
   const Expr one = apply(Op::convert, term.type, {integer(1)});
-  const Expr sign = builtin("copysign", term.type, {one, term});
+  const Expr sign = builtin(Builtin::copysign, term.type, {one, term});
   return both(is_zero, apply(Op::less, Type::boolean(), {sign, zero(term.type)}));
 }
 
@@ -46,7 +46,7 @@ void emit_scatter(Builder& builder, const Expr& target, Expr value, const Site& 
   Expr position = position_stored(builder, target);
   if (adds && array.info.keeps_zero_signs && builder.may_be_sparse.contains(array_of(target))) {
     position =
-        builtin("min", Type::integer(),
+        builtin(Builtin::min, Type::integer(),
                 {position, select(adds_nothing(value, how), integer(-1), integer(INT64_MAX))});
     // An element that is not stored is +0, and stays so if -0 is added to it.
     value = apply(Op::add, value.type, {zero(value.type), value});

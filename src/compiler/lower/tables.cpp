@@ -232,7 +232,7 @@ Expr Table::read(Builder& builder, Expr view, const Expr& element) const {
                                              : after(position, integer(0)));
     ++a;
   }
-  const Expr inside = builtin("look_up", element.type, operands);
+  const Expr inside = builtin(Builtin::look_up, element.type, operands);
   if (constant_of(has_border(source, Border::constant)) == 0) return inside;
   return unless_on_border(builder, element, inside, builder.read(source.border_value));
 }
@@ -257,9 +257,9 @@ Expr Table::read_in_function(Builder& builder, Expr view, Expr element) const {
 /// no check of each subscript, which would also keep the loop from vectorising.
 Expr Table::read_with_border(const Builder& builder, Expr view, const Expr& element,
                              Border border) const {
-  static const std::map<Border, std::string> kFolds = {{Border::clamp, "clamp_position"},
-                                                       {Border::wrap, "wrap_position"},
-                                                       {Border::reflect, "reflect_position"}};
+  static const std::map<Border, Builtin> kFolds = {{Border::clamp, Builtin::clamp_position},
+                                                   {Border::wrap, Builtin::wrap_position},
+                                                   {Border::reflect, Builtin::reflect_position}};
   const Array& source = builder.program.arrays[array_];
   std::vector<Expr> operands = {std::move(view)};
   if (border == Border::constant) operands.push_back(builder.read(source.border_value));
@@ -271,9 +271,9 @@ Expr Table::read_with_border(const Builder& builder, Expr view, const Expr& elem
     if (followed_[a])
       position = integer(0);
     else if (!source.region.axes[a].unit_stride)
-      position =
-          builtin(border == Border::constant ? "position_if_on_stride" : "range_position",
-                  Type::integer(), {axis(builder.program, source.region, a), element.operands[a]});
+      position = builtin(
+          border == Border::constant ? Builtin::position_if_on_stride : Builtin::range_position,
+          Type::integer(), {axis(builder.program, source.region, a), element.operands[a]});
     if (border == Border::constant) {
       operands.insert(operands.end(), {position, count});
       continue;
@@ -288,7 +288,8 @@ Expr Table::read_with_border(const Builder& builder, Expr view, const Expr& elem
     operands.push_back(
         after(has_any, builtin(kFolds.at(border), Type::integer(), {position, count})));
   }
-  return builtin(border == Border::constant ? "look_up_or" : "look_up", element.type, operands);
+  return builtin(border == Border::constant ? Builtin::look_up_or : Builtin::look_up, element.type,
+                 operands);
 }
 
 Expr Table::read_if_it_fits(Builder& builder, Expr view, const Expr& element) const {
@@ -302,7 +303,7 @@ Expr Table::read_if_it_fits(Builder& builder, Expr view, const Expr& element) co
       constant_of(builder.first_of(source.region, last)) != 0 || along.op != Op::convert ||
       !along.operands[0].type.is_float())
     return read(builder, std::move(view), element);
-  return builtin("look_up_at_float", element.type,
+  return builtin(Builtin::look_up_at_float, element.type,
                  {std::move(view), builder.read(source.border_value), along.operands[0],
                   builder.count_of(source.region, last)});
 }
@@ -313,10 +314,11 @@ Expr Table::fits(const Builder& builder) const {
     return std::ranges::any_of(followed_,
                                [&](const auto& one) { return one && one->dimension == d; });
   };
-  return builtin("can_look_up", Type::boolean(),
-                 {builtin("tile_count", Type::integer(), {}), builder.read(space_.region.variable),
-                  bits(space_.region.rank(), is_followed), builder.read(region.variable),
-                  bits(region.rank(), [&](int a) { return !followed_[a]; })});
+  return builtin(
+      Builtin::can_look_up, Type::boolean(),
+      {builtin(Builtin::tile_count, Type::integer(), {}), builder.read(space_.region.variable),
+       bits(space_.region.rank(), is_followed), builder.read(region.variable),
+       bits(region.rank(), [&](int a) { return !followed_[a]; })});
 }
 
 Expr lower_tables(Builder& builder, Expr call, const Site& site) {

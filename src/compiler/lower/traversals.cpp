@@ -28,16 +28,15 @@ bool is_needed_leaf(const Pattern& pattern, const Expr& element) {
 
 /// Whether an affine subscript is in `range` for each index of `indices`, which has some.
 Expr stays_in(const Expr& range, const Expr& subscript, VariableId index, const Expr& indices) {
-  auto of = [&](const char* name, std::vector<Expr> operands) {
-    return builtin(name, Type::integer(), std::move(operands));
+  auto of = [&](Builtin function, std::vector<Expr> operands) {
+    return builtin(function, Type::integer(), std::move(operands));
   };
-  const Expr last = add(of("range_count", {indices}), integer(-1));
+  const Expr last = add(of(Builtin::range_count, {indices}), integer(-1));
   Expr all = boolean(true);
-  for (const Expr& position : {integer(0), of("min", {integer(1), last}), last})
-    all = both(
-        all,
-        builtin("range_contains", Type::boolean(),
-                {range, with_index(subscript, index, of("range_index", {indices, position}))}));
+  for (const Expr& position : {integer(0), of(Builtin::min, {integer(1), last}), last})
+    all = both(all, builtin(Builtin::range_contains, Type::boolean(),
+                            {range, with_index(subscript, index,
+                                               of(Builtin::range_index, {indices, position}))}));
   return all;
 }
 

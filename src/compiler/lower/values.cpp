@@ -73,7 +73,8 @@ Expr as_real(Expr whole) { return apply(Op::convert, Type::real(), {std::move(wh
 Expr times_size(const Builder& builder, Expr each, const Region& region, int first) {
   Expr total = as_real(std::move(each));
   for (int d = first; d < region.rank(); ++d) {
-    const Expr count = builtin("range_count", Type::integer(), {axis(builder.program, region, d)});
+    const Expr count =
+        builtin(Builtin::range_count, Type::integer(), {axis(builder.program, region, d)});
     total = apply(Op::multiply, total.type, {total, as_real(count)});
   }
   return total;

@@ -56,10 +56,10 @@ std::set<const Assign*> running_totals(const Reduction& reduction) {
 bool reveals_sign(const Expr& expr, std::size_t operand) {
   if (expr.op == Op::divide) return operand == 1;
   if (expr.op != Op::builtin) return expr.op == Op::extern_call;
-  if (expr.name == "power") return ir::constant_of(expr.operands[1]).value_or(-1) < 0;
-  if (expr.name == "sqrt" || expr.name == "log") return expr.type.is_complex();
-  return expr.name == "copysign" || expr.name == "atan2" || expr.name == "arg" ||
-         expr.name == "gamma";
+  if (expr.builtin == Builtin::power) return ir::constant_of(expr.operands[1]).value_or(-1) < 0;
+  if (expr.builtin == Builtin::sqrt || expr.builtin == Builtin::log) return expr.type.is_complex();
+  return expr.builtin == Builtin::copysign || expr.builtin == Builtin::atan2 ||
+         expr.builtin == Builtin::arg || expr.builtin == Builtin::gamma;
 }
 
 bool hides_sign(const Expr& expr) {
@@ -71,7 +71,7 @@ bool hides_sign(const Expr& expr) {
       const auto value = ir::real_constant(term);
       return value && !(*value == 0 && std::signbit(*value));
     });
-  return expr.op == Op::builtin && (expr.name == "abs" || expr.name == "hypot");
+  return expr.builtin == Builtin::abs || expr.builtin == Builtin::hypot;
 }
 
 /// The fields of a value that show, a bit for each. The last bit is also for any beyond it.

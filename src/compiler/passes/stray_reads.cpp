@@ -35,15 +35,16 @@ Block fail_if_outside(Program& program, Procedure& procedure, const Region& regi
   std::array<std::vector<Expr>, 2> corners;
   for (int d = 0; d < region.rank(); ++d) {
     const Expr range = axis(program, region, d);
-    has_indices = both(
-        has_indices, negation(equal(builtin("range_count", Type::integer(), {range}), integer(0))));
-    corners[0].push_back(builtin("range_first", Type::integer(), {range}));
-    corners[1].push_back(builtin("range_last", Type::integer(), {range}));
+    has_indices =
+        both(has_indices,
+             negation(equal(builtin(Builtin::range_count, Type::integer(), {range}), integer(0))));
+    corners[0].push_back(builtin(Builtin::range_first, Type::integer(), {range}));
+    corners[1].push_back(builtin(Builtin::range_last, Type::integer(), {range}));
   }
   for (const std::vector<Expr>& corner : corners) {
     for (int d = 0; const Expr& subscript : read.operands) {
       const Expr whole = axis(program, program.arrays[array_of(read)].region, d++);
-      inside = both(inside, builtin("range_contains", Type::boolean(),
+      inside = both(inside, builtin(Builtin::range_contains, Type::boolean(),
                                     {whole, at_indices(program, subscript, corner)}));
     }
   }

@@ -28,7 +28,7 @@ bool is_cheap(const Program& program, const Expr& value) {
       ++elements;
     }
     return part.op == Op::call || part.op == Op::extern_call || part.op == Op::divide ||
-           (part.op == Op::builtin && part.name != "abs");
+           (part.op == Op::builtin && part.builtin != Builtin::abs);
   });
   return !slow && stored.size() <= 1 && elements <= kMostElements;
 }

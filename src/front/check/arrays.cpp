@@ -249,8 +249,8 @@ void require_same_region(Context& context, const Expr& found, const Expr& wanted
   Expr same = boolean(true);
   for (int d = 0; d < rank_of(found); ++d)
     if (ours[d] != theirs[d])
-      same = both(std::move(same),
-                  builtin("range_equal", Type::boolean(), list(axis(found, d), axis(wanted, d))));
+      same = both(std::move(same), builtin(Builtin::range_equal, Type::boolean(),
+                                           list(axis(found, d), axis(wanted, d))));
   const tree::Text text = {{what + " is over ", found}, {", but must be over ", wanted}};
   emit_assertion(context, std::move(same), text, span);
 }

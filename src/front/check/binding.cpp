@@ -135,7 +135,7 @@ std::string key_of(Context& context, const Entity& entity) {
         return key;
       },
       [](const Type& type) { return type_key(type); },
-      [](const Builtin& builtin) { return builtin.name; },
+      [](const BuiltinName& builtin) { return builtin.name; },
       [](const Broken&) { return std::string(); },
       [](const auto& declared) { return fmt::format("{}", fmt::ptr(declared.syntax)); });
 }

@@ -12,9 +12,9 @@ Expr make(Op op, Type type, std::vector<Expr> operands, std::uint32_t id) {
   return {op, std::move(type), span, std::move(operands), id};
 }
 
-Expr builtin(std::string name, Type type, std::vector<Expr> operands) {
+Expr builtin(Builtin function, Type type, std::vector<Expr> operands) {
   Expr call = make(Op::builtin, std::move(type), std::move(operands));
-  call.name = std::move(name);
+  call.builtin = function;
   return call;
 }
 
@@ -70,7 +70,7 @@ Expr negation(Expr condition) {
 Expr within(Expr value, Expr low, Expr high, std::string message, Span span) {
   Expr check =
       make(Op::within, Type::integer(), list(std::move(value), std::move(low), std::move(high)));
-  check.name = std::move(message);
+  check.message = std::move(message);
   return with_span(std::move(check), span);
 }
 
@@ -130,7 +130,7 @@ Expr volume(const Expr& region) {
   Expr total = integer(1);
   for (int d = 0; d < rank_of(region); ++d)
     total = on_integers(Op::multiply, std::move(total),
-                        builtin("range_count", Type::integer(), list(axis(region, d))));
+                        builtin(Builtin::range_count, Type::integer(), list(axis(region, d))));
   return total;
 }
 

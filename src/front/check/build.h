@@ -10,12 +10,13 @@
 
 namespace tessel::check {
 
+using tree::Builtin;
 using tree::Expr;
 using tree::Op;
 
 /// Takes its span from the first operand.
 Expr make(Op op, Type type, std::vector<Expr> operands, std::uint32_t id = 0);
-Expr builtin(std::string name, Type type, std::vector<Expr> operands);
+Expr builtin(Builtin function, Type type, std::vector<Expr> operands);
 Expr with_span(Expr expr, Span span);
 
 /// Unlike a braced list, this moves its arguments.

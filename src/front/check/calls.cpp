@@ -175,7 +175,7 @@ std::optional<Entity> call_anything(Context& context, const Syntax& call, Stands
   if (const auto* type = std::get_if<Type>(&named)) return convert_explicitly(context, *type, call);
   if (const auto* reduction = std::get_if<ReductionName>(&named))
     return check_builtin(context, reduction->syntax->name.text, call);
-  if (const auto* builtin = std::get_if<Builtin>(&named))
+  if (const auto* builtin = std::get_if<BuiltinName>(&named))
     return check_builtin(context, builtin->name, call);
   throw Mistake("wrong-kind", callee.span, "`{}` is {}, not a function", callee.text,
                 describe(named));

@@ -32,12 +32,12 @@ Constant of_pair(const Expr& value, std::int64_t x, std::int64_t y) {
   if (value.op == Op::add || value.op == Op::subtract || value.op == Op::multiply ||
       value.op == Op::divide)
     return integer_literal(on_integers(value.op, integer(x), integer(y)));
-  if (value.name == "min") return kernel::min(x, y);
-  if (value.name == "max") return kernel::max(x, y);
-  if (value.name == "remainder") return kernel::remainder(x, y);
-  if (value.name == "power") return kernel::power(x, y);
-  if (value.name == "shift_left") return kernel::shift_left(x, y);
-  if (value.name == "shift_right") return kernel::shift_right(x, y);
+  if (value.builtin == Builtin::min) return kernel::min(x, y);
+  if (value.builtin == Builtin::max) return kernel::max(x, y);
+  if (value.builtin == Builtin::remainder) return kernel::remainder(x, y);
+  if (value.builtin == Builtin::power) return kernel::power(x, y);
+  if (value.builtin == Builtin::shift_left) return kernel::shift_left(x, y);
+  if (value.builtin == Builtin::shift_right) return kernel::shift_right(x, y);
   return std::nullopt;
 }
 
@@ -84,8 +84,7 @@ Constant demand_constant(Context& context, const Expr& value) {
   const auto depth = deeper(context, value.span);
   if (value.op == Op::literal) return integer_literal(value);
   if (value.op == Op::variable) return pin(context, VariableId(value.id), value.span);
-  if (value.op == Op::builtin && value.name == "range_count")
-    return count_of(context, value.operands[0]);
+  if (value.builtin == Builtin::range_count) return count_of(context, value.operands[0]);
   return of_operation(value, [&](const Expr& part) { return demand_constant(context, part); });
 }
 

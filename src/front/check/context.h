@@ -159,7 +159,8 @@ struct Context {
   tree::Program program;
   IdVector<VariableId, VariableFacts> variables;
   IdVector<ArrayId, ArrayFacts> arrays;
-  std::map<std::tuple<Op, Type::Kind, std::uint32_t, std::string, ValueNumbers, Bytes>, int>
+  std::map<std::tuple<Op, Type::Kind, std::uint32_t, Builtin, std::string, ValueNumbers, Bytes>,
+           int>
       numbering;
   int last_number = 0;
   std::multimap<InstanceKey, Instance> functions, reductions;

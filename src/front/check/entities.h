@@ -50,7 +50,7 @@ using FunctionName = Declared<syntax::Function>;
 using ReductionName = Declared<syntax::Reduction>;
 using RecordName = Declared<syntax::Record>;
 
-struct Builtin {
+struct BuiltinName {
   std::string name;
 };
 
@@ -58,7 +58,7 @@ struct Builtin {
 struct Broken {};
 
 using Entity = std::variant<Broken, Expr, ArrayView, Region, Type, FunctionName, ReductionName,
-                            RecordName, Builtin>;
+                            RecordName, BuiltinName>;
 
 struct Symbol {
   enum class Role {

@@ -41,7 +41,7 @@ Expr excerpt_of(Context& context, ArrayId array, Span span) {
   for (int d = 0; d < rank_of(box); ++d) {
     const Expr skipped = select(compare(Op::less, subscripts[d], integer(kExcerptEdge)), integer(0),
                                 on_integers(Op::subtract, extents[d], shown[d]));
-    subscripts[d] = builtin("range_index", Type::integer(),
+    subscripts[d] = builtin(Builtin::range_index, Type::integer(),
                             list(axis(box, d), on_integers(Op::add, subscripts[d], skipped)));
   }
   Expr elements = fold_with_library(context, "in_order", domain,

@@ -40,7 +40,7 @@ std::optional<Bounds> bounds_of_indices(const Context& context, const Expr& rang
 
 std::optional<Bounds> bounds_of_pair(const Context& context, const Expr& value) {
   const auto x = bounds_of(context, value.operands[0]), y = bounds_of(context, value.operands[1]);
-  if (value.name == "remainder" && y && y->least > 0) return Bounds{0, y->most - 1};
+  if (value.builtin == Builtin::remainder && y && y->least > 0) return Bounds{0, y->most - 1};
   if (!x || !y) return std::nullopt;
   if (value.op == Op::add) return moderate({x->least + y->least, x->most + y->most});
   if (value.op == Op::subtract) return moderate({x->least - y->most, x->most - y->least});
@@ -48,8 +48,10 @@ std::optional<Bounds> bounds_of_pair(const Context& context, const Expr& value) 
     return moderate({x->least * y->least, x->most * y->most});
   if (value.op == Op::divide && x->least >= 0 && y->least > 0)
     return Bounds{x->least / y->most, x->most / y->least};
-  if (value.name == "min") return Bounds{std::min(x->least, y->least), std::min(x->most, y->most)};
-  if (value.name == "max") return Bounds{std::max(x->least, y->least), std::max(x->most, y->most)};
+  if (value.builtin == Builtin::min)
+    return Bounds{std::min(x->least, y->least), std::min(x->most, y->most)};
+  if (value.builtin == Builtin::max)
+    return Bounds{std::max(x->least, y->least), std::max(x->most, y->most)};
   return std::nullopt;
 }
 
@@ -126,7 +128,8 @@ ValueNumbers value_numbers(Context& context, const Expr& expr) {
   if (expr.op == Op::axis) return {operands[expr.id]};
   if (expr.type.kind == Type::Kind::region && rank_of(expr) > 1)
     return fresh_numbers(context, expr.type);
-  const std::tuple key{expr.op, expr.type.kind, expr.id, expr.name, operands, expr.value};
+  const std::tuple key{expr.op,      expr.type.kind, expr.id,   expr.builtin,
+                       expr.message, operands,       expr.value};
   return {context.numbering.try_emplace(key, ++context.last_number).first->second};
 }
 
@@ -139,7 +142,7 @@ std::optional<Bounds> bounds_of(const Context& context, const Expr& value) {
   }
   if (value.op == Op::convert || value.op == Op::nonzero)
     return bounds_of(context, value.operands[0]);
-  if (value.op == Op::builtin && value.name == "clamp") {
+  if (value.builtin == Builtin::clamp) {
     const auto low = bounds_of(context, value.operands[1]),
                high = bounds_of(context, value.operands[2]);
     if (low && high) return Bounds{std::min(low->least, high->least), high->most};

@@ -117,7 +117,7 @@ Expr covers(Context& context, ArrayId array, const Domain& domain) {
   Expr all = boolean(true);
   for (int d = 0; d < rank_of(box); ++d) {
     if (context.arrays[array].numbers[d] == wanted[d]) continue;
-    const Expr shared = builtin("range_meet", Type::region(1),
+    const Expr shared = builtin(Builtin::range_meet, Type::region(1),
                                 {axis(box, d), axis(context.arrays[array].region.box, d)});
     all = both(std::move(all), compare(Op::equal, volume(shared), volume(axis(box, d))));
   }

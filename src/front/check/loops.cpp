@@ -80,12 +80,12 @@ bool check_uniform_loop(Context& context, const syntax::Loop& written, Span span
 /// on which an index has a trip left.
 Expr count_trips(Context& context, const syntax::Loop::Counter& written, const Expr& own_range,
                  tree::Loop& loop) {
-  auto measure = [&](const char* name) {
-    return hold(context, builtin(name, Type::integer(), {own_range}));
+  auto measure = [&](Builtin function) {
+    return hold(context, builtin(function, Type::integer(), {own_range}));
   };
   const bool is_plain = own_range.op == Op::range;
-  const Expr first = measure("range_first"), count = measure("range_count"),
-             stride = is_plain ? integer(1) : measure("range_stride");
+  const Expr first = measure(Builtin::range_first), count = measure(Builtin::range_count),
+             stride = is_plain ? integer(1) : measure(Builtin::range_stride);
   const VariableId trips =
       new_variable(context, {"", written.name.span}, Type::integer(), Origin::counter);
   loop.counter = {trips, range(integer(0), integer(INT64_MAX))};

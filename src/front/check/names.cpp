@@ -18,7 +18,7 @@ const Scope& builtin_scope() {
     all["inf"] = {real(INFINITY)};
     all["nan"] = {real(NAN)};
     all["pi"] = {real(std::numbers::pi)};
-    for (const std::string& name : builtin_names()) all[name] = {Builtin{name}};
+    for (const std::string& name : builtin_names()) all[name] = {BuiltinName{name}};
     return all;
   }();
   return scope;
@@ -141,7 +141,7 @@ const Symbol& look_up(const Context& context, const syntax::Name& name, Wanted w
   }
   const char* const noun = wanted == Wanted::type ? "type" : "function";
   const Symbol* other = find_symbol(context, name.text, Wanted::anything);
-  if (other && !std::holds_alternative<Builtin>(other->entity))
+  if (other && !std::holds_alternative<BuiltinName>(other->entity))
     throw Mistake("wrong-kind", name.span, "`{}` is {}, not a {}", name.text,
                   describe(other->entity), noun)
         .help(wanted == Wanted::callable

@@ -51,29 +51,34 @@ Type complex_of(const Type& type) {
   return {type.kind == Type::Kind::f32 ? Type::Kind::c64 : Type::Kind::c128};
 }
 
-BuiltinRule plain(std::size_t count, int takes, Type (*result)(const Type&) = same,
-                  std::string kernel_name = "") {
+BuiltinRule plain(Builtin function, std::size_t count, int takes,
+                  Type (*result)(const Type&) = same) {
   return {count, count, [=](const BuiltinCall& call) {
             std::vector<Expr> values = alike(call, takes);
             const Type type = result(values[0].type);
-            return builtin(kernel_name.empty() ? call.name : kernel_name, type, std::move(values));
+            return builtin(function, type, std::move(values));
           }};
 }
 
-Entity extreme(const BuiltinCall& call) {
-  std::vector<Expr> values = alike(call, kReals);
-  Expr best = std::move(values[0]);
-  for (Expr& value : std::span(values).subspan(1)) {
-    const Type type = value.type;
-    best = builtin(call.name, type, list(std::move(best), std::move(value)));
-  }
-  return best;
+BuiltinRule extreme(Builtin function) {
+  return {2, kMostOperands, [=](const BuiltinCall& call) {
+            std::vector<Expr> values = alike(call, kReals);
+            Expr best = std::move(values[0]);
+            for (Expr& value : std::span(values).subspan(1)) {
+              const Type type = value.type;
+              best = builtin(function, type, list(std::move(best), std::move(value)));
+            }
+            return best;
+          }};
 }
 
-Entity rounded(const BuiltinCall& call) {
-  std::vector<Expr> values = alike(call, kReals);
-  const Type type = values[0].type;
-  return type.is_integer() ? std::move(values[0]) : builtin(call.name, type, std::move(values));
+BuiltinRule rounded(Builtin function) {
+  return {1, 1, [=](const BuiltinCall& call) {
+            std::vector<Expr> values = alike(call, kReals);
+            const Type type = values[0].type;
+            return type.is_integer() ? std::move(values[0])
+                                     : builtin(function, type, std::move(values));
+          }};
 }
 
 Entity floor_quotient(const BuiltinCall& call) {
@@ -86,7 +91,8 @@ Entity floor_quotient(const BuiltinCall& call) {
 Entity argument_of(const BuiltinCall& call) {
   Expr value = std::move(alike(call, kFloats | kComplex)[0]);
   const Type part = real_part(value.type);
-  return builtin("arg", part, list(convert(call.context, std::move(value), complex_of(part))));
+  return builtin(Builtin::arg, part,
+                 list(convert(call.context, std::move(value), complex_of(part))));
 }
 
 /// `round_to(T, x)` is like `T(x)`, but integers keep 64 bits.
@@ -101,45 +107,47 @@ Entity round_to(const BuiltinCall& call) {
 }
 
 /// Each number of a tuple index but the last makes the seed for the next.
-BuiltinRule random(std::string kernel_name, Type result) {
+BuiltinRule random(Builtin function, Type result) {
   return {2, 2, [=](const BuiltinCall& call) {
             Expr seed = check_integer(call.context, call.arguments[0]);
             std::vector<Expr> index =
                 to_integers(call.context, check_value(call.context, call.arguments[1]), "an index");
             for (Expr& part : std::span(index).first(index.size() - 1))
-              seed =
-                  builtin("random_bits", Type::integer(), list(std::move(seed), std::move(part)));
-            return builtin(kernel_name, result, list(std::move(seed), std::move(index.back())));
+              seed = builtin(Builtin::random_bits, Type::integer(),
+                             list(std::move(seed), std::move(part)));
+            return builtin(function, result, list(std::move(seed), std::move(index.back())));
           }};
 }
 
 }  // namespace
 
 void add_number_builtins(BuiltinRules& rules) {
-  for (const char* name :
-       {"exp2", "expm1", "log2", "log10", "log1p", "cbrt",  "tan", "asin", "acos",  "atan",
-        "sinh", "cosh",  "tanh", "asinh", "acosh", "atanh", "erf", "erfc", "gamma", "lgamma"})
-    rules[name] = plain(1, kFloats);
-  for (const char* name : {"sqrt", "exp", "log", "sin", "cos"})
-    rules[name] = plain(1, kFloats | kComplex);
-  for (const char* name : {"atan2", "hypot", "copysign"}) rules[name] = plain(2, kFloats);
-  for (const char* name : {"floor", "ceil", "round", "trunc"}) rules[name] = {1, 1, rounded};
-  for (const char* name : {"min", "max"}) rules[name] = {2, kMostOperands, extreme};
-  for (const char* name : {"abs", "real", "imag"}) rules[name] = plain(1, kNumbers, real_part);
-  for (const char* name : {"is_nan", "is_inf", "is_finite"}) rules[name] = plain(1, kNumbers, flag);
-  for (const char* name : {"bit_not", "bit_count"}) rules[name] = plain(1, kIntegers);
+  using B = Builtin;
+  for (const B f : {B::exp2,  B::expm1, B::log2, B::log10, B::log1p, B::cbrt,  B::tan,
+                    B::asin,  B::acos,  B::atan, B::sinh,  B::cosh,  B::tanh,  B::asinh,
+                    B::acosh, B::atanh, B::erf,  B::erfc,  B::gamma, B::lgamma})
+    rules[name_of(f)] = plain(f, 1, kFloats);
+  for (const B f : {B::sqrt, B::exp, B::log, B::sin, B::cos})
+    rules[name_of(f)] = plain(f, 1, kFloats | kComplex);
+  for (const B f : {B::atan2, B::hypot, B::copysign}) rules[name_of(f)] = plain(f, 2, kFloats);
+  for (const B f : {B::floor, B::ceil, B::round, B::trunc}) rules[name_of(f)] = rounded(f);
+  for (const B f : {B::min, B::max}) rules[name_of(f)] = extreme(f);
+  for (const B f : {B::abs, B::real, B::imag}) rules[name_of(f)] = plain(f, 1, kNumbers, real_part);
+  for (const B f : {B::is_nan, B::is_inf, B::is_finite})
+    rules[name_of(f)] = plain(f, 1, kNumbers, flag);
+  for (const B f : {B::bit_not, B::bit_count}) rules[name_of(f)] = plain(f, 1, kIntegers);
   rules["div"] = {2, 2, floor_quotient};
-  rules["clamp"] = plain(3, kReals);
-  rules["sign"] = plain(1, kReals);
-  rules["conj"] = plain(1, kNumbers);
-  rules["complex"] = plain(2, kFloats, complex_of);
+  rules["clamp"] = plain(B::clamp, 3, kReals);
+  rules["sign"] = plain(B::sign, 1, kReals);
+  rules["conj"] = plain(B::conj, 1, kNumbers);
+  rules["complex"] = plain(B::complex, 2, kFloats, complex_of);
   rules["arg"] = {1, 1, argument_of};
   rules["round_to"] = {2, 2, round_to};
-  rules["xor"] = plain(2, kIntegers, same, "bit_xor");
-  rules["shift_right_logical"] = plain(2, kIntegers);
-  rules["random"] = random("random_uniform", Type::real());
-  rules["random_normal"] = random("random_normal", Type::real());
-  rules["random_bits"] = random("random_bits", Type::integer());
+  rules["xor"] = plain(B::bit_xor, 2, kIntegers);
+  rules["shift_right_logical"] = plain(B::shift_right_logical, 2, kIntegers);
+  rules["random"] = random(B::random_uniform, Type::real());
+  rules["random_normal"] = random(B::random_normal, Type::real());
+  rules["random_bits"] = random(B::random_bits, Type::integer());
 }
 
 }  // namespace tessel::check

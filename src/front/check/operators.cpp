@@ -54,7 +54,7 @@ Expr checked_divisor(Expr divisor, Span span) {
   if (divisor.op == Op::literal) return divisor;
   const Type type = divisor.type;
   Expr check = make(Op::nonzero, type, list(std::move(divisor)));
-  check.name = "division by zero";
+  check.message = "division by zero";
   return with_span(std::move(check), span);
 }
 
@@ -90,7 +90,7 @@ std::optional<Expr> catch_overflow(Context& context, Operator op, const Expr& le
       context.program.fixed_settings[context.program.variables[parameter.variable].name] =
           std::to_string(*value);
   Expr failure = make(Op::nonzero, type, list(zero_of(type)));
-  failure.name = problem + "; " + cure + "; to have it wrap, start from a `var`";
+  failure.message = problem + "; " + cure + "; to have it wrap, start from a `var`";
   return failure;
 }
 
@@ -125,7 +125,8 @@ Expr power(Context& context, Expr base, Expr exponent, Span span) {
   exponent =
       convert(context, std::move(exponent), exponent.type.is_integer() ? Type::integer() : type);
   if (type.is_integer()) exponent = checked_exponent(context, base, std::move(exponent), span);
-  return builtin("power", type, list(convert(context, std::move(base), type), std::move(exponent)));
+  return builtin(Builtin::power, type,
+                 list(convert(context, std::move(base), type), std::move(exponent)));
 }
 
 Expr shift(Context& context, Operator op, Expr value, Expr count) {
@@ -134,7 +135,7 @@ Expr shift(Context& context, Operator op, Expr value, Expr count) {
     return integer(op == Operator::shift_left ? kernel::shift_left(*x, *y)
                                               : kernel::shift_right(*x, *y));
   const Type type = value.type;
-  return builtin(op == Operator::shift_left ? "shift_left" : "shift_right", type,
+  return builtin(op == Operator::shift_left ? Builtin::shift_left : Builtin::shift_right, type,
                  list(std::move(value), convert(context, std::move(count), Type::integer())));
 }
 
@@ -162,10 +163,10 @@ Expr on_like_scalars(Operator op, Expr left, Expr right, Span span) {
                                               {Operator::greater_equal, Op::less_equal}};
   const Type type = left.type;
   if (op == Operator::remainder)
-    return builtin("remainder", type,
+    return builtin(Builtin::remainder, type,
                    list(std::move(left), checked_divisor(std::move(right), span)));
   if (!kOps.contains(op))
-    return builtin(op == Operator::bit_and ? "bit_and" : "bit_or", type,
+    return builtin(op == Operator::bit_and ? Builtin::bit_and : Builtin::bit_or, type,
                    list(std::move(left), std::move(right)));
   if (is_arithmetic(op)) return arithmetic(kOps.at(op), std::move(left), std::move(right), span);
   if (op == Operator::greater || op == Operator::greater_equal) std::swap(left, right);

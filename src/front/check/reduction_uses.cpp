@@ -115,13 +115,13 @@ void refuse_likely_slips(const Context& context, const Domain& domain, const Exp
 }
 
 /// A use, checked as if it were a fold.
-struct Checked {
+struct CheckedUse {
   Expr fold;
   Domain domain;
   std::optional<std::vector<Expr>> keys;
 };
 
-Checked check_use(Context& context, const Syntax& call, Form form) {
+CheckedUse check_use(Context& context, const Syntax& call, Form form) {
   const Use use = take_apart(call);
   const Entity named = look_up(context, name_of(*use.name), Wanted::callable).entity;
   const ReductionName* reduction = std::get_if<ReductionName>(&named);
@@ -150,7 +150,7 @@ Checked check_use(Context& context, const Syntax& call, Form form) {
   if (form == Form::fold && !key && is_serial(context, *domain, binding))
     if (auto loop = fold_serially(context, *reduction, *domain, binding, call.span))
       return {std::move(*loop)};
-  Checked checked{fold(context, *reduction, *domain, binding, call.span)};
+  CheckedUse checked{fold(context, *reduction, *domain, binding, call.span)};
   if (key) checked.keys = to_integers(context, check_value(context, *key), "a key");
   refuse_likely_slips(context, *domain, checked.fold, form == Form::fold && !key);
   checked.domain = *domain;
@@ -165,7 +165,7 @@ Expr place(Context& context, const Domain& outer, Expr result, bool in_place) {
              : store_hidden(context, outer, {"", span}, std::move(result));
 }
 
-Expr check_keyed(Context& context, Checked checked, Span span) {
+Expr check_keyed(Context& context, CheckedUse checked, Span span) {
   if (context.domains.empty() || !context.domains.back().region)
     throw Mistake("no-region", span, "a reduction by key needs the region of its keys")
         .help("put it before the statement, as in `[Stations] bias = mean[Rays per station](e)`");
@@ -201,7 +201,7 @@ std::vector<VariableId> scanned_indices(const Domain& outer, const Domain& inner
 }
 
 /// In `[i in Line] y = scan sum(a * w[i])`, `a` would move along the scan while `i` stood still.
-void refuse_standing_index(const Context& context, const Checked& scan,
+void refuse_standing_index(const Context& context, const CheckedUse& scan,
                            const std::vector<VariableId>& along) {
   if (scan.domain.names_indices) return;
   std::vector<VariableId> others;
@@ -228,7 +228,7 @@ bool is_reduction_use(const Context& context, const Syntax& call) {
 }
 
 Expr check_fold(Context& context, const Syntax& call) {
-  Checked checked = check_use(context, call, Form::fold);
+  CheckedUse checked = check_use(context, call, Form::fold);
   return checked.keys ? check_keyed(context, std::move(checked), call.span)
                       : std::move(checked.fold);
 }
@@ -239,7 +239,7 @@ Expr check_scan(Context& context, const Syntax& scan) {
   if (call.kind != Kind::call || !is_reduction_use(context, call))
     throw Mistake("wrong-kind", call.span, "`scan` must be followed by a reduction")
         .help("as in `scan sum[Rays](e)`");
-  Checked checked = check_use(context, call, Form::scan);
+  CheckedUse checked = check_use(context, call, Form::scan);
   if (checked.keys || !checked.domain.region)
     throw Mistake("misplaced", scan.span, "a scan runs over a region, without a key");
   if (context.domains.empty())

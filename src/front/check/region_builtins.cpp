@@ -36,17 +36,17 @@ Expr chosen_axis(const BuiltinCall& call, const Expr& box) {
   return axis(box, *dimension);
 }
 
-Expr measure(const char* name, const Expr& range) {
-  return builtin(name, Type::integer(), {range});
+Expr measure(Builtin function, const Expr& range) {
+  return builtin(function, Type::integer(), {range});
 }
 
 /// Of one dimension, or a tuple for all.
-BuiltinRule measuring(const char* name) {
+BuiltinRule measuring(Builtin function) {
   return {1, 2, [=](const BuiltinCall& call) {
             const Expr box = box_argument(call, 0);
-            if (call.arguments.size() == 2) return measure(name, chosen_axis(call, box));
+            if (call.arguments.size() == 2) return measure(function, chosen_axis(call, box));
             std::vector<Expr> all;
-            for (int d = 0; d < rank_of(box); ++d) all.push_back(measure(name, axis(box, d)));
+            for (int d = 0; d < rank_of(box); ++d) all.push_back(measure(function, axis(box, d)));
             return one_or_tuple(std::move(all));
           }};
 }
@@ -66,13 +66,15 @@ Expr grown(const Context& context, const Expr& along, const Expr& count) {
     return range(on_integers(Op::subtract, origin.operands[0], count),
                  on_integers(Op::add, origin.operands[1], count));
   auto index_at = [&](Expr position) {
-    return builtin("range_index", Type::integer(), list(along, std::move(position)));
+    return builtin(Builtin::range_index, Type::integer(), list(along, std::move(position)));
   };
   const Expr all = range(index_at(on_integers(Op::subtract, integer(0), count)),
                          index_at(on_integers(Op::add, volume(along), count)));
-  return builtin("range_by", Type::region(1), {all, measure("range_stride", along)});
+  return builtin(Builtin::range_by, Type::region(1), {all, measure(Builtin::range_stride, along)});
 }
 
+/// `sign` is 1 for `grow`, and -1 for `shrink`.
+template <int sign>
 Entity grow(const BuiltinCall& call) {
   const Expr box = box_argument(call, 0);
   auto counts = per_dimension(call.context, check_value(call.context, call.arguments[1]),
@@ -80,8 +82,7 @@ Entity grow(const BuiltinCall& call) {
   std::vector<Expr> ranges;
   for (int d = 0; d < rank_of(box); ++d) {
     spend(call.context, node_count(counts[d]), call.span);
-    if (call.name == "shrink")
-      counts[d] = on_integers(Op::subtract, integer(0), std::move(counts[d]));
+    if (sign < 0) counts[d] = on_integers(Op::subtract, integer(0), std::move(counts[d]));
     ranges.push_back(integer_literal(counts[d]) == 0
                          ? axis(box, d)
                          : grown(call.context, axis(box, d), counts[d]));
@@ -96,7 +97,8 @@ Entity intersect(const BuiltinCall& call) {
                   rank_of(first), rank_of(second));
   std::vector<Expr> ranges;
   for (int d = 0; d < rank_of(first); ++d)
-    ranges.push_back(builtin("range_meet", Type::region(1), list(axis(first, d), axis(second, d))));
+    ranges.push_back(
+        builtin(Builtin::range_meet, Type::region(1), list(axis(first, d), axis(second, d))));
   return Region::whole(product(std::move(ranges)));
 }
 
@@ -153,10 +155,10 @@ Entity nonzero(const BuiltinCall& call) {
 
 void add_region_builtins(BuiltinRules& rules) {
   rules["size"] = {1, 2, size};
-  rules["shape"] = measuring("range_count");
-  rules["low"] = measuring("range_first");
-  rules["high"] = measuring("range_end");
-  rules["stride"] = measuring("range_stride");
+  rules["shape"] = measuring(Builtin::range_count);
+  rules["low"] = measuring(Builtin::range_first);
+  rules["high"] = measuring(Builtin::range_end);
+  rules["stride"] = measuring(Builtin::range_stride);
   rules["rank"] = {1, 1,
                    [](const BuiltinCall& call) { return integer(rank_of(box_argument(call, 0))); }};
   rules["axis"] = {2, 2, [](const BuiltinCall& call) {
@@ -164,7 +166,8 @@ void add_region_builtins(BuiltinRules& rules) {
                    }};
   rules["region_of"] = {
       1, 1, [](const BuiltinCall& call) { return region_of(call.context, array_argument(call)); }};
-  rules["grow"] = rules["shrink"] = {2, 2, grow};
+  rules["grow"] = {2, 2, grow<1>};
+  rules["shrink"] = {2, 2, grow<-1>};
   rules["intersect"] = {2, 2, intersect};
   rules["contains"] = {2, 2, holds};
   rules["flatten"] = {2, 2, to_position};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "base/kernel/abi.h"
 #include "front/check/domains.h"
 #include "front/check/expressions.h"
@@ -13,8 +14,20 @@ namespace {
 
 using Kind = Syntax::Kind;
 
-Expr on_range(std::string name, std::vector<Expr> operands) {
-  return builtin(std::move(name), Type::integer(), std::move(operands));
+Builtin builtin_of(Operator on_regions) {
+  switch (on_regions) {
+    // clang-format off
+    case Operator::by: return Builtin::range_by;
+    case Operator::at: return Builtin::range_at;
+    case Operator::of: return Builtin::range_of;
+    case Operator::in: return Builtin::range_in;
+    default: TESSEL_UNREACHABLE("not an operator on regions");
+      // clang-format on
+  }
+}
+
+Expr on_range(Builtin function, std::vector<Expr> operands) {
+  return builtin(function, Type::integer(), std::move(operands));
 }
 
 /// The Measure is completed when an input turns out to be declared over this range.
@@ -64,7 +77,7 @@ Region check_region_operator(Context& context, const Syntax& written) {
       continue;
     }
     if (is_step) amounts[d] = checked_step(std::move(amounts[d]), amount.span);
-    ranges.push_back(builtin(fmt::format("range_{}", spelling_of(*written.op)), Type::region(1),
+    ranges.push_back(builtin(builtin_of(*written.op), Type::region(1),
                              list(axis(box, d), std::move(amounts[d]))));
   }
   return Region::whole(with_span(product(std::move(ranges)), written.span));
@@ -187,7 +200,8 @@ Expr flatten(Context& context, const Expr& box, std::vector<Expr> index) {
     if (d > 0) position = on_integers(Op::multiply, std::move(position), volume(axis(box, d)));
     const Expr origin = origin_of_range(context, axis(box, d));
     const bool from_zero = origin.op == Op::range && integer_literal(origin.operands[0]) == 0;
-    if (!from_zero) index[d] = on_range("range_position", list(axis(box, d), std::move(index[d])));
+    if (!from_zero)
+      index[d] = on_range(Builtin::range_position, list(axis(box, d), std::move(index[d])));
     position = on_integers(Op::add, std::move(position), std::move(index[d]));
   }
   return position;
@@ -201,8 +215,8 @@ std::vector<Expr> unflatten(Context& context, const Expr& box, const Expr& posit
     Expr along = d + 1 == rank
                      ? position
                      : on_integers(Op::divide, position, volume(axes(box, d + 1, rank - d - 1)));
-    if (d > 0) along = on_range("remainder", list(std::move(along), volume(axis(box, d))));
-    index.push_back(on_range("range_index", list(axis(box, d), std::move(along))));
+    if (d > 0) along = on_range(Builtin::remainder, list(std::move(along), volume(axis(box, d))));
+    index.push_back(on_range(Builtin::range_index, list(axis(box, d), std::move(along))));
   }
   return index;
 }
@@ -211,8 +225,8 @@ Expr contains(Context& context, const Expr& box, std::vector<Expr> index) {
   spend(context, node_count(box) * index.size(), box.span);
   Expr all = boolean(true);
   for (int d = 0; d < rank_of(box); ++d)
-    all = both(std::move(all),
-               builtin("range_contains", Type::boolean(), list(axis(box, d), std::move(index[d]))));
+    all = both(std::move(all), builtin(Builtin::range_contains, Type::boolean(),
+                                       list(axis(box, d), std::move(index[d]))));
   return all;
 }
 

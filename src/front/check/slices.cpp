@@ -22,7 +22,7 @@ bool is_range(const Expr& subscript) { return subscript.type.kind == Type::Kind:
 
 bool reads_alike(const Expr& one, const Expr& other) {
   return one.op == other.op && one.op != Op::reduce && one.id == other.id &&
-         one.name == other.name && one.value == other.value &&
+         one.builtin == other.builtin && one.message == other.message && one.value == other.value &&
          std::ranges::equal(one.operands, other.operands, reads_alike);
 }
 
@@ -84,7 +84,7 @@ class Slice {
             .help("name a larger part in brackets before the statement: `[0..n] a = b`");
       operands_.push_back(subscript.op == Op::range
                               ? range.operands[0]
-                              : builtin("range_first", Type::integer(), {subscript}));
+                              : builtin(Builtin::range_first, Type::integer(), {subscript}));
       moves_ |= find_free_index(context, operands_.back()) != nullptr;
     }
     if (!array_) operands_.push_back(std::get<Expr>(whole));

@@ -147,13 +147,13 @@ bool Interpreter::is_sparse(const Expr& factor) {
 Bytes Interpreter::checked(const Expr& expr) {
   if (expr.op == Op::nonzero) {
     Bytes value = evaluate(expr.operands[0]);
-    if (is_zero(expr.type, value)) fail(expr.span, expr.name);
+    if (is_zero(expr.type, value)) fail(expr.span, expr.message);
     return value;
   }
   const Index operands = integers(expr.operands);
   const std::int64_t value = operands[0], low = operands[1], high = operands[2];
   if (value < low || value >= high)
-    fail(expr.span, fmt::format("{}: {} is not in {}..{}", expr.name, value, low, high));
+    fail(expr.span, fmt::format("{}: {} is not in {}..{}", expr.message, value, low, high));
   return to_bytes(value);
 }
 

@@ -14,7 +14,7 @@ namespace {
 using Kind = Type::Kind;
 using kernel::c128, kernel::c64, kernel::Range;
 using std::int32_t, std::int64_t;
-using tree::Op;
+using tree::Builtin, tree::Op;
 
 template <class T>
 Bytes apply_operator(Op op, T x, T y) {
@@ -43,24 +43,25 @@ constexpr Kind kKindOf = std::is_same_v<T, int32_t>   ? Kind::i32
                          : std::is_same_v<T, c128>    ? Kind::c128
                                                       : Kind::region;
 
-/// Every overload in kernel/builtins.h, by its name and the kinds of its operands.
+/// Every overload in kernel/builtins.h, by its function and the kinds of its operands.
 class Builtins {
  public:
   Builtins();
 
   Bytes apply(const tree::Expr& expr, std::span<const Bytes> operands) const {
-    Signature signature{expr.name, {}};
+    Signature signature{expr.builtin, {}};
     for (const tree::Expr& operand : expr.operands) signature.second += char(operand.type.kind);
     const auto found = overloads_.find(signature);
-    TESSEL_CHECK(found != overloads_.end(), "no such overload of the builtin " + expr.name);
+    TESSEL_CHECK(found != overloads_.end(),
+                 std::string("no such overload of ") + name_of(expr.builtin));
     Bytes result = found->second(operands.data());
     TESSEL_CHECK(result.size() == size_of(expr.type),
-                 "the wrong type for the builtin " + expr.name);
+                 std::string("the wrong type for ") + name_of(expr.builtin));
     return result;
   }
 
  private:
-  using Signature = std::pair<std::string_view, std::string>;
+  using Signature = std::pair<Builtin, std::string>;
 
   template <class Function, class... Operands>
   static Bytes call(const Bytes* operands) {
@@ -71,13 +72,13 @@ class Builtins {
   }
 
   template <class Function, class... Operands>
-  void add_if_callable(std::string_view name) {
+  void add_if_callable(Builtin name) {
     if constexpr (std::is_invocable_v<Function, Operands...>)
       overloads_[{name, {char(kKindOf<Operands>)...}}] = call<Function, Operands...>;
   }
 
   template <class Function, class... Types>
-  void add_for_each(std::string_view name) {
+  void add_for_each(Builtin name) {
     (add_if_callable<Function, Types>(name), ...);
     (add_if_callable<Function, Types, Types>(name), ...);
     (add_if_callable<Function, Types, Types, Types>(name), ...);
@@ -86,7 +87,7 @@ class Builtins {
   }
 
   template <class Function>
-  void add(std::string_view name, Function) {
+  void add(Builtin name, Function) {
     add_for_each<Function, int32_t, int64_t, float, double, c64, c128, Range>(name);
   }
 
@@ -95,7 +96,7 @@ class Builtins {
 
 // An overloaded name cannot be passed as a value, so this wraps it in a lambda.
 #define ADD(name) \
-  add(#name, [](auto... x) -> decltype(kernel::name(x...)) { return kernel::name(x...); })
+  add(Builtin::name, [](auto... x) -> decltype(kernel::name(x...)) { return kernel::name(x...); })
 
 Builtins::Builtins() {
   ADD(min), ADD(max), ADD(clamp), ADD(abs), ADD(sign), ADD(copysign), ADD(remainder), ADD(power);
@@ -109,7 +110,7 @@ Builtins::Builtins() {
   ADD(sinh), ADD(cosh), ADD(tanh), ADD(asinh), ADD(acosh), ADD(atanh);
   ADD(erf), ADD(erfc), ADD(gamma), ADD(lgamma);
   ADD(random_bits), ADD(random_uniform), ADD(random_normal);
-  ADD(range_make), ADD(range_first), ADD(range_count), ADD(range_stride), ADD(range_last);
+  ADD(range_first), ADD(range_count), ADD(range_stride), ADD(range_last);
   ADD(range_end), ADD(range_index), ADD(range_position), ADD(range_contains), ADD(range_equal);
   ADD(range_by), ADD(range_at), ADD(range_of), ADD(range_in), ADD(range_meet);
 }

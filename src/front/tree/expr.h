@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/source.h"
 #include "base/types/type.h"
+#include "front/tree/builtins.h"
 
 namespace tessel::tree {
 
@@ -41,11 +42,11 @@ enum class Op {
   select,  // condition, if true, if false
 
   convert,      // One scalar operand, converted to `type` by kernel::convert.
-  builtin,      // The function `name` of kernel/builtins.h, which never fails.
+  builtin,      // The function `builtin`, which never fails.
   call,         // The pure function `id`: a value for each parameter, and then its tables.
   extern_call,  // The program's extern function `id`.
 
-  // Checks. Each gives its first operand, or fails with the message `name`.
+  // Checks. Each gives its first operand, or fails with `message`.
   nonzero,  // x
   within,   // x, low, high: needs low <= x < high. All are of type int.
 
@@ -74,9 +75,10 @@ struct Expr {
   Span span;
   std::vector<Expr> operands;
   std::uint32_t id = 0;
-  std::string name;
+  std::string message;
   Bytes value;
-  std::vector<Reduce> reduce;  // One for Op::reduce, else none.
+  std::vector<Reduce> reduce;       // One for Op::reduce, else none.
+  Builtin builtin = Builtin::none;  // Unless this is an Op::builtin.
 };
 
 /// An Op::element of a table's type is not one element. It passes the whole array, by reference,
