@@ -71,3 +71,25 @@ statement's mask into the reduction's would mend both. The third was found by a 
 **Left as they are.** The interpreter computes a reduction only when a result is wanted, so it misses three errors that compiled programs report: `a[key] += v` outside an empty
 `a`, a failure in a line of a scan that the statement's mask leaves out, and one in a reduction whose statement is empty along an index that the reduction does not use. And `+=`
 on one element of a sparse `f32` array in a loop is rounded once, where a dense array rounds on each trip: 16777216 plus nine ones is 16777224, not 16777216.
+
+## Twenty thousand on one build
+A first attempt, on 784ac3c, was cut short after 19,100 programs. Three had differed.
+
+| Seed | What | Cure |
+|---|---|---|
+| 609666 | **A wrong answer:** every eighth element of `a[i] = a[i][2] * a[i] - a[i]` | Below |
+| 608024 | The oracle let `i32(nx) * i32(nx)` wrap, which the manual makes an error | Such a statement is drawn again |
+| 609151 | A last bit. An array that is stored sparsely adds `(a + u) + v`, and a dense one `a + (u + v)`. The manual allows that | The model counts `a` among the sum's terms, if the array is mostly zeros |
+
+**GCC's second fault.** The wrong answer went away without `-fstack-reuse=none`, which we had added that day, so we blamed the flag and withdrew it. *That was a wrong guess, and left the bug in.*
+The vectoriser's output was right. GCC 11 and 12 then use `vpermilpd`, which cannot leave a pair of lanes, for the shuffle {1,1,2,4,4,5,7,7} of eight doubles; five lines of C show it.
+The flag had only changed which shuffle was asked for. Once we knew that, a program of three lines, which multiplies components (0, 2, 2) of one `f64[3]` by those of another, was wrong with no flag at all.
+
+| Option | |
+|---|---|
+| Vectors of 256 bits everywhere | Gives up AVX-512 for every program |
+| Refuse every `vpermilpd` of 512 bits | Complex products use it rightly, and a wrong one can have the same operand as a right one |
+| **Have GCC write beside each instruction what it was meant to do (`-dP`), and check that** | Chosen. It costs no time that we could measure, and only a unit with a wrong shuffle is built again, with 256 bits |
+
+The old build fails one of the 27 orders of three components, which are now a test. With the cure, 5,600 random orders of 3 to 9 components of four types were right, on AVX-512 and AVX2.
+The oracle optimises only about a sixth of its programs, which is why this took so long to meet; `--compiler g++` now optimises them all.

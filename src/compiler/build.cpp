@@ -17,6 +17,7 @@
 #include "base/version.h"
 #include "compiler/compiler.h"
 #include "compiler/kernel_cache.h"
+#include "compiler/miscompilations.h"
 
 namespace tessel {
 std::span<const EmbeddedFile> kernel_headers();
@@ -34,9 +35,14 @@ const Words kFlags = {"-std=c++2a",         "-O3",     "-ffp-contract=off", "-fn
                       "-fno-rtti",          "-fPIC",   "-fno-plt",          "-w"};
 
 /// Flags that not every compiler has, and that those without them do not need.
-const Words kOptionalFlags = {
-    "-fno-loop-unroll-and-jam", "-fno-tree-pre",   "-fno-tree-sink",  "-fno-tree-loop-distribution",
-    "-mmove-max=512",           "-mstore-max=512", "-fdump-tree-vect"};
+const Words kOptionalFlags = {"-fno-loop-unroll-and-jam", "-fno-tree-pre",
+                              "-fno-tree-sink",           "-fno-tree-loop-distribution",
+                              "-mmove-max=512",           "-mstore-max=512",
+                              "-fdump-tree-vect",         "-dP"};
+
+/// The cures of miscompilations.h.
+const std::string kKeepBranches = "-fno-tree-loop-if-convert";
+const std::string kShorterVectors = "-mprefer-vector-width=256";
 
 Words levels_for([[maybe_unused]] Processors processors) {
 #ifdef __x86_64__
@@ -66,6 +72,7 @@ Words flags_for(const emit::Source& source, const std::string& level) {
   // A vector that is loaded just after it was copied in halves waits for them to reach the cache.
   if (level == "x86-64-v4")
     flags.insert(flags.end(), {"-mprefer-vector-width=512", "-mmove-max=512", "-mstore-max=512"});
+  if (level == "x86-64-v4") flags.push_back("-dP");  // For `has_wrong_shuffle`.
   if (level == "x86-64-v4" || level == "x86-64-v3") flags.push_back("-mtune=skylake-avx512");
   return flags;
 }
@@ -152,15 +159,6 @@ fs::path make_private_folder() {
                   why));
 }
 
-/// Whether a line of the report has `start`, and after it a masked load.
-bool names_masked_load(std::string_view report, std::string_view start) {
-  for (std::size_t at = 0; (at = report.find(".MASK_LOAD", at)) != report.npos; ++at) {
-    const std::size_t line = report.rfind('\n', at) + 1;
-    if (report.substr(line, at - line).find(start) != report.npos) return true;
-  }
-  return false;
-}
-
 /// A folder that holds the kernel headers, and is removed with all that is built in it.
 class BuildFolder {
  public:
@@ -198,26 +196,32 @@ class BuildFolder {
   }
 
  private:
-  /// GCC's bug 114375, in releases before 13.3: when it vectorises several conditional loads as
-  /// one, such as both parts of a complex number, it forgets to put them in the order of their use.
-  /// No flag turns off just that, and no spelling is safe, since GCC itself moves loads into
-  /// branches. So we read the vectoriser's report, and rebuild such a unit with its branches left
-  /// in place.
-  void compile(const std::string& stem, Words words) const {
-    words.insert(words.end(), {"-I", folder_, "-pipe", "-c", stem + ".cpp", "-o", stem + ".o"});
-    const auto report_has = [&](const std::string& kind, std::string_view start) {
+  void compile(const std::string& stem, Words flags) const {
+    while (const auto cure = translate(stem, flags)) {
+      TESSEL_CHECK(std::ranges::count(flags, *cure) == 0,
+                   "the C++ compiler keeps making wrong code");
+      flags.push_back(*cure);
+    }
+    run({"-c", stem + ".s", "-o", stem + ".o"});
+  }
+
+  /// Writes a unit's assembly. If that may be wrong, gives the flag that avoids the bug.
+  std::optional<std::string> translate(const std::string& stem, Words words) const {
+    const bool keeps_branches = std::ranges::count(words, kKeepBranches) > 0;
+    words.insert(words.end(), {"-I", folder_, "-S", stem + ".cpp", "-o", stem + ".s"});
+    const auto report = [&](const std::string& kind) {
       const std::string path = stem + ".report";
       Words reporting = words;
       reporting.push_back(kind + "=" + path);
       run(reporting);
-      return fs::exists(path) && names_masked_load(read_file(path), start);
+      return fs::exists(path) ? read_file(path) : "";
     };
     // The detailed report is ten times as long, and few units have any masked load.
-    if (!report_has("-fdump-tree-vect", "") ||
-        !report_has("-fdump-tree-vect-details", "vectorizing SLP node"))
-      return;
-    words.push_back("-fno-tree-loop-if-convert");
-    run(words);
+    if (has_masked_load(report("-fdump-tree-vect")) && !keeps_branches &&
+        has_grouped_masked_load(report("-fdump-tree-vect-details")))
+      return kKeepBranches;
+    if (has_wrong_shuffle(read_file(stem + ".s"))) return kShorterVectors;
+    return std::nullopt;
   }
 
   /// The compiler's words go to a file: they would mean nothing to a user.

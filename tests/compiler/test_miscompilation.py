@@ -1,5 +1,11 @@
 """Kernels are right even where the C++ compiler is known to be wrong."""
 
+import itertools
+import random
+
+import numpy as np
+import pytest
+
 from support import ROOT
 
 # The loops of spmv.h keep clear of GCC's bug 114375 for speed's sake. This compiler lets them meet it.
@@ -17,3 +23,25 @@ def test_a_unit_whose_masked_loads_were_vectorised_as_a_group_is_rebuilt(tessel)
     settings = {"TESSEL_CXX": str(compiler), "TESSEL_CACHE": str(tessel.directory / "cache")}
     program = ROOT / "tests/language/sparse/complex_dense_lines.tsl"
     assert tessel("run", program, "-n", 1, env=settings).stdout == "true true\n"
+
+
+def check_shuffles(tessel, type, orders, **options):
+    """Each order picks components of a small array. A vectorised loop makes a different shuffle of each."""
+    size = len(orders[0])
+    lines = ["param n = 111", "region X = [0..n]", f"var b, c: [X] {type}[{size}]",
+             f"[i in X] b[i] = [{', '.join(f'{type}({size} * i + {k})' for k in range(size))}]",
+             f"[i in X] c[i] = [{', '.join(f'{type}(i + {k + 1})' for k in range(size))}]"]
+    for number, order in enumerate(orders):
+        products = ", ".join(f"b[i][{source}] * c[i][{k}]" for k, source in enumerate(order))
+        lines += [f"var a{number}: [X] {type}[{size}]", f"[i in X] a{number}[i] = [{products}]", f"output a{number}"]
+    tessel("run", tessel.write("\n".join(lines)), "-n", 1, "--no-fusion", "--output", "out", **options)
+    b, c = np.arange(111 * size).reshape(111, size), np.add.outer(np.arange(111), np.arange(size) + 1)
+    results = (np.load(tessel.directory / f"out/a{number}.npy") for number in range(len(orders)))
+    assert [order for order, a in zip(orders, results) if not np.array_equal(a, b[:, order] * c)] == []
+
+
+@pytest.mark.parametrize("type", ["f64", "f32", "int", "i32"])
+@pytest.mark.parametrize("size", [2, 3, 4, 6])
+def test_components_may_be_shuffled_in_any_way(tessel, type, size):
+    orders = list(itertools.product(range(size), repeat=size))
+    check_shuffles(tessel, type, random.Random(size).sample(orders, min(len(orders), 27)))

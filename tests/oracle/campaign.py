@@ -22,10 +22,10 @@ from oracle.comparing import Runner, draw_compiler, draw_trials
 from oracle.programs import generate
 
 
-def try_seed(tessel, seed, directory, shrinking=False):
+def try_seed(tessel, seed, directory, shrinking=False, compiler=None):
     """Gives None if all is well, and otherwise what differed."""
     program = generate(seed)
-    runner = Runner(tessel, directory, draw_compiler(seed, program))
+    runner = Runner(tessel, directory, compiler or draw_compiler(seed, program))
     for trial in draw_trials(seed, program):
         if difference := runner.find_difference(program, trial):
             return f"seed {seed}: {runner.shrink(program, trial, difference) if shrinking else difference}"
@@ -36,7 +36,7 @@ def attempt(task):
     with tempfile.TemporaryDirectory() as directory:
         try:
             shrinking = arguments.keep and not arguments.no_shrink
-            failure = try_seed(arguments.tessel.resolve(), seed, Path(directory), shrinking)
+            failure = try_seed(arguments.tessel.resolve(), seed, Path(directory), shrinking, arguments.compiler)
         except Exception:
             failure = f"seed {seed}: the oracle itself failed\n{traceback.format_exc()}"
         if failure and arguments.keep:
@@ -54,6 +54,7 @@ def main():
     parser.add_argument("--step", type=int, default=1, help="13 keeps to one theme")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--keep", type=Path, help="where to leave the programs that differ")
+    parser.add_argument("--compiler", help="for every program's kernels; g++ optimises them all")
     parser.add_argument("--no-shrink", action="store_true")
     parser.add_argument("--tessel", type=Path, default=Path(__file__).parents[2] / "build/bin/tessel")
     arguments = parser.parse_args()

@@ -1,5 +1,6 @@
 """Random expressions. Tessel's text converts implicitly wherever it may, and NumPy's always explicitly."""
 
+import re
 from dataclasses import replace
 
 from .scope import CONVERT, FLOATS, INTEGERS, Expression, Index, Region
@@ -27,6 +28,11 @@ def cast(value, type):
 def plain(text):
     """An int that is written alike in both languages."""
     return Expression(text, f"i64({text})", "int")
+
+
+def is_constant(value):
+    """Whether it is made of literals and parameters alone."""
+    return set(re.findall(r"[a-z]\w*", value.tessel)) <= {"nx", "ny", "nz", "i32", "int", "div", "abs", "min", "max"}
 
 
 def combine(tessel, numpy, type, *operands):
@@ -262,6 +268,8 @@ class Expressions:
         if operator == "*" and (left.names_sparse or right.names_sparse):
             numpy = f"sparse_times({{}}, {{}}, {left.names_sparse}, {right.names_sparse})"
             return combine("({} * {})", numpy, type, left, right)
+        if operator == "*" and type in INTEGERS and is_constant(left) and is_constant(right):
+            return combine("({} * {})", "constant_product({}, {})", type, left, right)
         if operator == "*" and type == "c128":
             return combine("({} * {})", "times({}, {})", type, left, right)
         return combine(f"({{}} {operator} {{}})", f"({{}} {operator} {{}})", type, left, right)

@@ -48,6 +48,12 @@ def boolean(x):
     return np.asarray(x, dtype=bool)
 
 
+def constant_product(x, y):
+    """Integers wrap, but a constant that overflows is an error."""
+    require(np.bool_(int(x) * int(y) == int(x * y)), "a constant overflows")
+    return x * y
+
+
 def divide_integers(x, y):
     require(y != 0, "divides by zero")
     return x // y
