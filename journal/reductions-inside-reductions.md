@@ -35,7 +35,7 @@ themselves (5d81c7d) takes about 3. At 32 processes, delivering and reading the 
 ## GCC again
 | What it did | Cure |
 |---|---|
-| Would not if-convert a branch in which a local array's life ends | `-fstack-reuse=none`, since withdrawn: [it gave a wrong answer](numpy-oracle.md#twenty-thousand-on-one-build). This entry's times were taken with it |
+| Would not if-convert a branch in which a local array's life ends | `-fstack-reuse=none`. It was [wrongly blamed](numpy-oracle.md#twenty-thousand-on-one-build) for a wrong answer, and is back |
 | Gave each of two sums a loop of its own, and computed their common subscript in each | `-fno-tree-loop-distribution` |
 | Made four branches of a saturating `int(x)` | One test of the magnitude. GCC then took `f64(int(x))` for `trunc(x)` again, which a test caught; a term that is always 0 hides it |
 

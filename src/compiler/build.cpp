@@ -38,7 +38,8 @@ const Words kFlags = {"-std=c++2a",         "-O3",     "-ffp-contract=off", "-fn
 const Words kOptionalFlags = {"-fno-loop-unroll-and-jam", "-fno-tree-pre",
                               "-fno-tree-sink",           "-fno-tree-loop-distribution",
                               "-mmove-max=512",           "-mstore-max=512",
-                              "-fdump-tree-vect",         "-dP"};
+                              "-fdump-tree-vect",         "-dP",
+                              "-fstack-reuse=none"};
 
 /// The cures of miscompilations.h.
 const std::string kKeepBranches = "-fno-tree-loop-if-convert";
@@ -67,6 +68,8 @@ Words flags_for(const emit::Source& source, const std::string& level) {
   flags.push_back("-fno-tree-pre");
   // And this a call of `sin` into the branch that uses its result. But it speeds up wide stencils.
   if (source.calls_library) flags.push_back("-fno-tree-sink");
+  // The mark that ends the life of a local tuple or small array keeps a branch around it a branch.
+  flags.push_back("-fstack-reuse=none");
   // This gives each reduction of a loop a loop of its own, and computes what they share in each.
   flags.push_back("-fno-tree-loop-distribution");
   // A vector that is loaded just after it was copied in halves waits for them to reach the cache.
