@@ -31,7 +31,8 @@ Binding::Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* c
         {.code = "run",
          .message = fmt::format("the region {} has more than 2^63 indices", to_string(region_))});
   for (const Instance* array : arrays)
-    shapes_.push_back({array->layout, array->declared_as, array->format.border});
+    shapes_.push_back({array->layout, array->declared_as, array->format.border, array->region,
+                       array->dense.has_value()});
 
   dense::Registry& registry = worker.instances.registry();
   layout_ = sweep.anchor ? arrays.back()->layout : registry.layout_of(region_);
@@ -85,7 +86,9 @@ bool Binding::suits(std::span<Instance* const> arrays) const {
   for (std::size_t i = 0; i < arrays.size(); ++i) {
     const Shape& shape = shapes_[i];
     if (arrays[i]->layout != shape.layout || arrays[i]->declared_as != shape.declared_as ||
-        arrays[i]->format.border != shape.border)
+        arrays[i]->format.border != shape.border ||
+        arrays[i]->dense.has_value() != shape.is_dense ||
+        (!shape.is_dense && arrays[i]->region != shape.region))
       return false;
   }
   return true;
@@ -109,9 +112,9 @@ void Binding::update(std::span<Instance* const> arrays, std::span<const std::int
   is_bound_ = true;
 }
 
-bool Binding::slide(std::uint32_t operand, const dense::Affine& indices,
-                    const dense::Array& array) {
-  return operands_[operand].slide({worker_.team, partition_, boxes_, true}, indices, array);
+bool Binding::slide(std::uint32_t operand, const dense::Affine& indices, const Instance& array) {
+  return array.dense &&
+         operands_[operand].slide({worker_.team, partition_, boxes_, true}, indices, *array.dense);
 }
 
 /// Operands of one array may share copies, so they move together.
@@ -119,7 +122,7 @@ void Binding::find_moved_operands(bool all, std::span<Instance* const> arrays) {
   moved_.clear();
   for (std::uint32_t i = 0; i < operands_.size(); ++i) {
     const dense::Affine indices = indices_of(sweep_.operands[i].access, region_, worker_.frame);
-    has_moved_[i] = all || (indices != indices_[i] && !slide(i, indices, *arrays[i]->dense));
+    has_moved_[i] = all || (indices != indices_[i] && !slide(i, indices, *arrays[i]));
     indices_[i] = indices;
   }
   for (std::uint32_t i = 0; i < operands_.size(); ++i) {
@@ -202,6 +205,10 @@ dense::Box Binding::between_neighbours(TileId tile) const {
 
 void Binding::bind_operands(std::span<Instance* const> arrays) {
   const BoundOperand::Setting setting{worker_.team, partition_, boxes_, is_bound_};
+  for (std::uint32_t i : moved_)
+    if (!arrays[i]->dense)
+      expanded_.insert_or_assign(i, Expansion(sweep_.operands[i], indices_[i], *arrays[i]));
+  std::erase_if(moved_, [&](std::uint32_t i) { return expanded_.contains(i); });
   for (std::uint32_t i : moved_) {
     const bool is_produced = producer_of(i) || (sweep_.recurrence && is_written(arrays[i], arrays));
     TESSEL_CHECK(!(sweep_.operands[i].writes || is_produced || skew_of(i).on_ghosts) ||
@@ -231,6 +238,7 @@ void Binding::bind_operands(std::span<Instance* const> arrays) {
 }
 
 void Binding::open(std::span<Instance* const> arrays) {
+  for (auto& [i, expansion] : expanded_) expansion.fetch(worker_.team, partition_, *arrays[i]);
   for (std::uint32_t i : with_ghosts_) worker_.instances.start_halo(*arrays[i]);
   for (std::uint32_t i : fetched_) operands_[i].start_fetch(worker_.team, *arrays[i]->dense);
   for (std::uint32_t i : with_ghosts_) Instances::finish_halo(*arrays[i]);
@@ -240,7 +248,24 @@ void Binding::open(std::span<Instance* const> arrays) {
   const TileId first_tile = worker_.team.own_tiles().begin;
   for (const Share& share : shares_)
     for (std::size_t i = 0; i < operands_.size(); ++i)
-      share.views[i].origin = operands_[i].origin(share.tile - first_tile, *arrays[i]->dense);
+      if (arrays[i]->dense)
+        share.views[i].origin = operands_[i].origin(share.tile - first_tile, *arrays[i]->dense);
+}
+
+void Binding::expand(Workspace& workspace, TileId tile, std::uint32_t stage,
+                     kernel::Block& block) const {
+  dense::Box box{region_.rank};
+  std::copy_n(block.low, box.rank, box.low.begin());
+  std::copy_n(block.high, box.rank, box.high.begin());
+  const kernel::View* const views =
+      std::ranges::lower_bound(shares_, tile, {}, &Share::tile)->views;
+  workspace.views.assign(views, views + operands_.size());
+  workspace.expanded.resize(std::max(workspace.expanded.size(), operands_.size()));
+  for (const auto& [i, expansion] : expanded_)
+    if (sweep_.operands[i].stage == stage)
+      workspace.views[i] =
+          expansion.expand(tile - worker_.team.own_tiles().begin, box, workspace.expanded[i]);
+  block.operands = workspace.views.data();
 }
 
 void Binding::close(std::uint32_t stage, std::span<Instance* const> arrays) {

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "data/dense/blocks.h"
+#include "runtime/expansion.h"
 #include "runtime/operand.h"
 #include "runtime/worker.h"
 
@@ -24,6 +25,7 @@ class Binding {
   };
 
   /// `arrays` has the instance of each operand, and then that of the anchor if there is one.
+  /// Those that have no dense form are expanded.
   Binding(Worker& worker, const plan::Sweep& sweep, std::span<Instance* const> arrays);
 
   /// Whether it was made for the region now in the frame, and for arrays of these shapes.
@@ -33,6 +35,9 @@ class Binding {
 
   /// Refreshes ghosts, fetches copies and points the views at the elements.
   void open(std::span<Instance* const> arrays);
+  bool expands() const { return !expanded_.empty(); }
+  /// Gives a block of that tile and stage views of its own, with the sparse operands written out.
+  void expand(Workspace& workspace, TileId tile, std::uint32_t stage, kernel::Block& block) const;
   /// Records what a stage wrote, and starts the halos that later stages' seams wait for.
   void close(std::uint32_t stage, std::span<Instance* const> arrays);
   /// Waits for the halos that a stage's seams read.
@@ -48,20 +53,22 @@ class Binding {
   std::int64_t largest_block() const { return largest_block_; }
   /// Whether a recurrence cannot run on these layouts.
   bool splits_rows() const { return splits_rows_; }
-  bool fetches() const { return !fetched_.empty(); }
+  bool fetches() const { return !fetched_.empty() || expands(); }
 
  private:
   struct Shape {
     dense::SharedLayout layout;
     plan::ArrayId declared_as;
     Border border;
+    dense::Region region;
+    bool is_dense;
   };
 
   plan::ArrayId name_of(std::uint32_t operand) const {
     return sweep_.operands[operand].access.array;
   }
   bool splits_own_rows(std::span<Instance* const> arrays) const;
-  bool slide(std::uint32_t operand, const dense::Affine& indices, const dense::Array& array);
+  bool slide(std::uint32_t operand, const dense::Affine& indices, const Instance& array);
   void find_moved_operands(bool all, std::span<Instance* const> arrays);
   void refuse_strays(std::span<Instance* const> arrays) const;
   void share_out();
@@ -91,6 +98,7 @@ class Binding {
   std::vector<kernel::View> views_;
   std::int64_t slabs_ = 0, elements_ = 0, largest_block_ = 0;
   std::vector<BoundOperand> operands_;
+  std::map<std::uint32_t, Expansion> expanded_;  // These take the place of some.
   std::vector<std::uint32_t> moved_, with_ghosts_, fetched_, written_,
       awaited_;  // Numbers of operands.
 };

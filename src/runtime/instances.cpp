@@ -129,7 +129,6 @@ dense::Array& Instances::allocate(Instance& instance) {
 void Instances::make_sparse(Instance& instance, sparse::Sorted entries, bool can_be_read_again) {
   finish_halo(instance);
   instance.dense.reset();
-  instance.windows.clear();
   instance.sparse = std::make_shared<sparse::Array>(
       std::move(entries), unstored_zeros(plan_.arrays[instance.declared_as]));
   instance.sparse_version = next_sparse_version_++;
@@ -145,26 +144,9 @@ void Instances::update_sparse(Instance& instance, sparse::Updates updates) {
                                              array.element, unstored_zeros(array)));
   finish_halo(instance);
   instance.dense.reset();
-  instance.windows.clear();
   if (saves_ && !instance.sparse->waiting()) instance.sparse->keep_sorted(team_);
   instance.sparse->update(team_, std::move(updates));
   instance.sparse_version = next_sparse_version_++;
-}
-
-SharedInstance Instances::window(Instance& instance, const dense::Region& part) {
-  constexpr std::size_t kMostWindows = 4;
-  std::vector<SharedInstance>& windows = instance.windows;
-  for (const SharedInstance& window : windows)
-    if (window->region == part) return window;
-  if (windows.size() == kMostWindows) windows.erase(windows.begin());
-  const SharedInstance& window = windows.emplace_back(new Instance{
-      .declared_as = instance.declared_as,
-      .region = part,
-      .format = instance.format,
-      .layout = std::make_shared<dense::Layout>(dense::Layout::balanced(part, team_.tiles())),
-      .sparse = instance.sparse});
-  allocate(*window);
-  return window;
 }
 
 double Instances::memory_per_worker() {
@@ -233,7 +215,6 @@ dense::Array& Instances::for_writing(Instance& instance) {
   finish_halo(instance);
   dense::Array& array = dense(instance);
   instance.sparse.reset();
-  instance.windows.clear();
   return array;
 }
 

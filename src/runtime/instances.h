@@ -32,7 +32,6 @@ struct Instance {
   /// While it `is_sparse`, these are its values, and `dense` is at most a copy of them.
   std::shared_ptr<sparse::Array> sparse;
   std::uint64_t sparse_version = 0, version_of_copy = 0;
-  std::vector<std::shared_ptr<Instance>> windows;  // Dense copies of parts, the newest last.
 
   /// The input that it was read from, if that can be read again, and its version just after.
   struct Origin {
@@ -93,8 +92,6 @@ class Instances {
   void make_sparse(Instance& instance, sparse::Sorted entries, bool can_be_read_again = false);
   /// Stores it sparsely from now on, if it is not already.
   void update_sparse(Instance& instance, sparse::Updates updates);
-  /// A dense copy of a box of a sparse instance, for reading. It has no name and no snapshot.
-  SharedInstance window(Instance& instance, const dense::Region& part);
 
   /// Starts to refresh its ghosts, if it has any and they are stale.
   void start_halo(Instance& instance);

@@ -321,6 +321,19 @@ Point LineSweeper::shape_of_call(const Box& lines, const Pass& pass) const {
   return shape;
 }
 
+/// An expanded operand needs memory for all of a call. To cut a line changes its grouping, so that
+/// is done whatever the operands are; to take fewer lines changes no bit.
+Point LineSweeper::limited(Point shape, bool expands) const {
+  constexpr std::int64_t kMostElements = 1 << 16;
+  fit(shape, lines_.reduced, kMostElements);
+  if (!expands) return shape;
+  std::int64_t room = kMostElements;
+  for (int d = 0; d < sweep_.rank; ++d)
+    if (!has(lines_.kept, d)) room /= shape[d];
+  fit(shape, lines_.kept, std::max<std::int64_t>(1, room));
+  return shape;
+}
+
 /// The inner reductions' states fit the L1 cache, and so do the rows that they read again and
 /// again.
 Point LineSweeper::shape_for_inners(Point shape) const {
@@ -374,11 +387,12 @@ void LineSweeper::run_lines(Workspace& workspace, const Binding& binding,
   const kernel::View view = view_of(states, pass.keys);
 
   kernel::Block block{.operands = share.views, .states = &view};
-  const Cutting calls(lines, shape_of_call(lines, pass));
+  const Cutting calls(lines, limited(shape_of_call(lines, pass), binding.expands()));
   for (std::int64_t number = 0; number < calls.count(); ++number) {
     const Box box = calls[number];
     std::ranges::copy(box.low, block.low);
     std::ranges::copy(box.high, block.high);
+    if (binding.expands()) binding.expand(workspace, share.tile, 0, block);
     if (!inners_.empty()) run_inners(workspace, binding, box, block);
     pass.kernel(&workspace.context, &block);
     if (workspace.trap.check != 0) catch_trap(workspace, binding, lines_, block);

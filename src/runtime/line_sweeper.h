@@ -64,6 +64,7 @@ class LineSweeper {
   void run_inners(Workspace& workspace, const Binding& binding, const dense::Box& box,
                   kernel::Block& block) const;
   dense::Point shape_for_inners(dense::Point shape) const;
+  dense::Point limited(dense::Point shape, bool expands) const;
   dense::Point shape_of_batch(const dense::Box& share, const Pass& pass) const;
   dense::Point shape_of_call(const dense::Box& lines, const Pass& pass) const;
 

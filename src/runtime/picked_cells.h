@@ -16,6 +16,8 @@ class PickedCells {
 
   /// From the cell of one position to that of the next in its row.
   std::int64_t step() const { return step_; }
+  /// Along a row, cells this far apart have indices at even distances.
+  std::int64_t period() const { return follows_row_ ? 1 : step_; }
   /// If not, one cell serves all the positions along that dimension of the sweep.
   bool moves_along(int d) const;
   dense::Box cells_for(dense::Box share) const;

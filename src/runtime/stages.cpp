@@ -288,7 +288,8 @@ void Stages::append_states(Pass pass, TileId tile, const char* states) const {
 }
 
 void Stages::run_actions(Workspace& workspace, const Binding& binding, const Stage& stage,
-                         TileId tile, std::int64_t number, const kernel::Block& block) const {
+                         TileId tile, std::int64_t number, kernel::Block& block) const {
+  if (binding.expands()) binding.expand(workspace, tile, &stage - stages_.data(), block);
   for (std::size_t i = stage.first_action; i < stage.end_action; ++i) {
     const Action& action = actions_[i];
     if (action.kernel)

@@ -62,7 +62,7 @@ class Stages {
   void close_lanes(Workspace& workspace, Pass pass, char* states) const;
   void append_states(Pass pass, TileId tile, const char* states) const;
   void run_actions(Workspace& workspace, const Binding& binding, const Stage& stage, TileId tile,
-                   std::int64_t number, const kernel::Block& block) const;
+                   std::int64_t number, kernel::Block& block) const;
   void run_action(Workspace& workspace, const Action& action, TileId tile, std::int64_t number,
                   const kernel::Block& block) const;
   void catch_trap(Workspace& workspace, const Binding& binding, const Action& action,

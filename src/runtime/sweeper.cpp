@@ -1,7 +1,5 @@
 #include "runtime/sweeper.h"
 
-#include "runtime/windows.h"
-
 namespace tessel::runtime {
 namespace {
 
@@ -59,7 +57,6 @@ void Sweeper::run_instead(const std::function<void(const Binding&)>& work,
   // A fetch's messages can be as large as its array, and many sweeps run only once.
   if (!has_run_ && binding.fetches()) bindings_.clear();
   has_run_ = true;
-  windows_.clear();
 }
 
 void Sweeper::find_arrays() {
@@ -67,22 +64,32 @@ void Sweeper::find_arrays() {
     arrays_[i] = &worker_.instances[names_[i]];
     if (i < sweep_.operands.size() && !sweep_.operands[i].anywhere.empty())
       worker_.instances.check_table(*arrays_[i], sweep_.operands[i]);
-    if (arrays_[i]->is_sparse()) arrays_[i] = &dense_part(*arrays_[i], i);
-    worker_.instances.dense(*arrays_[i]);
+    if (arrays_[i]->dense || !arrays_[i]->sparse || !is_better_expanded(i))
+      worker_.instances.dense(*arrays_[i]);
+    else if (i == sweep_.operands.size() && !arrays_[i]->layout)
+      arrays_[i]->layout = worker_.instances.registry().layout_of(arrays_[i]->region);
   }
 }
 
-Instance& Sweeper::dense_part(Instance& sparse, std::size_t access) {
+/// A dense copy lasts and is quicker to read. It is made if it takes no more memory than the
+/// entries or the sweep's results do, within a small factor. Either way gives the same bits.
+bool Sweeper::is_better_expanded(std::size_t access) {
+  constexpr std::int64_t kSmallTile = 1 << 18, kMostCellsPerEntry = 16;
+  // So many would take minutes at best. The copy is then refused, with a message that has the cure.
+  constexpr std::int64_t kMostVisits = std::int64_t{1} << 38;
+  const Instance& array = *arrays_[access];
+  const std::int64_t size = array.region.size(), tiles = worker_.team.tiles();
+  const auto visits = dense::checked_size(worker_.frame.region(sweep_.region, sweep_.rank));
+  if (sweep_.recurrence || size / tiles < kSmallTile || !visits || *visits / tiles > kMostVisits)
+    return false;
+  if (access < sweep_.operands.size()) {
+    const plan::Operand& operand = sweep_.operands[access];
+    if (!operand.anywhere.empty() || sweep_.stages[operand.stage].skew.on_ghosts) return false;
+  }
   for (const plan::Operand& operand : sweep_.operands)
-    if (operand.writes && &worker_.instances[operand.access.array] == &sparse) return sparse;
-  const plan::Operand operand =
-      access < sweep_.operands.size() ? sweep_.operands[access] : plan::Operand{*sweep_.anchor};
-  if (!operand.anywhere.empty()) return sparse;
-  const dense::Region region = worker_.frame.region(sweep_.region, sweep_.rank);
-  const auto part = window_for(sparse.region, indices_of(operand.access, region, worker_.frame),
-                               region.box(), operand.before, operand.after, worker_.team.tiles());
-  if (!part || sweep_.stages.size() > 1) return sparse;
-  return *windows_.emplace_back(worker_.instances.window(sparse, *part));
+    if (operand.writes && worker_.instances[operand.access.array].region.size() > size / 2)
+      return false;
+  return array.sparse->nonzeros(worker_.team) < size / kMostCellsPerEntry;
 }
 
 Binding& Sweeper::current_binding() {

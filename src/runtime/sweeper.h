@@ -23,8 +23,8 @@ class Sweeper {
 
  private:
   void find_arrays();
-  /// What to make dense for one of the `names_`: all of the array, or a window on it.
-  Instance& dense_part(Instance& sparse, std::size_t access);
+  /// Whether one of the `names_` can do without a dense copy of its sparse array, and gains by it.
+  bool is_better_expanded(std::size_t access);
   Binding& current_binding();
 
   Worker& worker_;
@@ -35,7 +35,6 @@ class Sweeper {
   std::vector<plan::Slot> slots_;  // All that subscripts use.
   std::vector<std::int64_t> values_;
   std::vector<std::unique_ptr<Binding>> bindings_;  // The latest first.
-  std::vector<SharedInstance> windows_;             // In use by the current run.
   std::optional<std::uint32_t> first_idle_stage_;   // The one after the last that stores.
   bool has_run_ = false;
 };

@@ -33,16 +33,6 @@ void append_box(const dense::Patch& patch, const Box& box, const Shape& shape, Z
   });
 }
 
-/// The positions of `part`, counted in `whole`.
-Box box_within(const dense::Region& part, const dense::Region& whole) {
-  Box box = part.box();
-  for (int d = 0; d < box.rank; ++d) {
-    box.low[d] = (part.ranges[d].first - whole.ranges[d].first) / whole.ranges[d].stride;
-    box.high[d] += box.low[d];
-  }
-  return box;
-}
-
 }  // namespace
 
 Sorted entries_of(collectives::Team& team, const dense::Array& dense, int row_rank,
@@ -55,38 +45,58 @@ Sorted entries_of(collectives::Team& team, const dense::Array& dense, int row_ra
 }
 
 void store_entries(collectives::Team& team, const Sorted& matrix, dense::Array& dense) {
-  const Box window = box_within(dense.region(), matrix.shape.region);
   const Coordinates coordinates(matrix.shape);
-  const auto within = [&](Point position) {
-    for (int d = 0; d < window.rank; ++d) position[d] -= window.low[d];
-    return position;
-  };
-  Point last = window.high;
-  for (int d = 0; d < window.rank; ++d) --last[d];
-  const Key from = coordinates.key_of(window.low), to = coordinates.key_of(last);
-
-  EntryList inside(dense.element_bytes());
   Bins owners;
-  for (const EntryList& list : matrix.tiles) {
-    auto run = std::ranges::lower_bound(list.runs(), from.row, {}, &EntryList::Run::row);
-    for (; !window.empty() && run != list.runs().end() && run->row <= to.row; ++run)
-      for (std::size_t i = run->begin; i < run->end; ++i) {
-        const Key key{run->row, list.columns()[i]};
-        const Point position = coordinates.position_of(key);
-        if (!window.contains(position)) continue;
-        inside.append(key, list.value(i));
-        owners.push_back(dense.layout().owner(within(position)));
-      }
-  }
-
-  const auto lists = redistribute(team, std::move(inside), std::move(owners));
+  for (const EntryList& list : matrix.tiles)
+    list.for_each([&](Key key, const std::byte*) {
+      owners.push_back(dense.layout().owner(coordinates.position_of(key)));
+    });
+  const auto lists = redistribute(team, matrix.tiles, std::move(owners));
   for (std::size_t i = 0; const dense::Tile& tile : dense.tiles())
     lists[i++].for_each([&](Key key, const std::byte* value) {
-      std::memcpy(tile.patch.at(within(coordinates.position_of(key))), value,
-                  dense.element_bytes());
+      std::memcpy(tile.patch.at(coordinates.position_of(key)), value, dense.element_bytes());
     });
   dense.mark_written();
   dense::replicate(team, dense);
+}
+
+Box box_around_own(const Sorted& matrix) {
+  const Coordinates coordinates(matrix.shape);
+  Box around{matrix.shape.region.rank};
+  for (const EntryList& list : matrix.tiles) {
+    if (list.empty()) continue;
+    Box box = matrix.shape.region.box();
+    box.low[0] = coordinates.position_of(list.front())[0];
+    box.high[0] = coordinates.position_of(list.back())[0] + 1;
+    around = hull(around, box);
+  }
+  return around;
+}
+
+std::vector<EntryList> send_boxes(collectives::Team& team, const Sorted& matrix,
+                                  std::span<const std::pair<TileId, Box>> boxes) {
+  const Coordinates coordinates(matrix.shape);
+  EntryList inside(size_of(matrix.element));
+  Bins tiles;
+  for (const auto& [tile, box] : boxes) {
+    if (box.empty()) continue;
+    Point last = box.high;
+    for (int d = 0; d < box.rank; ++d) --last[d];
+    const Key from = coordinates.key_of(box.low), to = coordinates.key_of(last);
+    for (const EntryList& list : matrix.tiles) {
+      auto run = std::ranges::lower_bound(list.runs(), from.row, {}, &EntryList::Run::row);
+      for (; run != list.runs().end() && run->row <= to.row; ++run) {
+        const auto columns = list.columns(*run);
+        auto column = std::ranges::lower_bound(columns, from.column);
+        for (; column != columns.end() && *column <= to.column; ++column) {
+          if (!box.contains(coordinates.position_of({run->row, *column}))) continue;
+          inside.append({run->row, *column}, list.value(run->begin + (column - columns.begin())));
+          tiles.push_back(tile);
+        }
+      }
+    }
+  }
+  return redistribute(team, std::move(inside), std::move(tiles));
 }
 
 }  // namespace tessel::sparse

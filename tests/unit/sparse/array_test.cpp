@@ -101,19 +101,16 @@ TEST(SparseArray, IsTheSameAfterBeingAnOperatorADenseArrayOrAnImage) {
   });
 }
 
-TEST(SparseArray, GivesADenseWindowOnAVastRegion) {
+TEST(SparseArray, SendsATileItsBoxOfAVastRegion) {
   testing::run_workers({.workers = 2}, [](Team& team) {
     constexpr std::int64_t kFar = 3'000'000'000;
     const Matrix matrix{"",
                         {dense::Region::of({kFar, kFar})},
                         {{{kFar - 2, kFar - 1}, 7}, {{kFar - 2, 0}, 1}, {{4, kFar - 1}, 2}}};
-    const dense::Region corner{2, {{{kFar - 3, 3, 1}, {kFar - 2, 2, 1}}}};
-    dense::Registry registry(team.tiles());
-    dense::Array window(registry.layout_of(corner), {sizeof(double)}, team.own_tiles());
-    store_entries(team, matrix.distribute(team), window);
-    const std::vector<Held> found =
-        all_of(team, entries_of(team, window, 1, Type::real(), Zeros::drop));
-    EXPECT_TRUE(found == (std::vector<Held>{{{1, 1}, 7, 0}}));
+    const std::pair corner{TileId(1), dense::Box{2, {kFar - 3, kFar - 2}, {kFar, kFar}}};
+    Sorted sorted = matrix.distribute(team);
+    sorted.tiles = send_boxes(team, sorted, {&corner, 1});
+    EXPECT_TRUE(all_of(team, sorted) == (std::vector<Held>{{{kFar - 2, kFar - 1}, 7, 1}}));
   });
 }
 
