@@ -194,8 +194,7 @@ class Pricer {
       const Array& named = array(*element);
       only_counts &= named.region.rank() == 1;
       if (named.starts_sparse && !named.product && !is_table(*element))
-        waste(kFreshMemory * traffic(named), task.span,
-              "this reduction visits the zeros of " + quoted(named.info) + ", in a dense copy",
+        waste(count, task.span, "this reduction visits the zeros of " + quoted(named.info),
               "if they need not count, reduce over `nonzero(...)`");
     }
     if (only_counts)
@@ -256,10 +255,11 @@ class Pricer {
             "the shift of " + quoted(named.info) +
                 " is long or is not known beforehand, so a tile may copy all that it reads",
             "make it a number, or a `let` of one, of at most 16");
-    if (sweep.sharing == Sharing::in_order && std::holds_alternative<Group>(task.work))
+    if (std::ssize(sweep.ordered) == sweep.region.rank() &&
+        std::holds_alternative<Group>(task.work))
       waste(kSentByte * bytes(named), task.span,
             "the reduction takes its elements in order, which may need them dealt out anew",
-            "declare it `commutative`, if it is, or give each row one key");
+            "declare it `commutative`, if it is, or give each row few keys");
   }
 
   static bool is_far_shift(const std::vector<Affine>& subscripts) {
@@ -298,7 +298,6 @@ class Pricer {
             "its lines are short rows, so vectors must go across them",
             "declare the array with the reduced dimension first");
     const double state = size_of(program_.source.variables[steps.state].type);
-    if (use.is_scan()) price_carries(lines, sweep, state, span);
     if (!use.is_scan())
       waste(lines_count * (state * kCachedByte + operations(steps.finalize) * kVectorOperation),
             span, "starting and finishing each line's state costs more than its elements",
@@ -308,18 +307,6 @@ class Pricer {
             fmt::format("all {:.3g} results of `{}` are stored, and read back by another pass",
                         lines_count, steps.name),
             "write this and what uses its results as one function with a loop, for each index");
-  }
-
-  /// A scan sends a state wherever tiles cut a line. The fewer the lines, the more they are cut.
-  void price_carries(const Lines& lines, const Sweep& sweep, double state, Span span) {
-    constexpr double kLargeState = 8 << 10, kTiles = 32, kElement = 8;
-    double count = 1;
-    for (const int d : lines.kept) count *= sizes_.extent(sweep.region, d);
-    const double sent = std::max(kTiles, count) * state;
-    if (state >= kLargeState && sent > kElement * sizes_.size(sweep.region))
-      waste(kSentByte * sent, span,
-            "this scan sends each tile a state, and those are more bytes than its elements",
-            "make the state smaller");
   }
 
   void price(const Append& append, const Sweep& sweep, Span span) {

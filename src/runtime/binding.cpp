@@ -11,10 +11,8 @@ namespace {
 
 /// Whether going through the tiles in turn meets the elements of each result in order.
 bool keeps_order(const dense::Layout& layout, const plan::Sweep& sweep) {
-  const auto* lines = std::get_if<plan::Lines>(&sweep.stages[0].actions[0]);
-  return layout.is_ordered() ||
-         (lines && std::none_of(lines->reduced.begin() + 1, lines->reduced.end(),
-                                [&](int dimension) { return layout.cuts(dimension); }));
+  return layout.is_ordered() || std::none_of(sweep.ordered.begin() + 1, sweep.ordered.end(),
+                                             [&](int dimension) { return layout.cuts(dimension); });
 }
 
 }  // namespace
@@ -105,7 +103,9 @@ void Binding::update(std::span<Instance* const> arrays, std::span<const std::int
   if (!anchor_moved && moved_.empty()) return;
   refuse_strays(arrays);
   if (anchor_moved) {
-    partition_ = {region_.box(), *layout_, anchor};
+    partition_ = {
+        region_.box(), *layout_, anchor,
+        sweep_.sharing == plan::Sharing::whole_lines ? sweep_.ordered : std::vector<int>()};
     share_out();
   }
   bind_operands(arrays);
@@ -208,7 +208,7 @@ void Binding::bind_operands(std::span<Instance* const> arrays) {
   for (std::uint32_t i : moved_)
     if (!arrays[i]->dense)
       expanded_.insert_or_assign(i, Expansion(sweep_.operands[i], indices_[i], *arrays[i]));
-  std::erase_if(moved_, [&](std::uint32_t i) { return expanded_.contains(i); });
+  std::erase_if(moved_, [&](std::uint32_t i) { return !is_dense(i, arrays); });
   for (std::uint32_t i : moved_) {
     const bool is_produced = producer_of(i) || (sweep_.recurrence && is_written(arrays[i], arrays));
     TESSEL_CHECK(!(sweep_.operands[i].writes || is_produced || skew_of(i).on_ghosts) ||
@@ -248,7 +248,7 @@ void Binding::open(std::span<Instance* const> arrays) {
   const TileId first_tile = worker_.team.own_tiles().begin;
   for (const Share& share : shares_)
     for (std::size_t i = 0; i < operands_.size(); ++i)
-      if (arrays[i]->dense)
+      if (is_dense(i, arrays))
         share.views[i].origin = operands_[i].origin(share.tile - first_tile, *arrays[i]->dense);
 }
 

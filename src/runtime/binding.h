@@ -45,6 +45,7 @@ class Binding {
 
   const dense::Region& region() const { return region_; }
   const dense::Layout& layout() const { return *layout_; }
+  const dense::Partition& partition() const { return partition_; }
   std::span<const Share> shares() const { return shares_; }
   /// For each of this worker's tiles, also those with no work.
   const std::vector<dense::Box>& boxes() const { return boxes_; }
@@ -66,6 +67,11 @@ class Binding {
 
   plan::ArrayId name_of(std::uint32_t operand) const {
     return sweep_.operands[operand].access.array;
+  }
+  /// Whether the operand is used, and is not expanded.
+  bool is_dense(std::uint32_t operand, std::span<Instance* const> arrays) const {
+    return arrays[operand]->dense &&
+           (sweep_.operands[operand].reads || sweep_.operands[operand].writes);
   }
   bool splits_own_rows(std::span<Instance* const> arrays) const;
   bool slide(std::uint32_t operand, const dense::Affine& indices, const Instance& array);

@@ -5,8 +5,6 @@
 #include <limits>
 #include <utility>
 
-#include "data/reductions/carries.h"
-
 namespace tessel::runtime {
 namespace {
 
@@ -21,16 +19,6 @@ Point extents_of(const Box& box) {
   Point extents{};
   for (int d = 0; d < box.rank; ++d) extents[d] = box.extent(d);
   return extents;
-}
-
-/// The box's extents in these dimensions, in their order.
-Box projection(const Box& box, const std::vector<int>& dimensions) {
-  Box part{std::max<int>(1, dimensions.size()), {}, {1}};
-  for (std::size_t k = 0; k < dimensions.size(); ++k) {
-    part.low[k] = box.low[dimensions[k]];
-    part.high[k] = box.high[dimensions[k]];
-  }
-  return part;
 }
 
 /// Shrinks `shape` in these dimensions, the first of them most, to at most `room` positions.
@@ -86,7 +74,25 @@ plan::Sweep anchored_on_target(plan::Sweep sweep, const plan::Lines& lines) {
   return sweep;
 }
 
-/// About the greatest cost of any tile's share.
+/// A scan's sweep, for reading all that comes before each of a tile's runs.
+plan::Sweep over_whole_lines(plan::Sweep sweep, const plan::Lines& lines) {
+  sweep.sharing = plan::Sharing::whole_lines;
+  sweep.ordered = lines.reduced;
+  for (plan::Operand& operand : sweep.operands) operand.writes = false;
+  return sweep;
+}
+
+}  // namespace
+
+Box projection(const Box& box, const std::vector<int>& dimensions) {
+  Box part{std::max<int>(1, dimensions.size()), {}, {1}};
+  for (std::size_t k = 0; k < dimensions.size(); ++k) {
+    part.low[k] = box.low[dimensions[k]];
+    part.high[k] = box.high[dimensions[k]];
+  }
+  return part;
+}
+
 double slowest(const dense::Partition& partition,
                const std::function<double(int, const Box&)>& cost) {
   double greatest = 0;
@@ -97,31 +103,14 @@ double slowest(const dense::Partition& partition,
   return greatest;
 }
 
-bool cuts_any(const dense::Layout& layout, const std::vector<int>& dimensions) {
-  return !layout.is_replicated() &&
-         std::ranges::any_of(dimensions, [&](int d) { return layout.cuts(d); });
-}
-
-/// A run is a part of a line that is all in one tile. These dimensions tell a tile's runs apart.
-std::vector<int> dimensions_of_runs(const plan::Lines& lines, const Box& share, const Box& all) {
-  auto spanned = lines.reduced.end() - 1;
-  while (spanned != lines.reduced.begin() && share.extent(*spanned) == all.extent(*spanned))
-    --spanned;
-  std::vector<int> keys = lines.kept;
-  keys.insert(keys.end(), lines.reduced.begin(), spanned);
-  return keys;
-}
-
-}  // namespace
-
 LineSweeper::LineSweeper(Worker& worker, const plan::Sweep& sweep, const plan::Lines& lines)
     : worker_(worker),
       sweep_(sweep),
       lines_(lines),
       operation_(worker.operation(lines.reduction)),
-      at_results_(anchored_on_target(sweep, lines)),
+      other_sweep_((lines.scan ? over_whole_lines : anchored_on_target)(sweep, lines)),
       with_elements_(worker, sweep),
-      with_results_(worker, at_results_),
+      elsewhere_(worker, other_sweep_),
       fold_(worker.kernels.block_kernel(lines.fold)) {
   if (lines.scan) scan_ = worker.kernels.block_kernel(*lines.scan);
   for (const plan::Action& action : std::span(sweep.stages[0].actions).subspan(1)) {
@@ -136,7 +125,7 @@ void LineSweeper::run() {
   if (scan_)
     with_elements_.run_instead([this](const Binding& binding) { scan(binding); });
   else if (prefers_results())
-    with_results_.run_instead([this](const Binding& binding) { reduce_with_results(binding); });
+    elsewhere_.run_instead([this](const Binding& binding) { reduce_with_results(binding); });
   else
     with_elements_.run_instead([this](const Binding& binding) { reduce_with_elements(binding); });
   worker_.note_trap();
@@ -198,7 +187,7 @@ bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
     return needed.size() -
            intersection(needed, layout.box(layout.is_replicated() ? TileId(0) : tile)).size();
   };
-  const dense::Affine result = indices_of(*at_results_.anchor, situation.region, worker_.frame);
+  const dense::Affine result = indices_of(*other_sweep_.anchor, situation.region, worker_.frame);
   return slowest({all, *situation.results, result}, [&](TileId tile, const Box& share) {
            return share.size() + kMoved * (foreign_elements(tile, share) * lines_.element_bytes +
                                            table_bytes(share));
@@ -220,43 +209,6 @@ void LineSweeper::reduce_with_elements(const Binding& binding) {
               {binding.boxes(), replicated, lines_.kept});
   run_pass(binding, [&](const Binding::Share& share) {
     return Pass{fold_, lines_.kept, keyed.states(share.tile)};
-  });
-}
-
-/// If tiles cut the lines, a first pass finds the state of each run. Only those states travel.
-void LineSweeper::scan(const Binding& binding) {
-  if (!cuts_any(binding.layout(), lines_.reduced))
-    return run_pass(binding, [&](const auto&) { return Pass{scan_, lines_.kept}; });
-
-  const Box all = binding.region().box();
-  std::vector<int> order = lines_.kept;
-  order.insert(order.end(), lines_.reduced.begin(), lines_.reduced.end());
-  const Box in_order = projection(all, order);
-  const reductions::Lines lines{all.size(), projection(all, lines_.reduced).size()};
-  std::vector<reductions::Runs> runs(binding.boxes().size());
-  const auto runs_of = [&](const Binding::Share& share) -> reductions::Runs& {
-    return runs[share.tile - worker_.team.own_tiles().begin];
-  };
-  run_pass(binding, [&](const Binding::Share& share) -> std::optional<Pass> {
-    const Box& box = share.blocks.box();
-    const std::vector<int> keys = dimensions_of_runs(lines_, box, all);
-    Box starts = projection(box, order);
-    for (int k = keys.size(); k < starts.rank; ++k) starts.high[k] = starts.low[k] + 1;
-    auto& [offsets, states] = runs_of(share);
-    dense::for_each_row(starts,
-                        [&](const Point& at) { offsets.push_back(in_order.offset_of(at)); });
-    states.resize(offsets.size() * operation_.state_bytes());
-    operation_.identity(states.data(), offsets.size());
-    const bool ends_its_lines =
-        keys == lines_.kept && (offsets[0] + box.size() / std::ssize(offsets)) % lines.length == 0;
-    return ends_its_lines ? std::nullopt : std::optional(Pass{fold_, keys, states.data()});
-  });
-  worker_.team.count_round();
-  find_carries(worker_.team, operation_, lines,
-               binding.layout().is_ordered() && std::ranges::is_sorted(order), runs);
-  run_pass(binding, [&](const Binding::Share& share) {
-    return Pass{scan_, dimensions_of_runs(lines_, share.blocks.box(), all),
-                runs_of(share).states.data()};
   });
 }
 

@@ -3,9 +3,16 @@
 #include <optional>
 #include <vector>
 
+#include "data/reductions/carries.h"
 #include "runtime/sweeper.h"
 
 namespace tessel::runtime {
+
+/// The box's extents in these dimensions, in their order.
+dense::Box projection(const dense::Box& box, const std::vector<int>& dimensions);
+/// About the greatest cost of any tile's share.
+double slowest(const dense::Partition& partition,
+               const std::function<double(int, const dense::Box&)>& cost);
 
 /// Runs a sweep that reduces or scans along dimensions (plan::Lines). It provides the memory for
 /// the lines' states, which the kernel updates in place.
@@ -17,7 +24,10 @@ namespace tessel::runtime {
 ///   with the results    Each tile fetches the elements of its own results. It needs states for
 ///                       only a few lines at a time, and finalizes them while they are in cache.
 ///
-/// The choice changes the grouping, so it rests on regions, layouts and types alone.
+/// Where tiles cut a scan's lines, they exchange states. If a line is fewer bytes, each tile
+/// fetches its lines whole, and reduces what comes before its own part.
+///
+/// Each choice changes the grouping, so it rests on regions, layouts and types alone.
 class LineSweeper {
  public:
   LineSweeper(Worker& worker, const plan::Sweep& sweep, const plan::Lines& lines);
@@ -56,6 +66,8 @@ class LineSweeper {
   void reduce_with_results(const Binding& binding);
   void reduce_with_elements(const Binding& binding);
   void scan(const Binding& binding);
+  bool are_lines_fewer_bytes(const Binding& binding) const;
+  void fold_carries(const Binding& binding, const Binding::Share& share, reductions::Runs& runs);
   void run_pass(const Binding& binding, const PassFor& pass_for);
   void run_lines(Workspace& workspace, const Binding& binding, const Binding::Share& share,
                  const Pass& pass, const dense::Box& lines) const;
@@ -72,8 +84,9 @@ class LineSweeper {
   const plan::Sweep& sweep_;
   const plan::Lines& lines_;
   const reductions::Operation operation_;
-  const plan::Sweep at_results_;  // The same sweep, anchored on the target.
-  Sweeper with_elements_, with_results_;
+  /// The same sweep, anchored on the target; or for a scan, over whole lines.
+  const plan::Sweep other_sweep_;
+  Sweeper with_elements_, elsewhere_;
   kernel::BlockKernel fold_, scan_ = nullptr;
   std::vector<Inner> inners_;
   std::vector<int> inner_dimensions_;                // No tile or block may cut these.

@@ -112,7 +112,7 @@ void BoundOperand::aim(const Setting& setting, const plan::Operand& operand, con
   } else if (!is_table_ && is_scattered(setting, array)) {
     reach_ = Reach::scattered;
     picked_ = PickedCells(operand, indices, region_);
-  } else if (spread_ || is_packed_ || is_snapshot_ ||
+  } else if (spread_ || is_packed_ || is_snapshot_ || setting.partition.overlaps() ||
              (setting.partition.layout().is_replicated() && !array.layout().is_replicated())) {
     reach_ = Reach::anywhere;
   } else if (const std::optional<Reach> reach = reach_by_shift(setting, indices, array)) {

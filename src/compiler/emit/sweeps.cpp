@@ -38,7 +38,8 @@ plan::Sweep write_sweep(Writer& writer, const Sweep& sweep,
   plan::Sweep out{.region = writer.slot(sweep.region.variable),
                   .rank = sweep.region.rank(),
                   .sharing = sweep.sharing,
-                  .recurrence = recurrence};
+                  .recurrence = recurrence,
+                  .ordered = sweep.ordered};
   if (std::holds_alternative<Lines>(sweep.tasks[0].work))
     write_lines(writer, sweep, out);
   else

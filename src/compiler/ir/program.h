@@ -156,6 +156,7 @@ struct Sweep {
   Sharing sharing = Sharing::by_layout;
   std::vector<plan::Skew> skews;  // By stage. None means one stage that follows the blocks.
   std::vector<Task> tasks;        // By rising stages.
+  std::vector<int> ordered;       // If it is shared `in_order`; as in plan::Sweep.
 };
 
 /// A sweep that takes its last dimension in order, as plan::Recurrence says. A task sees what all

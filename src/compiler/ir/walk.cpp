@@ -119,7 +119,9 @@ bool runs_alone(const Task& task) {
 }
 
 bool same_placement(const Program& program, const Sweep& left, const Sweep& right) {
-  if (left.region.axes != right.region.axes || left.sharing != right.sharing) return false;
+  if (left.region.axes != right.region.axes || left.sharing != right.sharing ||
+      left.ordered != right.ordered)
+    return false;
   if (!left.anchor || !right.anchor) return !left.anchor && !right.anchor;
   auto axes = [&](const Expr& anchor) { return program.arrays[array_of(anchor)].region.axes; };
   return axes(*left.anchor) == axes(*right.anchor) &&

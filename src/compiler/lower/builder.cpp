@@ -48,8 +48,8 @@ void Builder::use_sweep_indices(const Space& space, Expr& expr) const {
   });
 }
 
-void Builder::emit_sweep(const Space& space, Task task, std::optional<Expr> anchor,
-                         Sharing sharing) {
+void Builder::emit_sweep(const Space& space, Task task, std::optional<Expr> anchor, Sharing sharing,
+                         std::vector<int> ordered) {
   auto rename = [&](Expr& expr) { use_sweep_indices(space, expr); };
   if (task.mask && constant_of(*task.mask) == 1) task.mask.reset();
   for (Expr* value : values_of(task)) rename(*value);
@@ -57,7 +57,7 @@ void Builder::emit_sweep(const Space& space, Task task, std::optional<Expr> anch
   if (anchor) rename(*anchor);
   if (anchor && is_aligned(program, *anchor, space.region)) anchor.reset();
   task.span = span;
-  emit(Sweep{space.region, std::move(anchor), sharing, {}, {std::move(task)}});
+  emit(Sweep{space.region, std::move(anchor), sharing, {}, {std::move(task)}, std::move(ordered)});
 }
 
 Space Builder::space_of_one() {

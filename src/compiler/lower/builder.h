@@ -34,7 +34,7 @@ class Builder {
 
   /// Emits a sweep of one task, putting the sweep's own indices in place of the space's.
   void emit_sweep(const Space& space, Task task, std::optional<Expr> anchor = {},
-                  Sharing sharing = Sharing::by_layout);
+                  Sharing sharing = Sharing::by_layout, std::vector<int> ordered = {});
 
   void use_sweep_indices(const Space& space, Expr& expr) const;
   /// For work that one tile does on behalf of all.

@@ -4,7 +4,6 @@
 
 #include "compiler/ir/effects.h"
 #include "compiler/ir/reduction_traits.h"
-#include "compiler/lower/counts.h"
 
 namespace tessel::lower {
 namespace {
@@ -38,16 +37,6 @@ void unify_if_integer_sum(tree::Program& program, Expr& expr) {
     return;
   retype(program, expr.operands[0], expr.type);
   expr = Expr(expr.operands[0]);
-}
-
-/// The same use of a reduction, which gives its state.
-Expr without_finalize(Builder& builder, Expr expr) {
-  tree::Program& source = builder.program.source;
-  tree::Reduction steps = source.reductions[expr.reduce[0].reduction];
-  steps.finalize = {{tree::Return{builder.read(steps.state)}}};
-  expr.type = steps.result = source.variables[steps.state].type;
-  expr.reduce[0].reduction = source.reductions.add(std::move(steps));
-  return expr;
 }
 
 /// Replaces parts of `accumulate` by new inputs.
@@ -133,16 +122,6 @@ void add_mask(Builder& builder, tree::Reduction& steps, std::vector<Expr>& input
   }
 }
 
-/// Whether the row's mask keeps any element. The row loses a mask that is the same all along it.
-Expr split_off_mask(Builder& builder, Expr& row) {
-  tree::Domain& domain = row.reduce[0].domain;
-  if (!uses(domain.mask[0], domain.indices)) return std::exchange(domain.mask, {})[0];
-  std::vector<VariableId> indices(domain.indices.size());
-  for (VariableId& index : indices) index = builder.new_local("", Type::integer());
-  return apply(Op::less, Type::boolean(),
-               {integer(0), with_indices(count_of_elements(builder, row), indices)});
-}
-
 }  // namespace
 
 tree::ReductionId declare_sum(tree::Program& program, std::string name, Span span,
@@ -164,6 +143,14 @@ tree::ReductionId declare_sum(tree::Program& program, std::string name, Span spa
 std::size_t state_bytes(const Builder& builder, const tree::Reduce& reduce) {
   const tree::Program& source = builder.program.source;
   return size_of(source.variables[source.reductions[reduce.reduction].state].type);
+}
+
+std::size_t element_bytes(const Builder& builder, const tree::Reduce& reduce) {
+  const bool sees_index = builder.program.source.reductions[reduce.reduction].sees_index;
+  std::size_t bytes = 0;
+  for (const Expr& input : std::span(reduce.inputs).first(reduce.inputs.size() - sees_index))
+    bytes += std::max<std::size_t>(8, size_of(input.type));
+  return bytes;
 }
 
 void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& inputs) {
@@ -209,6 +196,15 @@ void unify_integer_sums(tree::Program& program) {
   const auto unify = [&](Expr& expr) { unify_if_integer_sum(program, expr); };
   rewrite(program.main, unify);
   for (tree::Function& function : program.functions) rewrite(function.body, unify);
+}
+
+Expr without_finalize(Builder& builder, Expr expr) {
+  tree::Program& source = builder.program.source;
+  tree::Reduction steps = source.reductions[expr.reduce[0].reduction];
+  steps.finalize = {{tree::Return{builder.read(steps.state)}}};
+  expr.type = steps.result = source.variables[steps.state].type;
+  expr.reduce[0].reduction = source.reductions.add(std::move(steps));
+  return expr;
 }
 
 std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr) {
@@ -269,68 +265,6 @@ void reduce_at_owners(Builder& builder, ReductionId id) {
   const ReductionId owners = builder.program.reductions.add(std::move(at_owners));
   builder.program.reductions[id].at_owners = owners;
   redeclare(builder, builder.program.reductions[id], std::move(recording));
-}
-
-bool can_key_rows(const tree::Reduce& reduce, std::span<const VariableId> outer) {
-  return std::ranges::all_of(reduce.domain.indices, [&](const VariableId& index) {
-    return std::ranges::count(outer, index) ||
-           std::ranges::none_of(reduce.keys, [&](const Expr& key) {
-             return uses(key, {&index, 1});
-           });
-  });
-}
-
-Expr use_keys_only_if(Builder& builder, tree::Reduce& reduce, const Expr& condition) {
-  Expr has_keys = boolean(true);
-  for (int d = 0; Expr & key : reduce.keys) {
-    const Region keys = builder.region(lower_value(builder, reduce.key_region[0]));
-    const auto of_range = [&, range = axis(builder.program, keys, d++)](Builtin function) {
-      return builtin(function, Type::integer(), {range});
-    };
-    key = select(condition, key, of_range(Builtin::range_first));
-    has_keys = both(has_keys, negation(equal(of_range(Builtin::range_count), integer(0))));
-  }
-  return has_keys;
-}
-
-Expr by_rows(Builder& builder, Expr whole, std::span<const VariableId> outer) {
-  tree::Reduce& rows = whole.reduce[0];
-  const Space space = lower_space(builder, rows.domain);
-  const auto part = [&](bool is_outer, std::vector<Expr> mask) -> tree::Domain {
-    std::vector<VariableId> indices;
-    std::vector<std::pair<Region, int>> dimensions;
-    for (int d = 0; d < space.region.rank(); ++d) {
-      if (std::ranges::count(outer, space.indices[d]) != is_outer) continue;
-      indices.push_back(space.indices[d]);
-      dimensions.emplace_back(space.region, d);
-    }
-    return {indices, builder.read(builder.product(dimensions).variable), std::move(mask)};
-  };
-  Expr row = without_finalize(builder, whole);
-  row.reduce[0] = {.reduction = row.reduce[0].reduction,
-                   .parameters = rows.parameters,
-                   .domain = part(false, rows.domain.mask),
-                   .inputs = rows.inputs};
-  // A row without elements has no key, and may not fail for one.
-  const Expr size = times_size(builder, integer(1), space.region);
-  const Expr has_elements = apply(Op::less, Type::boolean(), {as_real(integer(0)), size});
-  std::vector<Expr> mask;
-  if (!rows.keys.empty() && !rows.domain.mask.empty())
-    mask = {both(has_elements, split_off_mask(builder, row))};
-  // `index` stays a position in the whole region, so to a row it is an input like any other.
-  tree::Reduction& of_row = builder.program.source.reductions[row.reduce[0].reduction];
-  if (std::exchange(of_row.sees_index, false)) of_row.accumulate_run.reset();
-
-  tree::Reduction steps = builder.program.source.reductions[rows.reduction];
-  steps.inputs = {steps.right};
-  steps.accumulate = steps.combine;
-  steps.accumulate_run.reset();
-  steps.sees_index = false;
-  rows.reduction = builder.program.source.reductions.add(std::move(steps));
-  rows.domain = part(true, std::move(mask));
-  rows.inputs = {std::move(row)};
-  use_keys_only_if(builder, rows, has_elements);
-  return whole;
 }
 
 std::optional<Expr> lower_with_guarded_finalize(Builder& builder, const Expr& expr,

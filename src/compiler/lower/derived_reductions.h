@@ -12,6 +12,8 @@ tree::ReductionId declare_sum(tree::Program& program, std::string name, Span spa
                               const Type& type);
 
 std::size_t state_bytes(const Builder& builder, const tree::Reduce& reduce);
+/// A guess: each input comes from an array, of 8 bytes an element or more.
+std::size_t element_bytes(const Builder& builder, const tree::Reduce& reduce);
 
 /// Gives each sum of integers one type for its terms, its state and its result.
 ///
@@ -28,8 +30,9 @@ void move_work_into_inputs(Builder& builder, Reduction& use, std::vector<Expr>& 
 void make_mask_an_input(Builder& builder, Reduction& use, std::vector<Expr>& inputs,
                         const Expr& mask);
 
-/// The same use of a reduction, which gives its state; and a call of `finalize` that lacks its
-/// first operand, that state.
+/// The same use of a reduction, which gives its state.
+Expr without_finalize(Builder& builder, Expr expr);
+/// That, and a call of `finalize` that lacks its first operand, that state.
 std::pair<Expr, Expr> split_off_finalize(Builder& builder, Expr expr);
 
 /// The same use of a reduction, with other names for its own indices.
@@ -37,16 +40,6 @@ Expr with_indices(Expr expr, const std::vector<VariableId>& indices);
 
 /// Makes a keyed use only record each element's inputs, for the keys' owners to reduce.
 void reduce_at_owners(Builder& builder, ReductionId id);
-
-/// Where `condition` fails, the first of the region of keys stands in for the key. Returns whether
-/// that region has any.
-Expr use_keys_only_if(Builder& builder, tree::Reduce& reduce, const Expr& condition);
-
-/// A reduction over several dimensions, as one over the `outer` indices of the states of the rest.
-/// It keeps order if those are the first.
-Expr by_rows(Builder& builder, Expr whole, std::span<const VariableId> outer);
-/// Whether that is possible for a keyed reduction: whether every row has one key.
-bool can_key_rows(const tree::Reduce& reduce, std::span<const VariableId> outer);
 
 /// The same use of a reduction, with its mask as one more input. It is not yet lowered.
 Expr with_mask_as_input(Builder& builder, Expr expr);

@@ -86,6 +86,14 @@ VariableId emit_test(Builder& builder, const Space& space, const Pattern& patter
   return serves;
 }
 
+Expr is_stored_sparsely(Builder& builder, ArrayId array) {
+  Space all{{}, builder.program.arrays[array].region};
+  for (int d = 0; d < all.region.rank(); ++d)
+    all.indices.push_back(builder.new_local("", Type::integer()));
+  return builder.read(
+      emit_test(builder, all, {Pattern::Kind::nonzero, builder.at_index(array, all)}));
+}
+
 void emit_query(Builder& builder, const Query& query) {
   if (!query.pattern || constant_of(query.condition) == 0) return query.otherwise();
   const std::vector<Pattern> choices = choices_of(builder, *query.pattern, query.space.indices);

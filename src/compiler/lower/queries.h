@@ -45,6 +45,9 @@ void emit_query(Builder& builder, const Query& query);
 VariableId emit_test(Builder& builder, const Space& space, const Pattern& pattern,
                      const Expr& condition = boolean(true));
 
+/// Emits a test of how the array is stored just now.
+Expr is_stored_sparsely(Builder& builder, ArrayId array);
+
 std::optional<Pattern> mask_pattern(const Builder& builder, const tree::Domain& domain,
                                     std::span<const VariableId> indices);
 

@@ -10,6 +10,7 @@
 #include "compiler/lower/joins.h"
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/queries.h"
+#include "compiler/lower/row_states.h"
 
 namespace tessel::lower {
 namespace {
@@ -27,15 +28,6 @@ std::optional<ArrayId> array_that_covers(const Builder& builder, const Pattern& 
   const bool covers = same(pattern.leaf, builder.at_index(array, space)) &&
                       builder.program.arrays[array].region.axes == space.region.axes;
   return covers ? std::optional(array) : std::nullopt;
-}
-
-/// Emits a test of how the array is stored just now.
-Expr is_stored_sparsely(Builder& builder, ArrayId array) {
-  Space all{{}, builder.program.arrays[array].region};
-  for (int d = 0; d < all.region.rank(); ++d)
-    all.indices.push_back(builder.new_local("", Type::integer()));
-  return builder.read(
-      emit_test(builder, all, {Pattern::Kind::nonzero, builder.at_index(array, all)}));
 }
 
 /// A reduction over a pattern's entries.

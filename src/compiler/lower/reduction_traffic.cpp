@@ -4,27 +4,42 @@
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/inner_reductions.h"
 #include "compiler/lower/loop_order.h"
+#include "compiler/lower/queries.h"
+#include "compiler/lower/row_states.h"
 
 namespace tessel::lower {
 namespace {
 
 using Form = tree::Reduce::Form;
 
-/// Whether the reduction's inputs, over its dimensions from `first` on, take at least `bytes`.
-Expr has_bytes(Builder& builder, const tree::Reduce& reduce, int first, double bytes) {
-  const Region region = lower_space(builder, reduce.domain).region;
-  const bool sees_index = builder.program.source.reductions[reduce.reduction].sees_index;
-  std::int64_t each = 0;
-  for (const Expr& input : std::span(reduce.inputs).first(reduce.inputs.size() - sees_index))
-    each += std::max<std::int64_t>(8, size_of(input.type));  // It comes from an array, most likely.
-  std::optional<double> known = each;
-  for (const Axis axis : std::span(region.axes).subspan(first)) {
+constexpr std::int64_t kLeastGainByRows = 8;
+
+/// So many bytes for each index of the region's dimensions from `first` on.
+struct ByteCount {
+  std::size_t each;
+  Region region;
+  int first = 0;
+};
+
+std::optional<double> known(const Builder& builder, const ByteCount& bytes) {
+  std::optional<double> total = bytes.each;
+  for (const Axis axis : std::span(bytes.region.axes).subspan(bytes.first)) {
     const auto count = builder.known_count(axis);
-    known = known && count ? std::optional(*known * *count) : std::nullopt;
+    total = total && count ? std::optional(*total * *count) : std::nullopt;
   }
-  if (known) return boolean(bytes <= *known);
-  return apply(Op::less_equal, Type::boolean(),
-               {as_real(integer(bytes)), times_size(builder, integer(each), region, first)});
+  return total;
+}
+
+/// Whether the reduction's inputs, over its dimensions from `first` on, take at least `least`.
+Expr has_bytes(Builder& builder, const tree::Reduce& reduce, int first, const ByteCount& least) {
+  const ByteCount inputs{element_bytes(builder, reduce), lower_space(builder, reduce.domain).region,
+                         first};
+  if (known(builder, least) && known(builder, inputs))
+    return boolean(known(builder, least) <= known(builder, inputs));
+  const auto total = [&](const ByteCount& bytes) {
+    return times_size(builder, integer(bytes.each), bytes.region, bytes.first);
+  };
+  return apply(Op::less_equal, Type::boolean(), {total(least), total(inputs)});
 }
 
 /// Emits both ways, for the sizes to choose between. If `expr` uses any of the
@@ -60,7 +75,7 @@ std::optional<Expr> lower_moving_elements(Builder& builder, const Expr& expr, co
     return std::nullopt;
   const bool go_to_one =
       kLeastGain * size_of(expr.type) <= state && reduce.domain.indices.size() < kernel::kMaxRank;
-  const Expr pays = negation(has_bytes(builder, reduce, 0, (go_to_one ? kLeastGain : 1) * state));
+  const Expr pays = negation(has_bytes(builder, reduce, 0, {(go_to_one ? kLeastGain : 1) * state}));
   if (constant_of(pays) == 0) return std::nullopt;  // Then it can still share its round.
   return lower_either(builder, expr, site, pays, [&] {
     if (!go_to_one) return lower_as_one_sweep(builder, expr, site, WholeRuns::on_every_worker);
@@ -71,14 +86,44 @@ std::optional<Expr> lower_moving_elements(Builder& builder, const Expr& expr, co
   });
 }
 
+/// For a key that changes along a row. Then a row has a state for each key, if those are few.
+std::optional<Expr> lower_moving_keyed_rows(Builder& builder, Expr expr, const Site& site,
+                                            int leading) {
+  tree::Reduce& reduce = expr.reduce[0];
+  Site keys{{{}, builder.region(lower_value(builder, reduce.key_region[0]))}, uniform_guard(site)};
+  std::vector<std::pair<Region, int>> changing;
+  for (const int k : keys_along_rows(reduce, leading)) changing.emplace_back(keys.space.region, k);
+  if (dimensions_of_one_result(reduce)[0] >= leading ||
+      leading + std::ssize(changing) > kernel::kMaxRank)
+    return std::nullopt;
+  Expr pays =
+      has_bytes(builder, reduce, leading,
+                {kLeastGainByRows * state_bytes(builder, reduce), builder.product(changing)});
+  if (constant_of(pays) == 0) return std::nullopt;
+  // Of a sparse array only the entries would move.
+  for (const Expr& input : reduce.inputs)
+    walk(input, [&](const Expr& part) {
+      if (part.op == Op::element && builder.may_be_sparse.contains(array_of(part)))
+        pays = both(pays, negation(is_stored_sparsely(builder, array_of(part))));
+    });
+
+  const std::vector<Expr> at = reduce.at;
+  for (Expr& index : reduce.at)
+    index = builder.read(keys.space.indices.emplace_back(builder.new_local("", Type::integer())));
+  const Expr result = lower_either(builder, expr, keys, pays, [&] {
+    return lower_by_rows_and_keys(builder, expr, leading, keys);
+  });
+  return lower_element(builder, element(builder.program, array_of(result), at, expr.span), site);
+}
+
 /// A reduction that keeps order over several dimensions would first deal its elements out in that
 /// order. If rows are long enough, it reduces them where they lie, and only their states move. A
 /// row includes any short dimensions at the end, such as a vector's components.
 std::optional<Expr> lower_moving_rows(Builder& builder, const Expr& expr, const Site& site) {
-  constexpr std::int64_t kStatesPerRow = 8, kShortDimension = 16;
+  constexpr std::int64_t kShortDimension = 16;
   const tree::Reduce& reduce = expr.reduce[0];
   if (builder.program.source.reductions[reduce.reduction].commutative ||
-      reduce.domain.indices.size() == 1)
+      dimensions_of_one_result(reduce).size() <= 1)
     return std::nullopt;
   const Region region = lower_space(builder, reduce.domain).region;
   int leading = region.rank() - 1;
@@ -86,7 +131,7 @@ std::optional<Expr> lower_moving_rows(Builder& builder, const Expr& expr, const 
          builder.known_count(region.axes[leading]).value_or(kShortDimension) < kShortDimension)
     --leading;
   const Expr pays =
-      has_bytes(builder, reduce, leading, kStatesPerRow * state_bytes(builder, reduce));
+      has_bytes(builder, reduce, leading, {kLeastGainByRows * state_bytes(builder, reduce)});
   if (leading == 0 || constant_of(pays) == 0) return std::nullopt;
   if (reduce.form == Form::fold && uses(expr, site.space.indices)) {
     // The rows' states take memory, which must stay a fraction of some array's.
@@ -98,7 +143,7 @@ std::optional<Expr> lower_moving_rows(Builder& builder, const Expr& expr, const 
   if (reduce.form == Form::keyed)
     return can_key_rows(reduce, first_indices)
                ? std::optional(lower_reduce(builder, by_rows(builder, expr, first_indices), site))
-               : std::nullopt;
+               : lower_moving_keyed_rows(builder, expr, site, leading);
   return lower_either(builder, expr, site, pays, [&] {
     return lower_reduce(builder, by_rows(builder, expr, first_indices), site);
   });

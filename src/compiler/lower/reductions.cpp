@@ -10,6 +10,7 @@
 #include "compiler/lower/inner_reductions.h"
 #include "compiler/lower/loop_order.h"
 #include "compiler/lower/patterns.h"
+#include "compiler/lower/row_states.h"
 #include "compiler/lower/strands.h"
 #include "compiler/lower/values.h"
 
@@ -149,12 +150,21 @@ class ReduceLowering {
       (d < outer_count ? kept_ : reduced_).push_back(std::ranges::find(order, d) - order.begin());
   }
 
+  /// Those of the site along which the elements of one result must be met in order.
+  std::vector<int> ordered_dimensions() const {
+    std::vector<int> ordered;
+    if (!declaration().commutative)
+      for (const int d : dimensions_of_one_result(reduce_)) ordered.push_back(reduced_[d]);
+    return in_loop_order(std::move(ordered));
+  }
+
   /// Runs where the data is, unless tiles would then meet the elements out of order.
   void emit_sweep(Task task, std::vector<Expr> values) {
-    if (how_ == WholeRuns::on_every_worker || (!declaration().commutative && reduced_.size() > 1))
-      return builder_.emit_sweep(
-          site_.space, std::move(task), std::nullopt,
-          how_ == WholeRuns::on_every_worker ? Sharing::replicated : Sharing::in_order);
+    if (how_ == WholeRuns::on_every_worker)
+      return builder_.emit_sweep(site_.space, std::move(task), std::nullopt, Sharing::replicated);
+    if (const std::vector<int> ordered = ordered_dimensions(); ordered.size() > 1)
+      return builder_.emit_sweep(site_.space, std::move(task), std::nullopt, Sharing::in_order,
+                                 ordered);
     values.push_back(site_.guard);
     const std::vector<VariableId>& indices = site_.space.indices;
     auto* lines = std::get_if<Lines>(&task.work);
@@ -257,7 +267,11 @@ class ReduceLowering {
     std::size_t record = 0;
     for (const Expr& input : inputs_) record += size_of(input.type);
     if (state < std::max(kLargeState, kLeastGain * record) || record == 0) return std::nullopt;
-    const Expr tiles = builtin(Builtin::tile_count, Type::integer(), {});
+    Expr tiles = builtin(Builtin::tile_count, Type::integer(), {});
+    // A key that has an index in it meets only the tiles along one line.
+    constexpr std::int64_t kTilesInALine = 8;
+    if (!declaration().commutative && ordered_dimensions().size() < reduced_.size())
+      tiles = builtin(Builtin::min, Type::integer(), {tiles, integer(kTilesInALine)});
     return apply(Op::less_equal, Type::boolean(),
                  {times_size(builder_, integer(record), site_.space.region),
                   times_size(builder_, multiply(tiles, integer(state)), keys)});
@@ -305,7 +319,8 @@ class ReduceLowering {
     set_target(form, builder_.temporary(result_name(), expr_.type, site_.space.region));
     prepare_inputs();
     Expr result = builder_.at_index(use().target, site_.space);
-    builder_.emit_sweep(site_.space, {Lines{id_, inputs_, in_loop_order(kept_), reduced_}});
+    builder_.emit_sweep(site_.space, {Lines{id_, inputs_, in_loop_order(kept_), reduced_,
+                                            element_bytes(builder_, reduce_)}});
     for (std::size_t k = 0; k < reduced_.size(); ++k) result.operands[reduced_[k]] = reduce_.at[k];
     return lower_element(builder_, std::move(result), outer_);
   }

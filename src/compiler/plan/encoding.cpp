@@ -47,7 +47,7 @@ TESSEL_MEMBERS(Stage, skew, actions, in_lanes)
 TESSEL_MEMBERS(Listed, dimension, indices)
 TESSEL_MEMBERS(Recurrence, downward, done)
 TESSEL_MEMBERS(Sweep, region, rank, anchor, sharing, operands, columns, stages, can_fail, listed,
-               recurrence)
+               recurrence, ordered)
 TESSEL_MEMBERS(Array, name, element, rank, factors, storage, is_operator, below, above, corners,
                span, is_queried, size_origins, keeps_zero_signs, is_temporary)
 TESSEL_MEMBERS(Strand, offset, parts, part)

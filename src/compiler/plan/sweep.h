@@ -110,7 +110,7 @@ struct Lines {
   ReductionId reduction;
   ArrayId target;
   std::vector<int> kept, reduced;
-  std::uint64_t element_bytes = 0;  // Of the array that the sweep lies with, if there is one.
+  std::uint64_t element_bytes = 0;  // Of a scan's inputs, or of the array that the sweep lies with.
   KernelId fold;                    // Takes a block into its states.
   std::optional<KernelId> scan;     // The same, storing each result.
   std::optional<KernelId> check;    // Finds the trap, after kernel::kSomeInputFailed.
@@ -183,11 +183,13 @@ struct Recurrence {
   Slot done;
 };
 
-/// How a sweep's indices are shared among the tiles. Only the first has an anchor or writes.
+/// How a sweep's indices are shared among the tiles. Only the first writes.
 enum class Sharing {
   by_layout,
-  in_order,    // Tiles, and blocks within them, follow row-major order of what is reduced.
-  replicated,  // Every worker runs them all, in row-major order.
+  in_order,     // Tiles, and blocks within them, follow row-major order of the `ordered`.
+  replicated,   // Every worker runs them all, in row-major order.
+  whole_lines,  // By layout, but a tile runs all of each line that it meets. Only the runtime asks
+                // for it.
 };
 
 struct Sweep {
@@ -204,6 +206,7 @@ struct Sweep {
   bool can_fail = false;  // Whether a kernel may record a trap.
   std::optional<Listed> listed;
   std::optional<Recurrence> recurrence;
+  std::vector<int> ordered;  // The dimensions along which one result takes its elements.
 };
 
 }  // namespace tessel::plan

@@ -26,6 +26,15 @@ Box Partition::side_of(const Cut& cut, Side side, Box box) const {
   return all_goes(gap > 0 ? Side::left : Side::right);
 }
 
+Box Partition::stretched(Box share) const {
+  for (const int d : spanned_) {
+    if (share.empty()) break;
+    share.low[d] = whole_.low[d];
+    share.high[d] = whole_.high[d];
+  }
+  return share;
+}
+
 Box Partition::share(TileId tile) const {
   Box box = whole_;
   for (Layout::Node node(*layout_); node.tiles() > 1 && !box.empty();) {
@@ -33,16 +42,16 @@ Box Partition::share(TileId tile) const {
     box = side_of(node.cut(), is_left ? Side::left : Side::right, box);
     node.descend(is_left);
   }
-  return box;
+  return stretched(box);
 }
 
 void Partition::search(const std::function<bool(const Box&)>& wanted, const Visit& visit,
                        Extent extent) const {
   const auto descend = [&](auto& self, const Layout::Node& node, const Box& box) -> void {
-    if (node.tiles() == 1) return visit(node.first(), box);
+    if (node.tiles() == 1) return visit(node.first(), stretched(box));
     for (const Side side : {Side::left, Side::right}) {
       const Box part = side_of(node.cut(), side, box);
-      if (part.empty() || !wanted(part)) continue;
+      if (part.empty() || !wanted(stretched(part))) continue;
       self(self, node.child(side == Side::left), part);
       if (extent == Extent::one_of_each_group && node.is_in_group()) return;
     }

@@ -15,12 +15,15 @@ class Partition {
   Partition() = default;
   /// `anchor` maps to indices, each of which depends on at most one dimension of the sweep.
   /// The layout must outlive the partition.
-  Partition(const Box& whole, const Layout& layout, const Affine& anchor)
-      : whole_(whole), layout_(&layout), anchor_(anchor) {}
+  /// Along the `spanned` dimensions each share is stretched over the whole, so shares may overlap.
+  Partition(const Box& whole, const Layout& layout, const Affine& anchor,
+            std::vector<int> spanned = {})
+      : whole_(whole), layout_(&layout), anchor_(anchor), spanned_(std::move(spanned)) {}
 
   const Box& whole() const { return whole_; }
   const Layout& layout() const { return *layout_; }
   const Affine& anchor() const { return anchor_; }
+  bool overlaps() const { return !spanned_.empty(); }
 
   Box share(TileId tile) const;
 
@@ -35,10 +38,12 @@ class Partition {
  private:
   enum class Side { left, right };
   Box side_of(const Cut& cut, Side side, Box box) const;
+  Box stretched(Box share) const;
 
   Box whole_;
   const Layout* layout_ = nullptr;
   Affine anchor_;
+  std::vector<int> spanned_;
 };
 
 }  // namespace tessel::dense
