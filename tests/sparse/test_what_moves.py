@@ -49,18 +49,23 @@ def test_a_vast_array_stays_sparse(tessel, statement):
 
 LARGE = VAST.replace("1000000]", "20000]").replace("e * 1000, e * 999", "e * 20, e * 19")
 
-# Counting the zeros may visit every index here. A dense copy would take 3.2 GB.
-ZEROS_ARE_COUNTED = {
+# These may visit every index. A dense copy would take 3.2 GB.
+NEEDS_NO_COPY = {
     "print histogram(10, 0, 1000)[i in Line, j in Line where abs(i - j) < 1](a)[0]": 20000,
     "[0..4] keyed = max[i in Line, j in Line per (i + j) % 4](a); print keyed[0]": 997,
     "print sum[i in Line](max[j in Line where j != i](a[i, j]))": 500500 - 1,
+    "print max_at[i in Line, j in Line where i != j](a).index": 999 * (20 * 20000 + 19),
+    "[0..4] keyed = max_at[i in Line, j in Line per j % 4](a).index; print keyed[1]": 999 * (20 * 20000 + 19),
+    "print count[i in Line, j in Line where i > j and a < 2](a > 0)": 0,
+    "print min[i in Line, j in Line where i > j and a > i - 20000](1 - a)": -999,
+    "print sum[i in Line](histogram(40, 0, 40)[j in Line where j != i](a[i, j])[0])": 20000 * 19999 - 999,
 }
 
 
-@pytest.mark.parametrize("statement", ZEROS_ARE_COUNTED)
+@pytest.mark.parametrize("statement", NEEDS_NO_COPY)
 def test_a_mask_or_key_on_all_indices_makes_no_dense_copy(tessel, statement):
     printed, costs = run(tessel, LARGE + statement, 3)
-    assert float(*printed) == ZEROS_ARE_COUNTED[statement]
+    assert float(*printed) == NEEDS_NO_COPY[statement]
     assert SANITIZED or costs["peak_memory_bytes"] < 100e6
 
 
@@ -112,6 +117,8 @@ var x, m: [0..1000] int
 [i in 0..1000] x = i * i % 97
 var u: [0..60, 0..70, 0..200] int
 var v: [0..20, 0..5000, 0..3] int
+var w: [0..1000, 0..1200] int
+[c in region_of(w)] w = flatten(c, region_of(w)) % 13
 [c in region_of(u)] u = flatten(c, region_of(u)) % 13
 [c in region_of(v)] v = flatten(c, region_of(v)) % 13
 """
@@ -128,6 +135,13 @@ SENDS_AT_MOST = {
     "[0..4] m = digest[(i, j, k) in region_of(u) where u > 3 per i % 4](u)": 500e3,
     "[0..4] m = digest[(i, j, k) in region_of(u) where i < 4 per i](u)": 300e3,
     "[0..4] m = digest[(i, j, k) in region_of(u) where i + k < 4 per i](u)": 500e3,
+    "[0..4] m = digest[(i, j) in region_of(w) per j % 4](w)": 500e3,
+    "[0..4] m = digest[(i, j) in region_of(w) where w > 8 per w % 4](w)": 500e3,
+    "[0..4] m = digest[(i, j, k) in region_of(v) per j % 4](v)": 50e3,
+    "[0..1000] m = digest[(i, j) in region_of(w) where j < 1000 per j](w)": 300e3,
+    "var p: [0..200, 0..4] int; p = digest[(i, j) in region_of(w) per (i div 5, j div 300)](w); print digest(p)": 500e3,
+    "[0..1000] m = scan mode(7000)(x)": 100e3,
+    "var s: [0..30, 0..30] int = 7; s = scan mode(7000)(s); print digest(s)": 100e3,
 }
 
 
@@ -160,14 +174,13 @@ def test_a_gather_stops_planning_for_a_source_that_does_not_change(tessel):
     [
         (VAST + "print max_at[i in Line, j in Line where i != j](a).index", "visits the zeros"),
         (VAST + "print max[i in Line, j in Line where i * j % 3 == 1](a)", "to count the zeros"),
-        (REDUCTIONS + "[0..1000] m = scan mode(70000)(x); print m[9]", "sends each tile a state"),
         (
-            REDUCTIONS + "var w: [0..9000, 0..9000] int\n"
-            "[0..4] m = digest[(i, j) in region_of(w) per j % 4](w); print m[0]",
+            REDUCTIONS + "var z: [0..9000, 0..9000] int\n"
+            "[0..1000] m = digest[(i, j) in region_of(z) per j % 1000](z); print m[0]",
             "dealt out anew",
         ),
     ],
-    ids=["zeros", "counted", "scan", "ordered"],
+    ids=["zeros", "counted", "ordered"],
 )
 def test_explain_warns_of_what_still_costs_more(tessel, program, problem):
     assert problem in tessel("explain", tessel.write(program)).stdout
