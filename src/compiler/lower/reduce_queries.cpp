@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
-#include "compiler/ir/effects.h"
-#include "compiler/ir/reduction_traits.h"
 #include "compiler/lower/counts.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/gaps.h"
 #include "compiler/lower/joins.h"
 #include "compiler/lower/patterns.h"
 #include "compiler/lower/queries.h"
+#include "compiler/lower/reduce_patterns.h"
 #include "compiler/lower/row_states.h"
 
 namespace tessel::lower {
@@ -31,64 +30,14 @@ std::optional<ArrayId> array_that_covers(const Builder& builder, const Pattern& 
 }
 
 /// A reduction over a pattern's entries.
-class ReduceQuery {
+class ReduceQuery : public ReducePattern {
  public:
-  ReduceQuery(Builder& builder, const Expr& expr, const Site& outer)
-      : builder_(builder),
-        expr_(expr),
-        reduce_(expr.reduce[0]),
-        outer_(outer),
-        is_sum_(is_sum(builder.program.source.reductions[reduce_.reduction])),
-        sees_index_(builder.program.source.reductions[reduce_.reduction].sees_index) {
-    for (int d = 0; const VariableId& index : outer.space.indices) {
-      if (reduce_.form == Form::fold && uses(expr, {&index, 1})) {
-        indices_.push_back(index);
-        dimensions_.emplace_back(outer.space.region, d);
-      }
-      ++d;
-    }
-    kept_ = indices_.size();
-    indices_.insert(indices_.end(), reduce_.domain.indices.begin(), reduce_.domain.indices.end());
-    // The results are computed whatever the enclosing condition, which must not be hiding a
-    // failure.
-    const bool is_guarded = kept_ > 0 && outer.is_guarded();
-    needs_guard_ = is_guarded && may_stray(builder, expr, outer.space);
-    const bool guard_suits = std::ranges::all_of(outer.space.indices, [&](const VariableId& index) {
-      return uses(expr, {&index, 1}) || !uses(outer.guard, {&index, 1});
-    });
-    is_possible_ = reduce_.form <= Form::keyed && indices_.size() <= kernel::kMaxRank &&
-                   (!needs_guard_ || guard_suits) && !(is_guarded && may_do_harm());
-    space_.indices = indices_;
-    if (is_possible_) find_pattern();
-  }
-
-  bool has_pattern() const { return pattern_ && !leaves_of(*pattern_).empty(); }
+  using ReducePattern::ReducePattern;
 
   /// Says that it means the same as `original` if `condition` holds. That then visits every index.
   void stand_for(const Expr& original, Expr condition) {
     original_ = &original;
     condition_ = std::move(condition);
-  }
-
-  /// A last resort, for a mask or keys that differ from gap to gap. If order means nothing, each
-  /// result need only know how many elements it missed. Returns whether that gives a pattern.
-  bool try_counting_gaps() {
-    constexpr std::size_t kLargestState = 256;  // If there is one for each row.
-    if (!is_possible_ || needs_guard_ || !ignores_order() ||
-        (kept_ > 0 && state_bytes(builder_, reduce_) > kLargestState))
-      return false;
-    find_background();
-    for (const Expr& mask : reduce_.domain.mask)
-      pattern_ = only_if(builder_, mask, std::move(pattern_), indices_);
-    const auto hinders_counting = [&](const Expr& part) {
-      return part.op == Op::reduce ||
-             (part.op == Op::element &&
-              std::ranges::count(leaves_of(*pattern_), part.id, &Expr::id));
-    };
-    const auto is_hard = [&](const Expr& expr) { return contains(expr, hinders_counting); };
-    counts_gaps_ = has_pattern() && std::ranges::none_of(reduce_.domain.mask, is_hard) &&
-                   std::ranges::none_of(reduce_.keys, is_hard);
-    return counts_gaps_;
   }
 
   bool has_sparse_sums() const {
@@ -147,14 +96,6 @@ class ReduceQuery {
   }
 
  private:
-  /// If it is computed for a result that nobody wants. Its steps' own loops end on any input.
-  bool may_do_harm() const {
-    EffectAnalysis effects(builder_.program);
-    const auto needs_guard = [&](const Expr& value) { return effects.of(value).needs_guard(); };
-    return effects.of(expr_).can_fail || std::ranges::any_of(reduce_.inputs, needs_guard) ||
-           std::ranges::any_of(reduce_.domain.mask, needs_guard);
-  }
-
   Query query(bool sparse_result) {
     Query query{.space = space_, .condition = condition_};
     if (has_pattern()) query.pattern = pattern_;
@@ -260,52 +201,6 @@ class ReduceQuery {
     return indices;
   }
 
-  void find_pattern() {
-    pattern_ = mask_pattern(builder_, reduce_.domain, indices_);
-    if (is_sum_) {
-      auto of_terms = nonzero_pattern(builder_, reduce_.inputs[0], indices_);
-      for (const Expr& mask : reduce_.domain.mask)
-        of_terms = only_if(builder_, mask, std::move(of_terms), indices_);
-      pattern_ = in_both(pattern_, of_terms);
-    }
-    if (pattern_ || !reduce_.domain.mask.empty() ||
-        (reduce_.form == Form::keyed && !ignores_order()))
-      return;
-    find_background();
-    for (std::size_t k = 0; pattern_ && k < reduce_.keys.size(); ++k) {
-      const auto background = background_of(builder_, reduce_.keys[k], indices_, Signs::ignored);
-      pattern_ = background ? in_either(pattern_, background->pattern) : std::nullopt;
-      if (background) key_of_gaps_.push_back(background->value);
-    }
-    if (!has_pattern()) background_.clear();
-    if (!pattern_ && (is_sum_ || is_library_sum()))
-      pattern_ = pattern_by_trial(builder_, reduce_.inputs[0], indices_);
-  }
-
-  void find_background() {
-    background_.clear();
-    pattern_ = Pattern{};
-    for (std::size_t i = 0; pattern_ && i < reduce_.inputs.size() - sees_index_; ++i) {
-      const VariableId input = builder_.program.source.reductions[reduce_.reduction].inputs[i];
-      const Signs signs = builder_.shows_zero_sign.contains(input) ? Signs::kept : Signs::ignored;
-      const auto background = background_of(builder_, reduce_.inputs[i], indices_, signs);
-      pattern_ = background ? in_either(pattern_, background->pattern) : std::nullopt;
-      if (background) background_.push_back(background->value);
-    }
-  }
-
-  /// Also of small arrays, which `is_sum` does not see through.
-  bool is_library_sum() const {
-    const tree::Program& source = builder_.program.source;
-    const tree::Reduction& steps = source.reductions[reduce_.reduction];
-    return steps.name == "sum" && source.sources[steps.span.file].library &&
-           steps.inputs.size() == 1;
-  }
-
-  bool ignores_order() const {
-    return builder_.program.source.reductions[reduce_.reduction].commutative && !sees_index_;
-  }
-
   Expr held(Expr value) { return builder_.read(builder_.hold(std::move(value))); }
 
   /// How many elements each result misses, if all that are not listed belong to the same one.
@@ -382,24 +277,10 @@ class ReduceQuery {
                   Scattering::add_to_zeros);
   }
 
-  Builder& builder_;
-  const Expr& expr_;
   const Expr* original_ = &expr_;
   Expr condition_ = boolean(true);
-  const tree::Reduce& reduce_;
-  const Site& outer_;
-  const bool is_sum_, sees_index_;
-  std::vector<VariableId> indices_;  // The enclosing ones that it uses, then its own.
-  std::size_t kept_ = 0;
-  bool is_possible_ = false;
-  bool needs_guard_ = false;  // Then only a traversal will do, since it tests its subscripts first.
-  std::vector<std::pair<Region, int>> dimensions_;  // Of the enclosing ones.
-  std::optional<Pattern> pattern_;
-  std::vector<Expr> background_;  // The inputs outside the pattern, if they count.
-  std::vector<Expr> key_of_gaps_;
-  bool counts_gaps_ = false;
   Region own_;
-  Space space_, results_;  // Their regions are known only in `emit`.
+  Space results_;
   Expr result_;
   std::optional<Wanted> wanted_;
 };

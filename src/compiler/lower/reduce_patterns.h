@@ -1,0 +1,48 @@
+#pragma once
+
+#include "compiler/lower/patterns.h"
+#include "compiler/lower/values.h"
+
+namespace tessel::lower {
+
+/// Finds which indices a reduction must visit, and what it would have met at all the others. It
+/// emits nothing; `reduce_queries.cpp` does.
+class ReducePattern {
+ public:
+  ReducePattern(Builder& builder, const Expr& expr, const Site& outer);
+
+  bool has_pattern() const { return pattern_ && !leaves_of(*pattern_).empty(); }
+
+  /// A last resort, for a mask or keys that differ from gap to gap. If order means nothing, each
+  /// result need only know how many elements it missed. Returns whether that gives a pattern.
+  bool try_counting_gaps();
+
+ protected:
+  bool ignores_order() const;
+
+  Builder& builder_;
+  const Expr& expr_;
+  const tree::Reduce& reduce_;
+  const Site& outer_;
+  const bool is_sum_, sees_index_;
+  std::vector<VariableId> indices_;  // The enclosing ones that it uses, then its own.
+  Space space_;  // Of those. Its region is known only once the query is emitted.
+  std::size_t kept_ = 0;
+  bool is_possible_ = false;
+  bool needs_guard_ = false;  // Then only a traversal will do, since it tests its subscripts first.
+  std::vector<std::pair<Region, int>> dimensions_;  // Of the enclosing ones.
+  std::optional<Pattern> pattern_;
+  std::vector<Expr> background_;  // The inputs outside the pattern, if they count.
+  std::vector<Expr> key_of_gaps_;
+  bool counts_gaps_ = false;
+
+ private:
+  /// If it is computed for a result that nobody wants. Its steps' own loops end on any input.
+  bool may_do_harm() const;
+  void find_pattern();
+  void find_background();
+  /// Also of small arrays, which `is_sum` does not see through.
+  bool is_library_sum() const;
+};
+
+}  // namespace tessel::lower
