@@ -28,6 +28,12 @@ STAYS_SPARSE = {
     "print max[i in Line, j in Line where i != j](-1 - a)": -1,
     "print histogram(10, 0, 1000)[i in Line, j in Line where i < j](a)[0]": 999999 * 10**6 // 2,
     "print histogram(10, 0, 1000)[i in Line, j in Line where j >= i - 1 and j <= i + 1](a)[0]": 3 * 10**6 - 2,
+    "[0..4] keyed = max[i in Line, j in Line per (i + j) % 3](a); print keyed[0]": 1000,
+    "print histogram(10, 0, 1000)[i in Line, j in Line where i < j and (i - j) % 2 == 0](a)[0]": 499999 * 500000,
+    "var d: [-999999..1000000] f64; d = mean[i in Line, j in Line per j - i](a + 1); print d[-999] * 999001": 1000001,
+    "var d: [0..1000000] int; d = count[i in Line, j in Line where j <= i per i - j](a < 50); print sum(d)": (
+        1000001 * 500000 - 951
+    ),
     "b = max[di in -1..2, dj in -1..2](a@(di, dj)); print sum(b)": 9 * 500500 - 5,
     "b = max[di in -1..2, dj in -1..2 where di != 0](a@(di, dj)); print sum(b)": 6 * 500500 - 4,
     "for k in 0..100 { [e in 0..50] b[k, e * e] = 1 }; print sum(b)": 5000,

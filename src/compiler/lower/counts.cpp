@@ -1,7 +1,10 @@
 #include "compiler/lower/counts.h"
 
 #include <algorithm>
+#include <bit>
+#include <numeric>
 
+#include "compiler/ir/affine.h"
 #include "compiler/ir/effects.h"
 #include "compiler/lower/derived_reductions.h"
 #include "compiler/lower/strands.h"
@@ -15,27 +18,80 @@ Expr of_integers(Builtin function, std::vector<Expr> operands) {
 Expr less(Expr left, Expr right) { return apply(Op::less, Type::boolean(), {left, right}); }
 Expr minus(Expr left, Expr right) { return apply(Op::subtract, Type::integer(), {left, right}); }
 
-/// What the mask compares the index with, if the count has no other use for it.
-std::vector<Expr> bounds_of(const Builder& builder, Expr count, const VariableId& index) {
+constexpr std::int64_t kModestIndex = std::int64_t{1} << 44;
+
+/// How a count depends on one index. Between the `bounds` that it is compared with, the mask and
+/// keys repeat every `period`, but for one key that may rise or fall with it.
+struct Dependence {
+  std::vector<Expr> bounds;
+  std::int64_t period = 1;
+  std::optional<int> sloping_key;
+  bool falls = false;
+};
+
+/// If `expr` is like `(i + 2 * j) % 3`, a step in `index` that leaves it unchanged.
+std::optional<std::int64_t> period_of(const Expr& expr, const VariableId& index,
+                                      std::span<const VariableId> all) {
+  constexpr std::int64_t kMostFactor = 1 << 16;
+  if (expr.builtin != Builtin::remainder || expr.type != Type::integer() ||
+      !uses(expr, {&index, 1}))
+    return std::nullopt;
+  const std::int64_t period = constant_of(expr.operands[1]).value_or(0);
+  if (period <= 0 || period > kMostFactor) return std::nullopt;
+  // An overflow would break the rhythm, except of a power of two.
+  const auto is_within = [](const Term& term, std::int64_t most) {
+    return !term.rest && -most <= term.constant && term.constant <= most;
+  };
+  const auto affine = affine_in(expr.operands[0], all);
+  const bool repeats = std::has_single_bit(std::uint64_t(period))
+                           ? affine_in(expr.operands[0], {&index, 1}).has_value()
+                           : affine && is_within(affine->offset, kModestIndex) &&
+                                 std::ranges::all_of(affine->factors, [&](const Term& f) {
+                                   return is_within(f, kMostFactor);
+                                 });
+  return repeats ? std::optional(period) : std::nullopt;
+}
+
+/// Nothing if the count has any other use for the index. `all` has the enclosing indices too.
+std::optional<Dependence> dependence_on(Builder& builder, Expr count, const VariableId& index,
+                                        std::span<const VariableId> all) {
   constexpr std::size_t kMostBounds = 2;  // The code grows with their square.
+  constexpr std::int64_t kLongestPeriod = 1 << 16;
+  tree::Reduce& use = count.reduce[0];
+  const auto rewrite_all = [&](const auto& change) {
+    for (auto* parts : {&use.domain.mask, &use.keys})
+      for (Expr& part : *parts) rewrite(part, change);
+  };
   const auto is_bound = [&](const Expr& other) {
     return !uses(other, {&index, 1}) && !names_array(other) &&
            !EffectAnalysis(builder.program).of(other).needs_guard();
   };
-  std::vector<Expr> bounds;
-  for (Expr& mask : count.reduce[0].domain.mask)
-    rewrite(mask, [&](Expr& part) {
-      if (part.op < Op::equal || part.op > Op::less_equal) return;
-      for (const int side : {0, 1}) {
-        if (!is_variable(part.operands[side], index) || !is_bound(part.operands[1 - side]))
-          continue;
-        bounds.push_back(part.operands[1 - side]);
-        part = boolean(true);
-        return;
-      }
-    });
-  if (uses(count, {&index, 1}) || bounds.size() > kMostBounds) bounds.clear();
-  return bounds;
+  Dependence found;
+  rewrite_all([&](Expr& part) {
+    if (part.op < Op::equal || part.op > Op::less_equal) return;
+    for (const int side : {0, 1}) {
+      if (!is_variable(part.operands[side], index) || !is_bound(part.operands[1 - side])) continue;
+      found.bounds.push_back(part.operands[1 - side]);
+      part = boolean(true);
+      return;
+    }
+  });
+  rewrite_all([&](Expr& part) {
+    const auto period = period_of(part, index, all);
+    if (!period || std::lcm(found.period, *period) > kLongestPeriod) return;
+    found.period = std::lcm(found.period, *period);
+    part = builder.read(builder.new_local("", Type::integer()));
+  });
+  for (int k = 0; k < std::ssize(use.keys) && found.period == 1 && !found.sloping_key; ++k) {
+    const auto key = affine_in(use.keys[k], {&index, 1});
+    if (!key || !(key->factors[0].is(1) || key->factors[0].is(-1))) continue;
+    found.sloping_key = k;
+    found.falls = key->factors[0].is(-1);
+    use.keys[k] = key->offset.expr();
+    if (!uses(use.keys[k], use.domain.indices)) return std::nullopt;  // As many keys as indices.
+  }
+  if (uses(count, {&index, 1}) || found.bounds.size() > kMostBounds) return std::nullopt;
+  return found;
 }
 
 /// The positions in `range` at which a comparison with one of the bounds may change, and 0.
@@ -56,25 +112,59 @@ std::vector<Expr> starts_of_runs(const Expr& range, const std::vector<Expr>& bou
   return starts;
 }
 
-/// Makes `index` number the runs that begin at `starts`, which are in no order. The first index of
-/// each run stands for all of it. A run that begins where an earlier one does is empty.
-void count_by_runs(Builder& builder, tree::Reduce& count, VariableId index, const Expr& range,
-                   const std::vector<Expr>& starts) {
-  const Expr size = of_integers(Builtin::range_count, {range}), run = builder.read(index);
+/// Some positions, from `first` up to `end`, a period apart.
+struct Run {
+  Expr first, end, exists;
+};
+
+/// The runs begin at `starts`, which are in no order, and at each position up to a period later.
+/// One that begins where an earlier one does is empty.
+Run run_with(const Expr& number, const Expr& range, const std::vector<Expr>& starts,
+             std::int64_t period) {
+  const Expr size = of_integers(Builtin::range_count, {range});
+  const Expr which =
+      period == 1 ? number : apply(Op::divide, Type::integer(), {number, integer(period)});
   Expr start = starts[0];
   for (int k = 1; k < std::ssize(starts); ++k)
-    start = select(equal(run, integer(k)), starts[k], start);
-  Expr end = size, is_run = less(start, size);
+    start = select(equal(which, integer(k)), starts[k], start);
+  Run run{add(start, period == 1 ? integer(0) : minus(number, multiply(which, integer(period)))),
+          size, boolean(true)};
   for (int k = 0; k < std::ssize(starts); ++k) {
-    end = of_integers(Builtin::min, {end, select(less(start, starts[k]), starts[k], size)});
-    is_run = both(is_run, negation(both(less(integer(k), run), equal(start, starts[k]))));
+    run.end = of_integers(Builtin::min, {run.end, select(less(start, starts[k]), starts[k], size)});
+    run.exists = both(run.exists, negation(both(less(integer(k), which), equal(start, starts[k]))));
   }
-  Expr& mask = count.domain.mask[0];
-  rewrite(mask, [&](Expr& part) {
-    if (is_variable(part, index)) part = of_integers(Builtin::range_index, {range, start});
+  run.exists = both(less(run.first, run.end), run.exists);
+  return run;
+}
+
+/// Makes `index` number the runs. The index at one position of each stands for all of it.
+Expr by_runs(Expr count, VariableId index, const Expr& range, const Run& run,
+             const Expr& position) {
+  rewrite(count, [&](Expr& part) {
+    if (is_variable(part, index)) part = of_integers(Builtin::range_index, {range, position});
   });
-  mask = both(is_run, mask);
-  count.inputs = {minus(end, start)};
+  std::vector<Expr>& mask = count.reduce[0].domain.mask;
+  mask = {mask.empty() ? run.exists : both(run.exists, mask[0])};
+  return count;
+}
+
+/// How many stretches of keys cover each one, given how many begin and end there.
+Expr lower_overlaps(Builder& builder, const Expr& beginning, const Expr& ending, int dimension,
+                    const Site& site) {
+  const VariableId key = site.space.indices[dimension],
+                   along = builder.new_local("", Type::integer());
+  const Expr ends = lower_dense_reduce(builder, ending, site);
+  Expr change = minus(lower_dense_reduce(builder, beginning, site), ends);
+  rewrite(change, [&](Expr& part) {
+    if (is_variable(part, key)) part.id = along.value;
+  });
+  Expr open = beginning;
+  open.reduce[0] = {.form = tree::Reduce::Form::scan,
+                    .reduction = beginning.reduce[0].reduction,
+                    .domain = {{along}, axis(builder.program, site.space.region, dimension)},
+                    .inputs = {std::move(change)},
+                    .at = {builder.read(key)}};
+  return add(lower_dense_reduce(builder, open, site), ends);
 }
 
 }  // namespace
@@ -88,31 +178,66 @@ Expr count_of_elements(Builder& builder, Expr expr) {
   return expr;
 }
 
+Expr can_be_counted(const Builder& builder, const Expr& use, const Region& region) {
+  const bool minds_overflow = contains(use, [](const Expr& part) {
+    return part.builtin == Builtin::remainder &&
+           !std::has_single_bit(std::uint64_t(constant_of(part.operands[1]).value_or(1)));
+  });
+  Expr can = boolean(true);
+  for (int d = 0; d < region.rank(); ++d) {
+    const Expr range = axis(builder.program, region, d);
+    can = both(can, less(integer(0), builder.count_of(region, d)));
+    if (!minds_overflow) continue;
+    can = both(can, both(less(integer(-kModestIndex), of_integers(Builtin::range_first, {range})),
+                         less(of_integers(Builtin::range_last, {range}), integer(kModestIndex))));
+  }
+  return can;
+}
+
 Expr lower_count(Builder& builder, Expr count, const Region& region, const Site& site) {
-  tree::Reduce& use = count.reduce[0];
-  std::vector<VariableId> visited;
+  const std::vector<VariableId> indices = count.reduce[0].domain.indices;
+  std::vector<VariableId> all = site.space.indices, visited;
+  all.insert(all.end(), indices.begin(), indices.end());
   std::vector<std::pair<Region, int>> dimensions;
   Expr copies = integer(1);
-  bool has_runs = false;
+  bool has_bounds = false;
+  std::optional<int> sloping_key;
+  std::optional<Expr> ending;  // Then `count` is of the runs that begin at each key.
   for (int d = 0; d < region.rank(); ++d) {
-    const VariableId index = use.domain.indices[d];
+    const VariableId index = indices[d];
     if (!uses(count, {&index, 1}) && !(visited.empty() && d + 1 == region.rank())) {
       copies = multiply(copies, builder.count_of(region, d));
       continue;
     }
     visited.push_back(index);
     dimensions.emplace_back(region, d);
-    const std::vector<Expr> bounds = bounds_of(builder, count, index);
-    if (has_runs || bounds.empty()) continue;
-    has_runs = true;
+    const auto found = ending ? std::nullopt : dependence_on(builder, count, index, all);
+    if (!found || (has_bounds && !found->bounds.empty()) ||
+        (found->sloping_key &&
+         !(region.axes[d].unit_stride && site.space.region.axes[*found->sloping_key].unit_stride)))
+      continue;
+    has_bounds |= !found->bounds.empty();
     const Expr range = axis(builder.program, region, d);
-    const std::vector<Expr> starts = starts_of_runs(range, bounds);
-    count_by_runs(builder, use, index, range, starts);
-    dimensions.back() = {builder.region(region_from({std::ssize(starts)})), 0};
+    const std::vector<Expr> starts = starts_of_runs(range, found->bounds);
+    const Run run = run_with(builder.read(index), range, starts, found->period);
+    dimensions.back() = {builder.region(region_from({std::ssize(starts) * found->period})), 0};
+    const Expr last = minus(run.end, integer(1));
+    if ((sloping_key = found->sloping_key))
+      ending = by_runs(count, index, range, run, found->falls ? run.first : last);
+    count = by_runs(count, index, range, run, found->falls ? last : run.first);
+    if (ending) continue;
+    const Expr steps =
+        apply(Op::divide, Type::integer(), {minus(last, run.first), integer(found->period)});
+    count.reduce[0].inputs = {multiply(count.reduce[0].inputs[0], add(steps, integer(1)))};
   }
-  use.domain.indices = visited;
-  use.domain.region = builder.read(builder.product(dimensions).variable);
-  return multiply(lower_dense_reduce(builder, count, site), builder.read(builder.hold(copies)));
+  const Expr runs = builder.read(builder.product(dimensions).variable);
+  for (Expr* use : {&count, ending ? &*ending : &count}) {
+    use->reduce[0].domain.indices = visited;
+    use->reduce[0].domain.region = runs;
+  }
+  return multiply(ending ? lower_overlaps(builder, count, *ending, *sloping_key, site)
+                         : lower_dense_reduce(builder, count, site),
+                  builder.read(builder.hold(copies)));
 }
 
 }  // namespace tessel::lower

@@ -152,13 +152,12 @@ class ReduceQuery : public ReducePattern {
 
   Query counting_query() {
     // Without elements there are no keys and no mask, so none may fail.
-    const Expr size = times_size(builder_, integer(1), space_.region);
     return {.space = space_,
             .pattern = pattern_,
             .work = [](const Pattern&) { return std::optional<EntryWork>(); },
             .over_list = [this](const Listing& all) { store_with_one_gap(all, count_gaps(all)); },
             .otherwise = [this] { store_dense(expr_); },
-            .condition = apply(Op::less, Type::boolean(), {as_real(integer(0)), size}),
+            .condition = can_be_counted(builder_, expr_, space_.region),
             .remark = "its zeros are counted"};
   }
 
