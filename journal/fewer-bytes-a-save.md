@@ -64,7 +64,9 @@ But the disk forbids it. The job writes 14.3 GB, which is each layer once and th
 Floats are now packed to 28 bits, which a unit test shows on values that change sign. I expected that to help the history, and it changed nothing: a field so smooth already passed for doubles, at 57 bits a pair.
 
 Of eleven ways to fill a history of 105 MB, two were still quadratic: from both ends (1,165 MB written, where 210 would do), since all the writes between two saves made one box, and by a scatter (1,544 MB).
-Now up to eight boxes are open at once, and a scatter marks the planes from its first target to its last. One whose time is not the first dimension still marks whole tiles. A guess needs memory for one more array.
+Now up to eight boxes are open at once, and a scatter marks the smallest box around its targets in each tile, whichever dimension is time.
+A `+=` with so many terms that it goes by a keyed reduction is confined to one layer in each dimension whose subscript is a scalar. If all its subscripts vary, it still marks the whole array,
+which then has at most 16 elements for each term. Finding the keys' bounds first would cost every histogram a pass and a round. A guess needs memory for one more array.
 
 ## Several disks
 `--scratch` may be repeated. A copy is then striped over the disks, with links beside its first file, so that nothing which reads a copy had to change. It is tested for what it stores and survives.

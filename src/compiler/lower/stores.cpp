@@ -99,6 +99,39 @@ void emit_in_place(Builder& builder, const Expr& target, Expr value, Site site) 
   builder.emit_sweep(site.space, {Store{target, std::move(value)}, site.guard}, target);
 }
 
+/// In the new value of an element that is added to by key.
+Expr& total_in(Expr& value) {
+  Expr& total = value.op == Op::add || value.op == Op::subtract ? value.operands[1] : value;
+  return total.op == Op::convert ? total.operands[0] : total;
+}
+
+/// The region that `updates` can reach: one layer in each dimension whose key is a scalar that
+/// changes, as time does in a history. A checkpoint then stores only that layer.
+std::optional<Expr> layers_reached(Builder& builder, const Region& target,
+                                   const tree::Reduce& updates) {
+  const auto may_fail = [](const Expr& part) {
+    constexpr Op kSafe[] = {Op::literal,  Op::variable, Op::negate, Op::add,
+                            Op::subtract, Op::multiply, Op::divide, Op::builtin};
+    return std::ranges::count(kSafe, part.op) == 0;
+  };
+  std::vector<Expr> ranges;
+  bool narrows = false;
+  for (int d = 0; const Expr& key : updates.keys) {
+    Expr& range = ranges.emplace_back(axis(builder.program, target, d++));
+    if (builder.loop_depth == 0 || constant_of(key) || uses(key, updates.domain.indices) ||
+        contains(key, may_fail))
+      continue;
+    // A key that is outside is an error only if some update is made.
+    const Expr layer = builtin(Builtin::clamp_index, Type::integer(), {range, key});
+    range = builtin(Builtin::range_meet, range.type,
+                    {range, apply(Op::range, range.type, {layer, add(layer, integer(1))})});
+    narrows = true;
+  }
+  if (!narrows) return std::nullopt;
+  return builder.read(
+      builder.region(apply(Op::product, Type::region(target.rank()), ranges)).variable);
+}
+
 }  // namespace
 
 bool is_single_index(const Builder& builder, const tree::Domain& domain) {
@@ -117,13 +150,19 @@ void lower_adding_by_key(Builder& builder, const tree::Domain& domain, Expr targ
                            builder.program.arrays[array_of(target)].info.keeps_zero_signs;
   const auto by_key = [&] {
     Expr sum = value;
+    tree::Domain reached = domain;
+    if (Expr& total = total_in(sum);
+        total.op == Op::reduce && total.reduce[0].form == tree::Reduce::Form::keyed) {
+      const Region whole = builder.program.arrays[array_of(target)].region;
+      if (const auto layers = layers_reached(builder, whole, total.reduce[0]))
+        reached.region = total.reduce[0].key_region[0] = *layers;
+    }
     if (sum.op == Op::add && !type.is_integer() && keeps_signs)  // So that -0 stays.
       sum = apply(Op::subtract, type,
                   {sum.operands[0], apply(Op::subtract, type, {zero(type), sum.operands[1]})});
-    lower_parallel(builder, domain, target, as_stored(builder, array_of(target), sum));
+    lower_parallel(builder, reached, target, as_stored(builder, array_of(target), sum));
   };
-  const Expr* total = value.op == Op::add || value.op == Op::subtract ? &value.operands[1] : &value;
-  if (total->op == Op::convert) total = &total->operands[0];
+  const Expr* total = &total_in(value);
   // Stores that wait cannot keep the sign of a zero in only one part of a complex number.
   if (total->op != Op::reduce ||
       (type.is_complex() && builder.may_be_sparse.contains(array_of(target)) && keeps_signs) ||

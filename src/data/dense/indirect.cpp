@@ -63,19 +63,21 @@ scatter::Combiner combining_words(auto combine) {
           }};
 }
 
-/// A box that has all of a tile's rising `roots`: the planes from the first to the last, or if
-/// those are one, its rows, and so on.
+/// The smallest box that has all of a tile's rising `roots`.
 Box box_around(const Tile& tile, std::span<const Index> roots) {
-  if (roots.empty()) return {.rank = 1};
-  Box box = tile.box;
-  std::int64_t first = roots.front(), last = roots.back();
-  for (int d = 0; d < box.rank; ++d) {
-    const std::int64_t step = tile.patch.step[d];
-    box.high[d] = box.low[d] + last / step + 1;
-    box.low[d] += first / step;
-    if (box.extent(d) > 1) break;
-    first %= step;
-    last %= step;
+  const int last = tile.box.rank - 1;
+  Box box{.rank = tile.box.rank};
+  for (auto root = roots.begin(); root != roots.end() && box != tile.box;) {
+    Box run = tile.box;  // From the first of them in this row to the last.
+    std::int64_t rest = *root;
+    for (int d = 0; d <= last; rest %= tile.patch.step[d++]) {
+      run.low[d] += rest / tile.patch.step[d];
+      run.high[d] = run.low[d] + 1;
+    }
+    const std::int64_t first = *root, end_of_row = first + tile.box.high[last] - run.low[last];
+    while (root != roots.end() && *root < end_of_row) ++root;
+    run.high[last] += root[-1] - first;
+    box = box.empty() ? run : hull(box, run);
   }
   return box;
 }

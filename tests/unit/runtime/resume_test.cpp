@@ -193,6 +193,39 @@ TEST_F(Resume, SoIsOneThatGrowsFromBothEndsOrByScatters) {
   expect_same_end_from_every_snapshot(8);
 }
 
+TEST_F(Resume, SoIsOneThatIsScatteredToAlongALaterDimension) {
+  compile(R"(
+    var u: [0..70000] f64
+    var stored, added: [0..70000, 0..8] f64 border 0
+    var middle: [0..70, 0..8, 0..1000] f64 border 0
+    iterate k in 0..8 {
+      [i in 0..70000] u = random(k, i)
+      [i in 0..70000] stored[(11 * i) % 70000, k] = u[i]
+      [i in 0..30000] added[(i * i) % 70000, k] += u[i]
+      [i in 0..70000] middle[i % 70, k, (7 * i) % 1000] = u[i]
+    }
+    print sum(stored * stored@(1, 1)), sum(added * added@(-1, 0)), sum(middle * middle@(1, 0, 1)))");
+  const std::size_t layer = 560000, small = 20000;
+  for (int snapshot : {2, 5, 8}) EXPECT_LT(new_bytes(snapshot), 4 * layer + small);
+  expect_same_end_from_every_snapshot(8);
+}
+
+TEST_F(Resume, SoIsOneThatVeryManyTermsAreAddedTo) {
+  compile(R"(
+    var u: [0..70000] f64
+    var by_rows: [0..8, 0..70000] f64
+    var by_columns: [0..70000, 0..4] f64
+    iterate k in 0..8 {
+      [i in 0..70000] u = random(k, i)
+      [i in 0..70000] by_rows[k, (i * i) % 70000] += u[i]
+      [i in 0..70000 where k < 7] by_columns[(i * i) % 70000, k div 2 + k div 7] -= u[i]
+    }
+    print sum(by_rows^2), sum(by_columns^2))");
+  const std::size_t layer = 560000, small = 20000;
+  for (int snapshot : {2, 5, 8}) EXPECT_LT(new_bytes(snapshot), 3 * layer + small);
+  expect_same_end_from_every_snapshot(8);
+}
+
 TEST_F(Resume, TheLastTripOfAPassIsSavedWhereLeastIsLive) {
   compile(R"(
     var model, step: [0..70000] f64
