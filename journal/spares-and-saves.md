@@ -20,7 +20,12 @@ Two things followed that were not in the plan.
 - **A spare no longer knows every save.** "All voters are present and one has run throughout" now needs that one to be a holder. And a spare that is cut off before it has the epoch's record was not
   "current", so three of four machines had no majority (seed 2465). A store that was empty when its node started cannot be old, so it now counts.
 
-Every save also passes through the coordinator, so its machine is seated as a holder if that costs nothing.
+## Two limits
+**A save waits if half of all the voters are slow spares**, and never otherwise; a test takes 18 shapes across that bound. Voting slow spares out would lift it, but then the job would survive fewer losses than it promises.
+
+**Losing the coordinator ends the epoch**, so it should be a holder. It used to be seated only if no tiles had to move, so a restarted job that was handed to a spare kept that as its coordinator. Now they move.
+It stays a spare if it was set aside for its disk or links, or if no choice with it that is tried keeps the copies as far apart: of five machines, three holders must be the first, third and fifth.
+Handing over to a holder was not built. The successor would lack what is known of bad links, and a job's start would show as a recovery.
 
 ## What the model checker found
 `tests/model/epochs.pml` has the rules for promises, records and copies, and Spin visits every state of nine small worlds (3 to 5 machines, 2 or 3 epochs, up to 4 million states each).

@@ -110,6 +110,10 @@ Machines choose_holders(const Machines& machines, int count, const Peer& favouri
     for (int neighbour : {next - 1, next}) {
       if (neighbour >= 0 && neighbour < count) choices.emplace_back(spread)[neighbour] = *wanted;
     }
+    Machines& from_favourite = choices.emplace_back();
+    for (std::size_t i = 0; i < spread.size(); ++i)
+      from_favourite.push_back(
+          line[(wanted - line.begin() + i * line.size() / count) % line.size()]);
   }
   choices.push_back(spread);
   for (Machines& choice : choices) choice = balanced(std::move(choice), line);

@@ -80,8 +80,10 @@ std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines 
   const int count = std::min<int>(machines.size(), machines_needed(job));
   if (count < (job.saves ? 2 : 1)) return std::nullopt;
   put_in_line(machines);
-  std::ranges::stable_partition(machines, [&](auto* one) { return one->peer == coordinator; });
+  const auto coordinates = [&](const Profile* one) { return one->peer == coordinator; };
+  std::ranges::stable_partition(machines, coordinates);
   put_holders_first(machines, sources);
+  std::ranges::stable_partition(machines, coordinates);
   Machines holders = choose_holders(machines, count, coordinator);
   put_in_line(holders);
   put_holders_first(holders, sources);

@@ -19,7 +19,8 @@ struct Seating {
 /// Deals all the job's ranks to `machines` as evenly as their slots allow, each if possible to a
 /// machine that already holds its tiles. Nothing if they do not fit: a job never shrinks.
 ///
-/// Every save passes through the coordinator, so that is the last machine to be left a spare.
+/// Every save passes through the coordinator, and its loss ends the epoch. So it is a holder, even
+/// if tiles must move to it, unless that would bring their two copies too near each other.
 std::optional<Seating> seat_machines(const JobTerms& job, Epoch epoch, Machines machines,
                                      std::span<const Source> sources, const Peer& coordinator);
 

@@ -29,6 +29,8 @@ TEST(Stragglers, AnyWorkingMachineIsNamedAndReplacedWithoutAFailure) {
       job.run_for(20s);
       EXPECT_GE(speed_of(job), healthy - 50);
       EXPECT_FALSE(works(job, slow));
+      EXPECT_TRUE(works(job, job.coordinator()) ||
+                  (resource == Resource::disk && slow == job.coordinator()));
       EXPECT_EQ(job.cluster.last[Kind::straggler].machine, "node" + std::to_string(slow));
       EXPECT_EQ(job.cluster.last[Kind::straggler].resource, resource);
       EXPECT_EQ(job.cluster.events[Kind::resumed], 1);
@@ -50,6 +52,55 @@ TEST(Stragglers, ASlowOrLostSpareCostsNothing) {
       job.kill(spare);
       EXPECT_GE(speed_of(job), healthy - 50);
       EXPECT_EQ(job.cluster.events[Kind::resumed] + job.cluster.events[Kind::straggler], 0);
+    }
+  }
+}
+
+std::vector<int> spares_of(const Rehearsal& job) {
+  std::vector<int> spares;
+  for (int host = 0; host < std::ssize(job.cluster.hosts); ++host) {
+    if (job.cluster.hosts[host].up() && !works(job, host)) spares.push_back(host);
+  }
+  return spares;
+}
+
+// A save needs a majority, so this bound is exact. Voting slow spares out would lift it, but then
+// the job would survive fewer losses.
+TEST(Stragglers, SlowSparesDelaySavesOnlyIfTheyAreHalfOfAllTheMachines) {
+  for (int machines : {2, 3, 4}) {
+    for (int spares = 1; spares <= 6; ++spares) {
+      Rehearsal job(machines, spares);
+      ASSERT_TRUE(job.await(Kind::saved));
+      const std::int64_t healthy = speed_of(job);
+      for (int slow = 0; int spare : spares_of(job)) {
+        SCOPED_TRACE(testing::Message()
+                     << machines << " and " << spares << ", " << ++slow << " slow");
+        job.cluster.hosts[spare].drive.slowdown = 3000;
+        job.run_for(5s);
+        EXPECT_EQ(speed_of(job) >= healthy - 50, 2 * slow < machines + spares);
+      }
+    }
+  }
+}
+
+// Three or five holders may have to be at certain places in the line, to be a third of it apart.
+TEST(Stragglers, WhicheverMachineIsHandedTheJobNoLostSpareRestartsAWorker) {
+  for (int seed = 0; seed < 200; ++seed) {
+    const int machines = std::array{2, 4, 6, 7, 8}[seed % 5], spares = 1 + seed / 5 % 4;
+    const std::string racks =
+        std::string("abcabcabcabc").substr(0, seed % 3 ? 0 : machines + spares);
+    SCOPED_TRACE(testing::Message() << machines << " and " << spares << ", seed " << seed);
+    Rehearsal job(machines, spares, racks, seed);
+    ASSERT_TRUE(job.await(Kind::saved));
+    EXPECT_TRUE(works(job, job.coordinator()));
+    job.cluster.kill_nodes(false);
+    job.cluster.client->kill(false);
+    job.cluster.start_client();
+    for (int host = 0; host < machines + spares; ++host) job.cluster.start_node(host);
+    ASSERT_TRUE(job.await(Kind::resumed));
+    for (int spare : spares_of(job)) {
+      job.kill(spare);
+      EXPECT_FALSE(job.await(Kind::resumed, 3s));
     }
   }
 }
