@@ -27,7 +27,7 @@ Before `784ac3c`, 164 runs on one host and 43 on separate machines gave finding 
 | | Finding | Seeds | Now |
 |---|---|---|---|
 | 15 | A rack that was cut off had a majority and went on alone, with both copies of every tile, **and the run did not say so**. It also ran 6 processes on 3 of 4 machines without `--slots`, which the manual did not mention | 202174 | Fixed by the checker in `784ac3c`, with a test. The manual now says where lost ranks may go |
-| 16 | The submitter lost power 0.4 s after `finished`, and the empty file `.tessel-JOB` came back among the outputs. Its removal is not synced | 310058 | **Open**, and in the manual |
+| 16 | The submitter lost power 0.4 s after `finished`, and the empty file `.tessel-JOB` came back among the outputs. Its removal is not synced | 310058 | Synced since, with a test |
 | 17 | The fuzzers did not build: they named a file and a function that were gone, and Clang 14 cannot compile the sources | | They use Clang 16. Those of the workers, the frames and the protocol ran for 45 s each, and found nothing |
 
 **Finding 13 is fixed, not hidden.** `joining` changes what the harness waits for, but the wait ends in a new epoch in which the machines vote and keep copies; before, they never did.

@@ -21,14 +21,30 @@ Spin checks the rule, and finds either half of it broken: only half of the voter
 
 The price: if a holder is lost in that last round trip, the end is repeated from the last checkpoint. And if the coordinator is lost after it, with no client attached, the others wait for one.
 
-The question to the client also narrows an older gap, in which both halves of an even split believed that the client was theirs.
-One gap is left, and is in the manual: a client that has sided with each half of an even split has made two jobs that do not need each other (seed 874919). Refusing the second half would pause a job
-of two machines whenever the first is lost soon after. Nor can any protocol rule out a node that freezes with an order in hand, and obeys it after the end. So the mark and the fence among the outputs stay.
+No protocol can rule out a node that freezes with an order in hand, and obeys it after the end. So the mark and the fence among the outputs stay.
+
+## Two halves, and one client
+A client that sided with each half of an even split in turn made two jobs that did not need each other (seed 874919). It only answered a question before an epoch, and bound itself when it heard of a save.
+The harm was greater than the manual said. Wherever both halves saw the output directory, each took the fence from the other, so a file that is written repeatedly could stay at an earlier version, even with a shared job directory.
+After the end, without one, the other half published its next write and then failed to deliver it, for ever. So that earlier version stayed too. A single output got the same bytes.
+
+| Option | Outcome |
+|---|---|
+| The client refuses the second half once it has answered the first | Not built. A job of two machines would pause if the first half was lost before its new machine knew anything |
+| Rank 0 asks the client before each write | Not built. A job must finish without its submitter |
+| Rank the fences by the last epoch that a client allowed | Not built. It needs a field in the record, and a half that is outranked by a dead one must find its way back |
+| **The client is an acceptor in both phases** | Chosen. It promises, the machines adopt, it accepts, and only then do workers start. By then the new machine has the record, so the job still survives one more loss |
+
+It costs a round trip and two synced files, only in epochs that resume by the client's vote. The referee's excuse for a tie and its exemption for the other half are gone, and so is the model's.
+A new `torn` schedule moves the client across just as it votes: the old protocol fails about 140 of 150 such schedules. Spin finds both halves of the rule when they are broken.
+
+Machines that the user gives up are a second job that no vote can prevent. For them, rank 0 now makes sure before its first write that the submitter's sign is among the outputs, or that the submitter answers.
+Without the sign it had to reach the submitter anyway, so that delays no job. The end removes the sign, and then the fences, and syncs that. What they can do before the end is in the manual.
 
 ## The referee's excuses
 [A second reading](checking-the-promises.md) found that one excuse, such as a start from the archive, let the rest of a schedule forget any save that no client had heard of. Now an excuse belongs to one epoch,
 and covers only the saves before it. After a start from the archive or beside an old disk it covers only what no seated machine's record names, where it used to ask only who had recorded a save in time.
-In a million schedules the stricter referee found nothing in the protocol. It was too strict in one way: a client may side with each half of an even split in turn, and neither half then owes the other anything (seeds 200099 and 965267).
+In a million schedules the stricter referee found nothing in the protocol. It also objected to the two halves above (seeds 200099 and 965267), which were excused until they were mended.
 And the faults were once more than is promised: a disk was erased after its promise but before its epoch, and a second one in that same epoch (seed 401354).
 
 The million of commit d5a39ae, seeds 0 to 999,999, was clean: 13,987 simulated hours and 1,238,080 failures.

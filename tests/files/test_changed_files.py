@@ -1,6 +1,7 @@
 """A job that saves sees its inputs as they were when it began, and is refused if one has changed."""
 
 import fcntl
+import json
 import os
 import shutil
 import signal
@@ -203,6 +204,47 @@ def test_workers_that_wake_after_they_were_replaced_publish_nothing(job):
     job.check(job.run.wait())
 
 
+def repeated_output(data):
+    return """var u: [0..100] f64
+        iterate k in 0..120 { u += 1 + held(k, at); write u to "u.npy" }"""
+
+
+def submit_to_copies(job, names, *options):
+    """Runs the job on machines that see its files, but have only a copy of its keys and addresses."""
+    run = job.tessel.start("run", job.program, "-n", 2, "--machines", 2, "--interface", "lo", "--job", "job", "--input", "data", *options)
+    wait_until(lambda: "tessel node --join" in run.stderr, "the invitation")
+    nodes = []
+    for name in names:
+        shutil.rmtree(job.directory / name, ignore_errors=True)
+        for part in "keys", "addresses":
+            shutil.copytree(job.directory / "job" / part, job.directory / name / part)
+        nodes.append(job.tessel.start("node", "--join", name, "--name", name, "--scratch", "scratch/%n", "--simulated", "--interface", "lo"))
+    return run, nodes
+
+
+def test_machines_that_were_given_up_and_go_on_after_the_end_publish_nothing(job):
+    """They are a majority of their own, and nothing tells them of the end."""
+    job.expect(repeated_output(job.data))
+    (job.directory / "hold").touch()
+    options = ["--output", "data", "--set", "at=79"]
+    run, given_up = submit_to_copies(job, "ab", *options)
+    wait_until((job.directory / "reached").exists, "the iteration")
+    for node in given_up:
+        node.signal(signal.SIGSTOP)
+    os.kill(json.loads((job.directory / "job" / "state.json").read_text())["pid"], signal.SIGKILL)
+    run.signal(signal.SIGKILL)
+    job.release()
+    result = submit_to_copies(job, "cd", *options, "--accept-older")[0].wait()
+    job.check(result)
+
+    is_harmed = lambda: np.load(job.data / "u.npy")[0] != 120
+    for node in given_up:
+        node.signal(signal.SIGCONT)
+    fence = wait_until(lambda: next(job.data.glob(".*fence*"), None), "their next epoch")
+    wait_until(lambda: not fence.exists() or is_harmed(), "that epoch to give up")
+    assert not is_harmed()
+
+
 def plain_file(data, value):
     np.save(data / "start.npy", np.full(100, value))
     return "input start: [0..100] f64"
@@ -362,14 +404,7 @@ def test_a_file_that_was_read_through_a_link_is_not_replaced(job, link):
 
 def test_the_submitter_remembers_inputs_for_machines_that_have_only_the_keys(job):
     def submit():
-        run = job.tessel.start("run", job.program, "-n", 2, "--machines", 2, "--interface", "lo", "--job", "job", "--input", "data", "--set", "at=0")
-        wait_until(lambda: "tessel node --join" in run.stderr, "the invitation")
-        for name in "ab":
-            shutil.rmtree(job.directory / name, ignore_errors=True)
-            for part in "keys", "addresses":
-                shutil.copytree(job.directory / "job" / part, job.directory / name / part)
-            job.tessel.start("node", "--join", name, "--name", name, "--scratch", "scratch/%n", "--simulated", "--interface", "lo")
-        return run
+        return submit_to_copies(job, "ab", "--set", "at=0")[0]
 
     job.expect(plain_file(job.data, 1.0) + USES_START_ONCE)
     (job.directory / "hold").touch()
@@ -421,6 +456,16 @@ def test_nor_does_a_power_cut_change_them(job, cut_power, case):
     job.check(job.tessel(*job.command))
     cut_power()
     job.check(job.tessel(*job.command))
+
+
+@pytest.mark.parametrize("case", [repeated_output, restart_file])
+def test_a_power_cut_after_the_end_brings_no_hidden_file_back(job, cut_power, case):
+    job.expect(case(job.data))
+    subprocess.run(["sync", "-f", job.data], check=True)
+    (job.directory / "job").unlink()  # Syncing anything on the outputs' disk would sync them too.
+    result = submit_to_copies(job, "ab", "--output", "data")[0].wait()
+    cut_power()
+    job.check(result)
 
 
 def test_a_new_job_is_told_where_an_abandoned_one_left_the_originals(job):

@@ -1,7 +1,8 @@
 /* The rules for votes, epochs and saves, for the model checker Spin. test_model.py runs it.
  *
- * It follows choice.cpp (who may begin an epoch), replicator.cpp (when a record is chosen) and
- * member.cpp (what a node writes). Elections and timeouts are left out, since nothing may rest on
+ * It follows choice.cpp (who may begin an epoch), replicator.cpp (when a record is chosen),
+ * member.cpp (what a node writes) and watcher.cpp (how a client votes).
+ * Elections and timeouts are left out, since nothing may rest on
  * them: every epoch has a coordinator of its own, and all of them run at once.
  *
  * A message is a fact that stays true, so a node may act on it at any later time, or never. That
@@ -15,6 +16,7 @@
  *   -DCLIENT       a client may be attached to any coordinator
  *   -DCOPIES       the tiles are written and pruned too, not only the record
  *   -DSHRINK=e     epoch e may vote out some of its spares
+ *   -DSPLIT        epoch 2 reaches only machines 0 and 2, which are half of four
  *   -DENDS         the job may end in epoch 1, as in ending.cpp. For two epochs only
  *   -DBUG=...      one rule is broken, and Spin must notice
  */
@@ -38,6 +40,8 @@
 #define OLD_DISKS_ACCEPT 11
 #define SPARES_HALT_FOR_HOLDERS 12
 #define HALF_HALT 13
+#define CLIENT_ONLY_PROMISES 14
+#define CLIENT_BREAKS_ITS_PROMISE 15
 #ifndef BUG
 #define BUG 0
 #endif
@@ -70,13 +74,14 @@ typedef Epoch {
   int earlier;                                /* The configurations that it took over. */
   byte origin, iteration;
   byte issued, stored, accepted[N];           /* `issued` is 0 until it leads. */
-  bit announced
+  bit announced, needs_client
 }
 
 Node node[N];
 Epoch epoch[EPOCHS + 1];
 byte restarts, disks_lost, witnessed, halt_answers;
-bit excused;  /* A client has broken a tie or vouched for an old disk: see docs/guarantees.md. */
+byte client_promised, client_accepted;  /* Its `Vote`. */
+bit excused;  /* A client has vouched for an old disk: see docs/guarantees.md. */
 
 /* Scratch, which is no part of the state. */
 hidden int configurations;
@@ -109,6 +114,7 @@ inline may_lead(e, watched) {
   configurations_of(epoch[e].latest);
   ok = !watched || BUG == IGNORES_THE_WITNESS || ITERATION(CHECKPOINT(epoch[e].latest)) >= witnessed;
   ok = ok && (watched || epoch[e].halted == 0);
+  ok = ok && (!watched || (e > client_promised && EPOCH(epoch[e].latest) >= client_accepted));
   for (set : 1 .. ONE(N) - 1) {
     present = SIZE(epoch[e].promisers & set);
     counted = (watched || BUG == OLD_DISKS_VOTE -> present : SIZE(epoch[e].current & set));
@@ -139,9 +145,8 @@ inline lead(e, watched) {
   if
   :: ok ->
      printf("epoch %d is led, with holders %d; watched %d\n", e, pair, watched);
-     for (set : 1 .. ONE(N) - 1) {
-       excused = excused || (watched && HAS(configurations, set) && 2 * SIZE(epoch[e].promisers & set) == SIZE(set))
-     }
+     client_promised = (watched -> e : client_promised);
+     epoch[e].needs_client = watched;
 #ifdef OLD
      excused = excused || (watched && restarts > 0);
 #endif
@@ -200,7 +205,9 @@ inline advance(e) {
   if
   :: REVISION(epoch[e].issued) == 0 ->
      is_chosen(e, 0, 0);
-     if :: ok -> epoch[e].issued++; epoch[e].current = 0; check_order(); check_copies(e) :: else fi
+     ok = ok && (!epoch[e].needs_client || client_promised == e || BUG == CLIENT_BREAKS_ITS_PROMISE);
+     client_accepted = (ok && epoch[e].needs_client && BUG != CLIENT_ONLY_PROMISES -> e : client_accepted);
+     if :: ok -> epoch[e].issued++; epoch[e].needs_client = 0; epoch[e].current = 0; check_order(); check_copies(e) :: else fi
   :: else ->
      is_chosen(e, 1, 0);
      if :: ok -> epoch[e].announced = 1; check_order() :: else fi;
@@ -253,8 +260,13 @@ end:
   od
 }
 
+#ifdef SPLIT
+#define REACHES(e, i) (e != 2 || i % 2 == 0)
+#else
+#define REACHES(e, i) true
+#endif
 #define ACTS(e, i) \
-  :: d_step { epoch[e].issued == 0 && node[i].promised < e && !node[i].erased -> promise(e, i) } \
+  :: d_step { REACHES(e, i) && epoch[e].issued == 0 && node[i].promised < e && !node[i].erased -> promise(e, i) } \
   :: d_step { epoch[e].issued > epoch[e].accepted[i] && (GOES_ON(e) || epoch[e].issued == VERSION(e, 0, 0)) && \
               OBEYS(e, i) -> accept(e, i); advance(e) } \
   STORES(e, i)

@@ -21,6 +21,7 @@ WORLDS = {
     "a client, and a restart": "N=3 CLIENT RESTARTS=1",
     "a client, and an old disk": "N=3 CLIENT RESTARTS=1 OLD",
     "a client, and an even split": "N=4 EPOCHS=2 CLIENT SHRINK=1 RESTARTS=1",
+    "a client that changes sides": "N=4 CLIENT SPLIT",
     "the end, and two restarts": "N=4 EPOCHS=2 CLIENT RESTARTS=2 ENDS",
 }
 PLANTED = {
@@ -35,6 +36,8 @@ PLANTED = {
     "ONE_COPY": "an empty disk",
     "PRUNES_EARLY": "an empty disk",
     "IGNORES_THE_WITNESS": "a client, and an old disk",
+    "CLIENT_ONLY_PROMISES": "a client that changes sides",
+    "CLIENT_BREAKS_ITS_PROMISE": "a client that changes sides",
     "SPARES_HALT_FOR_HOLDERS": "the end, and two restarts",
     "HALF_HALT": "the end, and two restarts",
 }

@@ -99,4 +99,9 @@ void remove_prefixed(const std::string& prefix) {
     if (path.filename().string().starts_with(start)) unlink(path.c_str());
 }
 
+void sync_removals(const std::string& directory) {
+  if (const FileDescriptor opened(open(directory.c_str(), O_RDONLY | O_CLOEXEC)); opened)
+    fsync(opened.get());
+}
+
 }  // namespace tessel::files

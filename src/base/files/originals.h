@@ -50,5 +50,7 @@ std::vector<std::string> originals_left_in(const std::string& directory);
 
 /// Removes every file whose path starts with `prefix`, in the directory that it names.
 void remove_prefixed(const std::string& prefix);
+/// Makes sure that a power cut brings none of them back. The directory need not exist.
+void sync_removals(const std::string& directory);
 
 }  // namespace tessel::files

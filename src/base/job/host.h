@@ -77,6 +77,10 @@ class Host {
   /// their coordinator before they heard that may still start workers.
   virtual bool has_ended() const { return false; }
 
+  /// Returns once it is known that the submitter still wants outputs, or throws a WorldError. That
+  /// covers the machines to which `has_ended` can tell nothing.
+  virtual void expect_outputs_wanted() {}
+
   /// Only a resident job has one.
   virtual Caller* caller() { return nullptr; }
 

@@ -3,7 +3,6 @@
 #include "base/encoding.h"
 #include "base/files/originals.h"
 #include "cluster/checkpoint/archive.h"
-#include "cluster/launch/reception.h"
 #include "cluster/protocol/timing.h"
 
 namespace tessel::launch {
@@ -37,10 +36,10 @@ protocol::JobTerms terms_of(const Request& request, const job::Job& job) {
 
 }  // namespace
 
-Client::Client(net::Loop& loop, const Request& request, const job::Submitter& submitter,
+Client::Client(net::Loop& loop, const Request& request, Reception& reception,
                std::int64_t logged_lines, protocol::Watcher::Handlers handlers)
     : directory_(request.job_directory),
-      job_(job_of(request, submitter, directory_.job_name())),
+      job_(job_of(request, reception.submitter(), directory_.job_name())),
       host_(net::own_host(request.machines.interface)),
       lasting_ports_(request.machines.launcher == Launcher::simulated
                          ? std::vector<std::uint16_t>()
@@ -53,8 +52,8 @@ Client::Client(net::Loop& loop, const Request& request, const job::Submitter& su
             lasting_ports_.empty() ? unique_suffix() : job_.name),
       watcher_(mesh_, terms_of(request, job_),
                {request.saves() ? directory_.witnessed() : protocol::Witness{}, logged_lines,
-                request.consent},
-               with_bookkeeping(std::move(handlers))),
+                request.consent, directory_.vote()},
+               with_bookkeeping(std::move(handlers), reception, request.saves())),
       timer_(loop.every(protocol::kTickLength, [this] { tick(); })) {
   for (std::size_t i = 1; i < lasting_ports_.size(); ++i) {
     directory_.publish("later." + std::to_string(i),
@@ -64,16 +63,23 @@ Client::Client(net::Loop& loop, const Request& request, const job::Submitter& su
   watcher_.tick();
 }
 
-protocol::Watcher::Handlers Client::with_bookkeeping(protocol::Watcher::Handlers handlers) {
+protocol::Watcher::Handlers Client::with_bookkeeping(protocol::Watcher::Handlers handlers,
+                                                     Reception& reception, bool saves) {
   handlers.on_event = [this, then = handlers.on_event](const protocol::Event& event) {
     using enum protocol::Event::Kind;
     if (event.kind == saved || event.kind == resumed) directory_.witness(watcher_.witnessed());
     then(event);
   };
-  handlers.on_end = [this, then = handlers.on_end](const protocol::Outcome& outcome) {
+  handlers.on_vote = [this](const protocol::Vote& vote) { directory_.keep_vote(vote); };
+  handlers.on_end = [this, &reception, saves,
+                     then = handlers.on_end](const protocol::Outcome& outcome) {
+    // The fences go last: a worker makes its own first, and then looks for the mark or the
+    // reception.
     directory_.mark_end();
-    files::remove_prefixed(files::Originals(job_.name).fence_prefix_in(job_.output_directory));
+    reception.close();
     node::remove_drafts(job_, job_.name);
+    files::remove_prefixed(files::Originals(job_.name).fence_prefix_in(job_.output_directory));
+    if (saves) files::sync_removals(job_.output_directory);
     then(outcome);
   };
   return handlers;

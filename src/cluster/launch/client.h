@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cluster/launch/request.h"
+#include "cluster/launch/reception.h"
 #include "cluster/node/mesh.h"
 #include "cluster/protocol/watcher.h"
 
@@ -15,14 +15,15 @@ namespace tessel::launch {
 class Client {
  public:
   /// `logged_lines` is how many printed lines the job's log already holds.
-  Client(net::Loop& loop, const Request& request, const job::Submitter& submitter,
-         std::int64_t logged_lines, protocol::Watcher::Handlers handlers);
+  Client(net::Loop& loop, const Request& request, Reception& reception, std::int64_t logged_lines,
+         protocol::Watcher::Handlers handlers);
   ~Client() { directory_.withdraw(node::JobDirectory::kClientName, mesh_.self()); }
 
   protocol::Watcher& watcher() { return watcher_; }
 
  private:
-  protocol::Watcher::Handlers with_bookkeeping(protocol::Watcher::Handlers handlers);
+  protocol::Watcher::Handlers with_bookkeeping(protocol::Watcher::Handlers handlers,
+                                               Reception& reception, bool saves);
   void hear(const protocol::Peer& from, protocol::Message message);
   void tick();
 

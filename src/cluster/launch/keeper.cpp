@@ -47,7 +47,7 @@ class Keeper {
     const auto live = live_status(ledger_);
     attached_ = live.has_value();
     reception_.emplace(request_);
-    client_.emplace(loop_, request_, reception_->submitter(), synced_lines_, handlers());
+    client_.emplace(loop_, request_, *reception_, synced_lines_, handlers());
     if (attached_) {
       if (!live->machines.empty()) notice("attached to the running job");
       ask_revival();

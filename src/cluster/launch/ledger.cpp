@@ -102,8 +102,10 @@ void Ledger::remove_leftovers(const job::Summary& summary) const {
     FileDescriptor::open(directory_ / name, O_RDONLY).sync();
   sync_directory(directory_);
   for (const std::string& prefix : summary.leftovers) files::remove_prefixed(prefix);
-  // Removing a file's hidden name counts as a change to it.
+  // Removing a file's hidden name counts as a change to it, so the later date is synced first.
   ::utimensat(AT_FDCWD, (directory_ / "summary.json").c_str(), nullptr, 0);
+  FileDescriptor::open(directory_ / "summary.json", O_RDONLY).sync();
+  for (const std::string& prefix : summary.leftovers) files::sync_removals(directory_of(prefix));
 }
 
 bool Ledger::changed_since_end(const fs::path& path) const {

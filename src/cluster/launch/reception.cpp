@@ -67,9 +67,10 @@ Reception::Reception(const Request& request) {
   std::ofstream{submitter_.sign};
 }
 
-Reception::~Reception() {
+void Reception::close() {
+  receiver_.reset();
   std::error_code ignored;
-  if (!submitter_.sign.empty()) fs::remove(submitter_.sign, ignored);
+  if (!submitter_.sign.empty()) fs::remove(std::exchange(submitter_.sign, ""), ignored);
 }
 
 }  // namespace tessel::launch

@@ -18,7 +18,10 @@ net::PortRange ports_for_nodes(net::PortRange allowed);
 class Reception {
  public:
   explicit Reception(const Request& request);
-  ~Reception();
+  ~Reception() { close(); }
+
+  /// From now on no machine finds the submitter, or its sign among the outputs.
+  void close();
 
   const job::Submitter& submitter() const { return submitter_; }
 

@@ -43,7 +43,7 @@ void check_attachment(Request& request, const Json& running) {
 /// New keys make a new job, which takes nothing on any machine's disk for its own.
 void forget(const Ledger& ledger) {
   ledger.clear();
-  for (const char* name : {"keys", "addresses", "witness", "ended"}) {
+  for (const char* name : {"keys", "addresses", "witness", "vote", "ended"}) {
     fs::remove_all(ledger.directory() / name);
   }
 }

@@ -114,6 +114,11 @@ bool shares_directory(const job::Submitter& submitter) {
   return submitter.addresses.empty() || fs::exists(submitter.sign, ignored);
 }
 
+void Sender::expect_submitter() const {
+  if (shares_directory(submitter)) return;
+  keep_trying(*this, {Heading::Verb::note, "the outputs"}, [](Call& call) { call.receive(); });
+}
+
 void Sender::deliver(const std::string& path, WriteNumber number, bool keep_original) const {
   if (shares_directory(submitter)) return;
   const FileDescriptor file = FileDescriptor::open(path, O_RDONLY);

@@ -46,6 +46,7 @@ bool shares_directory(const job::Submitter& submitter);
 /// Rank 0's end. It does nothing if this machine shares the submitter's directory, and throws a
 /// WorldError if the submitter stays out of reach, or cannot write the file.
 struct Sender {
+  void expect_submitter() const;
   void deliver(const std::string& path, WriteNumber number, bool keep_original) const;
   /// Replaces this machine's file by the submitter's, if that has one. Says whether it did.
   bool fetch(const std::string& path) const;

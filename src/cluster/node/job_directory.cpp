@@ -7,15 +7,17 @@
 #include <random>
 #include <sstream>
 
+#include "base/encoding.h"
 #include "base/errors.h"
 #include "base/hash.h"
 
 namespace tessel::node {
 namespace {
 
-void try_to_write(const std::filesystem::path& path, const std::string& contents) {
+void try_to_write(const std::filesystem::path& path, const std::string& contents,
+                  Durability durability = Durability::cached) {
   try {
-    write_file_atomically(path, contents, Durability::cached);
+    write_file_atomically(path, contents, durability);
   } catch (const WorldError&) {
     // The directory may be a copy that nobody else reads, or on a disk that is full.
   }
@@ -85,6 +87,15 @@ void JobDirectory::witness(const protocol::Witness& saved) {
   } catch (const WorldError&) {
     // Too low a witness only checks less.
   }
+}
+
+protocol::Vote JobDirectory::vote() const {
+  return encoding::decode<protocol::Vote>(read_or_nothing(path_ / "vote"))
+      .value_or(protocol::Vote{});
+}
+
+void JobDirectory::keep_vote(const protocol::Vote& vote) const {
+  try_to_write(path_ / "vote", encoding::encode(vote), Durability::synced);
 }
 
 bool JobDirectory::has_ended(const std::filesystem::path& path, const std::string& earlier) {

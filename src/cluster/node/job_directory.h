@@ -3,6 +3,7 @@
 //   keys/            from net::make_keys, before any node starts
 //   addresses/NAME   where each node and the client listen, and where a later client may
 //   witness          the latest iteration and epoch of which a client heard that they were saved
+//   vote             the epochs that a client has promised and accepted
 //   inputs           see input_list.h
 //   ended            changes whenever the job ends, so that nodes which missed the end leave too
 //
@@ -19,7 +20,7 @@
 #include "base/file.h"
 #include "cluster/net/connection.h"
 #include "cluster/net/keys.h"
-#include "cluster/protocol/reports.h"
+#include "cluster/protocol/messages.h"
 
 namespace tessel::node {
 
@@ -52,6 +53,9 @@ class JobDirectory {
   protocol::Witness witnessed() const;
   /// Not synced: after a power cut it may be too low, which is safe.
   void witness(const protocol::Witness& saved);
+  protocol::Vote vote() const;
+  /// Synced, if the disk takes it at all.
+  void keep_vote(const protocol::Vote& vote) const;
 
   /// Whether the job has ended since this was made, or since the mark was `earlier`.
   bool has_ended() const { return has_ended(path_, end_mark_); }

@@ -34,8 +34,7 @@ std::optional<Record> latest_record(Candidates candidates, const Circumstances& 
 ///
 /// A node that has been restarted may have an old disk and not know it. It counts only beside a
 /// client, which knows what was announced, or when all are there and one that cannot have missed a
-/// save has run throughout. An even split is decided by the client, which follows one side at a
-/// time.
+/// save has run throughout. An even split is decided by the client's vote.
 std::string quorum_lacking(const Configuration& configuration, Candidates fit,
                            const Circumstances& now) {
   std::size_t present = 0, current = 0;
@@ -57,8 +56,9 @@ std::string quorum_lacking(const Configuration& configuration, Candidates fit,
 }
 
 std::string quorum_lacking(const Record& record, Candidates fit, Circumstances now) {
-  // A client that has seen a later epoch save does not side with this one.
-  now.watched &= record.epoch.number >= now.witnessed.epoch;
+  // A client that has accepted a later epoch, or seen one save, does not side with this one.
+  now.watched &=
+      record.epoch >= now.accepted_by_client && record.epoch.number >= now.witnessed.epoch;
   for (const Configuration& configuration : record.configurations) {
     if (std::string lack = quorum_lacking(configuration, fit, now); !lack.empty()) return lack;
   }

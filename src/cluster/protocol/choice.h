@@ -3,7 +3,8 @@
 // A checkpoint is announced only once its record is on a majority of its epoch's machines (see
 // replicator.h). A new epoch needs promises from a majority of the machines of the latest record
 // that they know. So no earlier epoch can announce anything more, and a later one that announced
-// anything is known to one of them.
+// anything is known to one of them. Half of them are enough beside a client, which then votes in
+// both phases as they do (`Vote` in messages.h).
 #pragma once
 
 #include <set>
@@ -29,6 +30,7 @@ struct Circumstances {
   /// A client is attached, so `witnessed` is up to date.
   bool watched = false;
   Witness witnessed;
+  Epoch accepted_by_client;
   Consent consent;
   /// Machines that were just started have had time to show up.
   bool all_have_arrived = false;

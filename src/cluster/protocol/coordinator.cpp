@@ -64,8 +64,9 @@ void Coordinator::receive(const Peer& from, Message message) {
           messenger_.send(from, Invitation{claim()});
         }
       },
-      [&](ConfirmEpoch& agreement) {
-        if (preparing() && agreement.epoch == epoch_) try_to_lead(*preparing(), true);
+      [&](Vote& vote) {
+        note_vote(vote);
+        if (preparing() && vote.promised == epoch_) try_to_lead(*preparing(), true);
       },
       [&](EndHeard&) {
         if (!ending()) return;
@@ -110,13 +111,22 @@ void Coordinator::enrol(const Peer& peer, Join join) {
   }
 }
 
-void Coordinator::attach(const Peer& client, const Attach& attach) {
-  contacts_.insert(client);
+void Coordinator::note_vote(const Vote& vote) {
+  accepted_by_client_ = std::max(accepted_by_client_, vote.accepted);
+  highest_promised_ = std::max(highest_promised_, vote.promised.number);
+  if (leading() && vote.accepted == epoch_) leading()->leader.hear_client_accept();
+  if (vote.promised <= epoch_) return;
+  if (preparing()) return prepare();
   // A client that missed the end may have let others go on, so the job has not finished after all.
   const Outcome* outcome = ending()    ? &ending()->outcome
                            : halting() ? &halting()->outcome
                                        : nullptr;
-  if (outcome && outcome->status == ExitStatus::done && attach.confirmed > epoch_) prepare_anew();
+  if (outcome ? outcome->status == ExitStatus::done : leader()->awaits_client()) prepare_anew();
+}
+
+void Coordinator::attach(const Peer& client, const Attach& attach) {
+  contacts_.insert(client);
+  note_vote(attach.vote);
   clients_.attach(client, attach);
   messenger_.send(client, make_heartbeat());
   if (ending()) return messenger_.send(client, End{ending()->outcome});

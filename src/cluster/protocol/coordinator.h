@@ -143,6 +143,7 @@ class Coordinator {
 
   // coordinator.cpp: followers and clients, in any phase.
   void enrol(const Peer& peer, Join join);
+  void note_vote(const Vote& vote);
   void attach(const Peer& client, const Attach& attach);
   void hear(const Peer& peer, Follower& follower, Message message);
   void drop(const Peer& peer, const std::string& why);
@@ -211,6 +212,7 @@ class Coordinator {
   std::uint32_t term_;
   Epoch epoch_;  // Being prepared, or led.
   std::uint32_t highest_promised_;
+  Epoch accepted_by_client_;
 
   std::map<Peer, Follower> followers_;
   std::set<Peer> contacts_, stoppers_;

@@ -54,8 +54,15 @@ void Leader::hear(const Peer& child, Report report) {
 void Leader::go_on_if_chosen() {
   if (!acceptance_ || !replicator_.is_chosen(proposed_)) return;
   const Report report = *std::exchange(acceptance_, std::nullopt);
-  if (report.stage == Stage::accepted) return begin();
-  release(report);
+  if (report.stage != Stage::accepted) return release(report);
+  // Once begun, the epoch needs only its own machines. A job's first has no rival to shut out.
+  awaits_client_ = choice_.needs_client && choice_.resumes;
+  if (!awaits_client_) return begin();
+  clients_.broadcast(RequestVote{roster().epoch, true});
+}
+
+void Leader::hear_client_accept() {
+  if (std::exchange(awaits_client_, false)) begin();
 }
 
 bool Leader::lose(const Peer& peer) {
@@ -148,6 +155,8 @@ void Leader::stop() {
 void Leader::tick() {
   replicator_.tick();
   go_on_if_chosen();  // A smaller configuration may need fewer spares.
+  if (awaits_client_)
+    clients_.broadcast(RequestVote{roster().epoch, true});  // It may be a new one.
   ++since_archive_;
   if (++since_save_ >= job_.save_period_s * ticks::second || stopping_for_) hasten();
   if (!stopping_for_ || ++*stopping_for_ < ticks::last_save || committing_) return;

@@ -25,6 +25,7 @@ class Leader {
   Leader(Messenger& messenger, Clients& clients, const JobTerms& job, Choice choice);
 
   void hear(const Peer& child, Report report);
+  void hear_client_accept();
   /// False if the epoch cannot go on without that machine.
   bool lose(const Peer& peer);
   void tick();
@@ -46,6 +47,8 @@ class Leader {
   std::vector<Status::Worker> workers_of(const Peer& peer) const;
   bool computing() const { return computing_; }
   bool awaits_spares() const { return acceptance_.has_value(); }
+  /// The machines have adopted the epoch, and it begins once the client accepts it too.
+  bool awaits_client() const { return awaits_client_; }
   const Pace& pace() const { return pace_; }
   /// Its last save is in the archive too.
   bool archived() const { return archived_; }
@@ -72,7 +75,7 @@ class Leader {
   RecordVersion proposed_;            // By the adoption, and then by the last commit.
   std::optional<Report> acceptance_;  // The holders' answer to that, until it is chosen.
   std::vector<int> pids_;             // By rank.
-  bool running_ = false, computing_ = false, stopped_ = false;
+  bool awaits_client_ = false, running_ = false, computing_ = false, stopped_ = false;
   std::optional<std::int64_t> saved_, committing_;
   Pace pace_;
   Pacer pacer_;

@@ -41,6 +41,7 @@ void Coordinator::hear(Leading& phase, const Peer& peer, Message message) {
 }
 
 void Coordinator::tick(Leading& phase) {
+  if (phase.leader.awaits_client() && clients_.empty()) return prepare_anew();
   phase.leader.tick();
   note_progress(phase);
   if (leading()) watch_for_stall(phase);

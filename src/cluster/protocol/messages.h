@@ -252,13 +252,21 @@ struct End {
 
 // Clients.
 
+/// Where the machines cannot decide alone, the client is one more acceptor, and this is its hard
+/// state. It is also its answer to `RequestVote`.
+struct Vote {
+  Epoch promised;  // It accepts no earlier one.
+  Epoch accepted;  // It helps no machines that know nothing of this one.
+  bool operator==(const Vote&) const = default;
+  TESSEL_FIELDS(promised, accepted)
+};
 struct Attach {
   Witness witnessed;
   std::int64_t logged_lines = 0;
   Consent consent;
+  Vote vote;
   std::uint64_t serial = 0;
-  Epoch confirmed;  // The latest for which it has answered `ConfirmEpoch`.
-  TESSEL_FIELDS(witnessed, logged_lines, consent, serial, confirmed)
+  TESSEL_FIELDS(witnessed, logged_lines, consent, vote, serial)
 };
 /// From here on the client misses no line. It may have missed some while it followed another.
 struct Attached {
@@ -270,10 +278,12 @@ struct Logged {
   std::int64_t lines = 0;
   TESSEL_FIELDS(lines)
 };
-/// Asks a client whether it still follows the sender, whose epoch needs that. It answers in kind.
-struct ConfirmEpoch {
+/// Asks a client to promise an epoch that needs it, and once the machines have adopted that, to
+/// accept it. So of the two halves of an even split, at most one ever starts workers.
+struct RequestVote {
   Epoch epoch;
-  TESSEL_FIELDS(epoch)
+  bool adopted = false;
+  TESSEL_FIELDS(epoch, adopted)
 };
 /// A client's answer to `End`.
 struct EndHeard {
@@ -290,7 +300,7 @@ struct StatusRequest {
 using Message = std::variant<FindCoordinator, Redirect, SubmitJob, Invitation, Join, Heartbeat,
                              HeartbeatReply, Ping, Prepare, Promise, Order, Locate, Report, Fault,
                              Lines, Finished, Halt, Halted, End, Attach, Attached, Logged,
-                             ConfirmEpoch, Event, EndHeard, Stop, StatusRequest, Status>;
+                             RequestVote, Vote, Event, EndHeard, Stop, StatusRequest, Status>;
 
 std::string encode(const Message& message);
 /// Nothing if the bytes are not a message.

@@ -63,6 +63,7 @@ Circumstances Coordinator::circumstances() const {
           .coordinator = self_,
           .watched = !clients_.empty(),
           .witnessed = clients_.witnessed(),
+          .accepted_by_client = accepted_by_client_,
           .consent = consent_,
           .all_have_arrived = occasion_ <= Occasion::restart || quiet >= ticks::recent,
           .absentees_are_overdue = std::min(quiet, now_ - consent_since_) >=
@@ -89,9 +90,8 @@ void Coordinator::try_to_lead(Preparing& phase, bool client_agrees) {
                  std::holds_alternative<Choice>(choose(job_, candidates, now)));
   if (auto* choice = std::get_if<Choice>(&result)) {
     if (!choice->needs_client || client_agrees) return lead(std::move(*choice));
-    // The client may have gone over to another coordinator since it was last heard.
     phase.shortage = {};
-    return clients_.broadcast(ConfirmEpoch{epoch_});
+    return clients_.broadcast(RequestVote{epoch_});
   }
   if (pardon(phase)) return try_to_lead(phase);
   phase.shortage = std::get<Shortage>(std::move(result));

@@ -22,7 +22,8 @@ Watcher::Watcher(Messenger& messenger, JobTerms job, Attach memory, Handlers han
       witnessed_(memory.witnessed),
       next_line_(memory.logged_lines),
       logged_lines_(memory.logged_lines),
-      consent_(memory.consent) {}
+      consent_(memory.consent),
+      vote_(memory.vote) {}
 
 void Watcher::receive(const Peer& from, Message message) {
   if (ended_) return;
@@ -87,7 +88,7 @@ void Watcher::answer(const Peer& from, const Invitation& invitation) {
 void Watcher::attach() {
   attaching_ = true;
   messenger_.send(followed_.coordinator,
-                  Attach{witnessed_, logged_lines_, consent_, ++attachments_, confirmed_});
+                  Attach{witnessed_, logged_lines_, consent_, vote_, ++attachments_});
   if (stopping_for_) messenger_.send(followed_.coordinator, Stop{});
 }
 
@@ -119,16 +120,22 @@ void Watcher::hear(Message message) {
         if (heartbeat.claim.working) handlers_.on_progress(heartbeat.iteration, heartbeat.saved);
       },
       [&](const Event& event) { pass_on(event); }, [&](Lines& lines) { pass_on(std::move(lines)); },
-      [&](const ConfirmEpoch& question) {
-        confirmed_ = std::max(confirmed_, question.epoch);
-        messenger_.send(followed_.coordinator, question);
-      },
+      [&](const RequestVote& request) { vote(request); },
       [&](const End& what) {
         if (what.dismissal) return;
         messenger_.send(followed_.coordinator, EndHeard{});
         end(what.outcome);
       },
       [](const auto&) {});
+}
+
+void Watcher::vote(const RequestVote& request) {
+  const Vote before = vote_;
+  vote_.promised = std::max(vote_.promised, request.epoch);
+  if (request.adopted && request.epoch == vote_.promised) vote_.accepted = request.epoch;
+  // No epoch comes before the first, so a job's start need not wait for a sync.
+  if (vote_ != before && request.epoch.number > 1) handlers_.on_vote(vote_);
+  messenger_.send(followed_.coordinator, vote_);
 }
 
 /// Drops what a new coordinator, or one that was attached to again, repeats.

@@ -23,6 +23,8 @@ class Watcher {
     std::function<void(const Outcome&)> on_end;
     /// So many lines come before the next, but were given to a client whose log is lost.
     std::function<void(std::int64_t count)> on_lost_lines;
+    /// To be synced in the job's directory before this returns.
+    std::function<void(const Vote&)> on_vote;
   };
 
   /// `memory` is what the job's directory says.
@@ -48,6 +50,7 @@ class Watcher {
   void answer(const Peer& from, const Invitation& invitation);
   void attach();
   void hear(Message message);
+  void vote(const RequestVote& request);
   void pass_on(Event event);
   void pass_on(Lines lines);
   void tell_failures();
@@ -61,7 +64,7 @@ class Watcher {
   Witness witnessed_;
   std::int64_t next_line_, logged_lines_;
   Consent consent_;
-  Epoch confirmed_;
+  Vote vote_;
 
   // Whom it follows. Times are in ticks.
   Claim followed_;

@@ -61,14 +61,15 @@ void Node::tick() { machine.ended() ? kill(false) : machine.tick(); }
 Client::Client(Cluster& cluster, protocol::Consent consent)
     : Process(cluster.clock, cluster.network, Cluster::kClientHost),
       watcher(*this, terms_to_submit(cluster),
-              {cluster.witnessed, std::ssize(cluster.log), consent},
+              {cluster.witnessed, std::ssize(cluster.log), consent, cluster.vote},
               {.on_event = [this](const protocol::Event& event) { hear(event); },
                .on_lines =
                    [&log = cluster.log](const std::vector<std::string>& lines) {
                      log.insert(log.end(), lines.begin(), lines.end());
                    },
                .on_progress = [](std::int64_t, std::int64_t) {},
-               .on_end = [this](const protocol::Outcome& outcome) { end(outcome); }}),
+               .on_end = [this](const protocol::Outcome& outcome) { end(outcome); },
+               .on_vote = [&kept = cluster.vote](const protocol::Vote& vote) { kept = vote; }}),
       cluster_(cluster),
       synced_lines_(cluster.log.size()) {
   after(0ms, [this] { start_ticking(); });

@@ -95,6 +95,7 @@ class Cluster {
   // The job's directory.
   std::vector<std::string> log;
   protocol::Witness witnessed;
+  protocol::Vote vote;
   std::optional<protocol::Outcome> outcome;
   std::map<protocol::Event::Kind, int> events;
   std::map<protocol::Event::Kind, protocol::Event> last;  // Of each kind.

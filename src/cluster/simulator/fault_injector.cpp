@@ -177,6 +177,22 @@ void FaultInjector::divide() {
   cut(sides[0], sides[1], true);
 }
 
+std::array<std::vector<int>, 2> FaultInjector::halve() {
+  const std::vector<int>& holders = cluster_.holders();
+  std::array<std::vector<int>, 2> halves{{{holders[0]}, {holders[1]}}};
+  for (int host = 0, spares = 0; host < std::ssize(cluster_.hosts); ++host) {
+    if (std::ranges::count(holders, host) == 0) halves[spares++ % 2].push_back(host);
+  }
+  cut(halves[0], halves[1], true);
+  return halves;
+}
+
+void FaultInjector::keep_client_from(const std::vector<int>& hosts) {
+  for (int host = 0; host < std::ssize(cluster_.hosts); ++host)
+    cluster_.network.mend(Cluster::kClientHost, host);
+  cut({Cluster::kClientHost}, hosts, true);
+}
+
 void FaultInjector::cut_workers() {
   const int host = pick_host();
   const std::vector<int> others = clock_.one_in(2) ? all_but(host) : std::vector{pick_host()};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "cluster/simulator/cluster.h"
 
 namespace tessel::simulator {
@@ -16,6 +18,10 @@ class FaultInjector {
   void lasting_fault();
   /// Puts the two holders on different sides of a lasting cut, and the rest on either.
   void divide();
+  /// The same, into equal halves, which it returns. The client stays with both.
+  std::array<std::vector<int>, 2> halve();
+  /// The client reaches all hosts but these.
+  void keep_client_from(const std::vector<int>& hosts);
   /// Cuts one host's workers off from another's, or from all, for good. The nodes can still talk.
   void cut_workers();
   /// Makes a host's processor, disk or network slow, for good.

@@ -51,11 +51,6 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::span<const Parti
     epoch.holders.insert(holder.store);
   epoch.configurations = {adopt.record.configurations.back()};
   epoch.origin = adopt.record.checkpoint.iteration;
-  for (const Participant& one : seats) epoch.seated.insert(one.store);
-  epoch.broke_a_tie = std::ranges::any_of(adopt.record.configurations, [&](const auto& voters) {
-    const auto votes = [&](checkpoint::StoreId store) { return voters.contains(store); };
-    return 2 * std::size_t(std::ranges::count_if(epoch.seated, votes)) == voters.size();
-  });
   epoch.owes_at_most = excuse_of(adopt, seats);
 }
 
@@ -63,7 +58,7 @@ void Referee::epoch_proposed(const protocol::Adopt& adopt, std::span<const Parti
 std::optional<std::int64_t> Referee::excuse_of(const protocol::Adopt& adopt,
                                                std::span<const Participant> seats) const {
   const checkpoint::Record& record = adopt.record;
-  if (may_go_back_ || epochs_.at(record.epoch).broke_a_tie) return 0;
+  if (may_go_back_) return 0;
 
   const bool starts_anew =
       record.configurations.size() == 1 &&
@@ -73,21 +68,8 @@ std::optional<std::int64_t> Referee::excuse_of(const protocol::Adopt& adopt,
   return std::ranges::max(seats, {}, &Participant::recorded).recorded;
 }
 
-/// Whether a client has sided with each half of an even split in turn, and `later` has no machine
-/// of a half that had begun by `earlier`.
-bool Referee::is_other_half(Epoch earlier, Epoch later) const {
-  for (const auto& [one, side] : epochs_) {
-    if (one > earlier || !side.broke_a_tie || side.meets(epochs_.at(later))) continue;
-    for (const auto& [other, rival] : epochs_) {
-      if (other <= later && rival.broke_a_tie && !rival.meets(side)) return true;
-    }
-  }
-  return false;
-}
-
 /// How much of what `earlier` has saved `later` must keep.
 std::int64_t Referee::owed(Epoch earlier, Epoch later) const {
-  if (is_other_half(earlier, later)) return 0;
   std::int64_t iteration = epochs_.at(earlier).saved;
   for (auto at = epochs_.upper_bound(earlier); at != epochs_.upper_bound(later); ++at)
     iteration = std::min(iteration, at->second.owes_at_most.value_or(iteration));
@@ -152,7 +134,7 @@ void Referee::called_saved(const CheckpointId& checkpoint) {
 }
 
 void Referee::workers_started(Epoch epoch, const CheckpointId& from) {
-  require(!told_finished_ || epoch <= begun_epoch_ || is_other_half(begun_epoch_, epoch),
+  require(!told_finished_ || epoch <= begun_epoch_,
           "epoch {} began after the user had been told that the job had finished", epoch.number);
   begun_epoch_ = std::max(begun_epoch_, epoch);
   for (auto earlier = epochs_.begin(); earlier->first < epoch; ++earlier) {

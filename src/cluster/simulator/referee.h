@@ -77,22 +77,16 @@ class Referee {
 
  private:
   struct EpochFacts {
-    std::set<checkpoint::StoreId> seated, holders;
-    bool broke_a_tie = false;
+    std::set<checkpoint::StoreId> holders;
     std::vector<checkpoint::Configuration> configurations;  // The last that were proposed.
     std::int64_t saved = -1, origin = 0;
     std::uint32_t revision = 0;
     /// If it has an excuse: it may forget earlier epochs' saves beyond this iteration, unless a
     /// client has heard of them. The excuse does not cover its own saves, or any later ones.
     std::optional<std::int64_t> owes_at_most;
-
-    bool meets(const EpochFacts& other) const {
-      return std::ranges::any_of(seated, [&](auto store) { return other.seated.contains(store); });
-    }
   };
   std::optional<std::int64_t> excuse_of(const protocol::Adopt& adopt,
                                         std::span<const Participant> seats) const;
-  bool is_other_half(Epoch earlier, Epoch later) const;
   std::int64_t owed(Epoch earlier, Epoch later) const;
   /// Whether all holders, and a majority of the voters, have its record or a later one.
   bool is_recorded(const CheckpointId& checkpoint) const;

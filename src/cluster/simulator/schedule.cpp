@@ -21,7 +21,8 @@ enum class Kind {
   late,
   moved,
   racks,
-  dusk
+  dusk,
+  torn
 };
 
 bool loses_domains(Kind kind) { return kind == Kind::shaken || kind == Kind::racks; }
@@ -34,6 +35,10 @@ Shape draw_shape(Clock& clock, Kind kind) {
   if (kind == Kind::divided) {
     job.machines = 2;
     job.spares = 3 + clock.below(3);
+  }
+  if (kind == Kind::torn) {
+    job.machines = 2;
+    job.spares = 2 + 2 * clock.below(2);
   }
   if (loses_domains(kind)) {
     job.machines = 2 + clock.below(8);
@@ -101,6 +106,7 @@ class Schedule {
     if (kind_ == Kind::lasting || kind_ == Kind::muted) play_lasting_fault();
     if (kind_ == Kind::stormy || kind_ == Kind::reckless) play_storm();
     if (kind_ == Kind::divided) play_division();
+    if (kind_ == Kind::torn) play_even_split();
     if (kind_ == Kind::slow) play_straggler();
     if (kind_ == Kind::shaken) play_loss_of_a_domain();
     if (kind_ == Kind::racks) play_domains_in_turn();
@@ -248,6 +254,29 @@ class Schedule {
     play_calm();
   }
 
+  /// The client changes sides, or restarts on the other, just as it has let a half begin an epoch.
+  void play_even_split() {
+    await_a_save();
+    cluster_.workshop.iteration_time = 1s;
+    const auto halves = faults_.halve();
+    int side = 0;
+    for (int changes = 1 + clock_.below(3); changes > 0; --changes) {
+      faults_.keep_client_from(halves[side ^= 1]);
+      const Epoch before = cluster_.referee.latest_epoch();
+      for (int ms = 0; ms < 15'000 && cluster_.referee.latest_epoch() == before; ++ms) run_for(1ms);
+      run_for(clock_.up_to(8 * (shape_.network_latency + shape_.disk_latency)));
+      if (finished() || !clock_.one_in(3)) continue;
+      cluster_.client->kill(clock_.one_in(2));
+      cluster_.start_client();
+    }
+    faults_.keep_client_from(halves[side ^ 1]);
+    cluster_.workshop.iteration_time = clock_.one_in(2) ? 20ms : 200ms;
+    run_for(20s);
+    for (int host : halves[side ^ 1]) cluster_.hosts[host].node->crew.kill_a_worker();
+    run_for(5s);
+    play_calm();
+  }
+
   void play_calm() {
     cluster_.workshop.iteration_time = 2ms;
     faults_.relent();
@@ -276,8 +305,8 @@ std::optional<std::string> run_schedule(std::uint64_t seed, Totals& totals, std:
   const Kind kind = seed % 8 < 2 ? Kind::lasting : seed % 8 < 7 ? Kind::stormy : Kind::reckless;
   const auto violation = Schedule(seed, kind, trace).run(totals);
   const std::map<std::uint64_t, Kind> seconds{
-      {3, Kind::divided}, {13, Kind::muted}, {5, Kind::slow},  {15, Kind::shaken},
-      {7, Kind::late},    {17, Kind::moved}, {9, Kind::racks}, {19, Kind::dusk}};
+      {3, Kind::divided}, {13, Kind::muted}, {5, Kind::slow},  {15, Kind::shaken}, {7, Kind::late},
+      {17, Kind::moved},  {9, Kind::racks},  {19, Kind::dusk}, {11, Kind::torn}};
   if (violation || !seconds.contains(seed % 20)) return violation;
   return Schedule(seed, seconds.at(seed % 20), trace).run(totals);
 }

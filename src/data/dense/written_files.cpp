@@ -35,6 +35,18 @@ void WrittenFiles::fence_off_earlier_workers() {
   give_up_if_ended();
 }
 
+/// Machines that the job went on without may begin an epoch long after its end, and make a fence of
+/// their own. If they do not share the job's directory, only the submitter's absence stops them.
+void WrittenFiles::expect_to_be_wanted() {
+  if (fence_.empty() || std::exchange(has_asked_, true)) return;
+  try {
+    host_.expect_outputs_wanted();
+  } catch (const WorldError&) {
+    unlink(fence_.c_str());
+    throw;
+  }
+}
+
 const WrittenFiles::State& WrittenFiles::snapshot(std::int64_t iteration) {
   last_snapshot_ = iteration;
   state_.directory = job_.output_directory;
@@ -107,6 +119,7 @@ files::DraftOptions WrittenFiles::begin_write(const std::string& path, bool may_
                                               std::int64_t iteration) {
   files::DraftOptions options{.fence = fence_};
   files::expect_unfenced(options.fence);
+  expect_to_be_wanted();
   const std::string entry = files::entry_of(path);
   // The HDF5 library follows such a link by itself, and cannot be sent to the original.
   if (state_.linked.contains(entry))

@@ -71,6 +71,7 @@ class WrittenFiles {
   std::vector<std::string> hidden_prefixes() const;
 
  private:
+  void expect_to_be_wanted();
   std::string earlier_contents(const std::string& path, const Version* previous);
   [[noreturn]] void refuse(const std::string& why);
 
@@ -82,6 +83,7 @@ class WrittenFiles {
   std::int64_t last_snapshot_ = 0;
   std::string unsaved_version_;  // Superseded by the write in progress, and in no snapshot.
   std::string fence_;  // An empty file, which the next epoch removes, and so does the job's end.
+  bool has_asked_ = false;
 };
 
 }  // namespace tessel::dense
