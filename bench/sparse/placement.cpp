@@ -34,7 +34,7 @@ int main(int argc, char** argv) {
   for (int d = 0; d < region.rank; ++d) region.ranges[d] = dense::Region::of({shape[d]}).ranges[0];
 
   const auto memory = transport::SharedMemory::create(1);
-  transport::Endpoint endpoint(memory, transport::Placement::even(1), 0);
+  transport::Endpoint endpoint(memory, transport::Placement::even(1), Rank(0));
   collectives::Team team(endpoint, std::stoi(argv[2]));
   const files::Declared declared{"A", Type::real(), shape, {1, region.rank - 1}};
   dense::Registry registry(team.tiles());

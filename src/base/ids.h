@@ -1,6 +1,7 @@
 #pragma once
 
 #include <compare>
+#include <concepts>
 #include <cstddef>
 #include <cstdint>
 #include <type_traits>
@@ -19,25 +20,34 @@ struct Id {
   std::uint32_t value = 0;
 };
 
-/// The same for things that are numbered in an order that matters, so that arithmetic on them has
-/// a meaning. It converts to and from a plain int, but never to another kind, nor compares with
-/// one.
+/// The same for things that are numbered in an order that matters. It reads as a plain int, for
+/// indexing and arithmetic, and keeps its kind when an int is added. But no int becomes one unless
+/// it is named as such, and one kind neither converts to another nor compares with it.
 template <class Tag>
 class Ordinal {
  public:
-  constexpr Ordinal(int number = 0) : number_(number) {}
+  constexpr Ordinal() = default;
+  constexpr explicit Ordinal(int number) : number_(number) {}
   template <class Other>
   Ordinal(Ordinal<Other>) = delete;
 
   constexpr operator int() const { return number_; }
   constexpr Ordinal& operator++() { return *this += 1; }
-  constexpr Ordinal operator++(int) { return number_++; }
-  constexpr Ordinal& operator+=(int step) { return *this = number_ + step; }
+  constexpr Ordinal operator++(int) { return Ordinal(number_++); }
+  constexpr Ordinal& operator+=(int step) { return *this = Ordinal(number_ + step); }
   constexpr Ordinal& operator-=(int step) { return *this += -step; }
+  template <std::same_as<int> Step>
+  friend constexpr Ordinal operator+(Ordinal a, Step step) {
+    return a += step;
+  }
+  template <std::same_as<int> Step>
+  friend constexpr Ordinal operator-(Ordinal a, Step step) {
+    return a -= step;
+  }
   friend constexpr int format_as(Ordinal ordinal) { return ordinal; }
 
  private:
-  int number_;
+  int number_ = 0;
 };
 
 template <class A, class B>
@@ -53,7 +63,7 @@ using TileId = Ordinal<struct TileTag>;
 /// The numbers begin <= i < end.
 template <class Number>
 struct RunOf {
-  Number begin = 0, end = 0;
+  Number begin{}, end{};
 
   int size() const { return end - begin; }
   bool contains(Number number) const { return begin <= number && number < end; }

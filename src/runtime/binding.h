@@ -16,7 +16,7 @@ class Binding {
  public:
   /// The work of one of this worker's tiles. Only tiles that have some are listed.
   struct Share {
-    TileId tile = 0;
+    TileId tile;
     dense::Blocks blocks;
     std::int64_t first_slab = 0;  // Counting through the shares.
     kernel::View* views = nullptr;

@@ -54,7 +54,7 @@ void Expansion::fetch(collectives::Team& team, const dense::Partition& partition
         [&](const Box& share) { return overlap(held, sources_for(share)); },
         [&](TileId tile, const Box& share) { wanted.emplace_back(tile, sources_for(share)); });
   } else if (!partition.whole().empty()) {
-    for (Rank rank = 0; rank < team.size(); ++rank)
+    for (Rank rank; rank < team.size(); ++rank)
       wanted.emplace_back(team.ownership().tiles_of(rank).begin, sources_for(partition.whole()));
   }
   lists_ = sparse::send_boxes(team, matrix, wanted);

@@ -94,7 +94,7 @@ Box projection(const Box& box, const std::vector<int>& dimensions) {
 }
 
 double slowest(const dense::Partition& partition,
-               const std::function<double(int, const Box&)>& cost) {
+               const std::function<double(TileId, const Box&)>& cost) {
   double greatest = 0;
   partition.search(
       [](const Box&) { return true; },
@@ -169,7 +169,8 @@ bool LineSweeper::is_cheaper_with_results(const Situation& situation) const {
     }
     return total;
   };
-  const double with_elements = slowest({all, layout, situation.anchor}, [&](int, const Box& share) {
+  const double with_elements = slowest({all, layout, situation.anchor}, [&](TileId,
+                                                                            const Box& share) {
     if (projection(share, inner_dimensions_) != projection(all, inner_dimensions_))
       return std::numeric_limits<double>::infinity();
     const double tiles_per_line =

@@ -12,7 +12,7 @@ namespace tessel::runtime {
 dense::Box projection(const dense::Box& box, const std::vector<int>& dimensions);
 /// About the greatest cost of any tile's share.
 double slowest(const dense::Partition& partition,
-               const std::function<double(int, const dense::Box&)>& cost);
+               const std::function<double(TileId, const dense::Box&)>& cost);
 
 /// Runs a sweep that reduces or scans along dimensions (plan::Lines). It provides the memory for
 /// the lines' states, which the kernel updates in place.

@@ -166,7 +166,7 @@ bool BoundOperand::is_scattered(const Setting& setting, const Array& array) cons
   if (array.layout().is_replicated()) return false;
   std::optional<Box> first;
   setting.partition.search([&](const Box&) { return !first; },
-                           [&](int, const Box& share) { first = share; });
+                           [&](TileId, const Box& share) { first = share; });
   return dwarfs(*first, array.layout().tiles());
 }
 
@@ -333,7 +333,7 @@ void BoundOperand::plan_fetch(const Setting& setting, const Array& array) {
   if (!setting.partition.layout().is_replicated()) {
     setting.partition.search(concerns_this_worker, serve);
   } else if (concerns_this_worker(setting.partition.whole())) {
-    for (Rank rank = 0; rank < setting.team.size(); ++rank)
+    for (Rank rank; rank < setting.team.size(); ++rank)
       serve(setting.team.ownership().tiles_of(rank).begin, setting.partition.whole());
   }
   transfer_.emplace(setting.team, array.layout(), array.format(), requests);

@@ -189,7 +189,7 @@ void restore_entries(Worker& worker, Instance& instance, std::span<const job::Sa
   sparse::EntryList entries(size_of(array.element));
   sparse::Updates waiting;
   for (TileId tile = worker.team.own_tiles().begin; tile < worker.team.own_tiles().end; ++tile) {
-    const job::SavedImage& image = *std::ranges::find(images, int(tile), &job::SavedImage::tile);
+    const job::SavedImage& image = *std::ranges::find(images, tile, &job::SavedImage::tile);
     const std::span<const std::byte> bytes = find_piece(image, first_key_of(instance));
     const std::span<const std::byte> rest = bytes.subspan(entries.append_image(bytes));
     if (!rest.empty()) waiting.add_tile_from(rest, entries.element_bytes());
@@ -283,9 +283,9 @@ job::Snapshot take_snapshot(Worker& worker, const plan::Iteration& iteration, Gu
 void restore(Worker& worker, std::span<const job::SavedImage> images, Guesses& guesses) {
   TESSEL_CHECK(std::ssize(images) == worker.team.own_tiles().size(), "a tile's image is missing");
   const auto from_tile_0 = [&](Key key) {
-    const auto image = std::ranges::find(images, 0, &job::SavedImage::tile);
+    const auto image = std::ranges::find(images, TileId(0), &job::SavedImage::tile);
     return collectives::broadcast(
-        worker.team, 0,
+        worker.team, Rank(0),
         image == images.end() ? std::span<const std::byte>() : find_piece(*image, key));
   };
   const auto control = decode<Control>(from_tile_0(kControlKey));

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/byte_sink.h"
+#include "base/ids.h"
 #include "base/job/job.h"
 
 namespace tessel::job {
@@ -34,7 +35,7 @@ struct Snapshot {
     std::function<void(const ByteSink&)> write_to;
   };
   struct Image {
-    int tile = 0;
+    TileId tile;
     std::vector<Piece> pieces;
   };
   std::vector<Image> images;
@@ -47,7 +48,7 @@ struct SavedImage {
     std::uint64_t key = 0;
     std::span<const std::byte> bytes;
   };
-  int tile = 0;
+  TileId tile;
   std::vector<Piece> pieces;
 };
 

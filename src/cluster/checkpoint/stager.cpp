@@ -178,7 +178,7 @@ std::span<const std::byte> Stager::unpack(std::span<const std::byte> packed, std
 
 std::vector<job::SavedImage> Stager::images(const Parcel& loaded, TileRun tiles) {
   std::vector<job::SavedImage> images;
-  for (int tile = tiles.begin; tile < tiles.end; ++tile) images.push_back({tile});
+  for (int tile = tiles.begin; tile < tiles.end; ++tile) images.push_back({TileId(tile)});
   for (std::size_t i = 0; i < loaded.parts.size(); ++i) {
     const Part& part = loaded.parts[i];
     auto& pieces = images[part.tile - tiles.begin].pieces;

@@ -104,7 +104,8 @@ class LocalRun {
   /// In the worker's own process.
   void run_worker(node::WorkerStart start) const {
     const auto caller = caller_.pid ? caller_.connect(std::move(start.shared)) : nullptr;
-    transport::Endpoint endpoint(memory_, transport::Placement::even(job_.processes), start.index);
+    transport::Endpoint endpoint(memory_, transport::Placement::even(job_.processes),
+                                 Rank(start.index));
     LocalHost host(start.index, start.channel.get(), caller.get());
     try {
       runtime::run(job_, endpoint, host);

@@ -17,7 +17,7 @@ using Bytes = std::vector<std::byte>;
 
 /// Bytes for a rank, or from one.
 struct Parcel {
-  Rank rank = 0;
+  Rank rank;
   Bytes bytes;
 
   template <class Value>
@@ -39,7 +39,7 @@ struct Parcel {
 std::vector<Parcel> all_to_all(Team& team, std::vector<Parcel> parcels);
 
 struct ParcelView {
-  Rank rank = 0;
+  Rank rank;
   std::span<const std::byte> bytes;
 };
 

@@ -24,7 +24,7 @@ class Exchange {
  public:
   /// A rank appears at most once in a list. It may be this worker's own.
   struct Peer {
-    Rank rank = 0;
+    Rank rank;
     std::size_t bytes = 0;
   };
 

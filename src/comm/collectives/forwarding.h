@@ -27,21 +27,22 @@ std::vector<transport::Buffer> forward(Team& team, const Stage& stage, transport
 
   for (int turn = 0; turn < customers.size(); ++turn) {
     const int place = (team.rank() + turn) % customers.size();  // Not everyone to one at once.
+    const Rank customer(customers.begin + place);
     std::size_t bytes = 0;
     for (const Item& item : dealt[place]) bytes += format.bytes_of(item);
-    transport::Buffer message = endpoint.allocate(customers.begin + place, bytes);
+    transport::Buffer message = endpoint.allocate(customer, bytes);
     std::byte* next = message.data();
     for (const Item& item : dealt[place]) {
       format.write(item, next);
       next += format.bytes_of(item);
     }
-    endpoint.send(customers.begin + place, tag, std::move(message));
+    endpoint.send(customer, tag, std::move(message));
   }
 
   std::vector<transport::Buffer> messages;
   for (int subgroup = 0; subgroup < std::ssize(stage.subgroups); ++subgroup) {
     const Run suppliers = stage.suppliers_in(subgroup);
-    for (int supplier = suppliers.begin; supplier < suppliers.end; ++supplier)
+    for (Rank supplier(suppliers.begin); supplier < suppliers.end; ++supplier)
       transport::prefetch(messages.emplace_back(endpoint.receive(supplier, tag)).bytes());
   }
   for (const transport::Buffer& message : messages) format.read(message.bytes(), items);

@@ -17,7 +17,7 @@ struct RoutedParcel {
   static constexpr std::size_t kDirectBytes = 16 << 10;
 
   struct Label {
-    std::int32_t from, to;
+    Rank from, to;
     std::uint64_t bytes;
 
     bool is_direct() const { return bytes >= kDirectBytes; }

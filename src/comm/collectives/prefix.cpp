@@ -58,13 +58,14 @@ Stack earlier_tiles(Team& team, const Ownership& ownership, const Field& field) 
     group.push_forest({tile, tile + 1}, field.states + (tile - own.begin) * field.stride);
 
   for (const Stage& stage : team.routes().stages()) {
-    for (const Rank rank : stage.audience()) endpoint.send(rank, tag, group.packed());
+    for (const int member : stage.audience()) endpoint.send(Rank(member), tag, group.packed());
     Stack wider = empty;
     for (int subgroup = 0; subgroup < std::ssize(stage.subgroups); ++subgroup) {
       const TileRun tiles = ownership.tiles_of(stage.subgroups[subgroup]);
       if (subgroup != stage.own) {
         const std::size_t bytes = cover(tiles, ownership.tiles()).size() * padded(field.bytes());
-        wider.push_forest(tiles, endpoint.receive(stage.informant_in(subgroup), tag, bytes).data());
+        wider.push_forest(tiles,
+                          endpoint.receive(Rank(stage.informant_in(subgroup)), tag, bytes).data());
         continue;
       }
       const Stack inner = std::exchange(earlier, wider);

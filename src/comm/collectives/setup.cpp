@@ -52,11 +52,11 @@ Bytes gather_joined(Team& team, std::span<const std::byte> bytes) {
   Bytes all(bytes.begin(), bytes.end());
   const Relatives relatives(team.rank(), team.size());
   for (const int child : relatives.children) {
-    const transport::Buffer message = team.endpoint().receive(child, tag);
+    const transport::Buffer message = team.endpoint().receive(Rank(child), tag);
     all.insert(all.end(), message.data(), message.data() + message.size());
   }
   if (relatives.parent < 0) return all;
-  team.endpoint().send(relatives.parent, tag, all);
+  team.endpoint().send(Rank(relatives.parent), tag, all);
   team.endpoint().flush();
   return {};
 }
@@ -67,7 +67,7 @@ Bytes broadcast(Team& team, Rank root, std::span<const std::byte> bytes) {
   const int size = team.size();
   return pass_down(
       team.endpoint(), team.endpoint().new_tag(), {(team.rank() - root + size) % size, size},
-      [&](int place) { return (place + root) % size; }, bytes);
+      [&](int place) { return Rank((root + place) % size); }, bytes);
 }
 
 Bytes broadcast_to_machines(Team& team, std::span<const std::byte> bytes) {

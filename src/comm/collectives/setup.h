@@ -43,7 +43,7 @@ std::vector<Value> gather(Team& team, const std::vector<Value>& values) {
 template <class Value>
 std::vector<Value> concatenate(Team& team, const std::vector<Value>& values) {
   return values_in<Value>(
-      broadcast(team, 0, gather_joined(team, std::as_bytes(std::span(values)))));
+      broadcast(team, Rank(0), gather_joined(team, std::as_bytes(std::span(values)))));
 }
 
 /// Writes at `field.result + i * field.stride` the state of all the tiles before this worker's

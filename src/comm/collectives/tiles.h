@@ -20,11 +20,11 @@ class Ownership {
   TileRun tiles_of(Rank rank) const { return {first_tile(rank), first_tile(rank + 1)}; }
   TileRun tiles_of(Run ranks) const { return {first_tile(ranks.begin), first_tile(ranks.end)}; }
   Rank owner_of(TileId tile) const {
-    return static_cast<int>(((tile + std::int64_t{1}) * workers_ - 1) / tiles_);
+    return Rank(((tile + std::int64_t{1}) * workers_ - 1) / tiles_);
   }
 
  private:
-  TileId first_tile(std::int64_t rank) const { return static_cast<int>(rank * tiles_ / workers_); }
+  TileId first_tile(std::int64_t rank) const { return TileId(rank * tiles_ / workers_); }
 
   int tiles_, workers_;
 };

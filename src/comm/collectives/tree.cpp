@@ -7,10 +7,10 @@ namespace tessel::collectives {
 
 Forest cover(TileRun run, int tiles) {
   Forest forest;
-  for (int begin = run.begin; begin < run.end; begin = forest.back().end) {
+  for (TileId begin = run.begin; begin < run.end; begin = forest.back().end) {
     std::int64_t length = begin == 0 ? std::bit_ceil(unsigned(tiles)) : begin & -begin;
     while (std::min<std::int64_t>(begin + length, tiles) > run.end) length /= 2;
-    forest.push_back({begin, static_cast<int>(std::min<std::int64_t>(begin + length, tiles))});
+    forest.push_back({begin, TileId(std::min<std::int64_t>(begin + length, tiles))});
   }
   return forest;
 }

@@ -35,7 +35,7 @@ class IndexSet {
 
 /// What one node of the fixed tree has of a row of roots, or wants of it.
 struct Contribution {
-  TileId tile = 0;  // Any tile of the node.
+  TileId tile;  // Any tile of the node.
   std::size_t count = 0;
   Selection roots;     // Distinct. Its row is not used.
   Selection elements;  // Where they lie, in the same order.

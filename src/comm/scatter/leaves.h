@@ -12,7 +12,7 @@ namespace tessel::scatter {
 struct Root {
   static constexpr int kNone = -1;
 
-  TileId tile = kNone;
+  TileId tile{kNone};
   Index index = 0;
 };
 
@@ -20,7 +20,7 @@ struct Root {
 struct Leaves {
   /// The `roots` from `begin` up to `end` are this tile's.
   struct Owner {
-    TileId tile = 0;
+    TileId tile;
     std::size_t begin = 0, end = 0;
   };
 

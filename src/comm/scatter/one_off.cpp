@@ -100,13 +100,13 @@ void ReduceOnce::run(std::vector<Piece>& pieces) {
 }
 
 void ReduceOnce::run_nearly_local(std::vector<Piece>& pieces) {
-  std::set<int> owners;
+  std::set<Rank> owners;
   for (const Piece& piece : pieces) owners.insert(format_.rank_of(piece));
   team_.count_round();
   if (collectives::max_of_all(team_, std::ssize(owners)) > kFewOwners) return run(pieces);
 
   combine_nodes({team_.rank(), team_.rank() + 1}, pieces);
-  std::map<int, collectives::Bytes> by_owner;
+  std::map<Rank, collectives::Bytes> by_owner;
   std::erase_if(pieces, [&](const Piece& piece) {
     if (format_.rank_of(piece) == team_.rank()) return false;
     collectives::Bytes& bytes = by_owner[format_.rank_of(piece)];

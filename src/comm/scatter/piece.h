@@ -20,9 +20,9 @@ struct Piece {
 
   struct Label {
     std::int32_t reduction = 0;  // Among those that travel together.
-    TileId owner = 0;
+    TileId owner;
     std::int32_t block = 0;
-    TileId source = 0;        // Any tile of the node.
+    TileId source;            // Any tile of the node.
     std::int32_t first = -1;  // The first of consecutive offsets, or -1 if they are listed.
     std::int32_t count = 0;
   };

@@ -6,7 +6,7 @@ namespace tessel::scatter {
 
 Plan::Plan(collectives::Team& team, std::vector<Leaves> leaves, std::size_t typical_bytes)
     : team_(team), leaves_(std::move(leaves)) {
-  std::map<int, std::int64_t> bytes_for;  // By rank.
+  std::map<Rank, std::int64_t> bytes_for;  // By rank.
   for (const Leaves& of_tile : leaves_)
     for (const auto& [owner, begin, end] : of_tile.owners) {
       bytes_for[team.owner_of(owner)] += (end - begin) * typical_bytes;

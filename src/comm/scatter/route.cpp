@@ -40,7 +40,7 @@ int stand_in(Run group, int number) {
 }  // namespace
 
 Route::Traffic Route::measure(collectives::Team& team,
-                              const std::map<int, std::int64_t>& bytes_for) {
+                              const std::map<Rank, std::int64_t>& bytes_for) {
   const transport::Placement& placement = team.endpoint().placement();
   if (placement.machines() == 1 && team.size() < kManyPeers) return {};
   std::map<int, std::int64_t> by_machine;
@@ -110,8 +110,8 @@ int Route::aggregator_seat(int machine, int next_machine, Rank owner) const {
 Rank Route::gateway(int machine, Rank owner) const {
   const auto ranks = std::views::iota(int(rank_at(machine, 0)), int(rank_at(machine + 1, 0)));
   const auto same = std::ranges::equal_range(ranks, stripe_of(owner), {},
-                                             [&](Rank rank) { return stripe_of(rank); });
-  return same.empty() ? ranks[stripe_of(owner) % ranks.size()] : same[machine_ % same.size()];
+                                             [&](int rank) { return stripe_of(Rank(rank)); });
+  return Rank(same.empty() ? ranks[stripe_of(owner) % ranks.size()] : same[machine_ % same.size()]);
 }
 
 Rank Route::next(int hop, Rank owner) const {

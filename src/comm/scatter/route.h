@@ -24,7 +24,7 @@ class Route {
     std::int64_t bytes_for_a_machine = 0;
   };
   /// Takes what this worker has for each rank. Collective.
-  static Traffic measure(collectives::Team& team, const std::map<int, std::int64_t>& bytes_for);
+  static Traffic measure(collectives::Team& team, const std::map<Rank, std::int64_t>& bytes_for);
 
   Route(const collectives::Team& team, Traffic traffic);
 

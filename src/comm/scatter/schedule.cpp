@@ -95,7 +95,7 @@ class Planner {
       std::vector<Parcel> parcels;
       for (auto& [rank, asked] : std::exchange(asked_, {}))
         parcels.push_back({rank, std::move(asked.bytes)});
-      std::map<int, std::vector<Contribution>> to_forward;  // By owner.
+      std::map<TileId, std::vector<Contribution>> to_forward;  // By owner.
       for (const Parcel& parcel : arrived.emplace_back(all_to_all(team_, std::move(parcels))))
         take_requests(hop, parcel, to_forward);
       if (!to_forward.empty()) plan_forwarding(hop, to_forward);
@@ -110,7 +110,7 @@ class Planner {
   }
 
   /// Sets room aside for a request in the message for a peer, and returns its row.
-  RowId add_port(Schedule::Messages& messages, Rank peer, const Request& request) {
+  RowId add_port(Schedule::Messages& messages, int peer, const Request& request) {
     std::size_t& elements = messages.peers[peer].elements;
     const std::size_t at = std::exchange(elements, elements + request.count);
     return messages.ports.emplace_back(schedule_.rows++, peer, at).row;
@@ -161,7 +161,7 @@ class Planner {
   }
 
   void take_requests(int hop, const Parcel& parcel,
-                     std::map<int, std::vector<Contribution>>& to_forward) {
+                     std::map<TileId, std::vector<Contribution>>& to_forward) {
     Schedule::Messages& messages = is_fetch() ? hop_at(hop).sent : hop_at(hop).received;
     messages.peers.push_back({parcel.rank});
     for (transport::MessageReader reader(parcel.bytes, "a scatter's request"); !reader.is_done();) {
@@ -178,9 +178,10 @@ class Planner {
   }
 
   /// Copies can be shared by any requests. Elements may be combined only node by node.
-  void plan_forwarding(int hop, std::map<int, std::vector<Contribution>>& by_owner) {
-    const collectives::Forest nodes =
-        is_fetch() ? collectives::Forest{{0, team_.tiles()}} : route_.nodes_after(hop);
+  void plan_forwarding(int hop, std::map<TileId, std::vector<Contribution>>& by_owner) {
+    const collectives::Forest nodes = is_fetch()
+                                          ? collectives::Forest{{TileId(0), TileId(team_.tiles())}}
+                                          : route_.nodes_after(hop);
     for (auto& [owner, all] : by_owner) {
       std::ranges::sort(all, {}, &Contribution::tile);
       for (auto begin = all.begin(), end = begin; begin != all.end(); begin = end) {
@@ -240,7 +241,7 @@ class Planner {
   Schedule& schedule_;
   TileRun own_;
   std::size_t elements_to_pack_ = 0;
-  std::map<int, Asked> asked_;                       // By rank, for the next hop.
+  std::map<Rank, Asked> asked_;                      // By rank, for the next hop.
   std::vector<std::vector<Contribution>> to_roots_;  // By this worker's tiles.
 };
 

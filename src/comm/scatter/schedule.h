@@ -31,11 +31,11 @@ struct Schedule {
   /// A row that moves read or write: part of a message, from the element `at` on.
   struct Port {
     RowId row = 0;
-    Rank peer = 0;
+    int peer = 0;  // Among `Messages::peers`.
     std::size_t at = 0;
   };
   struct Peer {
-    Rank rank = 0;
+    Rank rank;
     std::size_t elements = 0;
   };
   /// A hop's messages in one direction.

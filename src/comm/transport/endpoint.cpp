@@ -146,8 +146,8 @@ void Endpoint::compare_with_neighbour(const std::string& details, std::source_lo
   const std::string_view file = where.file_name();
   const std::string here =
       fmt::format("{}:{} {}", file.substr(file.rfind('/') + 1), where.line(), details);
-  const int neighbour = (rank_ + size() - 1) % size();
-  send((rank_ + 1) % size(), kLockstepTag, std::as_bytes(std::span(here)));
+  const Rank neighbour((rank_ + size() - 1) % size());
+  send(Rank((rank_ + 1) % size()), kLockstepTag, std::as_bytes(std::span(here)));
   flush();
   const Buffer message = receive(neighbour, kLockstepTag);
   const std::string_view there(reinterpret_cast<const char*>(message.data()), message.size());

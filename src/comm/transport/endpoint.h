@@ -115,7 +115,7 @@ class Endpoint {
   /// Makes progress until `done()`: spinning at first, then yielding, then asleep. Whoever makes it
   /// true through shared memory must then call `wake`. `rank` is who is waited for, if known.
   template <class Done>
-  void wait_until(Done done, Rank rank = -1) {
+  void wait_until(Done done, Rank rank = Rank(-1)) {
     if (done()) return;
     wait({[](void* test) -> bool { return (*static_cast<Done*>(test))(); }, &done}, rank);
   }

@@ -17,7 +17,7 @@ class Network {
   virtual ~Network() = default;
 
   virtual std::string address() const = 0;
-  void set_addresses(std::function<std::string(int)> address_of) { address_of_ = address_of; }
+  void set_addresses(std::function<std::string(Rank)> address_of) { address_of_ = address_of; }
 
   /// The message's envelope must be filled in.
   virtual void send(Rank to, Buffer message) = 0;
@@ -34,7 +34,7 @@ class Network {
   virtual int arm() = 0;
 
  protected:
-  std::function<std::string(int)> address_of_;
+  std::function<std::string(Rank)> address_of_;
 };
 
 }  // namespace tessel::transport

@@ -5,7 +5,7 @@
 namespace tessel::transport {
 
 Placement::Placement(const std::vector<int>& workers_on) {
-  for (const int count : workers_on) first_ranks_.push_back(workers() + count);
+  for (const int count : workers_on) first_ranks_.push_back(Rank(workers() + count));
 }
 
 Placement Placement::even(int workers, int machines) {

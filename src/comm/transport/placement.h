@@ -27,7 +27,7 @@ class Placement {
   int workers_on(int machine) const { return first_ranks_[machine + 1] - first_ranks_[machine]; }
 
  private:
-  std::vector<Rank> first_ranks_{0};
+  std::vector<Rank> first_ranks_{Rank(0)};
 };
 
 }  // namespace tessel::transport

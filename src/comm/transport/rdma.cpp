@@ -112,7 +112,7 @@ void RdmaNetwork::start_receives() {
   ucp_tag_recv_info_t seen;
   while (ucp_tag_message_h handle =
              ucp_tag_probe_nb(ucx_.worker(), fence_, ~kRankMask, /*remove=*/1, &seen)) {
-    const Rank from = static_cast<int>(seen.sender_tag & kRankMask);
+    const Rank from(seen.sender_tag & kRankMask);
     if (seen.length < kEnvelopeBytes) expect_contact(UCS_ERR_MESSAGE_TRUNCATED, from);
     Buffer message = heap_.allocate_private(seen.length - kEnvelopeBytes);
     const ucp_request_param_t defaults{};

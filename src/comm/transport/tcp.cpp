@@ -181,7 +181,7 @@ bool TcpNetwork::hear_caller(std::list<Line>::iterator caller) {
   if (heard == Heard::part) return false;
   Line line = std::move(*caller);
   callers_.erase(caller);
-  const Rank rank = static_cast<int>(line.greeting.sender);
+  const Rank rank(line.greeting.sender);
   Handshake handshake(rank, rank_);
   if (heard == Heard::end || !handshake.hear(Step::call, line.greeting, secret_)) {
     hang_up(line);

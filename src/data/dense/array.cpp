@@ -53,7 +53,7 @@ Array::Array(SharedLayout layout, Format format, TileRun owned, Contents start)
   for (int i = 0; i < owned.size(); ++i) {
     Tile& tile = tiles_[i];
     tile.number = owned.begin + i;
-    tile.box = layout_->box(layout_->is_replicated() && i == 0 ? 0 : tile.number);
+    tile.box = layout_->box(layout_->is_replicated() && i == 0 ? TileId(0) : tile.number);
     allocate(tile, start);
   }
   fill_border();

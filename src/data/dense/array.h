@@ -29,7 +29,7 @@ struct Format {
 };
 
 struct Tile {
-  int number = 0;
+  TileId number;
   /// The layout's box; but a worker's first tile of a replicated array holds the whole region.
   Box box;
   Patch patch;  // Covers the box and its ghosts.
@@ -52,16 +52,16 @@ class Array {
   TileRun owned() const { return owned_; }
   /// One for each tile that this worker owns, empty ones too.
   std::span<const Tile> tiles() const { return tiles_; }
-  const Tile& tile(int number) const { return tiles_[number - owned_.begin]; }
+  const Tile& tile(TileId number) const { return tiles_[number - owned_.begin]; }
 
   /// Whatever writes elements says so, on every worker, whether or not that worker stored any.
   void mark_written();
   /// The same, but a checkpoint will store only what is then named to `mark_box_written`.
   void mark_partly_written();
-  void mark_box_written(int number, const Box& box) {
+  void mark_box_written(TileId number, const Box& box) {
     tiles_[number - owned_.begin].changes.add(box, version_);
   }
-  std::span<const Changes::Extent> seal_changes(int number) {
+  std::span<const Changes::Extent> seal_changes(TileId number) {
     return tiles_[number - owned_.begin].changes.seal(element_bytes());
   }
   /// Changes with each write, on all workers at once. No two arrays with different values share

@@ -57,7 +57,7 @@ void together(collectives::Team& team, const std::function<void()>& action) {
   }
   const Rank first =
       collectives::combine_all(team, failure.empty() ? Rank(team.size()) : team.rank(),
-                               [](int a, int b) { return std::min(a, b); });
+                               [](Rank a, Rank b) { return std::min(a, b); });
   if (first == team.size()) return;
   const Bytes bytes = collectives::broadcast(team, first, std::as_bytes(std::span(failure)));
   transport::expect_framed(!bytes.empty(), "a file's error");
@@ -71,7 +71,7 @@ std::string from_rank_0(collectives::Team& team, const std::function<std::string
   together(team, [&] {
     if (team.rank() == 0) result = action();
   });
-  const Bytes bytes = collectives::broadcast(team, 0, std::as_bytes(std::span(result)));
+  const Bytes bytes = collectives::broadcast(team, Rank(0), std::as_bytes(std::span(result)));
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 

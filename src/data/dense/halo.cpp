@@ -6,18 +6,18 @@ namespace tessel::dense {
 namespace {
 
 /// This worker's tiles, and all whose ghosts may overlap them.
-std::set<int> neighbourhood(const Array& array) {
+std::set<TileId> neighbourhood(const Array& array) {
   const Format& format = array.format();
   Point reach{};
   for (int d = 0; d < kMaxRank; ++d) reach[d] = std::max(format.below[d], format.above[d]);
-  std::set<int> tiles;
+  std::set<TileId> tiles;
   for (const Tile& tile : array.tiles()) {
     tiles.insert(tile.number);
     if (array.layout().is_replicated()) continue;
     for_each_echo(grown(tile.box, reach, reach), array.region().box(), format.border,
                   [&](const Echo& echo) {
                     array.layout().for_each_overlap(
-                        echo.source, [&](int other, const Box&) { tiles.insert(other); });
+                        echo.source, [&](TileId other, const Box&) { tiles.insert(other); });
                   });
   }
   return tiles;

@@ -114,7 +114,7 @@ Layout Layout::on_few(const Region& region, int tiles, int owners) {
     self(self, left, first, half);
     self(self, right, first + half, count - half);
   };
-  choose(choose, region.box(), 0, tiles);
+  choose(choose, region.box(), TileId(0), tiles);
   return {region, tiles, std::move(recipe)};
 }
 

@@ -22,7 +22,7 @@ class Layout {
 
   /// The cut of the node that has these tiles, in place of the rule's.
   struct ChosenCut {
-    TileId first = 0;
+    TileId first;
     int tiles = 0;
     Cut cut;
     bool operator==(const ChosenCut&) const = default;
@@ -73,7 +73,7 @@ class Layout {
   /// The tile that has `position`, or the nearest if it is outside the region.
   TileId owner(const Point& position) const {
     if (tiles_ > kGroups) return owner_among_many(position);
-    TileId first = 0;
+    TileId first;
     for (int row = 0, count = tiles_; count > 1;) {
       const Cut& cut = table_[row].cut;
       if (position[cut.dimension] < cut.position) {
@@ -114,7 +114,7 @@ class Layout {
 
     const Layout* layout_;
     Box box_, model_box_;
-    TileId first_ = 0;
+    TileId first_;
     int tiles_, row_ = 0;  // In the table, or kBelowTable.
     Cut cut_;
     std::int64_t model_position_ = 0;

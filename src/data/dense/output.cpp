@@ -124,7 +124,7 @@ Output::Output(collectives::Team& team, const files::Location& location,
     draft_.emplace(location, declared, options);
     maker = {draft_->address(), durable ? kernel_id() : 0};
   });
-  collectives::broadcast_in_place(team, 0, std::as_writable_bytes(std::span(&maker, 1)));
+  collectives::broadcast_in_place(team, Rank(0), std::as_writable_bytes(std::span(&maker, 1)));
   own_durability_ = durable && maker.kernel != kernel_id() ? durability_ : Durability::cached;
 
   const bool is_hidden = collectives::max_of_all(team, access(maker.address.path, W_OK) != 0);
@@ -187,7 +187,7 @@ void Output::write_by_exchange(const Array& array) {
     std::vector<Parcel> parcels;
     for (std::int64_t writer = own.begin / part; writer * part < own.end; ++writer)
       if (Bytes bytes = pack_own(array, chunk_of(writer)); !bytes.empty())
-        parcels.push_back({int(writer), std::move(bytes)});
+        parcels.push_back({Rank(writer), std::move(bytes)});
     parcels = collectives::all_to_all(team_, std::move(parcels));
     if (parcels.empty()) continue;
     const Stretch chunk = chunk_of(team_.rank());

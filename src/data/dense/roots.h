@@ -30,11 +30,11 @@ class RootFinder {
 
   const Layout& layout_;
   Format format_;
-  int copy_;
+  TileId copy_;
   Box whole_;
   std::int64_t size_;
 
-  TileId tile_ = 0;  // The last that was found.
+  TileId tile_;  // The last that was found.
   Box box_, stored_;
   std::int64_t first_ = 0;  // Where it starts among what is stored.
 };

@@ -12,7 +12,7 @@ Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& 
                    std::span<const Request> requests) {
   const TileRun owned = team.own_tiles();
   const Box whole = layout.region().box();
-  std::map<int, Message> to_rank, from_rank;
+  std::map<Rank, Message> to_rank, from_rank;
   for (const Request& request : requests) {
     const bool mine = owned.contains(request.tile);
     if (mine && format.border == Border::constant)
@@ -34,7 +34,7 @@ Transfer::Transfer(collectives::Team& team, const Layout& layout, const Format& 
     });
   }
 
-  const auto lay_out = [&](std::map<int, Message>& by_rank, std::vector<Message>& messages) {
+  const auto lay_out = [&](std::map<Rank, Message>& by_rank, std::vector<Message>& messages) {
     std::vector<collectives::Exchange::Peer> peers;
     for (auto& [rank, message] : by_rank) {
       std::size_t bytes = 0;
@@ -76,10 +76,11 @@ void Transfer::finish(std::span<const Patch> targets) {
 }
 
 void redistribute(collectives::Team& team, const Array& from, Array& to) {
-  std::set<int> concerned;
+  std::set<TileId> concerned;
   for (const Tile& tile : to.tiles()) concerned.insert(tile.number);
   for (const Tile& tile : from.tiles())
-    to.layout().for_each_overlap(tile.box, [&](int other, const Box&) { concerned.insert(other); });
+    to.layout().for_each_overlap(tile.box,
+                                 [&](TileId other, const Box&) { concerned.insert(other); });
 
   std::vector<Transfer::Request> requests;
   for (TileId tile : concerned)
@@ -99,7 +100,7 @@ void replicate(collectives::Team& team, Array& array) {
   const Tile& whole = array.tiles().front();
   Bytes packed(team.rank() == 0 ? whole.box.size() * array.element_bytes() : 0);
   if (team.rank() == 0) pack(whole.patch, whole.box, packed.data());
-  packed = collectives::broadcast(team, 0, packed);
+  packed = collectives::broadcast(team, Rank(0), packed);
   transport::expect_framed(packed.size() == whole.box.size() * array.element_bytes(),
                            "a replicated array");
   if (team.rank() != 0) unpack(packed.data(), whole.patch, whole.box);

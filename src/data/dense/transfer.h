@@ -21,7 +21,7 @@ namespace tessel::dense {
 class Transfer {
  public:
   struct Request {
-    TileId tile = 0;  // Who wants it.
+    TileId tile;  // Who wants it.
     Box box;
     int target = 0;  // Which of that worker's targets it goes to.
   };
@@ -39,7 +39,7 @@ class Transfer {
  private:
   struct Part {
     Echo echo;
-    TileId source_tile = 0;
+    TileId source_tile;
     int target = 0;
     std::size_t offset = 0;  // In the message, where the echo's source is packed.
   };

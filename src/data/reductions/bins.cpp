@@ -10,12 +10,12 @@ Bins::Bins(dense::SharedLayout layout)
     : layout_(std::move(layout)), keys_(layout_->region().size()) {
   if (layout_->tiles() <= kMostIndexedTiles) {
     first_bins_ = {0};
-    for (TileId tile = 0; tile < layout_->tiles(); ++tile)
+    for (TileId tile; tile < layout_->tiles(); ++tile)
       first_bins_.push_back(first_bins_.back() +
                             dense::divide_up(layout_->box(tile).size(), kKeys));
     index_segments();
   }
-  count_ = first_bin(layout_->tiles(), keys_);
+  count_ = first_bin(TileId(layout_->tiles()), keys_);
 }
 
 /// The second term grows with each tile that has a key, which makes room for its last, short bin.
@@ -62,7 +62,7 @@ void Bins::index_segments() {
   constexpr std::int64_t kMostRows = 1 << 14, kCellsPerSegment = 4;
   const dense::Box all = layout_->region().box();
   std::int64_t rows = 0;
-  for (TileId tile = 0; tile < layout_->tiles(); ++tile) {
+  for (TileId tile; tile < layout_->tiles(); ++tile) {
     const dense::Box box = layout_->box(tile);
     if (box.empty()) continue;
     std::int64_t located = first_bins_[tile] * kKeys;

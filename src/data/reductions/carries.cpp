@@ -105,10 +105,10 @@ void find_carries(collectives::Team& team, const Operation& operation, Lines lin
   if (in_order) return carry_in_order(team, operation, lines, runs);
   const std::size_t bytes = operation.state_bytes();
   const std::int64_t per_tile = dense::divide_up(lines.elements, team.tiles());
-  std::map<int, std::vector<DealtRun>> by_rank;
+  std::map<Rank, std::vector<DealtRun>> by_rank;
   for (auto& [starts, states] : runs)
     for (std::size_t i = 0; i < starts.size(); ++i)
-      by_rank[team.owner_of(starts[i] / per_tile)].push_back(
+      by_rank[team.owner_of(TileId(starts[i] / per_tile))].push_back(
           {starts[i], states.data() + i * bytes});
 
   std::vector<collectives::Parcel> requests;

@@ -133,7 +133,7 @@ void Keyed::finalize(scatter::ReduceOnce& reduce, std::span<const Piece> pieces,
   for (const dense::Tile& tile : target.tiles()) {
     if (tile.box.empty()) continue;
     // A copy of tile 0 can be filled here only if this worker has all the elements.
-    const int number = replicated_ && target.layout().is_replicated() ? 0 : tile.number;
+    const TileId number = replicated_ && target.layout().is_replicated() ? TileId(0) : tile.number;
     const std::int64_t keys = bins_->layout().box(number).size();
     if (keys == 0) continue;
     Buffer packed;

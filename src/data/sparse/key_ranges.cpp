@@ -25,7 +25,7 @@ int own_group(const Team& team) {
 /// Every member of a group gets what its first makes of all their `values`.
 template <class Value>
 std::vector<Value> pool_in_group(Team& team, const std::vector<Value>& values, auto make) {
-  std::vector<Parcel> requests{Parcel::of(group_at(team, own_group(team)).begin, values)};
+  std::vector<Parcel> requests{Parcel::of(Rank(group_at(team, own_group(team)).begin), values)};
   scatter::fetch_once(team, requests, [&](std::span<Parcel> received) {
     std::vector<Value> all;
     for (const Parcel& parcel : received)
@@ -78,7 +78,7 @@ EntryList split_by_key(Team& team, EntryList list, std::int64_t count) {
   const int parts = group_count(team) == 1 ? team.size() : group_count(team);
   std::vector<Key> splitters =
       splitters_of(collectives::gather(team, sample_of(team, list, count, parts)), parts);
-  collectives::broadcast_in_place(team, 0, std::as_writable_bytes(std::span(splitters)));
+  collectives::broadcast_in_place(team, Rank(0), std::as_writable_bytes(std::span(splitters)));
   Bins bins = parts_of(list, splitters);
   if (group_count(team) == 1) return send(team, std::move(list), std::move(bins), std::identity());
 

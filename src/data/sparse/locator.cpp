@@ -32,7 +32,7 @@ Locator::Locator(const dense::Layout& layout)
       per_line_(1 / double(line_length(whole_))),
       recent_(
           std::bit_ceil(std::min<std::uint64_t>(kMostRecent, whole_.size() / line_length(whole_)))),
-      last_box_(layout.box(0)) {}
+      last_box_(layout.box(TileId(0))) {}
 
 void Locator::find_owner(std::int64_t position, Run& run) {
   const dense::Point point = whole_.position_at(position);
@@ -50,7 +50,8 @@ const dense::Blocks& Locator::blocks_of(TileId tile) {
 
 void Locator::find_address(std::int64_t position, Run& run) {
   const dense::Point point = whole_.position_at(position);
-  const int owner = layout_.owner(point), last = whole_.rank - 1;
+  const TileId owner = layout_.owner(point);
+  const int last = whole_.rank - 1;
   const dense::Blocks& blocks = blocks_of(owner);
   const auto [block, offset] = blocks.locate(point);
   const dense::Box box = blocks.box().extent(last) <= kBlock ? blocks.box() : blocks[block];
@@ -65,7 +66,7 @@ scatter::Leaves leaves_at(const dense::Layout& layout, std::span<const std::int6
   Locator locator(layout);
   std::ranges::transform(positions, roots.begin(), [&](std::int64_t position) {
     const std::uint64_t place = locator.place(position);
-    return scatter::Root{int(place >> 32), Address(place)};
+    return scatter::Root{TileId(place >> 32), Address(place)};
   });
   return scatter::Leaves(roots);
 }

@@ -45,7 +45,7 @@ class Locator {
   /// Consecutive positions with one owner, and if their address is known, in one block.
   struct Run {
     std::int64_t first = 0, end = 0;
-    TileId owner = 0;
+    TileId owner;
     Address address = kUnknown;
     bool contains(std::int64_t position) const { return position >= first && position < end; }
   };
@@ -62,7 +62,7 @@ class Locator {
   dense::Box whole_;
   double per_line_;
   LargeVector<Run> recent_;
-  int last_owner_ = 0;
+  TileId last_owner_;
   dense::Box last_box_;
   ByTile<std::optional<dense::Blocks>> blocks_;
 };

@@ -80,7 +80,7 @@ void send_in_waves(Team& team, std::span<const EntryList> lists, const Bins& bin
     std::vector<std::size_t> used;
     for_each_piece(lists, bins.data(), first, first + wave,
                    [&](std::uint32_t bin, const EntryList& list, const Run& piece) {
-                     EntryList& entries = by_bin[bin].entries;
+                     EntryList& entries = by_bin[TileId(bin)].entries;
                      if (entries.empty()) {
                        entries.clear(list.element_bytes());
                        used.push_back(bin);
@@ -89,7 +89,7 @@ void send_in_waves(Team& team, std::span<const EntryList> lists, const Bins& bin
                    });
     std::vector<ParcelView> parcels;
     for (const std::size_t& bin : used) {
-      auto& [entries, bytes] = by_bin[bin];
+      auto& [entries, bytes] = by_bin[TileId(bin)];
       const auto write = [&bytes = bytes](auto part) {
         bytes.insert(bytes.end(), part.begin(), part.end());
       };
@@ -97,7 +97,7 @@ void send_in_waves(Team& team, std::span<const EntryList> lists, const Bins& bin
       write(std::as_bytes(std::span(&bin, 1)));
       entries.write_image(write);
       entries.clear(0);
-      const ParcelView parcel{team.owner_of(bin / bins_per_tile), bytes};
+      const ParcelView parcel{team.owner_of(TileId(bin / bins_per_tile)), bytes};
       if (parcel.rank == team.rank())
         inbox.keep(parcel);
       else

@@ -74,7 +74,7 @@ void for_each_piece(const EntryList& list, const Summary& earlier, std::int64_t 
     for (std::int64_t first = begin - skipped; first < end; first += length)
       visit(Run{run.row, std::size_t(std::max(first, begin)),
                 std::size_t(std::min(first + length, end))},
-            int((earlier.count + first) * tiles / count));
+            TileId((earlier.count + first) * tiles / count));
   }
 }
 

@@ -26,7 +26,7 @@ enum class Builtin : std::uint8_t {
 };
 // clang-format on
 
-/// Facts that allow an optimisation, or price one. It is always safe to leave one out.
+/// The first two decide whether kernels link with SLEEF. The rest only allow optimisations.
 enum BuiltinTrait : unsigned {
   kCallsLibrary = 1,           // Is a call to SLEEF, rather than inline arithmetic.
   kCallsLibraryIfComplex = 2,  // The same, but only for a complex operand.

@@ -55,7 +55,7 @@ class Copies : public testing::Test {
     for (int worker : {1, 0}) {
       job::Snapshot snapshot;
       for (int tile : {2 * worker, 2 * worker + 1}) {
-        auto& pieces = snapshot.images.emplace_back(tile).pieces;
+        auto& pieces = snapshot.images.emplace_back(TileId(tile)).pieces;
         for (const auto& [key, value] : state_[tile]) {
           const auto bytes = std::as_bytes(std::span(value.bytes));
           const std::size_t step = key % 2 == 1 ? bytes.size() : 3001;

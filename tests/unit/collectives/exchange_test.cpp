@@ -28,7 +28,8 @@ Exchange random_exchange(Team& team, int salt) {
   std::vector<Exchange::Peer> sends, receives;
   const auto link = [&](int from, int to, int peer, std::vector<Exchange::Peer>& peers) {
     const std::uint64_t dice = mix(from, to, salt);
-    if (dice % team.size() < 5) peers.push_back({peer, dice % 13 == 0 ? 270'000 : dice % 300});
+    if (dice % team.size() < 5)
+      peers.push_back({Rank(peer), dice % 13 == 0 ? 270'000 : dice % 300});
   };
   for (int peer = 0; peer < team.size(); ++peer)
     link(team.rank(), peer, peer, sends), link(peer, team.rank(), peer, receives);
@@ -71,7 +72,7 @@ TEST(Exchange, HoldsBackASenderThatNeverReceives) {
   for (const int machines : {1, 2}) {
     Shared<std::atomic<int>> sent;
     run_workers({2, 2, machines}, [&](Team& team) {
-      const std::vector<Exchange::Peer> other{{1 - team.rank(), 100}}, none;
+      const std::vector<Exchange::Peer> other{{Rank(1 - team.rank()), 100}}, none;
       Exchange exchange(team, team.rank() == 0 ? other : none, team.rank() == 0 ? none : other);
       for (int use = 0; use < 100; ++use) {
         send_all(team, exchange, use);
@@ -104,9 +105,10 @@ TEST(AllToAll, DeliversInOrderOfSenders) {
         std::vector<Parcel> out, expected;
         for (int peer = 0; peer < team.size(); ++peer) {
           const int to = team.size() - 1 - peer;
-          for (Bytes& bytes : parcels_between(team.rank(), to, salt)) out.push_back({to, bytes});
+          for (Bytes& bytes : parcels_between(team.rank(), to, salt))
+            out.push_back({Rank(to), bytes});
           for (Bytes& bytes : parcels_between(peer, team.rank(), salt))
-            expected.push_back({peer, bytes});
+            expected.push_back({Rank(peer), bytes});
         }
         const std::vector<Parcel> in = all_to_all(team, out);
         ASSERT_EQ(in.size(), expected.size());
@@ -122,7 +124,7 @@ TEST(Setup, BroadcastsGathersAndSums) {
     run_workers(crew, [](Team& team) {
       const int rank = team.rank(), size = team.size(), root = size * 2 / 3;
       const auto bytes_of = [](int owner) { return contents(owner, 0, 0, owner * 7 % 11); };
-      EXPECT_EQ(broadcast(team, root, bytes_of(rank)), bytes_of(root));
+      EXPECT_EQ(broadcast(team, Rank(root), bytes_of(rank)), bytes_of(root));
 
       Bytes all;
       for (int owner = 0; owner < size; ++owner)

@@ -64,8 +64,8 @@ TEST(Ownership, GivesEveryTileToOneWorker) {
     for (const int tiles : {workers, workers + 1, 7 * workers + 5}) {
       const Ownership ownership(tiles, workers);
       for (int tile = 0; tile < tiles; ++tile)
-        ASSERT_TRUE(ownership.tiles_of(ownership.owner_of(tile)).contains(tile));
-      for (int rank = 0; rank < workers; ++rank) ASSERT_GE(ownership.tiles_of(rank).size(), 1);
+        ASSERT_TRUE(ownership.tiles_of(ownership.owner_of(TileId(tile))).contains(TileId(tile)));
+      for (Rank rank; rank < workers; ++rank) ASSERT_GE(ownership.tiles_of(rank).size(), 1);
     }
   }
 }
@@ -76,7 +76,8 @@ TEST(Tree, FoldingAnyRunLeavesItsCover) {
   for (int tiles = 1; tiles <= 35; ++tiles)
     for (int begin = 0; begin < tiles; ++begin)
       for (int end = begin + 1; end <= tiles; ++end)
-        ASSERT_EQ(Fold::of_tiles({begin, end}, tiles).outputs(), cover(TileRun{begin, end}, tiles));
+        ASSERT_EQ(Fold::of_tiles({TileId(begin), TileId(end)}, tiles).outputs(),
+                  cover(TileRun{TileId(begin), TileId(end)}, tiles));
 }
 
 TEST(Round, FollowsTheFixedTreeWhateverThePlacementAndSize) {

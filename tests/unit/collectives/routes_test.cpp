@@ -35,11 +35,11 @@ void expect_matching(int members, std::size_t most, auto routes_of) {
 
 TEST(Routes, AgreeAtBothEndsAndStayFew) {
   for (const int workers : {1, 2, 3, 5, 17, 65, 67, 257, 1000, 1025, 2000}) {
-    expect_matching(workers, 40, [&](int rank) { return Routes::narrow(workers, rank); });
+    expect_matching(workers, 40, [&](int rank) { return Routes::narrow(workers, Rank(rank)); });
     for (const int machines : {1, 1 + workers / 50, workers}) {
       const auto placement = transport::Placement::even(workers, machines);
       expect_matching(workers, 100,
-                      [&](int rank) { return Routes::between_workers(placement, rank); });
+                      [&](int rank) { return Routes::between_workers(placement, Rank(rank)); });
       expect_matching(machines, 32,
                       [&](int machine) { return Routes::between_machines(placement, machine); });
     }

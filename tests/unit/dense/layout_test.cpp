@@ -16,7 +16,7 @@ using namespace samples;
 
 double imbalance(const Layout& layout) {
   std::int64_t fullest = 0;
-  for (int tile = 0; tile < layout.tiles(); ++tile)
+  for (TileId tile; tile < layout.tiles(); ++tile)
     fullest = std::max(fullest, layout.box(tile).size());
   return double(fullest) * layout.tiles() / layout.region().size();
 }
@@ -28,7 +28,7 @@ TEST(Layout, EveryPositionIsInTheBoxOfItsOwnerAlone) {
     const SharedLayout layout = dice.layout(region, dice(1, 40));
     std::int64_t covered = 0;
     bool ordered = true;
-    for (int tile = 0; tile < layout->tiles(); ++tile)
+    for (TileId tile; tile < layout->tiles(); ++tile)
       for_each_position(layout->box(tile), [&](const Point& position) {
         ASSERT_EQ(layout->owner(position), tile);
         ordered &= region.box().offset_of(position) == covered++;
@@ -81,7 +81,7 @@ TEST(Layout, CanLieOnAFewEvenlySpacedTiles) {
   const Layout layout = Layout::on_few(Region::of({11000}), 1000, 11);
   for (int tile = 0, owners = 0; tile < 1000; ++tile) {
     const bool is_owner = tile == owners * 1000 / 11;
-    EXPECT_EQ(layout.box(tile).size(), is_owner ? 1000 : 0) << tile;
+    EXPECT_EQ(layout.box(TileId(tile)).size(), is_owner ? 1000 : 0) << tile;
     owners += is_owner;
   }
   EXPECT_TRUE(layout.is_ordered());
@@ -92,7 +92,7 @@ TEST(Layout, LargeGridsAreBalancedAndKeepTheirRows) {
   for (int tiles : {2, 3, 7, 32, 100, 1000}) {
     const Layout layout = Layout::balanced(Region::of({512, 512, 256}), tiles);
     EXPECT_LT(imbalance(layout), 1.13) << tiles;  // One more plane each way on 16 by 16 rows.
-    EXPECT_EQ(layout.box(tiles / 2).extent(2), 256) << tiles;
+    EXPECT_EQ(layout.box(TileId(tiles / 2)).extent(2), 256) << tiles;
   }
   EXPECT_LT(imbalance(Layout::balanced(Region::of({3, 100000}), 32)), 1.01);
   EXPECT_LT(imbalance(Layout::balanced(Region::of({4000, 4000, 1250}), 2000)), 1.03);
@@ -186,7 +186,7 @@ TEST(Partition, GivesEachPositionToTheOwnerOfItsAnchor) {
     std::int64_t covered = 0;
     partition.search([](const Box&) { return true; },
                      [&](int tile, const Box& share) {
-                       ASSERT_EQ(share, partition.share(tile));
+                       ASSERT_EQ(share, partition.share(TileId(tile)));
                        covered += share.size();
                        for_each_position(share, [&](const Point& position) {
                          Point at = anchor(position);
@@ -202,11 +202,12 @@ TEST(Partition, GivesEachPositionToTheOwnerOfItsAnchor) {
 
 TEST(Array, AlignsRowsThatHaveGhostsAndPacksThoseThatHaveNone) {
   const auto layout = std::make_shared<Layout>(Layout::balanced(Region::of({5, 100}), 1));
-  const Array ghosted(layout, {8, {1, 1}, {1, 1}}, {0, 1}), plain(layout, {8}, {0, 1});
+  const Array ghosted(layout, {8, {1, 1}, {1, 1}}, {TileId(0), TileId(1)}),
+      plain(layout, {8}, {TileId(0), TileId(1)});
   for (int row = 0; row < 5; ++row)
-    EXPECT_EQ(std::uintptr_t(ghosted.tile(0).patch.at({row, 0})) % 64, 0u);
-  EXPECT_EQ(ghosted.tile(0).patch.step[0], 104);
-  EXPECT_EQ(plain.tile(0).patch.step[0], 100);
+    EXPECT_EQ(std::uintptr_t(ghosted.tile(TileId(0)).patch.at({row, 0})) % 64, 0u);
+  EXPECT_EQ(ghosted.tile(TileId(0)).patch.step[0], 104);
+  EXPECT_EQ(plain.tile(TileId(0)).patch.step[0], 100);
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ std::vector<std::int64_t> carry(UnloggedLines& from, std::int64_t logged, Unlogg
   job::Snapshot::Image image;
   from.add_to(image, logged);
   std::deque<std::vector<std::byte>> memory;
-  job::SavedImage saved{0, {{.key = 4}}};
+  job::SavedImage saved{TileId(0), {{.key = 4}}};
   for (const auto& piece : image.pieces) {
     piece.write_to([&bytes = memory.emplace_back()](auto run) {
       bytes.insert(bytes.end(), run.begin(), run.end());

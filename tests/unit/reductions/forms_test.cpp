@@ -102,7 +102,7 @@ std::vector<Box> own_boxes(Team& team, const Layout& layout) {
   std::vector<Box> boxes;
   for (TileId tile = team.own_tiles().begin; tile < team.own_tiles().end; ++tile)
     boxes.push_back(layout.box(tile));
-  if (layout.is_replicated()) boxes[0] = layout.box(0);
+  if (layout.is_replicated()) boxes[0] = layout.box(TileId(0));
   return boxes;
 }
 
@@ -118,7 +118,7 @@ TEST(Whole, TakesEachElementOnceAndInOrder) {
         whole.begin(layout.is_replicated());
         sweep(team, layout, own_boxes(team, layout), masked,
               [&](int tile, const Elements& elements, auto) {
-                whole.add(*operation.context, tile, elements);
+                whole.add(*operation.context, TileId(tile), elements);
               });
         whole.end();
         whole.finish();
@@ -176,9 +176,10 @@ std::uint64_t group(Team& team, const std::vector<Grouping>& groupings) {
       sweep(team, layout, boxes, grouping.masked,
             [&](int tile, const Elements& elements, auto keys) {
               if (!grouping.dimensions.empty())
-                return add_along(reductions[i].states(tile), grouping, layout.box(tile), keys);
+                return add_along(reductions[i].states(TileId(tile)), grouping,
+                                 layout.box(TileId(tile)), keys);
               for (std::int64_t& key : keys) key = grouping.key_of(key);
-              reductions[i].add(*operation.context, tile, elements, keys.data());
+              reductions[i].add(*operation.context, TileId(tile), elements, keys.data());
             });
       deliveries.push_back({&reductions[i], &targets[i]});
     }

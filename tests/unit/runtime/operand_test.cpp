@@ -71,8 +71,8 @@ void check_case(collectives::Team& team, Dice& dice) {
   const Partition partition(drawn.sweep.box(), *drawn.anchor_layout, drawn.anchor);
   std::vector<Box> shares;
   for (const Tile& tile : array.tiles())
-    shares.push_back(
-        partition.share(partition.layout().is_replicated() && shares.empty() ? 0 : tile.number));
+    shares.push_back(partition.share(
+        partition.layout().is_replicated() && shares.empty() ? TileId(0) : tile.number));
 
   Case near = drawn;  // Another point of the same stencil.
   for (int a = 0; a < array.region().rank; ++a) near.indices.base[a] += dice(0, 1) * dice(-3, 3);
@@ -116,7 +116,7 @@ TEST(BoundOperand, TheFirstStrayIndexIsFound) {
   for (int trial = 0; trial < 3000; ++trial) {
     Case drawn = draw_case(dice, 1);
     drawn.operand.before = drawn.operand.after = 0;
-    const Array array(drawn.layout, {8}, {0, 1});
+    const Array array(drawn.layout, {8}, {TileId(0), TileId(1)});
     std::optional<Point> expected;
     for_each_position(drawn.sweep.box(), [&](const Point& position) {
       if (!expected && !value_at(array, 0, drawn.indices(position))) expected = position;

@@ -27,7 +27,7 @@ class Recorder : public job::Host {
     if (from_.empty()) return std::nullopt;
     std::vector<job::SavedImage> images;
     for (int tile = tiles_.begin; tile < tiles_.end; ++tile) {
-      images.push_back({tile});
+      images.push_back({TileId(tile)});
       for (const auto& file : std::filesystem::directory_iterator(from_ / std::to_string(tile)))
         images.back().pieces.push_back(
             {std::stoull(file.path().filename()),

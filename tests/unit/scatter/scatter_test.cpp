@@ -28,10 +28,11 @@ std::vector<Root> pattern_of(int tile, int tiles, int owners) {
     const int kind = owners > 20 ? 2 : int(seed >> 40 & 3);
     for (Index i = 0; i < (kind == 2 ? 20 : 3000); ++i) {
       const Index random = scramble(seed + i) % kRoots;
-      if (kind == 0) roots.push_back({owner, Index(seed % 2000 + i)});
-      if (kind == 1 && random % 4 != 0) roots.push_back({owner, 1000 + (i ^ 5)});
-      if (kind == 2) roots.push_back({owner, random});
-      if (kind == 3 && i < 50) roots.push_back(i % 7 ? Root{owner, 2047 + random % 2} : Root{});
+      if (kind == 0) roots.push_back({TileId(owner), Index(seed % 2000 + i)});
+      if (kind == 1 && random % 4 != 0) roots.push_back({TileId(owner), 1000 + (i ^ 5)});
+      if (kind == 2) roots.push_back({TileId(owner), random});
+      if (kind == 3 && i < 50)
+        roots.push_back(i % 7 ? Root{TileId(owner), 2047 + random % 2} : Root{});
     }
   }
   return roots;
@@ -155,7 +156,7 @@ TEST(Scatter, DoesSoWhenEveryTileHasALeafForEveryRoot) {
   testing::run_workers(Crew{8, 8, 2}, [&](Team& team) {
     const auto pattern = [&](int) {
       std::vector<Root> roots;
-      for (Index i = 0; i < 8 * kRoots; ++i) roots.push_back({int(i % 8), i / 8 * 7 % kRoots});
+      for (Index i = 0; i < 8 * kRoots; ++i) roots.push_back({TileId(i % 8), i / 8 * 7 % kRoots});
       return roots;
     };
     const SharedPlan plan = plan_of(team, pattern);
@@ -178,7 +179,7 @@ NetworkTraffic traffic_of(const Crew& crew) {
   testing::run_workers(crew, [&](Team& team) {
     const SharedPlan plan = plan_of(team, [&](int) {
       std::vector<Root> roots;
-      for (int i = 0; i < 10 * team.tiles(); ++i) roots.push_back({i / 10, Index(i % 10)});
+      for (int i = 0; i < 10 * team.tiles(); ++i) roots.push_back({TileId(i / 10), Index(i % 10)});
       return roots;
     });
     const transport::Placement& placement = team.endpoint().placement();

@@ -39,7 +39,7 @@ TEST(Garbled, MessagesOfAnotherLengthThanAgreedAreRefused) {
   using collectives::Exchange;
   testing::run_workers({.workers = 2, .machines = 2}, [](collectives::Team& team) {
     const int other = 1 - team.rank();
-    Exchange exchange(team, {{other, 8}}, {{other, 16}});
+    Exchange exchange(team, {{Rank(other), 8}}, {{Rank(other), 16}});
     exchange.start();
     exchange.send(0);
     EXPECT_THROW(exchange.incoming(0), WorldError);

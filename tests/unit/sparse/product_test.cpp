@@ -54,7 +54,7 @@ void weigh(const kernel::Context*, const kernel::ProductCall* call) {
 /// Calls `visit(tile, block, positions)` for this worker's blocks of one side.
 void for_each_block(const Link& link, bool backwards, auto visit) {
   const dense::Box whole = link.layout->region().box();
-  for (int tile = 0; tile < std::ssize(link.owners); ++tile) {
+  for (TileId tile; tile < std::ssize(link.owners); ++tile) {
     const dense::Blocks& blocks = link.owners[tile].blocks;
     for (std::int64_t i = 0; i < blocks.count(); ++i) {
       const std::int64_t block = backwards ? blocks.count() - 1 - i : i;
@@ -163,7 +163,7 @@ std::int64_t values_needed(Team& team, const Sorted& matrix, const Placement& pl
     list.for_each([&](Key key, const std::byte*) {
       const int tile = int(*bin++ / kBinsPerTile);
       const auto owns = [&](const dense::Layout& layout, std::int64_t position) {
-        return layout.box(tile).contains(layout.region().box().position_at(position));
+        return layout.box(TileId(tile)).contains(layout.region().box().position_at(position));
       };
       if (!owns(*placement.rows, key.row)) needs.push_back({0, key.row, tile});
       if (!owns(*placement.columns, key.column)) needs.push_back({1, key.column, tile});
@@ -340,7 +340,7 @@ TEST(Placement, PutsAShortSideOnAFewTilesIfEveryTileHasSomethingForAllOfIt) {
       dense::Registry registry(team.tiles());
       check_products<double>(team, matrix, {}, registry);
       const dense::SharedLayout rows = registry.find(matrix.shape.row_region());
-      for (int tile = 0; tile < tiles && team.rank() == 0; ++tile)
+      for (TileId tile; tile < tiles && team.rank() == 0; ++tile)
         owners[0] += !rows->box(tile).empty();
     });
     return owners[0];

@@ -10,7 +10,7 @@ dense::Layout layout_by(const dense::Region& region, int tiles, auto choose) {
   const auto descend = [&](auto& self, const dense::Box& box, int first, int count) -> void {
     if (count == 1) return;
     const dense::Cut cut = choose(box, first, count);
-    recipe.chosen.push_back({first, count, cut});
+    recipe.chosen.push_back({TileId(first), count, cut});
     dense::Box left = box, right = box;
     left.high[cut.dimension] = right.low[cut.dimension] = cut.position;
     self(self, left, first, cut.left_tiles);

@@ -109,7 +109,8 @@ class Launch {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     notes_[rank].process = getpid();
     try {
-      transport::Endpoint endpoint(memories_[placement_.machine_of(rank)], placement_, rank);
+      transport::Endpoint endpoint(memories_[placement_.machine_of(Rank(rank))], placement_,
+                                   Rank(rank));
       notes_[rank].address_bytes =
           endpoint.address().copy(notes_[rank].address, sizeof Note::address);
       endpoint.connect([&](int peer) {

@@ -36,7 +36,7 @@ TEST(Placement, GivesEachMachineTheNextRanks) {
   EXPECT_EQ(placement.workers(), 6);
   EXPECT_EQ(placement.first_rank_on(2), 3);
   for (int rank = 0; const int machine : {0, 0, 1, 2, 2, 2})
-    EXPECT_EQ(placement.machine_of(rank++), machine);
+    EXPECT_EQ(placement.machine_of(Rank(rank++)), machine);
 }
 
 TEST(Endpoint, KeepsEachSendersOrderWithinATagAndCountsTheBytes) {
@@ -47,11 +47,11 @@ TEST(Endpoint, KeepsEachSendersOrderWithinATagAndCountsTheBytes) {
       for (int number = 0; number < 20; ++number) {
         bytes += message(0, number).size();
         for (int to = 0; to < 4; ++to)
-          endpoint.send(to, tags[number / 10], message(endpoint.rank(), number));
+          endpoint.send(Rank(to), tags[number / 10], message(endpoint.rank(), number));
       }
       for (int from = 0; from < 4; ++from) {
         for (int turn = 10; turn < 30; ++turn) {
-          const Buffer received = endpoint.receive(from, tags[turn % 20 / 10]);
+          const Buffer received = endpoint.receive(Rank(from), tags[turn % 20 / 10]);
           ASSERT_TRUE(std::ranges::equal(received.bytes(), message(from, turn % 20)));
           ASSERT_EQ(reinterpret_cast<std::uintptr_t>(received.data()) % 64, 0);
         }
@@ -66,9 +66,9 @@ TEST(Endpoint, KeepsEachSendersOrderWithinATagAndCountsTheBytes) {
 
 TEST(Endpoint, DiscardsAMessageThatHasYetToCome) {
   run({1}, [](Endpoint& endpoint) {
-    endpoint.discard(0, 1);
-    for (const int number : {1, 2}) endpoint.send(0, 1, message(0, number));
-    EXPECT_EQ(endpoint.receive(0, 1).size(), message(0, 2).size());
+    endpoint.discard(Rank(0), 1);
+    for (const int number : {1, 2}) endpoint.send(Rank(0), 1, message(0, number));
+    EXPECT_EQ(endpoint.receive(Rank(0), 1).size(), message(0, 2).size());
   });
 }
 
@@ -76,11 +76,11 @@ TEST(Endpoint, WakesSleepersFromEitherSide) {
   run({3, 3, 2}, [](Endpoint& endpoint) {
     for (int turn = 0; turn < 6; ++turn) {
       if (turn % 3 != endpoint.rank()) {
-        endpoint.receive(turn % 3, 1);
+        endpoint.receive(Rank(turn % 3), 1);
         continue;
       }
       std::this_thread::sleep_for(40ms);
-      for (const int step : {1, 2}) endpoint.send((turn + step) % 3, 1, message(0, 1));
+      for (const int step : {1, 2}) endpoint.send(Rank((turn + step) % 3), 1, message(0, 1));
     }
   });
 }
@@ -98,8 +98,8 @@ TEST(Endpoint, UsesSharedMemoryAgainAndGivesBackWhatLiesIdle) {
   run({2}, [](Endpoint& endpoint) {
     const int other = 1 - endpoint.rank();
     for (int turn = 0; turn < 50; ++turn) {
-      endpoint.send(other, 1, message(0, 8));
-      endpoint.receive(other, 1);
+      endpoint.send(Rank(other), 1, message(0, 8));
+      endpoint.receive(Rank(other), 1);
     }
     EXPECT_LT(resident_shared_kilobytes(), 20'000);
     endpoint.wait_until([] { return resident_shared_kilobytes() < 1000; });
@@ -111,12 +111,12 @@ TEST(Endpoint, ReportsADeadWorkerOnAnotherMachine) {
     Launch launch({2, 2, 2});
     EXPECT_TRUE(launch.run([&](Endpoint& endpoint) {
       if (endpoint.rank() == 1) {
-        if (has_spoken) endpoint.receive(0, 1);
+        if (has_spoken) endpoint.receive(Rank(0), 1);
         launch.pass_and_die(1);
       }
-      if (has_spoken) endpoint.send(1, 1, message(0, 8));
-      EXPECT_THROW(endpoint.receive(1, 1), WorldError);
-      EXPECT_THROW(endpoint.send(1, 1, message(0, 1)), WorldError);
+      if (has_spoken) endpoint.send(Rank(1), 1, message(0, 8));
+      EXPECT_THROW(endpoint.receive(Rank(1), 1), WorldError);
+      EXPECT_THROW(endpoint.send(Rank(1), 1, message(0, 1)), WorldError);
     }));
   }
 }
@@ -124,8 +124,8 @@ TEST(Endpoint, ReportsADeadWorkerOnAnotherMachine) {
 /// Ranks 0 and 1 on two machines, in one process.
 struct Pair {
   explicit Pair(const Options& options = {.secret = "epoch 8"})
-      : zero(memories[0], Placement::even(2, 2), 0, options),
-        one(memories[1], Placement::even(2, 2), 1, options) {
+      : zero(memories[0], Placement::even(2, 2), Rank(0), options),
+        one(memories[1], Placement::even(2, 2), Rank(1), options) {
     zero.connect([this](int) { return one.address(); });
     one.connect([this](int) { return zero.address(); });
   }
@@ -133,7 +133,7 @@ struct Pair {
   Buffer receive(
       Endpoint& receiver, const std::function<void()>& meanwhile = [] {}) {
     for (;; meanwhile()) {
-      if (Buffer received = receiver.try_receive(1 - receiver.rank(), 1)) return received;
+      if (Buffer received = receiver.try_receive(Rank(1 - receiver.rank()), 1)) return received;
       zero.progress();
       one.progress();
     }
@@ -168,14 +168,14 @@ TEST(Endpoint, IgnoresAnotherEpochsMessages) {
   run({1}, [](Endpoint&) {
     Pair current, stale({.secret = "epoch 7"});
     stale.one.connect([&](int) { return current.zero.address(); });
-    stale.one.send(0, 1, message(0, 1));
+    stale.one.send(Rank(0), 1, message(0, 1));
     for (int turn = 0; turn < 1000; ++turn) {
       stale.one.progress();
       current.zero.progress();
     }
-    current.one.send(0, 1, message(0, 2));
+    current.one.send(Rank(0), 1, message(0, 2));
     EXPECT_EQ(current.receive(current.zero).size(), message(0, 2).size());
-    EXPECT_FALSE(current.zero.try_receive(1, 1));
+    EXPECT_FALSE(current.zero.try_receive(Rank(1), 1));
   });
 }
 
@@ -220,7 +220,7 @@ TEST(Endpoint, TakesNoMessageFromOneWhoReplaysACall) {
     say(stranger, reply_of(pair.zero, stranger).value());
     say(stranger, FrameHeader{.tag = 1, .bytes = 0});
     EXPECT_FALSE(reply_of(pair.zero, stranger));
-    pair.one.send(0, 1, message(0, 2));
+    pair.one.send(Rank(0), 1, message(0, 2));
     EXPECT_EQ(pair.receive(pair.zero).size(), message(0, 2).size());
   });
 }
@@ -232,13 +232,13 @@ TEST(Endpoint, TellsNothingToAListenerWithoutTheSecret) {
     pair.one.connect([&](int) {
       return net::Address{net::kLoopback, net::port_of(listener)}.text();
     });
-    pair.one.send(0, 1, message(0, 2));
+    pair.one.send(Rank(0), 1, message(0, 2));
     FileDescriptor line;
     while (!(line = FileDescriptor(accept(listener.get(), nullptr, nullptr)))) pair.one.progress();
     say(line, reply_of(pair.one, line).value());
     say(line, FrameHeader{.tag = 1, .bytes = 0});
     EXPECT_FALSE(reply_of(pair.one, line));
-    EXPECT_FALSE(pair.one.try_receive(0, 1));
+    EXPECT_FALSE(pair.one.try_receive(Rank(0), 1));
   });
 }
 
@@ -256,7 +256,7 @@ TEST(Endpoint, StrangersWhoStallTakeFewDescriptorsAndKeepNoColleagueOut) {
       }
     };
     const auto before = open_files();
-    pair.one.send(0, 1, message(0, 6));
+    pair.one.send(Rank(0), 1, message(0, 6));
     EXPECT_TRUE(std::ranges::equal(pair.receive(pair.zero, crowd).bytes(), message(0, 6)));
     for (int turn = 0; turn < 8; ++turn) crowd();
     EXPECT_LT(open_files() - before - std::ssize(strangers), 70);
@@ -277,7 +277,7 @@ TEST(Rdma, CarriesMessagesInOrderWithoutUcxsTcp) {
     setenv("UCX_TLS", "tcp", 1);
     setenv("UCX_POSIX_ERROR_HANDLING", "y", 1);
     Pair pair({.rdma = "posix", .secret = "epoch 8"});
-    for (int number = 0; number < 10; ++number) pair.one.send(0, 1, message(1, number));
+    for (int number = 0; number < 10; ++number) pair.one.send(Rank(0), 1, message(1, number));
     for (int number = 0; number < 10; ++number)
       EXPECT_TRUE(std::ranges::equal(pair.receive(pair.zero).bytes(), message(1, number)));
     for (int descriptor = 0; descriptor < 1000; ++descriptor) {

@@ -48,7 +48,7 @@ void run_worker(WorkerStart start) {
   auto note_wait = [&vitals](double seconds, int awaited) {
     if (seconds > 0.3) vitals.note_waiting(awaited);
   };
-  transport::Endpoint endpoint(memory, placement_of(order), rank,
+  transport::Endpoint endpoint(memory, placement_of(order), Rank(rank),
                                {.host = order.host,
                                 .ports = order.ports,
                                 .rdma = order.rdma,
@@ -59,7 +59,7 @@ void run_worker(WorkerStart start) {
   try {
     host.tell(says::Listening{endpoint.address()});
     host.load_checkpoint();
-    endpoint.connect([&host](int other) { return host.address_of(other); });
+    endpoint.connect([&host](Rank other) { return host.address_of(other); });
     runtime::run(job, endpoint, host);
   } catch (const checkpoint::Damaged& error) {
     host.tell(says::Failed{protocol::Fault::Kind::unreadable, error.what()});

@@ -61,7 +61,7 @@ std::vector<checkpoint::Origin> WorkerHost::origins() const {
 
 void WorkerHost::load_checkpoint() {
   if (order_.from.iteration == 0) return;
-  tessel::TileRun own = collectives::Ownership(job_.tiles, job_.processes).tiles_of(rank_);
+  tessel::TileRun own = collectives::Ownership(job_.tiles, job_.processes).tiles_of(Rank(rank_));
   checkpoint::TileRun tiles{own.begin, own.end};
   checkpoint::Parcel parcel = stager_.load(order_.from, tiles, origins());
   images_ = stager_.images(parcel, tiles);

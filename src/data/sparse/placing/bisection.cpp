@@ -23,7 +23,8 @@ constexpr int kSlices = 64, kBranches = 16;
 
 struct Node {
   Box box;
-  int first = 0, leaves = 0;
+  TileId first;
+  int leaves = 0;
   std::span<Point> points;  // Those that this worker has.
 };
 
@@ -162,7 +163,7 @@ std::int64_t Profile::position_for(double share) const {
 Cuts bisect(Team& team, const Bisection& bisection, std::vector<Point> points) {
   const int most_alone = std::max(kSlices, 3 * bisection.leaves / (2 * kBranches));
   Cuts cuts;
-  std::vector<Node> branches, level{{bisection.box, 0, bisection.leaves, points}};
+  std::vector<Node> branches, level{{bisection.box, TileId(0), bisection.leaves, points}};
   while (true) {
     const auto is_branch = [&](const Node& node) { return node.leaves <= most_alone; };
     std::ranges::copy_if(level, std::back_inserter(branches), is_branch);

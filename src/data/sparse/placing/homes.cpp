@@ -65,7 +65,8 @@ std::vector<Holding> send_all_home(Team& team, const Sorted& matrix, Side side,
     }
   }
   std::vector<Holding> holdings;
-  for (const auto& [tile, count] : counts.all()) holdings.push_back({tile, team.rank(), count});
+  for (const auto& [tile, count] : counts.all())
+    holdings.push_back({TileId(tile), team.rank(), count});
   return deliver_each(team, holdings, [&](const Holding& h) { return team.owner_of(h.tile); });
 }
 
@@ -117,7 +118,7 @@ class Lines {
   struct Segment {
     std::int64_t start, count;
     TileId tile;
-    Rank holder = -1;
+    Rank holder{-1};
     std::int64_t first = 0;  // Among the holder's entries of that tile.
   };
 
@@ -194,7 +195,7 @@ void send_away(const std::vector<Diversion>& diversions, Bins& bins) {
   for (auto diversion = diversions.rbegin(); diversion != diversions.rend(); ++diversion)
     homes[diversion->home].rest.push_back(*diversion);
   for (std::uint32_t& bin : bins) {
-    auto& [seen, rest] = homes[bin / kBinsPerTile];
+    auto& [seen, rest] = homes[TileId(bin / kBinsPerTile)];
     if (rest.empty() || seen++ < rest.back().first) continue;
     bin = bin_of(rest.back().host, kGuests);
     if (seen == rest.back().first + rest.back().count) rest.pop_back();

@@ -42,7 +42,7 @@ std::vector<SlotSample::Slot> SlotSample::slots(collectives::Team& team,
   for (const auto& [key, number] : entries_)
     slots.push_back({position_of(key, side_), tile_of(key, number)});
   return distinct(deliver_each(team, distinct(std::move(slots)),
-                               [&](const Slot& slot) { return team.owner_of(int(slot.tile)); }));
+                               [&](const Slot& slot) { return team.owner_of(TileId(slot.tile)); }));
 }
 
 }  // namespace tessel::sparse

@@ -44,7 +44,7 @@ constexpr int kMostFittedTiles = Layout::kGroups, kSamplesPerTile = 128;
 /// The most work that a tile has, given a sample of the nonzeros' positions.
 double most_work(collectives::Team& team, const Layout& layout,
                  std::span<const std::int64_t> positions, Weights weights) {
-  std::vector<int> owners;
+  std::vector<TileId> owners;
   for (Locator locator(layout); std::int64_t position : positions)
     owners.push_back(locator.owner(position));
   const TileRun own = team.own_tiles();

@@ -62,7 +62,7 @@ class SlotFinder {
 std::string describe_layout(const dense::Layout& layout) {
   if (layout.is_replicated()) return "copied on every process, and summed in a reduction round";
   if (layout == dense::Layout::balanced(layout.region(), layout.tiles())) return "cut evenly";
-  return layout.box(1).empty() ? "on a few tiles, to spare messages" : "cut by work";
+  return layout.box(TileId(1)).empty() ? "on a few tiles, to spare messages" : "cut by work";
 }
 
 }  // namespace

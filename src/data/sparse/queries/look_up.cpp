@@ -145,12 +145,12 @@ void look_up(Team& team, const Sorted& source, const std::function<void(const Wa
   });
 
   const std::vector<KeyRange> holders = find_holders(team, source.tiles, range);
-  std::map<int, Wanted> by_holder;
+  std::map<Rank, Wanted> by_holder;
   for (auto place = elsewhere.places.begin(); const Key key : elsewhere.keys) {
     const auto holder = std::ranges::lower_bound(holders, key, {}, &KeyRange::back);
     void* const to = *place++;
     if (holder == holders.end() || key < holder->front) continue;
-    Wanted& wanted = by_holder[holder->rank];
+    Wanted& wanted = by_holder[Rank(holder->rank)];
     wanted.keys.push_back(key);
     wanted.places.push_back(to);
   }
@@ -177,7 +177,7 @@ EntryList fetch_rows(Team& team, const Sorted& source, std::span<const std::int6
   std::vector<Parcel> requests;
   for (const auto& [front, back, rank] : find_holders(team, source.tiles, range)) {
     const auto held = std::as_bytes(between(rows, front, back));
-    if (!held.empty()) requests.push_back({int(rank), Bytes(held.begin(), held.end())});
+    if (!held.empty()) requests.push_back({Rank(rank), Bytes(held.begin(), held.end())});
   }
   scatter::fetch_once(team, requests, [&](std::span<Parcel> received) {
     for (Parcel& request : received) {
